@@ -42,6 +42,9 @@ func (u *update) restoring(news *pb.Restoring) {
 	for _, move := range news.Moves {
 		u.moveDir(move, true)
 	}
+	if trace := news.Departure; trace != nil {
+		kv.Put(u.state, u.keys.traces.Uint(trace.Number), trace)
+	}
 	job := news.Restore
 	if job == nil {
 		return

@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -38,8 +39,8 @@ func (l *leader) setHalfDoneAside(standings []*pb.ShardStanding) (found bool, er
 	for _, trace := range stopped {
 		var place *pb.Place
 		l.group.View(func(state pebble.Reader) {
-			if job := switched(trace.Number, standings); !trace.Renamed && isHalfDone(state, repeated, trace, job, standings) {
-				place = placeOfResult(state, job)
+			if !trace.Renamed {
+				place = halfDonePlace(state, repeated, trace, standings)
 			}
 		})
 		if place == nil {
@@ -64,20 +65,44 @@ func (l *leader) setHalfDoneAside(standings []*pb.ShardStanding) (found bool, er
 	return found, nil
 }
 
-// isHalfDone is asked once every torn rollback has been tried. The job is nil if it has switched no name.
-func isHalfDone(state pebble.Reader, repeated []*pb.Place, trace *pb.RestoreTrace, job *pb.Restore, standings []*pb.ShardStanding) bool {
-	switch {
-	case job == nil || isRepeated(state, trace):
-		return false
-	case trace.CutShort:
-		return true
-	case job.Undo == nil:
-		return slices.ContainsFunc(job.Shards, func(shard uint32) bool {
-			return int(shard) > len(standings) || !hasAllOf(standings[shard-1], job.Number)
-		})
+// halfDonePlace returns the name of what a restore has left half done, or nil. The root's is empty.
+// It is asked once every torn rollback has been tried, and is given the targets of the repeats.
+func halfDonePlace(state pebble.Reader, repeated []*pb.Place, trace *pb.RestoreTrace, standings []*pb.ShardStanding) *pb.Place {
+	isMadeWhole := func(place *pb.Place) bool {
+		return slices.ContainsFunc(repeated, func(other *pb.Place) bool { return covers(state, other, place) })
 	}
-	// The repeat of another rollback may have made the target whole.
-	return trace.Tried && !slices.ContainsFunc(repeated, func(other *pb.Place) bool { return covers(state, other, job.Target) })
+	job := switched(cmp.Or(trace.DepartedFrom, trace.Number), standings)
+	switch {
+	case job == nil:
+		return nil
+	case trace.DepartedFrom != 0:
+		if isMadeWhole(trace.Target) || !departedHalfDone(trace, job, standings) {
+			return nil
+		}
+		return placeOfDir(state, trace.Target.Dir)
+	}
+	top := placeOfDir(state, job.Top) // The clone of a file has none: it gets its link only once it is whole.
+	if !trace.CutShort && !lacksPart(job.Number, job.Shards, standings) {
+		top = nil
+	}
+	switch {
+	case job.Undo == nil:
+		return top
+	case top != nil && !bytes.HasPrefix(top.Name, []byte(mend.FoundPrefix)) && !isMadeWhole(&pb.Place{Dir: job.Top}):
+		return top // What a rollback by name has made may have been moved since, out of the reach of a repeat.
+	case isRepeated(state, trace) || !trace.CutShort && (!trace.Tried || isMadeWhole(job.Target)):
+		return nil
+	case len(job.Target.Name) > 0 || realm.Ino(job.Target.Dir) == realm.Root:
+		return job.Target
+	}
+	return placeOfDir(state, job.Target.Dir)
+}
+
+// lacksPart reports whether one of some shards is not known to have its whole part of a restore.
+func lacksPart(number uint64, shards []uint32, standings []*pb.ShardStanding) bool {
+	return slices.ContainsFunc(shards, func(shard uint32) bool {
+		return int(shard) > len(standings) || !hasAllOf(standings[shard-1], number)
+	})
 }
 
 // isRepeated relies on a refused rollback's undo snapshot being deleted.
@@ -95,14 +120,8 @@ func covers(state pebble.Reader, outer, inner *pb.Place) bool {
 	return proto.Equal(outer, inner)
 }
 
-// placeOfResult returns the name of what a restore has made, or nil if that is gone. The root's is empty.
-func placeOfResult(state pebble.Reader, job *pb.Restore) *pb.Place {
-	ino := job.Top // The clone of a file has none: it gets its link only once it is whole.
-	if job.Undo != nil {
-		if ino = job.Target.Dir; len(job.Target.Name) > 0 || realm.Ino(ino) == realm.Root {
-			return job.Target
-		}
-	}
+// placeOfDir returns nil for one that is gone.
+func placeOfDir(state pebble.Reader, ino uint64) *pb.Place {
 	if dir := readDir(state, ino); dir.GetParent() != 0 {
 		return &pb.Place{Dir: dir.Parent, Name: dir.Name}
 	}

@@ -67,6 +67,11 @@ func (u update) checkMoves(moves []*pb.Decision_Move) syscall.Errno {
 // reshape applies a committed decision to the tree, and completes it for the shards.
 func (u update) reshape(decision *pb.Decision) {
 	for _, move := range decision.Moves {
+		if move.Dir != 0 && move.Parent != 0 {
+			u.traceDeparture(move.Dir, move.Parent)
+		}
+	}
+	for _, move := range decision.Moves {
 		var dir *pb.TimelineDir
 		if move.Dir == 0 {
 			shard := u.placeUnder(move.Parent)

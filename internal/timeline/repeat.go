@@ -57,7 +57,7 @@ func switched(number uint64, standings []*pb.ShardStanding) *pb.Restore {
 }
 
 // occupy gives a job the inode that its target is now, and returns the shards on which the
-// target lies, or lay.
+// target lies, or lay, and that can have had a part in the job.
 func (l *leader) occupy(job *pb.Restore) ([]uint32, error) {
 	before := job.Occupant
 	if name := job.Target.Name; len(name) > 0 {
@@ -67,20 +67,21 @@ func (l *leader) occupy(job *pb.Restore) ([]uint32, error) {
 		}
 		job.Occupant = occupant.Ino
 	}
-	shards := []uint32{uint32(realm.Ino(job.Target.Dir).Shard())}
+	// The tree no longer has what the loss has cut off, so the job's own list counts too.
+	shards := union(job.Shards, []uint32{uint32(realm.Ino(job.Target.Dir).Shard())})
 	l.group.View(func(state pebble.Reader) {
 		for _, ino := range []uint64{before, job.Occupant} {
 			shards = append(union(shards, readDir(state, ino).GetShards()), uint32(realm.Ino(ino).Shard()))
 		}
 	})
-	return shards, nil
+	return slices.DeleteFunc(shards, func(shard uint32) bool { return !slices.Contains(job.Undo.Shards, shard) }), nil
 }
 
-// isTorn reports whether the target's shards may have some of a rollback, and not all.
+// isTorn reports whether some shards may have some of a rollback, and not all.
 func isTorn(job *pb.Restore, shards []uint32, standings []*pb.ShardStanding) bool {
 	some, all := false, true
 	for i, shard := range standings {
-		if id := uint32(i + 1); !slices.Contains(shards, id) || !slices.Contains(job.Undo.Shards, id) {
+		if !slices.Contains(shards, uint32(i+1)) {
 			continue
 		}
 		some = some || traceAt(shard, job.Number) != nil && isIntactAt(shard, job.Undo.Sequence)
@@ -111,7 +112,8 @@ func (u update) repeat(recovery *pb.Recovery, job *pb.Restore) {
 		return // It no longer shows what the rollback went back to.
 	}
 	name := fmt.Appendf(nil, "before-recovery-%d-%d", recovery.Era, job.Number)
-	job.Undo, job.Levels = &pb.Snapshot{Name: name, Created: u.time, Uid: job.Undo.Uid, Rescue: true, RescueOf: job.Number}, 0
+	job.Undo = &pb.Snapshot{Name: name, Created: u.time, Uid: job.Undo.Uid, Rescue: true, RescueOf: job.Number}
+	job.Levels, job.Top, job.Shards = 0, 0, nil
 	if u.beginRestore(&pb.RestoreRequest{Ticket: &pb.Ticket{}, Restore: job}).Errno == 0 {
 		// The era has ended every session, so there is no writer whose lease must be void first.
 		u.createSnapshot(job.Undo)

@@ -208,12 +208,12 @@ func (u update) stepRestore(step *pb.RestoreStep) any {
 		edit := step.Edits[job.Applied-step.First]
 		if move := u.editTree(edit); move != nil {
 			news.Moves = append(news.Moves, move)
-		} else if job.Undo == nil && edit.Kind == pb.TreeEdit_MAKE {
+		} else if len(job.Target.Name) > 0 && edit.Kind == pb.TreeEdit_MAKE {
 			job.Top = edit.Dir
 		}
 	}
 	if step.Stage > job.Stage {
-		job.Shards = readDir(u.state, job.Top).GetShards()
+		job.Shards = union(job.Shards, union(readDir(u.state, job.Top).GetShards(), readDir(u.state, job.Occupant).GetShards()))
 		job.Stage, job.Levels, news.Restore = step.Stage, step.Levels, job
 	}
 	if proto.Size(news) > 0 {
@@ -221,6 +221,7 @@ func (u update) stepRestore(step *pb.RestoreStep) any {
 	}
 	if kv.Put(u.state, restoreKeys.Uint(job.Number), job); job.Stage == pb.Restore_OVER {
 		u.forgetRestore(job)
+		u.markRestored(job)
 		u.answerRestore(job, 0)
 	}
 	return &pb.Empty{}

@@ -167,7 +167,7 @@ func traceAt(shard *pb.ShardStanding, number uint64) *pb.RestoreTrace {
 // many, those for which the recovery has changed something come first.
 func (m *Machine) describeRecovery(state pebble.Reader, caller credential.Holder, status *pb.TimelineStatus) {
 	status.Recovery = m.totals.Recovery
-	traces := stoppedTraces(state)
+	traces := slices.DeleteFunc(stoppedTraces(state), func(trace *pb.RestoreTrace) bool { return trace.DepartedFrom != 0 && trace.SetAside == nil })
 	if len(traces) > maxDescribed {
 		isUntouched := func(trace *pb.RestoreTrace) bool { return !trace.Tried && trace.SetAside == nil }
 		untouched := slices.DeleteFunc(slices.Clone(traces), func(trace *pb.RestoreTrace) bool { return !isUntouched(trace) })

@@ -377,6 +377,7 @@ type Restoring struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Restore       *Restore               `protobuf:"bytes,1,opt,name=restore,proto3" json:"restore,omitempty"`
 	Moves         []*Decision_Move       `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`
+	Departure     *RestoreTrace          `protobuf:"bytes,330,opt,name=departure,proto3" json:"departure,omitempty"` // See RestoreTrace.departed_from.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +422,13 @@ func (x *Restoring) GetRestore() *Restore {
 func (x *Restoring) GetMoves() []*Decision_Move {
 	if x != nil {
 		return x.Moves
+	}
+	return nil
+}
+
+func (x *Restoring) GetDeparture() *RestoreTrace {
+	if x != nil {
+		return x.Departure
 	}
 	return nil
 }
@@ -1990,7 +1998,8 @@ type TimelineDir struct {
 	Moved    *TimelineDir_Move       `protobuf:"bytes,270,opt,name=moved,proto3" json:"moved,omitempty"`
 	// The rollbacks that change the link count of a file which has a name at or below it. Its
 	// snapshots wait for their switches. Some may be over.
-	Linked        []uint64 `protobuf:"varint,330,rep,packed,name=linked,proto3" json:"linked,omitempty"`
+	Linked        []uint64      `protobuf:"varint,330,rep,packed,name=linked,proto3" json:"linked,omitempty"`
+	Restored      *RestoreTrace `protobuf:"bytes,331,opt,name=restored,proto3" json:"restored,omitempty"` // The latest rollback or clone of which it is the top, or whose tree it has left.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2063,6 +2072,13 @@ func (x *TimelineDir) GetMoved() *TimelineDir_Move {
 func (x *TimelineDir) GetLinked() []uint64 {
 	if x != nil {
 		return x.Linked
+	}
+	return nil
+}
+
+func (x *TimelineDir) GetRestored() *RestoreTrace {
+	if x != nil {
+		return x.Restored
 	}
 	return nil
 }
@@ -4986,10 +5002,11 @@ const file_meta_proto_rawDesc = "" +
 	"\x04what\"6\n" +
 	"\tRecovered\x12\x14\n" +
 	"\x05tried\x18\x01 \x03(\x04R\x05tried\x12\x13\n" +
-	"\x04more\x18\xca\x02 \x01(\bR\x04more\"e\n" +
+	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\x9b\x01\n" +
 	"\tRestoring\x12*\n" +
 	"\arestore\x18\x01 \x01(\v2\x10.realmfs.RestoreR\arestore\x12,\n" +
-	"\x05moves\x18\x02 \x03(\v2\x16.realmfs.Decision.MoveR\x05moves\"u\n" +
+	"\x05moves\x18\x02 \x03(\v2\x16.realmfs.Decision.MoveR\x05moves\x124\n" +
+	"\tdeparture\x18\xca\x02 \x01(\v2\x15.realmfs.RestoreTraceR\tdeparture\"u\n" +
 	"\aAttempt\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -5135,7 +5152,7 @@ const file_meta_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12*\n" +
 	"\adecided\x18\x03 \x01(\v2\x10.realmfs.AttemptR\adecided\x12#\n" +
-	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\"\xa6\x03\n" +
+	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\"\xda\x03\n" +
 	"\vTimelineDir\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x12\n" +
@@ -5143,7 +5160,8 @@ const file_meta_proto_rawDesc = "" +
 	" \x01(\fR\x04name\x129\n" +
 	"\bbranches\x18x \x03(\v2\x1d.realmfs.TimelineDir.BranchesR\bbranches\x120\n" +
 	"\x05moved\x18\x8e\x02 \x01(\v2\x19.realmfs.TimelineDir.MoveR\x05moved\x12\x17\n" +
-	"\x06linked\x18\xca\x02 \x03(\x04R\x06linked\x1a8\n" +
+	"\x06linked\x18\xca\x02 \x03(\x04R\x06linked\x122\n" +
+	"\brestored\x18\xcb\x02 \x01(\v2\x15.realmfs.RestoreTraceR\brestored\x1a8\n" +
 	"\bBranches\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\rR\x06height\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x1a\x92\x01\n" +
@@ -5415,34 +5433,34 @@ var file_meta_proto_goTypes = []any{
 	(*MapChange)(nil),                      // 58: realmfs.MapChange
 	(*Quota)(nil),                          // 59: realmfs.Quota
 	(*Restore)(nil),                        // 60: realmfs.Restore
-	(*Inode)(nil),                          // 61: realmfs.Inode
-	(*Changes)(nil),                        // 62: realmfs.Changes
-	(*Header)(nil),                         // 63: realmfs.Header
-	(*LogPoint)(nil),                       // 64: realmfs.LogPoint
-	(*Holder)(nil),                         // 65: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 66: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 67: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 68: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 69: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 70: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 71: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 72: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 73: realmfs.KeepRequest
-	(*Chore)(nil),                          // 74: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 75: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 76: realmfs.Cluster
-	(*Recovery)(nil),                       // 77: realmfs.Recovery
-	(*Session)(nil),                        // 78: realmfs.Session
-	(*Schedule)(nil),                       // 79: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 80: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 81: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 82: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 83: realmfs.LossRequest
-	(*Mark)(nil),                           // 84: realmfs.Mark
-	(*Outcome)(nil),                        // 85: realmfs.Outcome
-	(*Claims)(nil),                         // 86: realmfs.Claims
-	(*TreeEdit)(nil),                       // 87: realmfs.TreeEdit
-	(*RestoreTrace)(nil),                   // 88: realmfs.RestoreTrace
+	(*RestoreTrace)(nil),                   // 61: realmfs.RestoreTrace
+	(*Inode)(nil),                          // 62: realmfs.Inode
+	(*Changes)(nil),                        // 63: realmfs.Changes
+	(*Header)(nil),                         // 64: realmfs.Header
+	(*LogPoint)(nil),                       // 65: realmfs.LogPoint
+	(*Holder)(nil),                         // 66: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 67: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 68: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 69: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 70: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 71: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 72: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 73: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 74: realmfs.KeepRequest
+	(*Chore)(nil),                          // 75: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 76: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 77: realmfs.Cluster
+	(*Recovery)(nil),                       // 78: realmfs.Recovery
+	(*Session)(nil),                        // 79: realmfs.Session
+	(*Schedule)(nil),                       // 80: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 81: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 82: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 83: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 84: realmfs.LossRequest
+	(*Mark)(nil),                           // 85: realmfs.Mark
+	(*Outcome)(nil),                        // 86: realmfs.Outcome
+	(*Claims)(nil),                         // 87: realmfs.Claims
+	(*TreeEdit)(nil),                       // 88: realmfs.TreeEdit
 	(*Lock)(nil),                           // 89: realmfs.Lock
 	(*Entry)(nil),                          // 90: realmfs.Entry
 	(*Place)(nil),                          // 91: realmfs.Place
@@ -5459,123 +5477,125 @@ var file_meta_proto_depIdxs = []int32{
 	56,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
 	60,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
 	37,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	4,   // 11: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	37,  // 12: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	61,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
-	38,  // 14: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	39,  // 15: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	40,  // 16: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	62,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
-	4,   // 18: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
-	6,   // 19: realmfs.Prepared.part:type_name -> realmfs.Part
-	63,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
-	7,   // 21: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	41,  // 22: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	64,  // 23: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	64,  // 24: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
-	1,   // 25: realmfs.Events.events:type_name -> realmfs.Event
-	12,  // 26: realmfs.Events.seed:type_name -> realmfs.Seed
-	26,  // 27: realmfs.Events.era:type_name -> realmfs.EraStart
-	64,  // 28: realmfs.Events.seen:type_name -> realmfs.LogPoint
-	41,  // 29: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	41,  // 30: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	37,  // 31: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	56,  // 32: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	42,  // 33: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	58,  // 34: realmfs.Seed.map:type_name -> realmfs.MapChange
-	59,  // 35: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	63,  // 36: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	65,  // 37: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	66,  // 38: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	67,  // 39: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	68,  // 40: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	69,  // 41: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
-	5,   // 42: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	70,  // 43: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	43,  // 44: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	71,  // 45: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	72,  // 46: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	73,  // 47: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	16,  // 48: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	74,  // 49: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	75,  // 50: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	25,  // 51: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	76,  // 52: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	64,  // 53: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	77,  // 54: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	78,  // 55: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	4,   // 56: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	44,  // 57: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	45,  // 58: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	56,  // 59: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
-	13,  // 60: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	56,  // 61: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	13,  // 62: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	79,  // 63: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	65,  // 64: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	11,  // 65: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	80,  // 66: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	7,   // 67: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	47,  // 68: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	49,  // 69: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	50,  // 70: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	81,  // 71: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	64,  // 72: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	82,  // 73: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	51,  // 74: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	83,  // 75: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	83,  // 76: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	84,  // 77: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	41,  // 78: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	85,  // 79: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
-	13,  // 80: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
-	4,   // 81: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	86,  // 82: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	55,  // 83: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	54,  // 84: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	53,  // 85: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	27,  // 86: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	57,  // 87: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	60,  // 88: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	64,  // 89: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	64,  // 90: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	58,  // 91: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	59,  // 92: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	87,  // 93: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	56,  // 94: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	56,  // 95: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	28,  // 96: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	37,  // 97: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	6,   // 98: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	56,  // 99: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	61,  // 100: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	63,  // 101: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	58,  // 102: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	88,  // 103: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	63,  // 104: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 105: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	39,  // 106: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	61,  // 107: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	37,  // 108: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	56,  // 109: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	89,  // 110: realmfs.Locks.locks:type_name -> realmfs.Lock
-	61,  // 111: realmfs.Remains.inode:type_name -> realmfs.Inode
-	65,  // 112: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	90,  // 113: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	4,   // 114: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	58,  // 115: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	46,  // 116: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	48,  // 117: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	52,  // 118: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	58,  // 119: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	88,  // 120: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	91,  // 121: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	28,  // 122: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	123, // [123:123] is the sub-list for method output_type
-	123, // [123:123] is the sub-list for method input_type
-	123, // [123:123] is the sub-list for extension type_name
-	123, // [123:123] is the sub-list for extension extendee
-	0,   // [0:123] is the sub-list for field type_name
+	61,  // 11: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
+	4,   // 12: realmfs.Decision.attempt:type_name -> realmfs.Attempt
+	37,  // 13: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	62,  // 14: realmfs.Decision.made:type_name -> realmfs.Inode
+	38,  // 15: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	39,  // 16: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	40,  // 17: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	63,  // 18: realmfs.Part.changes:type_name -> realmfs.Changes
+	4,   // 19: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
+	6,   // 20: realmfs.Prepared.part:type_name -> realmfs.Part
+	64,  // 21: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	7,   // 22: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
+	41,  // 23: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	65,  // 24: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	65,  // 25: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	1,   // 26: realmfs.Events.events:type_name -> realmfs.Event
+	12,  // 27: realmfs.Events.seed:type_name -> realmfs.Seed
+	26,  // 28: realmfs.Events.era:type_name -> realmfs.EraStart
+	65,  // 29: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	41,  // 30: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	41,  // 31: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	37,  // 32: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	56,  // 33: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	42,  // 34: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	58,  // 35: realmfs.Seed.map:type_name -> realmfs.MapChange
+	59,  // 36: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	64,  // 37: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	66,  // 38: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	67,  // 39: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	68,  // 40: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	69,  // 41: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	70,  // 42: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	5,   // 43: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
+	71,  // 44: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	43,  // 45: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	72,  // 46: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	73,  // 47: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	74,  // 48: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	16,  // 49: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
+	75,  // 50: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	76,  // 51: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	25,  // 52: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	77,  // 53: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	65,  // 54: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	78,  // 55: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	79,  // 56: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	4,   // 57: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	44,  // 58: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	45,  // 59: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	61,  // 60: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	56,  // 61: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	13,  // 62: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
+	56,  // 63: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	13,  // 64: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	80,  // 65: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	66,  // 66: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	11,  // 67: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	81,  // 68: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	7,   // 69: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	47,  // 70: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	49,  // 71: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	50,  // 72: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	82,  // 73: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	65,  // 74: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	83,  // 75: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	51,  // 76: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	84,  // 77: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	84,  // 78: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	85,  // 79: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	41,  // 80: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	86,  // 81: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	13,  // 82: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
+	4,   // 83: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	87,  // 84: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	55,  // 85: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	54,  // 86: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	53,  // 87: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	27,  // 88: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	57,  // 89: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	60,  // 90: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	65,  // 91: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	65,  // 92: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	58,  // 93: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	59,  // 94: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	88,  // 95: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	56,  // 96: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	56,  // 97: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	28,  // 98: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	37,  // 99: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	6,   // 100: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	56,  // 101: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	62,  // 102: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	64,  // 103: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	58,  // 104: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	61,  // 105: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	64,  // 106: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 107: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	39,  // 108: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	62,  // 109: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	37,  // 110: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	56,  // 111: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	89,  // 112: realmfs.Locks.locks:type_name -> realmfs.Lock
+	62,  // 113: realmfs.Remains.inode:type_name -> realmfs.Inode
+	66,  // 114: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	90,  // 115: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	4,   // 116: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	58,  // 117: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	46,  // 118: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	48,  // 119: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	52,  // 120: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	58,  // 121: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	61,  // 122: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	91,  // 123: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	28,  // 124: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	125, // [125:125] is the sub-list for method output_type
+	125, // [125:125] is the sub-list for method input_type
+	125, // [125:125] is the sub-list for extension type_name
+	125, // [125:125] is the sub-list for extension extendee
+	0,   // [0:125] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

@@ -344,12 +344,11 @@ type Restore struct {
 	Time   int64         `protobuf:"varint,9,opt,name=time,proto3" json:"time,omitempty"`
 	// How many of its edits the group that keeps this record has applied, and how
 	// far it has got with the objects of the next.
-	Applied    uint64 `protobuf:"varint,10,opt,name=applied,proto3" json:"applied,omitempty"`
-	NextObject uint64 `protobuf:"varint,11,opt,name=next_object,json=nextObject,proto3" json:"next_object,omitempty"`
-	// Only in a clone of a directory, or a rollback of one by its name: its copy, and once it is switching, the shards that have a part of that.
-	Top    uint64   `protobuf:"varint,330,opt,name=top,proto3" json:"top,omitempty"`
-	Shards []uint32 `protobuf:"varint,331,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	Deed   uint64   `protobuf:"varint,13,opt,name=deed,proto3" json:"deed,omitempty"` // Its number in the record.
+	Applied    uint64   `protobuf:"varint,10,opt,name=applied,proto3" json:"applied,omitempty"`
+	NextObject uint64   `protobuf:"varint,11,opt,name=next_object,json=nextObject,proto3" json:"next_object,omitempty"`
+	Top        uint64   `protobuf:"varint,330,opt,name=top,proto3" json:"top,omitempty"`              // Only in a clone of a directory, or a rollback of one by its name: its copy.
+	Shards     []uint32 `protobuf:"varint,331,rep,packed,name=shards,proto3" json:"shards,omitempty"` // Once it is switching: those that have a part of that, or of the directory that it replaces.
+	Deed       uint64   `protobuf:"varint,13,opt,name=deed,proto3" json:"deed,omitempty"`             // Its number in the record.
 	// While it switches: how many levels of directories it may put below the target's directory.
 	Levels uint32 `protobuf:"varint,120,opt,name=levels,proto3" json:"levels,omitempty"`
 	// An aborted restore has no source, target or ticket any more, and so holds up

@@ -2049,23 +2049,27 @@ func (x *Quota) GetPath() []byte {
 	return nil
 }
 
-// RestoreTrace is what a shard remembers of a recent rollback or clone, so that a recovery
+// RestoreTrace is what a shard remembers of a rollback or a clone, so that a recovery
 // can name those of which some shard may have lost its part.
 type RestoreTrace struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Clone         bool                   `protobuf:"varint,2,opt,name=clone,proto3" json:"clone,omitempty"`
-	Target        *Place                 `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
-	Began         int64                  `protobuf:"varint,4,opt,name=began,proto3" json:"began,omitempty"`
-	Ended         uint64                 `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`                                      // The position at which it was over, or 0.
-	Tried         bool                   `protobuf:"varint,147,opt,name=tried,proto3" json:"tried,omitempty"`                                    // The recovery has tried to finish or to repeat it.
-	Undo          *Snapshot              `protobuf:"bytes,148,opt,name=undo,proto3" json:"undo,omitempty"`                                       // Of the rollback with which the recovery has repeated it in the present era.
-	Job           []byte                 `protobuf:"bytes,149,opt,name=job,proto3" json:"job,omitempty"`                                         // Only a shard's: the Restore, if it has begun to switch names.
-	CutShort      bool                   `protobuf:"varint,330,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"`              // The recovery has given it up in the middle of its switch.
-	Rescues       []*Snapshot            `protobuf:"bytes,331,rep,name=rescues,proto3" json:"rescues,omitempty"`                                 // Once the recovery is over: what is left of the undo snapshots of all its repeats.
-	SetAside      []byte                 `protobuf:"bytes,332,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`               // The recovery has given this name to what it left half done,
-	SetAsideFrom  *Place                 `protobuf:"bytes,334,opt,name=set_aside_from,json=setAsideFrom,proto3" json:"set_aside_from,omitempty"` // which was here.
-	Renamed       bool                   `protobuf:"varint,333,opt,name=renamed,proto3" json:"renamed,omitempty"`                                // That was done, or found done, in the present era.
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Number       uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Clone        bool                   `protobuf:"varint,2,opt,name=clone,proto3" json:"clone,omitempty"`
+	Target       *Place                 `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
+	Began        int64                  `protobuf:"varint,4,opt,name=began,proto3" json:"began,omitempty"`
+	Ended        uint64                 `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`                                      // The position at which it was over, or 0.
+	Tried        bool                   `protobuf:"varint,147,opt,name=tried,proto3" json:"tried,omitempty"`                                    // The recovery has tried to finish or to repeat it.
+	Undo         *Snapshot              `protobuf:"bytes,148,opt,name=undo,proto3" json:"undo,omitempty"`                                       // Of the rollback with which the recovery has repeated it in the present era.
+	Job          []byte                 `protobuf:"bytes,149,opt,name=job,proto3" json:"job,omitempty"`                                         // Only a shard's: the Restore, if it has begun to switch names.
+	CutShort     bool                   `protobuf:"varint,330,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"`              // The recovery has given it up in the middle of its switch.
+	Rescues      []*Snapshot            `protobuf:"bytes,331,rep,name=rescues,proto3" json:"rescues,omitempty"`                                 // Once the recovery is over: what is left of the undo snapshots of all its repeats.
+	SetAside     []byte                 `protobuf:"bytes,332,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`               // The recovery has given this name to what it left half done,
+	SetAsideFrom *Place                 `protobuf:"bytes,334,opt,name=set_aside_from,json=setAsideFrom,proto3" json:"set_aside_from,omitempty"` // which was here.
+	Renamed      bool                   `protobuf:"varint,333,opt,name=renamed,proto3" json:"renamed,omitempty"`                                // That was done, or found done, in the present era.
+	// If set, this traces a directory, the target, that was later moved out of what the restore with
+	// this number had made. See timeline/departures.go.
+	DepartedFrom  uint64   `protobuf:"varint,335,opt,name=departed_from,json=departedFrom,proto3" json:"departed_from,omitempty"`
+	Shards        []uint32 `protobuf:"varint,336,rep,packed,name=shards,proto3" json:"shards,omitempty"` // Those that then had a part of that directory.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2189,6 +2193,20 @@ func (x *RestoreTrace) GetRenamed() bool {
 		return x.Renamed
 	}
 	return false
+}
+
+func (x *RestoreTrace) GetDepartedFrom() uint64 {
+	if x != nil {
+		return x.DepartedFrom
+	}
+	return 0
+}
+
+func (x *RestoreTrace) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
 }
 
 // A cut hides the objects from its index on that are older than its generation. A
@@ -2451,7 +2469,7 @@ const file_types_proto_rawDesc = "" +
 	"used_bytes\x18\x04 \x01(\x04R\tusedBytes\x12\x1d\n" +
 	"\n" +
 	"used_files\x18\x05 \x01(\x04R\tusedFiles\x12\x12\n" +
-	"\x04path\x18\x06 \x01(\fR\x04path\"\x9e\x03\n" +
+	"\x04path\x18\x06 \x01(\fR\x04path\"\xdd\x03\n" +
 	"\fRestoreTrace\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05clone\x18\x02 \x01(\bR\x05clone\x12&\n" +
@@ -2465,7 +2483,9 @@ const file_types_proto_rawDesc = "" +
 	"\arescues\x18\xcb\x02 \x03(\v2\x11.realmfs.SnapshotR\arescues\x12\x1c\n" +
 	"\tset_aside\x18\xcc\x02 \x01(\fR\bsetAside\x125\n" +
 	"\x0eset_aside_from\x18\xce\x02 \x01(\v2\x0e.realmfs.PlaceR\fsetAsideFrom\x12\x19\n" +
-	"\arenamed\x18\xcd\x02 \x01(\bR\arenamedB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\arenamed\x18\xcd\x02 \x01(\bR\arenamed\x12$\n" +
+	"\rdeparted_from\x18\xcf\x02 \x01(\x04R\fdepartedFrom\x12\x17\n" +
+	"\x06shards\x18\xd0\x02 \x03(\rR\x06shardsB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_types_proto_rawDescOnce sync.Once

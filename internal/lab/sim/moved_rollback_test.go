@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/realm"
+)
+
+// onThreeCrews has one shard on each crew. Directories are dealt out to them in turn, so
+// the first few that are made decide where a shot lies.
+func onThreeCrews(t *testing.T, before int, play func(ctx context.Context, c *Cluster, must func(error), render *client.Client)) {
+	directed(t, Options{Metas: 9, Shards: 3}, func(ctx context.Context, c *Cluster, must func(error)) {
+		render := c.Connect("render")
+		for i := range before {
+			must(render.FS().Mkdir(ctx, fmt.Sprint("/other", i), 0o755))
+		}
+		play(ctx, c, must, render)
+	})
+}
+
+// showWithShot returns /show, a snapshot of the root in which its shot is good, and the crew of the shot's take.
+func showWithShot(ctx context.Context, render *client.Client, must func(error)) (show client.Node, good client.Snapshot, crew int) {
+	shot, fs := &spreadShot{render: render, path: "/show/shot"}, render.FS()
+	must(errors.Join(fs.MkdirAll(ctx, "/show/shot/take", 0o755), shot.write(ctx, "frame", "good")))
+	good, err1 := render.CreateSnapshot(ctx, client.Root, "good", client.SnapshotOptions{})
+	show, err2 := fs.Resolve(ctx, "/show")
+	take, err3 := fs.Resolve(ctx, "/show/shot/take")
+	must(errors.Join(err1, err2, err3, shot.write(ctx, "frame", "bad")))
+	return show, good, int(realm.Ino(take.Ino).Shard()) % 3
+}
+
+// The loss cuts the take off the shot, so the tree no longer shows that the shot lay on its shard.
+func TestARecoveryRepeatsARollbackByNameWhicheverCrewLosesIt(t *testing.T) {
+	for _, scene := range []struct{ before, crew int }{{0, 0}, {2, 1}} {
+		t.Run(fmt.Sprint("crew=", scene.crew), func(t *testing.T) {
+			onThreeCrews(t, scene.before, func(ctx context.Context, c *Cluster, must func(error), render *client.Client) {
+				shot := &spreadShot{render: render, path: "/shot"}
+				must(errors.Join(render.FS().MkdirAll(ctx, "/shot/take", 0o755), shot.write(ctx, "frame", "good")))
+				good, err := render.CreateSnapshot(ctx, client.Root, "good", client.SnapshotOptions{})
+				must(errors.Join(err, shot.write(ctx, "frame", "bad")))
+				old := c.backUp(scene.crew)
+				_, err = render.Rollback(ctx, client.Place{Dir: client.Root, Name: "shot"}, good, client.RestoreOptions{})
+				must(errors.Join(err, old.restore(ctx)))
+				_, err = c.awaitRecovery(ctx)
+				must(errors.Join(err, shot.isGood(ctx, c.Connect("viewer").FS())))
+			})
+		})
+	}
+}
+
+// The shot is moved to /final after the restore. Then the crew of its take goes back to before both.
+func TestARecoverySetsAsideWhatWasMovedOutOfAHalfDoneRestore(t *testing.T) {
+	scenes := map[string]func(context.Context, *client.Client, client.Node, client.Snapshot) error{
+		"rollback": func(ctx context.Context, render *client.Client, show client.Node, good client.Snapshot) error {
+			_, err := render.Rollback(ctx, client.Place{Dir: show}, good, client.RestoreOptions{})
+			return errors.Join(err, render.FS().Rename(ctx, "/show/shot", "/final", 0))
+		},
+		"rollback by name": func(ctx context.Context, render *client.Client, show client.Node, good client.Snapshot) error {
+			_, err := render.Rollback(ctx, client.Place{Dir: show, Name: "shot"}, good, client.RestoreOptions{})
+			return errors.Join(err, render.FS().Rename(ctx, "/show/shot", "/final", 0))
+		},
+		"clone": func(ctx context.Context, render *client.Client, show client.Node, good client.Snapshot) error {
+			err := render.Clone(ctx, client.Place{Dir: show}, good, client.Place{Dir: client.Root, Name: "clone"}, client.RestoreOptions{})
+			return errors.Join(err, render.FS().Rename(ctx, "/clone/shot", "/final", 0))
+		},
+	}
+	for name, restoreAndMove := range scenes {
+		t.Run(name, func(t *testing.T) {
+			onThreeCrews(t, 2, func(ctx context.Context, c *Cluster, must func(error), render *client.Client) {
+				show, good, crew := showWithShot(ctx, render, must)
+				old := c.backUp(crew)
+				must(errors.Join(restoreAndMove(ctx, render, show, good), old.restore(ctx)))
+				aside := expectSetAside(ctx, c, must, "/final")
+				must(holds(ctx, c.Connect("viewer").FS(), aside+"/frame", "good"))
+			})
+		})
+	}
+}
+
+// The crew that goes back has the show, but no part of the shot.
+func TestARecoveryLeavesAloneWhatWasMovedOutWhole(t *testing.T) {
+	onThreeCrews(t, 0, func(ctx context.Context, c *Cluster, must func(error), render *client.Client) {
+		show, good, _ := showWithShot(ctx, render, must)
+		old := c.backUp(int(realm.Ino(show.Ino).Shard()) % 3)
+		_, err := render.Rollback(ctx, client.Place{Dir: show}, good, client.RestoreOptions{})
+		must(errors.Join(err, render.FS().Rename(ctx, "/show/shot", "/final", 0), old.restore(ctx)))
+		recovery, err := c.awaitRecovery(ctx)
+		must(errors.Join(err, (&spreadShot{path: "/final"}).isGood(ctx, c.Connect("viewer").FS())))
+		if recovery.StoppedRestores != 1 {
+			t.Errorf("status lists %+v", recovery.Stopped)
+		}
+	})
+}
