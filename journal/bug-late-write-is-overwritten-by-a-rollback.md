@@ -26,4 +26,5 @@ See [a rollback and its writers](rollback-and-writers.md).
 
 **Known issue** A rollback overwrites unconfirmed writes that a mount cannot commit within half a second, and its undo snapshot lacks them. The writer gets ESTALE. Stop a shot's renders before rolling it back.
 
-**Attack** There is no fix to attack.
+**Attack** There is no fix to attack. A second reader agrees that the write can be in neither of those two places, and adds two ways that the argument leaves out. A rollback could be refused while a writer has not flushed. A dead render node
+would then keep its shot from being rolled back until it is fenced, which S37 forbids, and the write would be lost then. Or the late commit, which reaches the old inode, could be given a name somewhere else. That is possible, but it is a new feature, and no promise asks for it.

@@ -21,4 +21,5 @@ A holder whose lease has not been recalled yet goes on renewing its term, so eac
 **Cost** One more call to each shard. Wire 5. A directory outside that covers such a file has no read leases during the switch. A shard's new leader does not know of those, and may grant them: the switch then recalls them
 itself, which is safe but may take a further term for each batch.
 
-**Attack** None yet. No test has readers of a file whose first link is outside. A snapshot below the target still waits for the whole rollback, and so for that one term.
+**Attack** A second reader read it, and ran only its test. A recall ahead ends at the first sweep after its restore has gone or been aborted, and so does one from a late duplicate. A new leader that knows of none is safe, since each batch of
+edits recalls for itself and is checked as it is applied. No test has readers of a file whose first link is outside. A snapshot below the target still waits for the whole rollback, and so for that one term.

@@ -16,3 +16,4 @@ and one from before the first rollback, and `status` did not say that it might b
 **Attack** It was found by attacking [an earlier fix](bug-recovery-repeats-a-whole-rollback.md). A second reader read the fix, and ran no test of their own. A rollback that somebody makes to remains on purpose is still repeated, as it should be.
 They suspected that the first fix, which knew the remains by their name, failed if the recovery began again in a new era. That was right where the timeline's crew had started on old disks unforced:
 the second era took the remains for whole, left them their old name, and rolled back to them. A forced crew remembers that it has gone back, so there they were renamed again.
+Another read the record of the era, and found no fault: it is compared with the undo snapshot of the rollback, so one that is made to remains on purpose is repeated unless they shrink again.

@@ -14,4 +14,5 @@ Keeping the first name would not do: that snapshot can be renamed, and other dis
 
 **Cost** The command that ends a recovery reads all snapshots once. `status --json` may list one rollback several times.
 
-**Attack** None yet. Try the timeline's crew going back in the middle. A recovery that has ended is another matter: the next does not name its snapshots again.
+**Attack** A second reader put the timeline's crew, or the lost crew again, back on old disks at up to eight moments of a repeat. `status` always named a snapshot with the later save. It may also say of a repeat that was cut short that it
+may be half done, though the next made it whole. A recovery that has ended is another matter: the next does not name its snapshots again, even if nobody had accepted it. They stay in `.snap`.

@@ -21,4 +21,5 @@ is added, the last one can be lost too. To take the rollback back instead would 
 
 **Known issue** A rollback or a clone that is interrupted may still happen, and so may one that gives EIO because its mount died or a recovery was forced. `realmfs audit` says whether it did.
 
-**Attack** None yet. Try a late repeat of the request around the fence, and a fence during a recovery.
+**Attack** A second reader read it, and ran only its tests. "Never began" is said only after the end of the session has been applied, which refuses every late repeat. A receipt that was dropped is later than the client's position,
+and a session from before a recovery gets EIO unless the recovery finished its restore. The argument about an interrupt holds: the mount can only say that it does not know.

@@ -23,4 +23,5 @@ that it passes on. A listing of `.snap` fetches the list once, and sorts it by n
 
 **Cost** Wire 5. A long list is not of one instant, like that of any directory. A mount holds all of it while `.snap` is open.
 
-**Attack** None yet. Try names that are deleted and used again during a listing, and a limited credential from which most snapshots are hidden.
+**Attack** A second reader read it, and ran only its test. Pages go by sequence, so a deletion makes none skip or repeat a snapshot, and of a name that is used again only the newer stays. Hidden snapshots
+don't count towards a page, so an empty page never says that more follow, but one call may look at all of them, as before.

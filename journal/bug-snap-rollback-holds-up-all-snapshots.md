@@ -24,4 +24,5 @@ A rollback that would give a file more than 32,000 links is refused with EMLINK 
 
 **Cost** One more entry of the timeline for every 128 outside directories. The former ancestors of one that moves stay marked until the rollback ends. A refusal for too many links comes after the writers have lost their leases.
 
-**Attack** None yet. Try an outside directory that moves while the rollback builds, a new leader in between, and many files with links in many directories.
+**Attack** A second reader read it, and ran only its tests. A file with a name in the target is frozen, so it gains no name in an unmarked directory until its own links are final. Marks are in the timeline's log, follow
+a move at any stage, and are sent again by a new leader. A copy's links come after all its objects, and only directories are read by the other edits, so nothing reads a file that is waiting to be stored. No fault was found.

@@ -1,0 +1,20 @@
+# A recovery served half of a rollback in a directory that had been moved out of the target
+
+**State** Fixed.
+
+**Kind** Wrong answers.
+
+**Seen** In the simulation with three crews, in an attack on [the renaming of half-done rollbacks](bug-raft-half-done-rollback-is-served.md). A show was rolled back, and one of its shots then moved to `/final`. A crew went back to before both.
+The recovery repeated the rollback, and `/final` had one good frame and one bad, without a word. The same happened to a directory that left a clone, and to the result of a rollback by name that was renamed.
+
+**Cause** A repeat and the renaming reach only what is at the target when the recovery runs.
+
+**Fix** The timeline marks the top of each restore. A directory that is moved out from under a mark takes it along, and leaves a trace of its own at the shards (`internal/timeline/departures.go`).
+A recovery renames it `NAME.half-done-ERA` if its shards have some of the restore and not all, unless a repeat has made it whole. The result of a rollback by name is found by its inode, as that of a clone is.
+
+**Test** `TestARecoverySetsAsideWhatWasMovedOutOfAHalfDoneRestore` in `internal/lab/sim/moved_rollback_test.go`, which fails without the fix. `TestARecoveryLeavesAloneWhatWasMovedOutWhole` covers the other side.
+
+**Cost** Such a move makes one more event, and a trace that every shard keeps for good. Each move of a directory to another parent reads the ancestors once more. Wire 5.
+
+**Attack** None by a second reader. Try crews that go back by different amounts, with a directory that has been through two restores, of which only the later is traced. Try a second loss too, after a first
+has cost the timeline its marks, or the shards the trace of a rollback that it repeated.
