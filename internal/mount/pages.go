@@ -27,8 +27,9 @@ import (
 //  1. Before an open or a lock returns, a cached read begins, or the kernel hears of a
 //     greater size, pages that are older than the file are dropped, and then the kernel's size
 //     is raised. Both are done by notifications, which it cannot discard (refresh).
-//  2. Pages are not filled short of a size that the kernel may go on believing, because it
-//     would take the rest for zeros (shortread.go).
+//  2. Pages are not filled short of a size that the kernel may have, because it would take
+//     the rest for zeros (shortread.go). The mount first lowers that size, and measures it (gauge.go).
+//     Nor is the size raised while the kernel may still be clearing pages for a smaller one (cuts.go).
 //  3. A write-back saves only what has been stored. It never lengthens the file, and puts
 //     back no byte that a write() or another client has changed since the page was read
 //     (writeback.go). So old pages may be seen until rule 1 applies, but do no harm.
@@ -36,8 +37,9 @@ import (
 //     touch. A page that is dropped while a system call is filling it loses those bytes. The
 //     kernel drops all pages when it is told a new mtime, so it is not told one (steadyMtime).
 //
-// Two things are beyond the mount. It cannot see when a thread acts on an answer, so rule 2 takes
-// that to be within wakeLimit. And the kernel drops all pages at each mmap of a direct handle.
+// Two things are beyond the mount. A thread takes a page and then looks at the size, and nothing
+// shows whether one is between the two when the size rises. And the kernel drops all pages at each
+// mmap of a direct handle.
 
 var pageSize = uint64(os.Getpagesize())
 
@@ -50,8 +52,9 @@ func (s span) wholePages() span {
 
 // access is how a handle uses the page cache.
 type access struct {
-	direct   bool   // Its reads and writes go past the cache.
-	mappable bool   // It allows a shared mapping that can be stored to.
+	direct   bool // Its reads and writes go past the cache.
+	mappable bool // It allows a shared mapping that can be stored to.
+	reads    bool
 	reader   uint32 // The process that has opened it, if it is direct and can read (growth.go).
 
 	opener, user uint32 // The process that has opened it and its user, if it is mappable (stores.go).
@@ -67,8 +70,8 @@ func (r *request) accessFor(flags uint32) access {
 		mode != syscall.O_WRONLY && !r.kernel.MapsDirectHandles() ||
 		mode != syscall.O_RDONLY && flags&syscall.O_DSYNC != 0 ||
 		mode == syscall.O_RDONLY && r.table.mayHaveStores(r.node.id)
-	how := access{direct: !cached, mappable: mode == syscall.O_RDWR}
-	if how.direct && mode != syscall.O_WRONLY {
+	how := access{direct: !cached, mappable: mode == syscall.O_RDWR, reads: mode != syscall.O_WRONLY}
+	if how.direct && how.reads {
 		how.reader = processOf(r.caller.Pid)
 	}
 	if how.mappable {
@@ -119,7 +122,7 @@ func (r *request) admit(handle uint64, flags uint32, attr client.Attr) (uint32, 
 			other.pages.order.Unlock()
 		}
 		n.pages.mirror.Renew(attr)
-		n.length.impose(r.caller.Pid, 0)
+		n.length.impose(0)
 		r.refreshTwins(attr)
 	}
 	if how.direct {
@@ -261,11 +264,13 @@ func (r *request) prepareAnswer(n *node, attr client.Attr, handle uint64) error 
 	default:
 		due = !l.reaches(attr.Size + 1) // Otherwise the size changes, and the kernel drops the pages by itself.
 	}
-	if !due {
-		return nil
+	if due {
+		if r.refresh(n, attr); r.ctx.Err() != nil {
+			return syscall.EINTR // Given an answer, the killed caller would wait for the same pages in the kernel.
+		}
 	}
-	if r.refresh(n, attr); r.ctx.Err() != nil {
-		return syscall.EINTR // Given an answer, the killed caller would wait for the same pages in the kernel.
+	if l.offer(r.caller.Pid, attr, n.pages.mayHaveAny(), handle != 0) {
+		r.void(n)
 	}
 	return nil
 }

@@ -3389,6 +3389,103 @@ func (x *NamedReply) GetMore() bool {
 	return false
 }
 
+// Releasing asks whether the shard is about to release versions that a store may hold.
+type ReleasingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Store         uint32                 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleasingRequest) Reset() {
+	*x = ReleasingRequest{}
+	mi := &file_shard_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleasingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleasingRequest) ProtoMessage() {}
+
+func (x *ReleasingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleasingRequest.ProtoReflect.Descriptor instead.
+func (*ReleasingRequest) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *ReleasingRequest) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *ReleasingRequest) GetStore() uint32 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+type ReleasingReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Soon          bool                   `protobuf:"varint,1,opt,name=soon,proto3" json:"soon,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleasingReply) Reset() {
+	*x = ReleasingReply{}
+	mi := &file_shard_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleasingReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleasingReply) ProtoMessage() {}
+
+func (x *ReleasingReply) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleasingReply.ProtoReflect.Descriptor instead.
+func (*ReleasingReply) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *ReleasingReply) GetSoon() bool {
+	if x != nil {
+		return x.Soon
+	}
+	return false
+}
+
 type ShardStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
@@ -3398,7 +3495,7 @@ type ShardStatusRequest struct {
 
 func (x *ShardStatusRequest) Reset() {
 	*x = ShardStatusRequest{}
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3410,7 +3507,7 @@ func (x *ShardStatusRequest) String() string {
 func (*ShardStatusRequest) ProtoMessage() {}
 
 func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3423,7 +3520,7 @@ func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatusRequest.ProtoReflect.Descriptor instead.
 func (*ShardStatusRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{41}
+	return file_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ShardStatusRequest) GetHeader() *Header {
@@ -3457,7 +3554,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3469,7 +3566,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3482,7 +3579,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{42}
+	return file_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ShardStatus) GetPosition() uint64 {
@@ -3581,7 +3678,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_shard_proto_msgTypes[43]
+	mi := &file_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3690,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[43]
+	mi := &file_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3703,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{43}
+	return file_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AuditRequest) GetHeader() *Header {
@@ -3628,7 +3725,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_shard_proto_msgTypes[44]
+	mi := &file_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3640,7 +3737,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[44]
+	mi := &file_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3653,7 +3750,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{44}
+	return file_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AuditReply) GetPosition() uint64 {
@@ -3697,7 +3794,7 @@ type LossRequest struct {
 
 func (x *LossRequest) Reset() {
 	*x = LossRequest{}
-	mi := &file_shard_proto_msgTypes[45]
+	mi := &file_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3709,7 +3806,7 @@ func (x *LossRequest) String() string {
 func (*LossRequest) ProtoMessage() {}
 
 func (x *LossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[45]
+	mi := &file_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3722,7 +3819,7 @@ func (x *LossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRequest.ProtoReflect.Descriptor instead.
 func (*LossRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{45}
+	return file_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LossRequest) GetHeader() *Header {
@@ -3749,7 +3846,7 @@ type LossesReply struct {
 
 func (x *LossesReply) Reset() {
 	*x = LossesReply{}
-	mi := &file_shard_proto_msgTypes[46]
+	mi := &file_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3761,7 +3858,7 @@ func (x *LossesReply) String() string {
 func (*LossesReply) ProtoMessage() {}
 
 func (x *LossesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[46]
+	mi := &file_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3774,7 +3871,7 @@ func (x *LossesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossesReply.ProtoReflect.Descriptor instead.
 func (*LossesReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{46}
+	return file_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LossesReply) GetGivenUp() bool {
@@ -3797,7 +3894,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_shard_proto_msgTypes[47]
+	mi := &file_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3809,7 +3906,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[47]
+	mi := &file_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3822,7 +3919,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{47}
+	return file_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LocateRequest) GetHeader() *Header {
@@ -3856,7 +3953,7 @@ type LocateReply struct {
 
 func (x *LocateReply) Reset() {
 	*x = LocateReply{}
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3868,7 +3965,7 @@ func (x *LocateReply) String() string {
 func (*LocateReply) ProtoMessage() {}
 
 func (x *LocateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3881,7 +3978,7 @@ func (x *LocateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply.ProtoReflect.Descriptor instead.
 func (*LocateReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{48}
+	return file_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LocateReply) GetUses() []*LocateReply_Use {
@@ -3910,7 +4007,7 @@ type CrossingsRequest struct {
 
 func (x *CrossingsRequest) Reset() {
 	*x = CrossingsRequest{}
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3922,7 +4019,7 @@ func (x *CrossingsRequest) String() string {
 func (*CrossingsRequest) ProtoMessage() {}
 
 func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3935,7 +4032,7 @@ func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsRequest.ProtoReflect.Descriptor instead.
 func (*CrossingsRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{49}
+	return file_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CrossingsRequest) GetHeader() *Header {
@@ -3963,7 +4060,7 @@ type CrossingsReply struct {
 
 func (x *CrossingsReply) Reset() {
 	*x = CrossingsReply{}
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3975,7 +4072,7 @@ func (x *CrossingsReply) String() string {
 func (*CrossingsReply) ProtoMessage() {}
 
 func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3988,7 +4085,7 @@ func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply.ProtoReflect.Descriptor instead.
 func (*CrossingsReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{50}
+	return file_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CrossingsReply) GetPosition() uint64 {
@@ -4023,7 +4120,7 @@ type ListReply_Map struct {
 
 func (x *ListReply_Map) Reset() {
 	*x = ListReply_Map{}
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4035,7 +4132,7 @@ func (x *ListReply_Map) String() string {
 func (*ListReply_Map) ProtoMessage() {}
 
 func (x *ListReply_Map) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4075,7 +4172,7 @@ type AttendReply_NewContext struct {
 
 func (x *AttendReply_NewContext) Reset() {
 	*x = AttendReply_NewContext{}
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4087,7 +4184,7 @@ func (x *AttendReply_NewContext) String() string {
 func (*AttendReply_NewContext) ProtoMessage() {}
 
 func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4127,7 +4224,7 @@ type CommitReply_Limits struct {
 
 func (x *CommitReply_Limits) Reset() {
 	*x = CommitReply_Limits{}
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4139,7 +4236,7 @@ func (x *CommitReply_Limits) String() string {
 func (*CommitReply_Limits) ProtoMessage() {}
 
 func (x *CommitReply_Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4180,7 +4277,7 @@ type Staged_Holder struct {
 
 func (x *Staged_Holder) Reset() {
 	*x = Staged_Holder{}
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4192,7 +4289,7 @@ func (x *Staged_Holder) String() string {
 func (*Staged_Holder) ProtoMessage() {}
 
 func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4246,7 +4343,7 @@ type LocateReply_Use struct {
 
 func (x *LocateReply_Use) Reset() {
 	*x = LocateReply_Use{}
-	mi := &file_shard_proto_msgTypes[55]
+	mi := &file_shard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4258,7 +4355,7 @@ func (x *LocateReply_Use) String() string {
 func (*LocateReply_Use) ProtoMessage() {}
 
 func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[55]
+	mi := &file_shard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4271,7 +4368,7 @@ func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply_Use.ProtoReflect.Descriptor instead.
 func (*LocateReply_Use) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{48, 0}
+	return file_shard_proto_rawDescGZIP(), []int{50, 0}
 }
 
 func (x *LocateReply_Use) GetSnapshot() uint64 {
@@ -4341,7 +4438,7 @@ type CrossingsReply_Crossing struct {
 
 func (x *CrossingsReply_Crossing) Reset() {
 	*x = CrossingsReply_Crossing{}
-	mi := &file_shard_proto_msgTypes[56]
+	mi := &file_shard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4353,7 +4450,7 @@ func (x *CrossingsReply_Crossing) String() string {
 func (*CrossingsReply_Crossing) ProtoMessage() {}
 
 func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[56]
+	mi := &file_shard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4366,7 +4463,7 @@ func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply_Crossing.ProtoReflect.Descriptor instead.
 func (*CrossingsReply_Crossing) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{50, 0}
+	return file_shard_proto_rawDescGZIP(), []int{52, 0}
 }
 
 func (x *CrossingsReply_Crossing) GetDir() uint64 {
@@ -4685,7 +4782,12 @@ const file_shard_proto_rawDesc = "" +
 	"NamedReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12,\n" +
 	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"=\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"Q\n" +
+	"\x10ReleasingRequest\x12'\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x14\n" +
+	"\x05store\x18\x02 \x01(\rR\x05store\"$\n" +
+	"\x0eReleasingReply\x12\x12\n" +
+	"\x04soon\x18\x01 \x01(\bR\x04soon\"=\n" +
 	"\x12ShardStatusRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\x96\x03\n" +
 	"\vShardStatus\x12\x1a\n" +
@@ -4761,7 +4863,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_shard_proto_goTypes = []any{
 	(Lock_Kind)(0),                  // 0: realmfs.Lock.Kind
 	(JudgeReply_Verdict)(0),         // 1: realmfs.JudgeReply.Verdict
@@ -4806,80 +4908,82 @@ var file_shard_proto_goTypes = []any{
 	(*JudgeReply)(nil),              // 40: realmfs.JudgeReply
 	(*NamedRequest)(nil),            // 41: realmfs.NamedRequest
 	(*NamedReply)(nil),              // 42: realmfs.NamedReply
-	(*ShardStatusRequest)(nil),      // 43: realmfs.ShardStatusRequest
-	(*ShardStatus)(nil),             // 44: realmfs.ShardStatus
-	(*AuditRequest)(nil),            // 45: realmfs.AuditRequest
-	(*AuditReply)(nil),              // 46: realmfs.AuditReply
-	(*LossRequest)(nil),             // 47: realmfs.LossRequest
-	(*LossesReply)(nil),             // 48: realmfs.LossesReply
-	(*LocateRequest)(nil),           // 49: realmfs.LocateRequest
-	(*LocateReply)(nil),             // 50: realmfs.LocateReply
-	(*CrossingsRequest)(nil),        // 51: realmfs.CrossingsRequest
-	(*CrossingsReply)(nil),          // 52: realmfs.CrossingsReply
-	(*ListReply_Map)(nil),           // 53: realmfs.ListReply.Map
-	(*AttendReply_NewContext)(nil),  // 54: realmfs.AttendReply.NewContext
-	(*CommitReply_Limits)(nil),      // 55: realmfs.CommitReply.Limits
-	(*Staged_Holder)(nil),           // 56: realmfs.Staged.Holder
-	(*LocateReply_Use)(nil),         // 57: realmfs.LocateReply.Use
-	(*CrossingsReply_Crossing)(nil), // 58: realmfs.CrossingsReply.Crossing
-	(*LogPoint)(nil),                // 59: realmfs.LogPoint
-	(*Place)(nil),                   // 60: realmfs.Place
-	(*Entry)(nil),                   // 61: realmfs.Entry
-	(*Inode)(nil),                   // 62: realmfs.Inode
-	(*Object)(nil),                  // 63: realmfs.Object
-	(*Holder)(nil),                  // 64: realmfs.Holder
-	(*Snapshot)(nil),                // 65: realmfs.Snapshot
-	(*Context)(nil),                 // 66: realmfs.Context
-	(*Quota)(nil),                   // 67: realmfs.Quota
-	(*Xattr)(nil),                   // 68: realmfs.Xattr
-	(*Version)(nil),                 // 69: realmfs.Version
+	(*ReleasingRequest)(nil),        // 43: realmfs.ReleasingRequest
+	(*ReleasingReply)(nil),          // 44: realmfs.ReleasingReply
+	(*ShardStatusRequest)(nil),      // 45: realmfs.ShardStatusRequest
+	(*ShardStatus)(nil),             // 46: realmfs.ShardStatus
+	(*AuditRequest)(nil),            // 47: realmfs.AuditRequest
+	(*AuditReply)(nil),              // 48: realmfs.AuditReply
+	(*LossRequest)(nil),             // 49: realmfs.LossRequest
+	(*LossesReply)(nil),             // 50: realmfs.LossesReply
+	(*LocateRequest)(nil),           // 51: realmfs.LocateRequest
+	(*LocateReply)(nil),             // 52: realmfs.LocateReply
+	(*CrossingsRequest)(nil),        // 53: realmfs.CrossingsRequest
+	(*CrossingsReply)(nil),          // 54: realmfs.CrossingsReply
+	(*ListReply_Map)(nil),           // 55: realmfs.ListReply.Map
+	(*AttendReply_NewContext)(nil),  // 56: realmfs.AttendReply.NewContext
+	(*CommitReply_Limits)(nil),      // 57: realmfs.CommitReply.Limits
+	(*Staged_Holder)(nil),           // 58: realmfs.Staged.Holder
+	(*LocateReply_Use)(nil),         // 59: realmfs.LocateReply.Use
+	(*CrossingsReply_Crossing)(nil), // 60: realmfs.CrossingsReply.Crossing
+	(*LogPoint)(nil),                // 61: realmfs.LogPoint
+	(*Place)(nil),                   // 62: realmfs.Place
+	(*Entry)(nil),                   // 63: realmfs.Entry
+	(*Inode)(nil),                   // 64: realmfs.Inode
+	(*Object)(nil),                  // 65: realmfs.Object
+	(*Holder)(nil),                  // 66: realmfs.Holder
+	(*Snapshot)(nil),                // 67: realmfs.Snapshot
+	(*Context)(nil),                 // 68: realmfs.Context
+	(*Quota)(nil),                   // 69: realmfs.Quota
+	(*Xattr)(nil),                   // 70: realmfs.Xattr
+	(*Version)(nil),                 // 71: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
 	3,  // 0: realmfs.Header.leases:type_name -> realmfs.LeaseClaim
-	59, // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
+	61, // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
 	2,  // 2: realmfs.RenewRequest.header:type_name -> realmfs.Header
 	4,  // 3: realmfs.RenewReply.leases:type_name -> realmfs.Leases
 	2,  // 4: realmfs.LookupRequest.header:type_name -> realmfs.Header
-	60, // 5: realmfs.LookupRequest.place:type_name -> realmfs.Place
-	61, // 6: realmfs.LookupReply.entry:type_name -> realmfs.Entry
-	62, // 7: realmfs.LookupReply.inode:type_name -> realmfs.Inode
-	63, // 8: realmfs.LookupReply.objects:type_name -> realmfs.Object
+	62, // 5: realmfs.LookupRequest.place:type_name -> realmfs.Place
+	63, // 6: realmfs.LookupReply.entry:type_name -> realmfs.Entry
+	64, // 7: realmfs.LookupReply.inode:type_name -> realmfs.Inode
+	65, // 8: realmfs.LookupReply.objects:type_name -> realmfs.Object
 	4,  // 9: realmfs.LookupReply.leases:type_name -> realmfs.Leases
-	62, // 10: realmfs.LookupReply.dir:type_name -> realmfs.Inode
+	64, // 10: realmfs.LookupReply.dir:type_name -> realmfs.Inode
 	12, // 11: realmfs.LookupReply.listings:type_name -> realmfs.ListReply
-	59, // 12: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
+	61, // 12: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
 	2,  // 13: realmfs.StatRequest.header:type_name -> realmfs.Header
-	62, // 14: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	63, // 15: realmfs.StatReply.objects:type_name -> realmfs.Object
+	64, // 14: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	65, // 15: realmfs.StatReply.objects:type_name -> realmfs.Object
 	4,  // 16: realmfs.StatReply.leases:type_name -> realmfs.Leases
 	12, // 17: realmfs.StatReply.listings:type_name -> realmfs.ListReply
-	59, // 18: realmfs.StatReply.point:type_name -> realmfs.LogPoint
+	61, // 18: realmfs.StatReply.point:type_name -> realmfs.LogPoint
 	2,  // 19: realmfs.ListRequest.header:type_name -> realmfs.Header
-	61, // 20: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	62, // 21: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	62, // 22: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	63, // 20: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	64, // 21: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	64, // 22: realmfs.ListReply.dir:type_name -> realmfs.Inode
 	4,  // 23: realmfs.ListReply.leases:type_name -> realmfs.Leases
-	53, // 24: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
-	59, // 25: realmfs.ListReply.point:type_name -> realmfs.LogPoint
+	55, // 24: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
+	61, // 25: realmfs.ListReply.point:type_name -> realmfs.LogPoint
 	2,  // 26: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	64, // 27: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
-	65, // 28: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	66, // 27: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
+	67, // 28: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
 	2,  // 29: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	62, // 30: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	63, // 31: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	66, // 32: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	67, // 33: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
-	59, // 34: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
+	64, // 30: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	65, // 31: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	68, // 32: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	69, // 33: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	61, // 34: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
 	2,  // 35: realmfs.AttendRequest.header:type_name -> realmfs.Header
 	2,  // 36: realmfs.FinishedRequest.header:type_name -> realmfs.Header
 	19, // 37: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
 	4,  // 38: realmfs.AttendReply.leases:type_name -> realmfs.Leases
-	54, // 39: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	56, // 39: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
 	2,  // 40: realmfs.CommitRequest.header:type_name -> realmfs.Header
 	24, // 41: realmfs.CommitRequest.steps:type_name -> realmfs.Step
 	25, // 42: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	55, // 43: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
-	59, // 44: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
+	57, // 43: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
+	61, // 44: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
 	26, // 45: realmfs.Step.changes:type_name -> realmfs.Changes
 	30, // 46: realmfs.Step.make:type_name -> realmfs.Make
 	31, // 47: realmfs.Step.link:type_name -> realmfs.Link
@@ -4888,50 +4992,51 @@ var file_shard_proto_depIdxs = []int32{
 	35, // 50: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
 	36, // 51: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
 	38, // 52: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	62, // 53: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	64, // 53: realmfs.Outcome.inodes:type_name -> realmfs.Inode
 	37, // 54: realmfs.Outcome.conflict:type_name -> realmfs.Lock
 	27, // 55: realmfs.Changes.files:type_name -> realmfs.FileChange
 	16, // 56: realmfs.Changes.claims:type_name -> realmfs.Claims
 	29, // 57: realmfs.FileChange.objects:type_name -> realmfs.Staged
 	28, // 58: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
-	63, // 59: realmfs.Staged.object:type_name -> realmfs.Object
-	56, // 60: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	60, // 61: realmfs.Make.place:type_name -> realmfs.Place
-	60, // 62: realmfs.Link.place:type_name -> realmfs.Place
-	60, // 63: realmfs.Remove.place:type_name -> realmfs.Place
+	65, // 59: realmfs.Staged.object:type_name -> realmfs.Object
+	58, // 60: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	62, // 61: realmfs.Make.place:type_name -> realmfs.Place
+	62, // 62: realmfs.Link.place:type_name -> realmfs.Place
+	62, // 63: realmfs.Remove.place:type_name -> realmfs.Place
 	32, // 64: realmfs.Remove.remover:type_name -> realmfs.Remover
-	60, // 65: realmfs.Rename.from:type_name -> realmfs.Place
-	60, // 66: realmfs.Rename.to:type_name -> realmfs.Place
+	62, // 65: realmfs.Rename.from:type_name -> realmfs.Place
+	62, // 66: realmfs.Rename.to:type_name -> realmfs.Place
 	32, // 67: realmfs.Rename.remover:type_name -> realmfs.Remover
 	28, // 68: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	68, // 69: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	70, // 69: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
 	0,  // 70: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
 	37, // 71: realmfs.SetLock.lock:type_name -> realmfs.Lock
 	2,  // 72: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	69, // 73: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	71, // 73: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
 	1,  // 74: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	59, // 75: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
+	61, // 75: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
 	2,  // 76: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	69, // 77: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	69, // 78: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	2,  // 79: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	2,  // 80: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	2,  // 81: realmfs.LossRequest.header:type_name -> realmfs.Header
-	69, // 82: realmfs.LossRequest.versions:type_name -> realmfs.Version
-	2,  // 83: realmfs.LocateRequest.header:type_name -> realmfs.Header
-	69, // 84: realmfs.LocateRequest.versions:type_name -> realmfs.Version
-	57, // 85: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
-	2,  // 86: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	58, // 87: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	63, // 88: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
-	66, // 89: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	67, // 90: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	61, // 91: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
-	92, // [92:92] is the sub-list for method output_type
-	92, // [92:92] is the sub-list for method input_type
-	92, // [92:92] is the sub-list for extension type_name
-	92, // [92:92] is the sub-list for extension extendee
-	0,  // [0:92] is the sub-list for field type_name
+	71, // 77: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	71, // 78: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	2,  // 79: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
+	2,  // 80: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	2,  // 81: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	2,  // 82: realmfs.LossRequest.header:type_name -> realmfs.Header
+	71, // 83: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	2,  // 84: realmfs.LocateRequest.header:type_name -> realmfs.Header
+	71, // 85: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	59, // 86: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	2,  // 87: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	60, // 88: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	65, // 89: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
+	68, // 90: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	69, // 91: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	63, // 92: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	93, // [93:93] is the sub-list for method output_type
+	93, // [93:93] is the sub-list for method input_type
+	93, // [93:93] is the sub-list for extension type_name
+	93, // [93:93] is the sub-list for extension extendee
+	0,  // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -4958,7 +5063,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   57,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
