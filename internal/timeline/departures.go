@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -57,8 +58,17 @@ func (u update) traceDeparture(ino, parent uint64) {
 
 // departedHalfDone reports whether a directory that has left a restore's tree may have some of it, and not all.
 func departedHalfDone(trace *pb.RestoreTrace, job *pb.Restore, standings []*pb.ShardStanding) bool {
-	if job.Undo == nil {
-		return lacksPart(job.Number, trace.Shards, standings)
+	if !lacksPart(job.Number, trace.Shards, standings) {
+		return false
+	} else if job.Undo == nil || isTorn(job, trace.Shards, standings) {
+		return true
 	}
-	return isTorn(job, trace.Shards, standings)
+	// All have lost this rollback. If they went back by different amounts, some may still have an earlier one.
+	intact := map[uint64]bool{}
+	for i, shard := range standings {
+		if slices.Contains(trace.Shards, uint32(i+1)) {
+			intact[shard.GetIntact()] = true
+		}
+	}
+	return len(intact) > 1
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
 )
 
 // onThreeCrews has one shard on each crew. Directories are dealt out to them in turn, so
@@ -93,5 +94,24 @@ func TestARecoveryLeavesAloneWhatWasMovedOutWhole(t *testing.T) {
 		if recovery.StoppedRestores != 1 {
 			t.Errorf("status lists %+v", recovery.Stopped)
 		}
+	})
+}
+
+// Both crews of the shot lose the second rollback, which alone is traced. Only one loses the first.
+func TestARecoverySetsAsideWhatWasMovedOutOfAnEarlierHalfDoneRollback(t *testing.T) {
+	onThreeCrews(t, 2, func(ctx context.Context, c *Cluster, must func(error), render *client.Client) {
+		show, good, crew := showWithShot(ctx, render, must)
+		shot, err := render.FS().Resolve(ctx, "/show/shot")
+		must(err)
+		older := c.backUp(crew)
+		_, err = render.Rollback(ctx, client.Place{Dir: show}, good, client.RestoreOptions{})
+		must(err)
+		old := c.backUp(int(realm.Ino(shot.Ino).Shard()) % 3)
+		_, err = render.Rollback(ctx, client.Place{Dir: show}, good, client.RestoreOptions{})
+		must(errors.Join(err, render.FS().Rename(ctx, "/show/shot", "/final", 0)))
+		c.dropCalls(wire.Standing.ID) // One recovery is to deal with both.
+		must(errors.Join(old.restore(ctx), older.restore(ctx)))
+		c.Net.SetHook(nil)
+		expectSetAside(ctx, c, must, "/final")
 	})
 }
