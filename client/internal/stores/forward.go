@@ -226,7 +226,11 @@ func (s *sending) outranForwarder() bool {
 func (s *sending) deliver(ctx context.Context, store uint32, address string) (*pb.WriteReply, error) {
 	p, f := s.pool, s.forwarding
 	write := func(ctx context.Context, request *pb.WriteRequest, bulk [][]byte) (*pb.WriteReply, error) {
+		began := time.Now()
 		reply, _, err := wire.Write.CallBulk(ctx, p.node, address, request, bulk)
+		if err == nil {
+			s.ample.CompareAndSwap(nil, new(began.Add(outpacedBy*time.Since(began))))
+		}
 		// An answer after the quorum may come from a store that is about to stall again.
 		if err == nil && f != nil && f.open.Err() == nil {
 			p.noteAnswer(store)

@@ -198,6 +198,17 @@ func (p *Pool) working(v *view, store uint32, now time.Time) bool {
 	return !v.Store(store).GetDown() && !now.Before(p.suspects[store])
 }
 
+// canDoWithout reports whether some group could take a write without these stores.
+func (p *Pool) canDoWithout(stores []uint32) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	v, now := p.current.Load(), time.Now()
+	useless := func(store uint32) bool { return slices.Contains(stores, store) || !p.working(v, store, now) }
+	return slices.ContainsFunc(v.ranked, func(group *pb.Group) bool {
+		return v.hasRoom(group) && len(slices.DeleteFunc(slices.Clone(group.Members), useless)) >= placement.Quorum
+	})
+}
+
 // choose returns the group for a write, or nil if the map has none. The base's
 // group wins unless another is fitter; if the base would have to be read to
 // move, it wins whenever it can take the write.

@@ -28,6 +28,8 @@ const (
 	// that time. A write that was lost in a partition must be sent again soon after
 	// it ends, or a recall of the lease could fence the client meanwhile.
 	probeLimit = 2 * time.Second
+	// Once one member has a write, time in line counts again for those that take outpacedBy times as long.
+	outpacedBy = 4
 
 	// RoomPatience is how long a write that was accepted waits for room on some store.
 	// Nothing in the log may overtake it, not even the deletion that would make room,
@@ -294,6 +296,8 @@ type sending struct {
 	silent  []uint32 // Who has yet to answer.
 	acks    int
 	lingers bool // It has run out of patience, and its calls go on: see race.
+	// ample is when the other members have had ample time, going by the first to acknowledge.
+	ample atomic.Pointer[time.Time]
 }
 
 type answer struct {
@@ -402,7 +406,7 @@ func (s *sending) quorum(ctx context.Context, patience time.Duration) error {
 				failure = a.err
 			}
 		case <-timer.C:
-			if grace := s.transfer.Grace(patience); grace > 0 {
+			if grace := s.transfer.Grace(patience); grace > 0 && !s.isOutpaced() {
 				timer.Reset(grace)
 				continue
 			}
@@ -420,6 +424,13 @@ func (s *sending) quorum(ctx context.Context, patience time.Duration) error {
 		}
 	}
 	return nil
+}
+
+// isOutpaced reports whether the write should move although its bytes do. One member
+// has shown that this client's own link is faster, and another group can do without the rest.
+func (s *sending) isOutpaced() bool {
+	ample := s.ample.Load()
+	return ample != nil && time.Now().After(*ample) && s.pool.canDoWithout(s.silent)
 }
 
 // finishLater lets the last store go on receiving, if the budget allows.

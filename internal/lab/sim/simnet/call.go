@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/credential"
@@ -148,7 +149,7 @@ func (node *Node) awaitSilence(ctx context.Context) error {
 // caller has stopped waiting.
 func (node *Node) exchange(caller context.Context, call Call, fate Fate, gone <-chan struct{}) outcome {
 	n := node.net
-	if !n.squeeze(caller, call, call.From, call.To, call.Request.Bulk...) {
+	if !n.squeeze(caller, call, call.From, call.To, len(call.Request.Message)+len(slices.Concat(call.Request.Bulk...))) {
 		return outcome{err: errSilence}
 	}
 	if fate.DropRequest || !n.leave(node) || !n.pass(fate.HoldRequest) || !n.travel(call.From, call.To) {
@@ -173,7 +174,7 @@ func (node *Node) exchange(caller context.Context, call Call, fate Fate, gone <-
 	if err == nil && !n.leave(server) {
 		err = n.absence(server)
 	}
-	if fate.DropReply || !n.squeeze(caller, call, call.To, call.From, reply.Bulk) || !n.pass(fate.HoldReply) || !n.travel(call.To, call.From) {
+	if fate.DropReply || !n.squeeze(caller, call, call.To, call.From, len(reply.Message)+len(reply.Bulk)) || !n.pass(fate.HoldReply) || !n.travel(call.To, call.From) {
 		return outcome{err: errSilence}
 	}
 	return outcome{reply, err}

@@ -2,7 +2,6 @@ package simnet
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 // packetBytes is how much one connection sends before the next has its share of a slow link.
 const packetBytes = 4 << 10
 
-// Throttle puts a node behind a link that carries so many bytes of file data a second, in each
+// Throttle puts a node behind a link that carries so many bytes of the bulk lane a second, in each
 // direction. As over sockets, the frames between two nodes wait for each other, one that has begun
 // is sent whole, and a call in line tells its wire.Line. It returns a count of the bytes carried.
 func (n *Net) Throttle(name string, bytesPerSecond int) (carried func() int) {
@@ -79,7 +78,7 @@ func (f *frame) Moved() time.Time {
 
 // squeeze takes a frame of the bulk lane through a throttle, if there is one. It
 // returns false if the caller's context has ended before the frame's turn.
-func (n *Net) squeeze(ctx context.Context, call Call, from, to string, bulk ...[]byte) bool {
+func (n *Net) squeeze(ctx context.Context, call Call, from, to string, bytes int) bool {
 	q := n.queueFor(from, to)
 	if q == nil || call.Request.Lane != wire.Bulk {
 		return true
@@ -93,7 +92,7 @@ func (n *Net) squeeze(ctx context.Context, call Call, from, to string, bulk ...[
 	case <-ctx.Done():
 		return false
 	}
-	for bytes := len(slices.Concat(bulk...)); bytes > 0 && n.open.Err() == nil; bytes -= packetBytes {
+	for ; bytes > 0 && n.open.Err() == nil; bytes -= packetBytes {
 		packet := min(bytes, packetBytes)
 		q.wire <- struct{}{}
 		_ = wire.Sleep(n.open, time.Duration(packet)*time.Second/time.Duration(q.rate))
