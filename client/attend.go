@@ -113,11 +113,14 @@ func (c *Client) report(s *session, shard realm.Shard, flushed uint64) *pb.Atten
 	if request.Leaving {
 		c.meta.EndTerm(shard)
 	}
+	owes := false
 	for ino, n := range interest.inodes {
 		if request.Open = append(request.Open, ino); n.unfinished || n.lease.state != unleased {
 			request.Unfinished = append(request.Unfinished, ino)
 		}
+		owes = owes || n.lease.state == releasing
 	}
+	request.Sending = owes && c.stores.Sending()
 	for pin := range interest.pins {
 		request.UnpinBelow = min(request.UnpinBelow, pin)
 	}

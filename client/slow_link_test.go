@@ -2,9 +2,12 @@ package client_test
 
 import (
 	"fmt"
+	"os"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/realmfs/realmfs/internal/lab/sim"
 )
 
 // atLinkSpeed fails unless a job on client a takes less than twice as long as its bytes do. The first few may travel thrice.
@@ -58,5 +61,52 @@ func TestOneStoreOnASlowLinkDelaysNeitherWritesNorReads(t *testing.T) {
 		if took := time.Since(began); took > 2*time.Second {
 			w.t.Errorf("they took %v, and the slow store needs 4 s for one object", took)
 		}
+	})
+}
+
+// A group that has lost one store needs its slow one, but the write does not need that group.
+func TestAWriteLeavesAGroupWhoseQuorumNeedsASlowStore(t *testing.T) {
+	for name, afflict := range map[string]func(*world){
+		"beside a dead one": func(w *world) { w.Stores[1].Kill() },
+		"beside a slow one": func(w *world) { w.Net.Throttle(w.Stores[1].Name, mib/256) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWith(t, sim.Options{Stores: 4}, func(w *world) {
+				w.Net.Throttle(w.Stores[0].Name, mib/256)
+				afflict(w)
+				data, began := noise(1, 16*mib), time.Now()
+				w.save(w.a, "frame", data)
+				w.holds(w.b, "frame", data)
+				w.t.Log(time.Since(began))
+				if took := time.Since(began); took > 20*time.Second {
+					w.t.Errorf("they took %v, and the slow store needs 256 s for one object", took)
+				}
+			})
+		})
+	}
+}
+
+func TestAWriteWaitsForASlowStoreThatEveryGroupNeeds(t *testing.T) {
+	runWith(t, sim.Options{Stores: 3}, func(w *world) {
+		w.Stores[1].Kill()
+		w.Net.Throttle(w.Stores[0].Name, mib/64)
+		data := noise(1, mib)
+		w.save(w.a, "frame", data)
+		w.holds(w.b, "frame", data)
+	})
+}
+
+// The lease goes back only after all that was written before, which here takes over a minute.
+func TestAClientThatIsSendingOverASlowLinkIsNotFencedByARecall(t *testing.T) {
+	run(t, func(w *world) {
+		w.save(w.a, "log", nil)
+		w.ok(second(w.open(w.a, "log", os.O_RDWR).WriteAt(w.ctx, []byte("a"), 0)))
+		w.Net.Throttle("a", mib/8)
+		frame, saved := noise(1, 10*mib), make(chan error, 1)
+		go func() { saved <- w.a.FS().WriteFile(w.ctx, "frame", frame) }()
+		time.Sleep(time.Second)
+		w.save(w.b, "log", []byte("b"))
+		w.ok(<-saved)
+		w.holds(w.b, "frame", frame)
 	})
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -32,6 +31,7 @@ import (
 const (
 	inheritedDir = "inherited"
 
+	// pieceTimeout counts only silence, since a slow link may need longer for one piece.
 	pieceTimeout = 10 * time.Second
 	// copyAgainAfter keeps the copy recent while the seat cannot move yet.
 	copyAgainAfter = 10 * time.Second
@@ -147,7 +147,7 @@ func (h *Host) fetchLegacy(seat *pb.Seat) (*pb.MetaIdentity, error) {
 }
 
 func (h *Host) listLegacy(source string, tenure uint64) (*pb.Legacy, error) {
-	ctx, cancel := context.WithTimeout(h.life, pieceTimeout)
+	ctx, cancel := wire.WithSilenceLimit(h.life, pieceTimeout)
 	defer cancel()
 	legacy, err := askLegacy.Call(ctx, h.config.Node, source, &pb.LegacyRequest{Roster: h.Roster(), Tenure: tenure})
 	if err == nil && slices.ContainsFunc(legacy.Files, func(f *pb.Legacy_File) bool { return !isSeatFile(f.Name) }) {
@@ -205,7 +205,7 @@ func (h *Host) copyFile(source string, request *pb.LegacyPieceRequest, size int6
 		n, _ := file.ReadAt(held, request.Offset) // What cannot be read differs.
 		sum := sha256.Sum256(held[:n])
 		request.Length, request.Held = uint32(len(held)), sum[:]
-		ctx, cancel := context.WithTimeout(h.life, pieceTimeout)
+		ctx, cancel := wire.WithSilenceLimit(h.life, pieceTimeout)
 		piece, err := askPiece.Call(ctx, h.config.Node, source, request)
 		if cancel(); err != nil {
 			return fmt.Errorf("%w: %w", errSource, err)

@@ -31,7 +31,7 @@ const (
 	chunkBytes    = 1 << 20
 	maxTableBytes = 64 << 20
 	chunkAttempts = 4
-	// chunkTimeout is for a first attempt, and doubles with each.
+	// chunkTimeout is for a first attempt, and doubles with each. Time in line does not count.
 	chunkTimeout = 2 * time.Second
 )
 
@@ -102,7 +102,7 @@ func (g *Group) sendState(ctx context.Context, address string, term uint64) (err
 func (h *Host) deliverChunk(ctx context.Context, address string, chunk *pb.StateChunk) (err error) {
 	var backoff wire.Backoff
 	for n := range chunkAttempts {
-		attempt, cancel := context.WithTimeout(ctx, chunkTimeout<<n)
+		attempt, cancel := wire.WithSilenceLimit(ctx, chunkTimeout<<n)
 		_, err = sendChunk.Call(attempt, h.config.Node, address, chunk)
 		cancel()
 		if !wire.Is(err, pb.Failure_UNAVAILABLE) || backoff.Wait(ctx) != nil {

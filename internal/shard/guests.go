@@ -18,6 +18,8 @@ const (
 	idleLimit = wire.FenceAfter + wire.LongPoll + time.Second
 	// recallLimit has a second's slack for a client that wakes just in time.
 	recallLimit = wire.FenceAfter + time.Second
+	// sendingLimit is how long a holder's word counts that its link is to blame. It lets 64 MiB through at 40 KiB/s.
+	sendingLimit = 30 * time.Minute
 
 	// A snapshot's context reaches all of its writers within 0.7 s.
 	minPushes     = 8
@@ -46,6 +48,7 @@ type guest struct {
 	floor   uint64               // Its highest UnpinBelow. Whatever is below that comes late.
 	unheard bool                 // It may have opened files under an earlier leader.
 	silent  int                  // Ticks since it last attended or pinned.
+	sending bool                 // See pb.AttendRequest.
 
 	contexts map[realm.Ino]*pb.Context
 	flush    uint64 // Asked of it,
@@ -58,6 +61,7 @@ type guest struct {
 type recall struct {
 	holder realm.Session
 	ticks  int
+	spared int // Ticks that have not counted, since the holder was sending.
 }
 
 // newGuests starts from nothing, so no orphan goes until every session has said
@@ -325,7 +329,7 @@ func (g *guests) attend(ctx context.Context, request *pb.AttendRequest, pinned f
 
 func (g *guests) report(s *guest, request *pb.AttendRequest) {
 	g.heard(s)
-	s.silent, s.floor = 0, request.UnpinBelow
+	s.silent, s.floor, s.sending = 0, request.UnpinBelow, request.Sending
 	if request.Flushed <= s.flush {
 		s.flushed = max(s.flushed, request.Flushed)
 	}
@@ -374,7 +378,7 @@ func (g *guests) flush(ctx context.Context, ids []realm.Session) error {
 }
 
 // tend counts a tick, and returns the sessions that have ignored a recall for too long.
-// An outage excuses all, and a missing store those that attend.
+// An outage excuses all, and a missing store those that attend. Time on a slow link does not count.
 func (g *guests) tend(m *Machine, outage, degraded func() bool) (overdue []realm.Session) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -396,10 +400,16 @@ func (g *guests) tend(m *Machine, outage, degraded func() bool) (overdue []realm
 	hindered := len(g.recalls) > 0 && degraded()
 	for ino, recall := range g.recalls {
 		holder := g.sessions[recall.holder]
-		switch recall.ticks++; {
+		attends := holder != nil && holder.silent <= ticksIn(wire.LongPoll+time.Second)
+		if attends && holder.sending && recall.spared < ticksIn(sendingLimit) {
+			recall.spared++
+		} else {
+			recall.ticks++
+		}
+		switch {
 		case m.leases[ino].session != recall.holder:
 			delete(g.recalls, ino)
-		case excused, hindered && holder != nil && holder.silent <= ticksIn(wire.LongPoll+time.Second):
+		case excused, hindered && attends:
 			recall.ticks = 0
 		case recall.ticks > ticksIn(recallLimit):
 			overdue = append(overdue, recall.holder)

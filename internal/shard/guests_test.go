@@ -2,8 +2,10 @@ package shard
 
 import (
 	"testing"
+	"time"
 
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -34,6 +36,28 @@ func TestAMissingStoreExcusesOnlyAHolderThatAttends(t *testing.T) {
 		}
 		if fenced != c.fenced {
 			t.Errorf("%+v: fenced is %v", c, fenced)
+		}
+	}
+}
+
+func TestASlowLinkSparesOnlyAHolderThatAttendsAndNotForEver(t *testing.T) {
+	for _, c := range []struct{ attendsFor, fencedBy time.Duration }{
+		{0, recallLimit + 2*wire.LongPoll}, {2 * sendingLimit, sendingLimit + recallLimit + time.Second},
+	} {
+		w := newWorld(t)
+		w.writing("f")
+		m, never := w.shards[1], func() bool { return false }
+		g := newGuests(m)
+		g.recall(w.ino("f"), realm.Session(w.session))
+		ticks := 0
+		for overdue := false; !overdue && ticks <= ticksIn(c.fencedBy); ticks++ {
+			if ticks <= ticksIn(c.attendsFor) {
+				g.attend(t.Context(), &pb.AttendRequest{Header: &pb.Header{Session: w.session}, Leaving: true, Sending: true}, func() {})
+			}
+			overdue = len(g.tend(m, never, never)) > 0
+		}
+		if ticks > ticksIn(c.fencedBy) || ticks < ticksIn(c.fencedBy-2*time.Second) {
+			t.Errorf("%+v: it took %d ticks, want nearly %d", c, ticks, ticksIn(c.fencedBy))
 		}
 	}
 }

@@ -87,6 +87,9 @@ func (l *Line) look() time.Time {
 	return l.moved
 }
 
+// MovedWithin reports whether a call has moved so lately.
+func (l *Line) MovedWithin(d time.Duration) bool { return time.Since(l.look()) < d }
+
 // Grace returns how long to wait before asking again, or 0 if no call has moved within the limit.
 func (l *Line) Grace(limit time.Duration) time.Duration {
 	moved := l.look()

@@ -56,6 +56,7 @@ type Pool struct {
 	forwardAbove  int
 	current       atomic.Pointer[view]
 	reads, writes wire.Flow
+	staging       wire.Line // It follows the calls of all writes.
 
 	mu        sync.Mutex
 	suspects  map[uint32]time.Time // Until when.

@@ -100,13 +100,16 @@ func (s *Staged) Record() *pb.Staged {
 func (p *Pool) Stage(ctx context.Context, numbers *Numbers, w Write) (*Staged, error) {
 	var r race
 	defer r.end()
-	staged, err := p.persist(ctx, numbers, w, &r)
+	staged, err := p.persist(p.staging.Follow(ctx), numbers, w, &r)
 	// A winner ends the later attempts, with whatever error they had come to.
 	if late := r.winner.Load(); err != nil && late != nil {
 		return late, nil
 	}
 	return staged, err
 }
+
+// Sending reports whether a write is in line on a link that is carrying it, or what it waits behind.
+func (p *Pool) Sending() bool { return p.staging.MovedWithin(wire.LongPoll) }
 
 func (p *Pool) persist(ctx context.Context, numbers *Numbers, w Write, r *race) (*Staged, error) {
 	patience := minPatience + 4*p.typical(&p.writeTime)

@@ -1447,9 +1447,11 @@ type AttendRequest struct {
 	Flushed    uint64   `protobuf:"varint,4,opt,name=flushed,proto3" json:"flushed,omitempty"` // The last AttendReply.flush that has been carried out.
 	Leaving    bool     `protobuf:"varint,5,opt,name=leaving,proto3" json:"leaving,omitempty"` // Answer at once: nothing is left to attend to.
 	// Of its marks numbered up to `marked`, the session stands by those on these files.
-	Unfinished    []uint64 `protobuf:"varint,70,rep,packed,name=unfinished,proto3" json:"unfinished,omitempty"`
-	Marked        uint64   `protobuf:"varint,71,opt,name=marked,proto3" json:"marked,omitempty"`
-	Voided        uint64   `protobuf:"varint,72,opt,name=voided,proto3" json:"voided,omitempty"` // The last AttendReply.voided.
+	Unfinished []uint64 `protobuf:"varint,70,rep,packed,name=unfinished,proto3" json:"unfinished,omitempty"`
+	Marked     uint64   `protobuf:"varint,71,opt,name=marked,proto3" json:"marked,omitempty"`
+	Voided     uint64   `protobuf:"varint,72,opt,name=voided,proto3" json:"voided,omitempty"` // The last AttendReply.voided.
+	// It is giving a lease back, behind writes that are on their way over a slow link.
+	Sending       bool `protobuf:"varint,90,opt,name=sending,proto3" json:"sending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1538,6 +1540,13 @@ func (x *AttendRequest) GetVoided() uint64 {
 		return x.Voided
 	}
 	return 0
+}
+
+func (x *AttendRequest) GetSending() bool {
+	if x != nil {
+		return x.Sending
+	}
+	return false
 }
 
 // Mark says that a session has a file open for writing. See Changes.unfinished.
@@ -4503,7 +4512,7 @@ const file_shard_proto_rawDesc = "" +
 	"\acontext\x18\x04 \x01(\v2\x10.realmfs.ContextR\acontext\x12\x16\n" +
 	"\x06wanted\x18\x05 \x01(\bR\x06wanted\x12&\n" +
 	"\x06quotas\x18P \x03(\v2\x0e.realmfs.QuotaR\x06quotas\x12(\n" +
-	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xf1\x01\n" +
+	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"\x8b\x02\n" +
 	"\rAttendRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x12\n" +
 	"\x04open\x18\x02 \x03(\x04R\x04open\x12\x1f\n" +
@@ -4515,7 +4524,8 @@ const file_shard_proto_rawDesc = "" +
 	"unfinished\x18F \x03(\x04R\n" +
 	"unfinished\x12\x16\n" +
 	"\x06marked\x18G \x01(\x04R\x06marked\x12\x16\n" +
-	"\x06voided\x18H \x01(\x04R\x06voided\"J\n" +
+	"\x06voided\x18H \x01(\x04R\x06voided\x12\x18\n" +
+	"\asending\x18Z \x01(\bR\asending\"J\n" +
 	"\x04Mark\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x16\n" +
