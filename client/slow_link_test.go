@@ -23,7 +23,7 @@ func (w *world) atLinkSpeed(bytesPerSecond, bytes int, job func()) {
 }
 
 func TestReadsGoAtTheSpeedOfASlowLink(t *testing.T) {
-	for _, c := range []struct{ readers, each, rate int }{{1, 32 * mib, mib / 4}, {8, 6 * mib, mib}} {
+	for _, c := range []struct{ readers, each, rate int }{{1, 32 * mib, mib / 4}, {8, 6 * mib, mib}, {1, 16 * mib, mib / 8}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			run(t, func(w *world) {
 				data := noise(1, c.each)
@@ -43,11 +43,15 @@ func TestReadsGoAtTheSpeedOfASlowLink(t *testing.T) {
 }
 
 func TestWritesGoAtTheSpeedOfASlowLink(t *testing.T) {
-	run(t, func(w *world) {
-		data := noise(1, 32*mib)
-		w.atLinkSpeed(mib/2, len(data), func() { w.save(w.a, "frame", data) })
-		w.holds(w.b, "frame", data)
-	})
+	for _, c := range []struct{ bytes, rate int }{{32 * mib, mib / 2}, {16 * mib, mib / 8}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			run(t, func(w *world) {
+				data := noise(1, c.bytes)
+				w.atLinkSpeed(c.rate, c.bytes, func() { w.save(w.a, "frame", data) })
+				w.holds(w.b, "frame", data)
+			})
+		})
+	}
 }
 
 // Bytes that keep coming are no reason to wait, if another store can send them sooner.

@@ -113,7 +113,8 @@ func (t *Transfer) land() {
 // Succeeded learns about the link from the call that has carried the data.
 func (t *Transfer) Succeeded(by *Line) {
 	var inLine time.Duration
-	if moved := by.look(); !moved.IsZero() {
+	// Nobody looks at the line of the last peer that is asked, but the transfer's own is watched throughout.
+	if moved := t.look(); moved.After(by.began) {
 		inLine = moved.Sub(by.began)
 	}
 	f := t.flow
@@ -168,11 +169,14 @@ func (t *Transfer) End() {
 // ends the transfer at once, and in the second it only adds to the load. So one transfer
 // at a time may find out, and one more for each hedge that has won since one has lost.
 func (t *Transfer) HedgeIn(call *Line, delay time.Duration) time.Duration {
-	grace, waited := call.Grace(delay), time.Since(call.began)
-	if grace == 0 {
-		return 0
-	}
 	f := t.flow
+	f.mu.Lock()
+	stall := min(f.quick/4, maxStall) // A full link also holds up a call that has not moved yet.
+	f.mu.Unlock()
+	grace, waited := call.Grace(max(delay, stall)), time.Since(call.began)
+	if grace == 0 {
+		return min(max(stall-waited, 0), lookEvery)
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !t.ended && waited >= slowFactor*f.quick {

@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -65,6 +66,36 @@ func TestASlowFlowAdmitsFewTransfersAndSilentOnesMakeRoom(t *testing.T) {
 	})
 }
 
+// readSlowly teaches a flow that its link is slow, through a call that only its transfer watches.
+func readSlowly(t *testing.T, f *Flow) {
+	transfer, _ := f.Begin(t.Context(), minFlight/2)
+	defer transfer.End()
+	_, call := WithLine(transfer.Follow(t.Context()))
+	place := movingUntil(time.Now().Add(time.Minute))
+	call.Join(place)
+	time.Sleep(time.Minute)
+	call.Leave(place)
+	transfer.Succeeded(call)
+}
+
+func TestAFlowLearnsFromTheLastPeerAskedAndThenHedgesLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var f Flow
+		if readSlowly(t, &f); f.withheld != maxFlight-minFlight {
+			t.Errorf("it allows %d bytes in flight", maxFlight-f.withheld)
+		}
+		transfer, _ := f.Begin(t.Context(), minFlight/2)
+		defer transfer.End()
+		began := time.Now()
+		for wait := time.Millisecond; wait > 0; wait = transfer.HedgeIn(transfer.Line, time.Millisecond) {
+			time.Sleep(wait)
+		}
+		if took := time.Since(began); took != maxStall {
+			t.Errorf("it hedged against a silent peer after %v", took)
+		}
+	})
+}
+
 // queued is a network on which every call waits in line for a minute.
 type queued struct {
 	Network
@@ -87,6 +118,24 @@ func TestARouterNeitherRepeatsNorProbesForACallThatIsInLine(t *testing.T) {
 		_, err := Reach.Ask(ctx, NewRouter(NewNode(network), []string{"a:1"}, &pb.Cluster{}), realm.Timeline, &pb.Milestone{})
 		if calls := network.calls.Load(); err != nil || calls != 1 {
 			t.Errorf("it made %d calls, and gave %v", calls, err)
+		}
+	})
+}
+
+// silent is a network on which no call is answered.
+type silent struct{ Network }
+
+func (silent) Call(ctx context.Context, _ string, _ Request) (Reply, error) {
+	<-ctx.Done()
+	return Reply{}, ctx.Err()
+}
+
+func TestACallThatMeetsItsSilenceLimitSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := WithSilenceLimit(t.Context(), time.Second)
+		defer cancel()
+		if _, err := Hello.Call(ctx, NewNode(silent{}), "a:1", &pb.Empty{}); !strings.Contains(err.Error(), "deadline exceeded") {
+			t.Error(err)
 		}
 	})
 }

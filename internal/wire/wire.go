@@ -7,6 +7,7 @@ package wire
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -149,6 +150,9 @@ func (m Method[Q, R]) CallBulk(ctx context.Context, n *Node, address string, req
 	answer, err := n.network.Call(ctx, address,
 		Request{Method: m.ID, Lane: m.Lane, Cluster: n.Cluster(), Message: message, Bulk: bulk})
 	if err != nil {
+		if errors.Is(err, context.Canceled) && errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
+			err = context.DeadlineExceeded // A silence limit cancels its context, but is no interrupt.
+		}
 		return nil, nil, Unavailable("no answer from %s: %v", address, err)
 	}
 	if answer.Failed {
