@@ -72,18 +72,18 @@ func TestOneStoreOnASlowLinkDelaysNeitherWritesNorReads(t *testing.T) {
 func TestAWriteLeavesAGroupWhoseQuorumNeedsASlowStore(t *testing.T) {
 	for name, afflict := range map[string]func(*world){
 		"beside a dead one": func(w *world) { w.Stores[1].Kill() },
-		"beside a slow one": func(w *world) { w.Net.Throttle(w.Stores[1].Name, mib/256) },
+		"beside a slow one": func(w *world) { w.Net.Throttle(w.Stores[1].Name, mib/64) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWith(t, sim.Options{Stores: 4}, func(w *world) {
-				w.Net.Throttle(w.Stores[0].Name, mib/256)
+				w.Net.Throttle(w.Stores[0].Name, mib/64)
 				afflict(w)
 				data, began := noise(1, 16*mib), time.Now()
 				w.save(w.a, "frame", data)
 				w.holds(w.b, "frame", data)
 				w.t.Log(time.Since(began))
 				if took := time.Since(began); took > 20*time.Second {
-					w.t.Errorf("they took %v, and the slow store needs 256 s for one object", took)
+					w.t.Errorf("they took %v, and the slow store needs 64 s for one object", took)
 				}
 			})
 		})

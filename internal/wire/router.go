@@ -161,6 +161,9 @@ func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shar
 	if err := r.Find(ctx, group); err != nil {
 		return nil, err
 	}
+	if m.ID == Heartbeat.ID {
+		ctx = context.WithValue(ctx, heartbeatKey{}, true)
+	}
 	ctx, cancel := context.WithCancel(ctx) // Ends the searches.
 	defer cancel()
 	for backoff, tries := (Backoff{}), 0; ; tries++ {
@@ -181,6 +184,13 @@ func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shar
 			return nil, fmt.Errorf("%w: %w", context.Cause(ctx), err)
 		}
 	}
+}
+
+type heartbeatKey struct{}
+
+// ServesHeartbeat reports whether a call is a heartbeat, or looks for the leader on behalf of one.
+func ServesHeartbeat(ctx context.Context, method uint16) bool {
+	return method == Heartbeat.ID || ctx.Value(heartbeatKey{}) != nil
 }
 
 // Passing reports whether a failed call is worth another try.

@@ -11,7 +11,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 // follow makes a call in the background, and returns its place.
@@ -157,5 +160,33 @@ func TestACallerThatRepeatsTheNumberOfARunningCallIsHungUpOn(t *testing.T) {
 				t.Errorf("its calls still hold %d bytes", held)
 			}
 		})
+	}
+}
+
+// A heartbeat lasts 2 s, and a paced client's line at the next leader may be far longer.
+func TestAHeartbeatFindsTheNextLeaderPastTheLine(t *testing.T) {
+	issue, paused := newIssuer(t), freeAddress(t)
+	serveOn(t, issue(as(credential.Server)), paused, func(ctx context.Context, _ wire.Request) wire.Reply {
+		<-ctx.Done()
+		return wire.Reply{}
+	})
+	next := freeAddress(t)
+	serveOn(t, issue(as(credential.Server)), next, func(context.Context, wire.Request) wire.Reply { return wire.Reply{} })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	n := issue(as(credential.Render))
+	if _, err := n.Call(ctx, next, wire.Request{}); err != nil {
+		t.Fatal(err)
+	}
+	n.mu.Lock()
+	line := n.links[peer{address: next}].conn
+	n.mu.Unlock()
+	line.takeTurn(ctx) // No other call gets one.
+	defer line.endTurn(nil)
+
+	crew := &pb.Crew{Groups: []uint32{uint32(realm.Timeline)}, Seats: []*pb.Seat{{Address: paused}, {Address: next}}}
+	router := wire.NewRouter(wire.NewNode(n), []string{paused}, &pb.Cluster{Crews: []*pb.Crew{crew}})
+	if _, err := wire.Heartbeat.Ask(ctx, router, realm.Timeline, &pb.HeartbeatRequest{}); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -78,7 +78,7 @@ type peer struct {
 	address string
 	lane    wire.Lane
 	memos   bool
-	// A client's heartbeats have a connection of their own, since a server may pace its other calls.
+	// A client's heartbeats and their probes have a connection of their own, since a server may pace its other calls.
 	heartbeats bool
 }
 
@@ -166,7 +166,7 @@ func (n *Network) Call(ctx context.Context, address string, request wire.Request
 		return s.handler(wire.WithCaller(ctx, n.holder()), request), nil
 	}
 	p := &pending{began: time.Now(), answer: make(chan wire.Reply, 1)}
-	heartbeats := request.Method == wire.Heartbeat.ID && callsPool(n.holder()) == clientCalls
+	heartbeats := callsPool(n.holder()) == clientCalls && wire.ServesHeartbeat(ctx, request.Method)
 	l, call := n.begin(peer{address: address, lane: request.Lane, heartbeats: heartbeats}, p)
 	if l == nil {
 		return wire.Reply{}, errClosed
