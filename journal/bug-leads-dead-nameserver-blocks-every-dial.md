@@ -21,4 +21,5 @@ A wait for a host's first look-up counts as time in line, so `realmfs status` an
 **Cost** While look-ups are slow, a host that has moved is dialled at its old address until one ends. A name that has been deleted keeps its last address until the process ends.
 With every name server silent, a command waits for the resolver to give up before it says so.
 
-**Attack**
+**Attack** A second reader reran the original reproducer, which passes, and then silenced both name servers. The mount that was running went on saving. `realmfs status` named the failed look-ups after 20 s,
+and a new mount worked once one name server was back. By reading, a router does not look for another leader during the first look-up of its guess, which ends within a minute. Nothing was changed.

@@ -19,4 +19,5 @@ In the original reproducer the heap no longer grows.
 
 **Cost** None: no node of ours repeats a number on a connection.
 
-**Attack**
+**Attack** A second reader read it for other ways to keep a context or a bill: a cancellation before its call or after its end, a refused call, a reply that is dropped, and the hang-up itself. Each releases both.
+A number is freed only after its reply has been sent, so a caller that reused one at once could be hung up on. None of ours does. The original reproducer was not run again.

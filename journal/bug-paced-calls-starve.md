@@ -1,6 +1,6 @@
 # Mounts that share an address and use up its budget wait minutes for a `stat`
 
-**State** Fixed.
+**State** Partly fixed. Calls no longer starve, but under the same overload they still wait for over 20 s.
 
 **Seen** With TLS, 30 busy mounts on one address, and short faults of metas and stores, 9,139 calls took 20 to 124 s. Nearly all read one small tree.
 A mount with an address of its own waited 1.8 s at most. No call failed, and no answer was wrong. It is run 15 in [reliability.md](../docs/reliability.md#results). The same run of 34e1abb had 8,138 such calls, of up to 111 s.
@@ -19,4 +19,13 @@ in which one write took 5.2 s with no fault. That write was not traced.
 
 **Cost** The budget is no larger. Mounts that ask for more than it allows still wait their turn, once for each step of a path, and that came to 10 to 20 s in the run above.
 
-**Attack**
+**Known issue** With TLS, dozens of busy mounts that share one address can wait over 20 s for a call, and over 5 s with no fault. Give each machine its own address.
+
+**Attack** A second reader ran the same load (seed 920020) for 60 s with ten faults, on eight cores that were reserved for it. No call failed, and no answer was wrong. But 751 calls took over 20 s, the longest 22.7 s, which the judge excused for nearby faults.
+A write of 16 MiB again took 5.2 s with no fault, so the run failed. It began in the first second, together with the other writers' first frames, and other calls of its mount took up to 2.3 s meanwhile. So the machine's load was not the cause. Pacing is the likely one, but is not proved.
+What is left follows from the budget: an address gets 5,000 small calls a second, so if its mounts ask for more, no order of serving bounds every wait. Only a larger share, or errors, would.
+`TestAPacedLookupByPathEndsWithinTwentySeconds` in `internal/wire/transport/budget_test.go` shows that arithmetic, and is marked.
+
+Reading found a way to a fence. A heartbeat has its own connection, but its probes for a new leader stood in the paced line, and ended with the heartbeat after 2 s. So with a longer line, and the timeline's leader paused or dead, it never found the next.
+Those probes now use the heartbeats' connection (`TestAHeartbeatFindsTheNextLeaderPastTheLine`, which fails without that). It costs a client with TLS one more connection to each meta that it probes.
+A heartbeat that takes a detour goes there too. By reading, detours still form at a cut in one direction, since nothing is then acknowledged or heard on any connection.

@@ -24,8 +24,23 @@ The original reproducer read its 48 MiB within 50 and 60 s in two runs, for 57 a
 **Test** `TestReadsGoAtTheSpeedOfASlowLink` and `TestWritesGoAtTheSpeedOfASlowLink` in `client/slow_link_test.go`, on a simulated link. `TestOneStoreOnASlowLinkDelaysNeitherWritesNorReads` guards what must not change.
 `internal/wire/transport/place_test.go` has the same signals on real sockets, and the dropped reply.
 
-**Cost** No format changes. A flow starts without a bound, so its first few objects may still travel three times. A write whose quorum needs a store on a slow link waits for that store, where it moved after 400 ms.
+**Cost** No format changes. A flow starts without a bound, so its first few objects may still travel three times. A write whose whole group is slow or away waits for it, where it moved after 400 ms.
 A peer that falls silent in mid-transfer keeps a write or a ping for 400 ms at least, and up to 4 s after a long time in line. Each late call costs a `getsockopt` every 100 ms. A hostile caller can hold one request's memory for longer, within its budget.
-A proxy's 5 s for a fetch, a member's 90 ms for a forwarder and the 5 s for a third copy stay fixed, since each falls back on a way that waits. Copies of a meta's disk keep their own limits, and were not tried on a slow link.
+A proxy's 5 s for a fetch, a member's 90 ms for a forwarder and the 5 s for a third copy stay fixed, since each falls back on a way that waits.
 
-**Attack**
+**Attack** A second reader found four faults, all now fixed, each with a test that fails without its fix.
+- The fix made [a write wait without limit for a slow store](bug-write-waits-for-a-trickling-store.md) that it could have left.
+- A flow did not learn from a read that its last source answered, since nobody had looked at that call's line. It took the link for fast, and went on hedging. Behind a real link of 1 Mbit/s, `cat` had 14 of 16 MiB after 240 s.
+  Now the transfer's own line is read, and a flow that knows its link to be slow waits up to 4 s before it calls a store silent. The same `cat` takes 172 s and 19 MiB (`TestAFlowLearnsFromTheLastPeerAskedAndThenHedgesLater`).
+  The cost is that wait, if a store dies then, until one large read has been quick.
+- [Copies of a meta's data](bug-meta-copy-collapses-on-a-slow-link.md) never ended on a slow link. That is older than the fix, as is [the fence of a mount that is still sending](bug-recall-fences-a-mount-on-a-slow-link.md).
+
+Both tests of throughput now have a case at 128 KiB/s, within the same bound. At 32 KiB/s the simulated reads and writes were still going when the test's five minutes ended, and their waste was not measured.
+These are slow, but do not collapse:
+- A real write of 24 MiB at 1 Mbit/s took 353 s and 40 MiB. Its first objects travel three times, and the rest once.
+- With a queue of 1 s on that link, TCP gives some connections up. Objects kept arriving, but one was so late that `cat` got nothing for 60 s, and that run was stopped there.
+- Twenty simulated readers of one hot file, each at 256 KiB/s, took 1.4 to 2.3 times their links' time. The wait for a proxy is fixed, so what the proxy has begun to send is wasted.
+
+Pausing a store or a meta under real mounts cost no more than at 719a76f: at worst 126 ms against 176, and 1.17 s against 1.15, in five and six pauses each.
+By reading, a flow cannot deadlock: a write reads its base before it takes room. A late reply to a later call that has been given up counts as a move, but only until any later call is answered in time.
+A limit of silence showed as "context canceled" in errors, and now says "deadline exceeded" again. Random loss was tried only in one fault of a mixed run.

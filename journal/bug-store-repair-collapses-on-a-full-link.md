@@ -21,4 +21,5 @@ A peer that answers pings while its disk hangs is silent for the fetch, so it ge
 
 **Cost** On a slow link, the fetch of a write's base waits for room behind those of repair.
 
-**Attack**
+**Attack** A second reader reran the original reproducer: three copies after 19 s. Repair shared the fault by which a flow [did not learn from its last source](bug-store-read-collapses-on-a-slow-link.md), and shares its fix.
+By reading, a peer that trickles and has the only copy shrinks the flow, so other fetches wait behind it. They still end. A proxy's fetch keeps its 5 s: behind a slow link it fails each time, and its readers turn to the group. That was not run.

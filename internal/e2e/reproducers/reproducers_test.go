@@ -3,7 +3,7 @@
 // Package reproducers shows the open bugs that take real processes and mounts.
 // Each is a script in testdata, under the bug's name, and can also be run by
 // hand from the project's root. Once a bug is fixed, its script gives way to a
-// test beside the code.
+// test beside the code. Those that no test can replace stay in testdata/fixed, to be run by hand.
 package reproducers
 
 import (
