@@ -28,6 +28,8 @@ const (
 	// that time. A write that was lost in a partition must be sent again soon after
 	// it ends, or a recall of the lease could fence the client meanwhile.
 	probeLimit = 2 * time.Second
+	// Once one member has a write, time in line counts again for those that take outpacedBy times as long.
+	outpacedBy = 4
 
 	// A third copy may finish in the background within these bounds. Past them it
 	// is dropped, and the stores repair it once the version is committed.
@@ -92,13 +94,16 @@ func (s *Staged) Record() *pb.Staged {
 func (p *Pool) Stage(ctx context.Context, numbers *Numbers, w Write) (*Staged, error) {
 	var r race
 	defer r.end()
-	staged, err := p.persist(ctx, numbers, w, &r)
+	staged, err := p.persist(p.staging.Follow(ctx), numbers, w, &r)
 	// A winner ends the later attempts, with whatever error they had come to.
 	if late := r.winner.Load(); err != nil && late != nil {
 		return late, nil
 	}
 	return staged, err
 }
+
+// Sending reports whether a write is in line on a link that is carrying it, or what it waits behind.
+func (p *Pool) Sending() bool { return p.staging.MovedWithin(wire.LongPoll) }
 
 func (p *Pool) persist(ctx context.Context, numbers *Numbers, w Write, r *race) (*Staged, error) {
 	patience := minPatience + 4*p.typical(&p.writeTime)
@@ -275,6 +280,8 @@ type sending struct {
 	silent  []uint32 // Who has yet to answer.
 	acks    int
 	lingers bool // It has run out of patience, and its calls go on: see race.
+	// ample is when the other members have had ample time, going by the first to acknowledge.
+	ample atomic.Pointer[time.Time]
 }
 
 type answer struct {
@@ -383,7 +390,7 @@ func (s *sending) quorum(ctx context.Context, patience time.Duration) error {
 				failure = a.err
 			}
 		case <-timer.C:
-			if grace := s.transfer.Grace(patience); grace > 0 {
+			if grace := s.transfer.Grace(patience); grace > 0 && !s.isOutpaced() {
 				timer.Reset(grace)
 				continue
 			}
@@ -401,6 +408,13 @@ func (s *sending) quorum(ctx context.Context, patience time.Duration) error {
 		}
 	}
 	return nil
+}
+
+// isOutpaced reports whether the write should move although its bytes do. One member
+// has shown that this client's own link is faster, and another group can do without the rest.
+func (s *sending) isOutpaced() bool {
+	ample := s.ample.Load()
+	return ample != nil && time.Now().After(*ample) && s.pool.canDoWithout(s.silent)
 }
 
 // finishLater lets the last store go on receiving, if the budget allows.
