@@ -14,6 +14,6 @@ The release cannot overtake the log, since the file's own changes may be anywher
 **Test** `TestAClientThatIsSendingOverASlowLinkIsNotFencedByARecall` in `client/slow_link_test.go`, and `TestASlowLinkSparesOnlyAHolderThatAttendsAndNotForEver` in `internal/shard/guests_test.go`. It was not tried on a real link.
 
 **Cost** `AttendRequest` has a new field, `sending`. The other writer waits for as long as the link needs. A hostile client can keep a lease for 30 minutes after a recall, where it could for 30 s at a time, until `realmfs clients fence`.
-Below about 40 KiB/s, a full log still takes too long.
+Below about 40 KiB/s, a full log still takes too long. [That breaks S13](bug-claimed-slow-link-keeps-a-lease.md), over which B12 wins.
 
 **Attack** Nobody else has tried it.

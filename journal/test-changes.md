@@ -459,7 +459,7 @@ A second reader found the throttle, the test of call numbers and the two small c
 `transport/place.go` over TCP, and a real link [showed a fault](bug-store-read-collapses-on-a-slow-link.md) that they pass. So the three scripts are back, unchanged but for a path, in `internal/e2e/reproducers/testdata/fixed`.
 They judge time, and are run by hand: CI does not run them. All three pass.
 
-That reader also added cases at 128 KiB/s, and made `Throttle` count a call's message as well as its file data, which a meta's chunks need. That only makes the link slower. Nobody else has checked it.
+That reader also added cases at 128 KiB/s, and made `Throttle` count a call's message as well as its file data, which a meta's chunks need. That only makes the link slower, and a third reader agrees.
 
 ## Whole and ordered writes
 
