@@ -109,7 +109,7 @@ func Run(ctx context.Context, config Config) error {
 		case err := <-unmounted:
 			return err
 		case <-ctx.Done():
-			return device.Detach(dir)
+			return f.kernel.Leave()
 		}
 	}
 }

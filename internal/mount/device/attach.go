@@ -81,6 +81,21 @@ func askHelper(dir string, options []string) (int, error) {
 	return 0, errors.Join(errors.New(command.Path+" sent no descriptor"), err)
 }
 
+// deviceNumber tells which file system a path is in, without asking that.
+func deviceNumber(dir int, path string) (uint64, error) {
+	var stat unix.Statx_t
+	err := unix.Statx(dir, path, unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC|unix.AT_NO_AUTOMOUNT, 0, &stat)
+	return unix.Mkdev(stat.Dev_major, stat.Dev_minor), err
+}
+
+// Leave detaches this mount, and no other that has its directory by now.
+func (d *Device) Leave() error {
+	if number, err := deviceNumber(unix.AT_FDCWD, d.dir); err == nil && d.number != 0 && number != d.number {
+		return nil
+	}
+	return Detach(d.dir)
+}
+
 // Detach takes a mount out of the tree. Whoever uses it can go on until the process exits.
 func Detach(dir string) (err error) {
 	if os.Geteuid() != 0 {

@@ -58,6 +58,7 @@ const (
 // Device is the connection of one mount.
 type Device struct {
 	dir      string
+	number   uint64 // Of its file system, or 0 if that is unknown.
 	file     *os.File
 	conn     syscall.RawConn
 	protocol *fuse.ProtocolServer
@@ -90,6 +91,7 @@ func Mount(dir string, fs fuse.RawFileSystem, options fuse.MountOptions, log *sl
 		file: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(fs, &options), log: log,
 		dir: dir, turn: make(chan *buffer), ended: make(chan error),
 	}
+	d.number, _ = deviceNumber(unix.AT_FDCWD, dir)
 	d.conn, _ = d.file.SyscallConn() // Fails only on nil.
 	if d.dismiss, err = guard(dir); err != nil {
 		log.Warn("this mount has no guard, so if it is killed its callers may need umount -f", "cause", err)

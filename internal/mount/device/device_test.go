@@ -2,6 +2,7 @@ package device
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -76,4 +77,36 @@ func TestARequestThatWaitsHoldsUpNeitherOthersNorTheEnd(t *testing.T) {
 		t.Error(err)
 	}
 	_ = slow.Wait()
+}
+
+func TestAnotherFileSystemAtTheDirectoryIsLeftAlone(t *testing.T) {
+	if labtest.NeedFUSE(t); os.Geteuid() != 0 {
+		t.Skip("only root can mount a tmpfs")
+	}
+	dir := t.TempDir()
+	d, err := Mount(dir, fuse.NewDefaultRawFileSystem(), fuse.MountOptions{FsName: "test", Name: "test"}, slog.Default())
+	if err != nil {
+		t.Fatal(err)
+	}
+	served := make(chan error)
+	go func() { served <- d.Serve(func() {}) }()
+	defer func() {
+		_ = unix.Unmount(dir, unix.MNT_FORCE|unix.MNT_DETACH) // Another test's namespace may have a copy.
+		<-served
+	}()
+	if err := unix.Mount("other", dir, "tmpfs", 0, ""); err != nil {
+		t.Fatal(err)
+	}
+	over := d.Linger()
+	if d.lingering.held {
+		t.Error("it would outlast its own unmount")
+	}
+	over()
+	var stat unix.Statfs_t
+	if err := errors.Join(d.Leave(), unix.Statfs(dir, &stat)); err != nil || stat.Type != unix.TMPFS_MAGIC {
+		t.Fatalf("it has been unmounted: %v", err)
+	}
+	if err := Detach(dir); err != nil {
+		t.Error(err)
+	}
 }

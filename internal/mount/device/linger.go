@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -27,10 +28,23 @@ func (d *Device) Linger() (over func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.awaited++; !l.held {
-		fd, err := unix.Fspick(unix.AT_FDCWD, d.dir, unix.FSPICK_CLOEXEC)
+		fd, err := d.pick()
 		l.fd, l.held = fd, err == nil
 	}
 	return l.release
+}
+
+// pick takes no other file system that has the directory by now, whose own unmount would then not end it.
+func (d *Device) pick() (int, error) {
+	top, err := unix.Open(d.dir, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(top)
+	if number, err := deviceNumber(top, ""); err != nil || number != d.number {
+		return 0, cmp.Or(err, error(unix.EXDEV))
+	}
+	return unix.Fspick(top, "", unix.FSPICK_CLOEXEC|unix.FSPICK_EMPTY_PATH)
 }
 
 func (l *lingering) release() {
