@@ -33,7 +33,7 @@ preempted just there, and the file grows meanwhile, it gives those out. Dropping
 before it copies. The only other ways are never to raise the size of an open file, which gives a mapping SIGBUS inside it, or to refuse every last page. `fuse_splice_read` uses the pages even for a direct handle.
 A patch that makes it copy instead has been posted, and would end all this for `sendfile`.
 
-**Left to try.** A thread that has an answer and makes no further request is still taken to have acted on it after 250 ms, and a write on the same mount does not wait for a cut. The mount could void every ordinary
+**Left to try.** A thread that has an answer and makes no further request is still taken to have acted on it after 250 ms, and of the writes on the same mount only an append that a truncation has overtaken waits for a cut. The mount could void every ordinary
 answer that changes a size, and make each such change by its own lookup, whose end it sees. That was not built: the first such lookup needs a lock on the top, which the caller may hold.
 
 The mount answers `copy_file_range` itself (`copy.go`), which takes `cp` off the cache, unless the target is mapped, has `O_SYNC`, or [has bytes in the pages that the copy touches](bug-mount-copy-loses-mapped-stores.md).
@@ -53,4 +53,6 @@ Direct reads also bring [one new bug](bug-mount-asynchronous-read-ends-early.md)
 Crowds with `sendfile` still got up to 3,104 zeros in the middle of a file, in 5 of 42 runs at a load near 170. Dating a short page by the attributes after its read, and voiding a `stat`
 that a truncation had overtaken, did not lower that, and were taken out again.
 A third reader ran the crowd with plain reads of a file that was mapped for writing, which are cached. Six runs at a load above 180 had no zeros, which is too few to rule them out.
-All that was before the two rules above, which have not been attacked yet.
+All that was before the two rules above. A fourth reader found that [a write on the reader's own mount broke both](bug-mount-write-uncovers-false-zeros.md), and that the mount's own lookup
+[needs the guard on every kernel](bug-mount-callers-hang-without-the-guard.md). Crowds with `sendfile` beside saves and `mkdir`, `link` or writes in place had no zeros and no errors, on root's mount and on a user's.
+The tests of a shrunk file pass on Linux 6.1. By the code, a secret name gives nothing to one who could not trace the mount. The guess of 250 ms stays: removing it is not simple.

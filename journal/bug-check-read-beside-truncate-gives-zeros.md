@@ -23,4 +23,4 @@ and `TestCachedReadsOfShrinkingFiles` marks the race, which has not shown.
 
 **Attack** A second reader read the fix and reran the reproducer, which says "right". `cp` no longer [uses the cache](bug-check-read-beside-overwrite-gives-zeros.md) as a rule. One more run of the marked test showed nothing.
 Nor did six runs with plain reads of a file that was mapped for writing, though those are cached.
-The measuring has not been attacked yet.
+A further reader attacked [the measuring](bug-check-read-beside-overwrite-gives-zeros.md), and the reproducer still says "right". The source of `fuse_do_setattr` and `fuse_splice_read` is as described above.

@@ -27,3 +27,4 @@ The reproducer still says "WRONG", for the offset alone.
 **Attack** A second reader found that one append by another mount left the offset wrong after every later append too, since the kernel's size never caught up. The mount now pushes the size during an append that lands further on,
 so only that one call's offset is wrong ("a later append has the right offset" in `TestAWriteAppendsAsItsOwnFlagsSay` fails without that). That one cannot be mended: the kernel fixes the position before it sends any request, adds the count
 in the answer, and turns a count above what it sent into EIO. An error instead would fail most appends to a shared log, whose bytes go to the right place. Writes by `io_submit` were tried too, and do not wait on the look in procfs.
+A further reader checked `fuse_write_flags` and the direct write's `generic_write_checks` against the kernel's source. The reproducer says what it did.

@@ -18,7 +18,7 @@ FUSE allows nothing but pushing. `fuse_direct_IO` returns 0 at or beyond the ker
 
 **Judgement:** direct reads stay. The old bug gave wrong bytes to ordinary reads. What is left of this one gives an old end, to few programs, and any `stat` of the file ends it.
 
-**Test** `TestAnAsynchronousReadSeesAFileGrow` and `TestAnAsynchronousReadSeesAFileGrowInAContainer` in `internal/e2e/mounts/async_test.go`. Each fails without its part of the fix. io_uring was not run.
+**Test** `TestAnAsynchronousReadSeesAFileGrow` and `TestAnAsynchronousReadSeesAFileGrowInAContainer` in `internal/e2e/mounts/async_test.go`. Each fails without its part of the fix. No test uses io_uring.
 `TestAnAsynchronousReadSeesManyFilesGrowInAContainer` in `internal/e2e/mounts/known_test.go` is expected to fail.
 
 **Cost** Each open for reading reads one file in procfs, and so does the mount twice a second for each process that holds such a file. A process with a ring costs two calls a second for each file, unless a read lease answers.
@@ -27,4 +27,4 @@ The turns cost up to eight calls a second for a mount without read leases, which
 **Known issue** A program that follows a growing file by io_uring or `io_submit` sees another mount's appends late, by a second for every eight files that are open on its mount, if another process opened the file for it or the mount is in a container. Call `fstat` before reading at the end.
 
 **Attack** A second reader made this fix. A third read it, and found no wrong answer that it adds. The processes are looked at in turn, so one whose memory map stays locked delays the others' sizes. That was not run.
-The turns have not been attacked yet.
+A fourth read the turns and found nothing. A read by io_uring saw the growth after 350 to 500 ms in four runs, one of them on a user's mount.

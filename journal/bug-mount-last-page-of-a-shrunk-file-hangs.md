@@ -16,4 +16,5 @@ The last hung in three of four runs with the earlier fix. `TestAFileThatHasShrun
 
 **Cost** A write can wait 250 ms. After `umount -l` the mount cannot reach itself, and gives that page at once, so `sendfile` can find [its zeros](bug-check-read-beside-overwrite-gives-zeros.md) there.
 
-**Attack** A second reader found this, and made the earlier fix. The present one has not been attacked yet.
+**Attack** A second reader found this, and made the earlier fix. A third ran the present one on Linux 6.1 and on a user's mount, and beside appends and changes to the top. No reading took much over a second.
+By the code, while somebody keeps the top locked before the mount's first lookup, each short page waits 10 s and is then given unmeasured. A mount that is killed during that lookup [needs its guard](bug-mount-callers-hang-without-the-guard.md).

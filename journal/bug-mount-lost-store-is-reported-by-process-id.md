@@ -15,4 +15,4 @@ The kernel writes a mapping back before an exec or an exit ends (`fuse_vma_close
 
 **Cost** A program that has its error only through a descriptor that it opened after the write-back, and drops the older one without an error, leaves the mount in need of a reset.
 
-**Attack** Not yet. An error on a descriptor that was inherited across the exec still counts, as does any error on the handle that has the loss.
+**Attack** A second reader read the fix, and found nothing new. The original reproducers of fences and mappings still say "right". An error on a descriptor that was inherited across the exec still counts, as does any error on the handle that has the loss.

@@ -30,3 +30,4 @@ so its next `mmap`, or a resize, still loses the bytes. And the kernel cuts a ca
 **Attack** A second reader read the fix and reran the reproducer, which says "right". A reader's `mmap` lost 4 MB of a 64 MiB copy, and now loses nothing ("and beside a reader's mmap" in `TestRacesWithTheKernelsCache`). A writer's still does.
 Two cures for the rest were rejected untried. A cached source brings the zeros back, since nothing tells at the open where its reads will go. Finding the destination in procfs and writing the bytes there costs two looks for each read, and a wrong guess would damage a file.
 **Judgement:** direct reads stay. The old bug gave wrong bytes to up to 3% of ordinary reads beside an ordinary save. This one needs a `read` straight into a shared mapping, and a change to that file at that moment.
+A further reader checked the drops in `fuse_file_mmap` and `fuse_do_setattr` against the kernel's source, but not the pinning. The reproducer still says "right".

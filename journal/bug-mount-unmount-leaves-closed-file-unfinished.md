@@ -22,4 +22,5 @@ whose half of a frame would count as finished. An open descriptor of the top wou
 
 **Known issue** On a mount that is not root's, or has left its first directory, a file that is closed in the instant before the unmount may count as still being written, and `--when-complete` waits for it. `truncate -s +0 FILE` clears that.
 
-**Attack** It was found by attacking the fix named above. This fix has not been attacked yet.
+**Attack** It was found by attacking the fix named above. A second reader found that the reference [could be to another file system](bug-mount-acts-on-another-mount-at-its-directory.md).
+Its tests pass on Linux 6.1. SIGTERM in place of the unmount left the file finished in 20 of 20 tries, though by the code nothing waits for the release then.

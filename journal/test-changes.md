@@ -446,6 +446,10 @@ The old one allowed a short answer without a measurement in four cases, and the 
 
 `TestAnAsynchronousReadSeesAFileGrowInAContainer` has lost its mark, and waits up to 30 s as its sibling does. Its demand of 2 s has moved to a marked test with many files.
 `TestAnUnmountRightAfterACloseLeavesTheFileFinished` has lost its mark, and runs alone, so that no other test's fork keeps the mount busy.
+
+A second reader found these as strict. The demand of 2 s was in a test that was allowed to fail, so 30 s loosens nothing that could fail before. But no test that must pass holds the turns to their second.
+The test of short pages leaves out a mount that cannot measure, which still goes by an estimate. `TestAMountThatDiesWithItsGuardFreesItsCallers` has since had its killing of the guard moved to a function.
+
 ## Slow links
 
 | Change | Why | Why it is as strict |

@@ -43,10 +43,14 @@ func (l *length) offer(thread uint32, attr client.Attr, hasPages, mustLower bool
 	return false
 }
 
-// beginOwnCut comes before the mount's own lookup. The result follows it.
+// beginOwnCut comes before the mount's own lookup. The result follows it, and is nil
+// if the lookup must be put off, since a write may be about to raise the size over the cut.
 func (l *length) beginOwnCut(size uint64) (over func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.imminentLocked() > size {
+		return nil
+	}
 	own := &cut{size: size, own: true}
 	l.cuts = append(l.cuts, own)
 	return func() {

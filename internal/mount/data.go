@@ -2,6 +2,7 @@ package mount
 
 import (
 	"cmp"
+	"slices"
 	"syscall"
 	"time"
 
@@ -125,7 +126,9 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 	if err := r.awaitStoresBefore(in, piece); err != nil {
 		return err
 	}
-	r.node.length.arrive(in.Pid)
+	if r.node.length.arrive(in.Pid); piece.Append {
+		r.node.length.beginAppend()
+	}
 	r.node.length.awaitReaders(r.ctx)
 	file, nodes := r.files.get(in.Fh), r.holdWriteBacks()
 	basis := file.Basis()
@@ -150,13 +153,22 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 	if err != nil {
 		return err
 	}
-	r.node.length.grew(in.Offset + uint64(len(data)))
+	assumed, direct := span{in.Offset, in.Offset + uint64(len(data))}, in.WriteFlags&fuse.WRITE_LOCKOWNER != 0
+	defer r.node.length.endWrite(assumed.end)
+	if direct && written.start < assumed.start && r.node.pages.mayHaveAny() {
+		r.dropAroundRefused(r.node.length.beginOvershoot(r.ctx, assumed, written))
+		outdated = slices.DeleteFunc(outdated, func(n *node) bool { return n == r.node })
+	}
+	r.node.length.grew(assumed.end)
 	for _, n := range outdated {
 		r.forgetPages(n, written)
 	}
 	r.dropUnlessLocked(doubtful)
-	if written.start > in.Offset && in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
+	switch {
+	case direct && written.start > assumed.start:
 		r.catchUp(r.node, client.Recent) // Or the offsets after all later appends would be too small as well.
+	case direct && written == assumed:
+		r.refreshBelow(written.start)
 	}
 	if confirms && !piece.More {
 		return file.Sync(r.ctx)
@@ -190,6 +202,13 @@ func (r *request) dropUnlessLocked(all spans) {
 	if len(all) == 0 {
 		return
 	}
+	select {
+	case <-r.beginDropping(all):
+	case <-time.After(wakeLimit):
+	}
+}
+
+func (r *request) beginDropping(all spans) <-chan struct{} {
 	done, f, n := make(chan struct{}), r.fileSystem, r.node
 	r.kernel.Relieve()
 	go func() {
@@ -198,10 +217,7 @@ func (r *request) dropUnlessLocked(all spans) {
 			f.forgetPages(n, s)
 		}
 	}()
-	select {
-	case <-done:
-	case <-time.After(wakeLimit):
-	}
+	return done
 }
 
 // finishCachedWrites is for the fsync with which the kernel ends a write() under O_SYNC.

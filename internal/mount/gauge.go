@@ -204,7 +204,11 @@ func (g *gauge) lower(attr client.Attr, tried chan<- struct{}) {
 		g.kernel.ForgetPages(g.node.number, int64(last.start), int64(pageSize))
 		over()
 	}
-	defer g.node.length.beginOwnCut(attr.Size)()
+	over := g.node.length.beginOwnCut(attr.Size)
+	if over == nil {
+		return
+	}
+	defer over()
 	if fd, err := g.secrets.open(secret{g.node, &attr}); err == nil {
 		_ = unix.Close(fd) // It is only a path.
 	}
@@ -226,13 +230,24 @@ func (l *length) suspect(size uint64) {
 // measurement has the greatest size that the kernel may take after it has been measured.
 type measurement struct{ offered uint64 }
 
+// imminentLocked returns the greatest size that the kernel may be about to take, whatever crosses.
+func (l *length) imminentLocked() uint64 {
+	if time.Since(l.forcedAt) > wakeLimit {
+		return l.overshoot.end
+	}
+	return max(l.overshoot.end, l.forced)
+}
+
+func (l *length) mayRiseOver(size uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.imminentLocked() > size
+}
+
 func (l *length) beginMeasuring() *measurement {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	m := &measurement{}
-	if time.Since(l.forcedAt) <= wakeLimit {
-		m.offered = l.forced
-	}
+	m := &measurement{offered: l.imminentLocked()}
 	l.measurements = append(l.measurements, m)
 	return m
 }

@@ -28,8 +28,9 @@ type length struct {
 	goal    client.Attr
 	ceiling uint64
 	// forced is the greatest recent size that the kernel takes whatever has crossed. It may not have yet.
-	forced   uint64
-	forcedAt time.Time
+	forced    uint64
+	forcedAt  time.Time
+	overshoot overshoot
 	// readers have had pages cut short. Each looks at the size when it wakes, so nothing may stir before.
 	readers      []sleeper
 	gauges       int // How many reads are lowering the size. A stir would undo that.
@@ -200,7 +201,7 @@ func (l *length) awaitReaders(ctx context.Context) {
 func (l *length) isGauged() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.gauges > 0
+	return l.gauges > 0 && l.overshoot.end == 0 // Otherwise the gauge waits for the write.
 }
 
 func (l *length) sleeps(reader sleeper) bool {

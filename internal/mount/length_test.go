@@ -108,3 +108,30 @@ func TestEveryOpenFileHasItsTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestNoPageEndsShortOfAnAppendThatIsYetToBeAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const was, is = 9000, 100
+		var l length
+		l.answer(bystander, was)
+		mayEnd := func() bool {
+			l.endMeasuring(l.beginMeasuring(), is, true)
+			return l.mayEndAt(shortRead{thread: reader, end: is, locked: span{0, pageSize}})
+		}
+		defer l.beginOwnCut(is)() // A cut that goes on does not hold the append up for good.
+		written := l.beginOvershoot(t.Context(), span{was, was + 1}, span{is - 1, is})
+		time.Sleep(time.Hour)
+		if mayEnd() || l.beginOwnCut(is) != nil {
+			t.Error("the size is taken to stay small during the append")
+		}
+		if rest := l.withoutRefused(written); len(rest) > 0 {
+			t.Errorf("the append would wait for %v, whose read waits for it", rest)
+		}
+		if l.endWrite(was + 1); mayEnd() {
+			t.Error("it is taken to just after the answer")
+		}
+		if l.beginAppend(); !mayEnd() {
+			t.Error("it is not once the next append has come")
+		}
+	})
+}

@@ -30,6 +30,7 @@ import (
 //  2. Pages are not filled short of a size that the kernel may have, because it would take
 //     the rest for zeros (shortread.go). The mount first lowers that size, and measures it (gauge.go).
 //     Nor is the size raised while the kernel may still be clearing pages for a smaller one (cuts.go).
+//     A write raises it too, so both rules apply before its answer (overshoot.go).
 //  3. A write-back saves only what has been stored. It never lengthens the file, and puts
 //     back no byte that a write() or another client has changed since the page was read
 //     (writeback.go). So old pages may be seen until rule 1 applies, but do no harm.

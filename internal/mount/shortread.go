@@ -34,6 +34,10 @@ func (r *request) readWithoutFalseZeros(file *client.File, buffer []byte, offset
 		if n, safe, err = r.tryPages(file, buffer, offset, read); err != nil || safe {
 			return n, err
 		}
+		// A write may be waiting for one of these pages before it raises the size. The kernel can do without read-ahead.
+		if uint64(len(buffer)) > pageSize && r.node.length.mayRiseOver(read.end) {
+			break
+		}
 		if g.lowerTo(read.after); wire.Sleep(r.ctx, shortReadPause) != nil {
 			return 0, syscall.EINTR
 		}
@@ -68,7 +72,7 @@ func (r *request) tryPages(file *client.File, buffer []byte, offset uint64, read
 		return 0, false, err
 	}
 	l := &r.node.length
-	read.thread, read.end = r.caller.Pid, offset+uint64(n)
+	read.thread, read.end, read.locked = r.caller.Pid, offset+uint64(n), span{offset, offset + uint64(len(buffer))}
 	read.lastPage = n > 0 && uint64(len(buffer)) <= pageSize
 	if n < len(buffer) && !l.mayEndAt(*read) {
 		return 0, false, nil
@@ -83,6 +87,7 @@ func (r *request) tryPages(file *client.File, buffer []byte, offset uint64, read
 type shortRead struct {
 	thread        uint32
 	end           uint64
+	locked        span
 	before, after client.Attr
 	waited        bool
 	unmeasured    bool
@@ -94,6 +99,9 @@ func (l *length) mayEndAt(read shortRead) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if read.end < l.limit && (!read.unmeasured || read.end < l.most && !read.lastPage) {
+		if l.overshoot.end > 0 {
+			l.overshoot.refused.add(read.locked.wholePages())
+		}
 		return false
 	}
 	if read.waited {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -24,6 +25,19 @@ func TestCachedReadsOfShrinkingFiles(t *testing.T) {
 	t.Run("saves", func(t *testing.T) {
 		known.RacyBug(t, "check-read-beside-overwrite-gives-zeros", func(t *testing.T) {
 			playAll(t, scenario{"sendfile", func(t *testing.T, d dirs) { testReadsBesideSaves(t, d, sendAll) }})
+		})
+	})
+	t.Run("appends", func(t *testing.T) {
+		known.RacyBug(t, "mount-write-uncovers-false-zeros", func(t *testing.T) {
+			playAll(t, scenario{"sendfile", func(t *testing.T, d dirs) {
+				write(t, d.a+"/log", "x")
+				log, reading := open(t, d.a+"/log", os.O_WRONLY|os.O_APPEND), withoutZeros(sendAll, d.a+"/log")
+				save := func(i int) error { return os.WriteFile(d.b+"/log", bytes.Repeat([]byte("x"), 100+i%2*30000), 0o644) }
+				beside(t, repeat(3*time.Second, save), reading, reading, func() error {
+					_, err := log.WriteString("x")
+					return err
+				})
+			}})
 		})
 	})
 	t.Run("truncations", func(t *testing.T) {
@@ -174,16 +188,46 @@ func TestACallThatFailsAsItsMountDiesHasNoEffect(t *testing.T) {
 func TestAMountThatDiesWithItsGuardFreesItsCallers(t *testing.T) {
 	known.RacyBug(t, "mount-callers-hang-without-the-guard", func(t *testing.T) {
 		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
-		pid, _ := cluster.Process(local.Node{Kind: local.Mount, Index: 1})
-		lists, err := filepath.Glob(fmt.Sprint("/proc/", pid, "/task/*/children"))
-		check(t, err)
-		for _, list := range lists {
-			var guard int
-			if _, err := fmt.Sscan(read(t, list), &guard); err == nil {
-				check(t, syscall.Kill(guard, syscall.SIGKILL))
-			}
-		}
+		killGuard(t, cluster)
 		testKillDuringNotify(t, cluster)
+	})
+}
+
+// killGuard is for the second mount, whose process id it returns.
+func killGuard(t *testing.T, cluster *local.Cluster) int {
+	pid, _ := cluster.Process(secondMount)
+	lists, err := filepath.Glob(fmt.Sprint("/proc/", pid, "/task/*/children"))
+	check(t, err)
+	for _, list := range lists {
+		var guard int
+		if _, err := fmt.Sscan(read(t, list), &guard); err == nil {
+			check(t, syscall.Kill(guard, syscall.SIGKILL))
+		}
+	}
+	return pid
+}
+
+// The lookup waits for the top's lock, whose holder is removing a file to which a write has stalled.
+func TestAMountThatDiesWithItsGuardDuringItsOwnLookupFreesItsCallers(t *testing.T) {
+	known.RacyBug(t, "mount-callers-hang-without-the-guard", func(t *testing.T) {
+		source, err := unix.Mmap(-1, 0, page, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+		check(t, err)
+		awaitStall, resume := stallAt(t, source)
+		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+		pid, top := killGuard(t, cluster), cluster.MountPath(1)
+		file, other := open(t, top+"/cache", os.O_CREATE|os.O_RDWR), open(t, top+"/other", os.O_CREATE|os.O_WRONLY)
+		defer func() { _ = unix.Unmount(top, unix.MNT_FORCE) }()
+		check(t, errors.Join(file.Truncate(2*page), file.Truncate(100)))
+		var callers sync.WaitGroup
+		callers.Go(func() { _, _ = other.Write(source) })
+		awaitStall()
+		for _, call := range []func(){func() { _ = os.Remove(other.Name()) }, func() { _, _ = send(file) }} {
+			callers.Go(call)
+			time.Sleep(time.Second) // If it has not got far enough by then, the test only shows less.
+		}
+		err = syscall.Kill(pid, syscall.SIGKILL)
+		resume()
+		within(t, 5*time.Second, "a call to the dead mount", func() error { callers.Wait(); return err })
 	})
 }
 

@@ -1,0 +1,73 @@
+package mounts
+
+import (
+	"bytes"
+	"os"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// unpolled opens a file whose growth the mount does not follow, which could hide the zeros.
+const unpolled = os.O_RDWR | os.O_SYNC
+
+// The kernel raises its size at the end of these calls, over a last page that it has from before.
+func TestAWriteThatLengthensAFileShowsNoZerosForAnotherMountsBytes(t *testing.T) {
+	playAll(t,
+		scenario{"pwrite", func(t *testing.T, d dirs) {
+			testGrowthBeyondAnOldEnd(t, d, func(file *os.File) { writeAt(t, file, 3*page, "z") })
+		}},
+		scenario{"fallocate", func(t *testing.T, d dirs) {
+			testGrowthBeyondAnOldEnd(t, d, func(file *os.File) { check(t, unix.Fallocate(int(file.Fd()), 0, 0, 3*page)) })
+		}},
+		scenario{"an append that a truncation has overtaken", testAppendBesideATruncation},
+	)
+}
+
+func testGrowthBeyondAnOldEnd(t *testing.T, d dirs, lengthen func(*os.File)) {
+	write(t, d.a+"/log", "first ")
+	reader, writer := open(t, d.a+"/log", unpolled), open(t, d.a+"/log", os.O_WRONLY)
+	wantSentToBegin(t, reader, "first ")
+	write(t, d.b+"/log", "first second")
+	lengthen(writer)
+	wantSentToBegin(t, reader, "first second")
+}
+
+// The kernel has chosen the append's place when it first touches its bytes.
+func testAppendBesideATruncation(t *testing.T, d dirs) {
+	source, err := unix.Mmap(-1, 0, page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	check(t, err)
+	defer func() { check(t, unix.Munmap(source)) }()
+	awaitStall, resume := stallAt(t, source)
+	write(t, d.a+"/log", strings.Repeat("x", 5*page))
+	appender, written := open(t, d.a+"/log", os.O_WRONLY|os.O_APPEND), make(chan error, 1)
+	go func() {
+		_, err := appender.Write(source[:1])
+		written <- err
+	}()
+	awaitStall()
+	var reader *os.File
+	func() {
+		defer resume()
+		check(t, os.Truncate(d.b+"/log", 100))
+		reader = open(t, d.a+"/log", unpolled)
+		for range 2 { // The kernel drops the first page that it gets, as it takes the smaller size.
+			wantSentToBegin(t, reader, strings.Repeat("x", 100))
+		}
+		write(t, d.b+"/log", strings.Repeat("x", 2*page))
+	}()
+	check(t, <-written)
+	if sent := wantSentToBegin(t, reader, strings.Repeat("x", 2*page)); len(sent) != 2*page+1 {
+		t.Errorf("sendfile gave %d bytes", len(sent))
+	}
+}
+
+func wantSentToBegin(t *testing.T, file *os.File, want string) []byte {
+	t.Helper()
+	sent, err := send(file)
+	if check(t, err); !bytes.HasPrefix(sent, []byte(want)) {
+		t.Fatalf("sendfile gave %d bytes, of which %d are zeros, and they begin with %.20q", len(sent), bytes.Count(sent, []byte{0}), sent)
+	}
+	return sent
+}

@@ -1,0 +1,86 @@
+package mount
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+// When a write ends, the kernel raises its size to where it takes the write to have ended, and no
+// answer prevents that. So rules 1 and 2 (pages.go) must hold for that size before the answer.
+
+// overshoot is an append that has landed before the kernel's idea of the end, since the file has shrunk.
+type overshoot struct {
+	end     uint64 // The size that the kernel will take.
+	refused spans  // Pages whose reads have been put off since. They are locked, and will get newer bytes.
+}
+
+// refreshBelow applies rule 1 before the kernel raises its size as far as start by itself.
+// Its last page may have zeros where another client has written since.
+func (r *request) refreshBelow(start uint64) {
+	n := r.node
+	if n.length.reaches(start) || !n.pages.mayHaveAny() {
+		return
+	}
+	if attr, err := r.client.Stat(r.ctx, n.id, client.Recent); err == nil && !n.pages.mirror.Holds(attr) {
+		r.refresh(n, attr)
+	}
+}
+
+// beginOvershoot keeps pages from being filled short of what the kernel takes for the append's place,
+// until endWrite. It returns the pages to drop: all, if one may have been filled so already.
+func (l *length) beginOvershoot(ctx context.Context, assumed, written span) span {
+	ctx, cancel := context.WithTimeout(ctx, wakeLimit) // Each stat can begin another cut.
+	defer cancel()
+	l.awaitCuts(ctx, func() uint64 { return assumed.end })
+	defer l.mu.Unlock()
+	if l.limit < assumed.start {
+		written = wholeFile
+	}
+	l.overshoot = overshoot{end: assumed.end}
+	l.allowLocked(assumed.end)
+	return written
+}
+
+// beginAppend notes that the kernel has locked the file, so earlier writes have set their sizes.
+func (l *length) beginAppend() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.rising {
+		l.forced = 0
+	}
+}
+
+// endWrite comes just before a write's answer, from which the time counts in which its caller may wake.
+func (l *length) endWrite(end uint64) {
+	l.grew(end)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.overshoot = overshoot{}
+}
+
+func (l *length) withoutRefused(s span) spans {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.overshoot.refused.gaps(s)
+}
+
+// dropAroundRefused drops pages during an overshoot, but does not wait for the reads that wait for it.
+func (r *request) dropAroundRefused(s span) {
+	var dropping spans
+	var done <-chan struct{}
+	for {
+		if rest := r.node.length.withoutRefused(s); done == nil || !slices.Equal(rest, dropping) {
+			dropping, done = rest, r.beginDropping(rest)
+		}
+		select {
+		case <-done:
+			return
+		case <-r.ctx.Done():
+			return
+		case <-time.After(shortReadPause):
+		}
+	}
+}
