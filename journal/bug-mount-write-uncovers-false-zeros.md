@@ -20,6 +20,7 @@ Neither has a fix that we know of, short of [the kernel's copying for `sendfile`
 The case "appends" of `TestCachedReadsOfShrinkingFiles` marks what is left.
 
 **Cost** Such a write waits for the drop, if another client has changed a file of which the kernel has pages. An append that a truncation has overtaken can wait 250 ms more.
+Beside constant saves and stats, that held an appender to five calls a second in one run. Waiting only for the mount's own cuts avoided it, but gave zeros in 4 of 780 readings, and was not kept.
 
 **Known issue** If one machine appends to a file that another is shortening, or writes beyond its end under `O_SYNC` (or `O_RDWR` before Linux 6.6) after another has lengthened it, `sendfile` and mappings there can show zeros in the old last page.
 
