@@ -474,11 +474,16 @@ That reader took the `RWF_DSYNC` case out of "the end of a write is observed", w
 `TestRecoveryStopsAndNamesARollbackThatCannotBeFinished` and `TestRecoveryNamesARollbackThatOnlySomeCrewsRemember` follow the advice of `status`. That now includes renaming the shot back, if
 [the recovery has set it aside](bug-raft-half-done-rollback-is-served.md). They demand the same as before. `TestNoRecoveryLeavesHalfOfARollbackToALostSnapshot` allowed any error, and now demands ENOENT, the line in `status` and the
 surviving frame. The control package's stand-in for a mount now returns one full page of snapshots, since the shard does the paging.
+
+A second reader finds these as strict as before: the shot is renamed back only if `status` names the place, and all its frames are still checked. The stand-in still makes the largest answer.
+`TestARecoveryFindsAHalfDoneRollbackAmongThousands` is no longer expected to fail. It has twice the clones, made side by side, and a second rollback.
+
 ## Killed callers in a container
 
 `TestCallersCanBeKilledDuringAnOutage` also demanded that a caller of `fsync` or `flock` can be killed on a mount in its own pid namespace. That passed only because [living callers got EINTR too](bug-mount-container-fsync-eintr.md), and a mount
 [cannot tell them apart](bug-mount-container-killed-caller-hangs.md). That half is now `TestCallersCanBeKilledDuringAnOutageInAContainer`, with the same steps and limit, and is expected to fail. The other half is unchanged.
 `TestWhatEndsTheWaitOfARequest` lost its case "its limit", with the code that it tested.
+A second reader compared them: both halves have the old steps and the old limit, and nothing else was dropped. The marked half is rightly racy, since a caller that is killed before its call begins does end.
 ## fsck checks the metas, and tests of their faults
 
 The `fsck` by which the fault tests judge [now also checks every seated meta](bug-leads-fsck-skips-the-followers.md). That only adds demands. The scene in `internal/admin` answers `Scrub` for it.
