@@ -143,6 +143,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [Two listings seemed stale on machines whose clocks were 30 ms apart](bug-listings-stale-under-skew.md) | No bug |
 | [`link` said that its source was missing, when that had only been replaced](bug-mount-link-misses-a-replaced-source.md) | Partly fixed |
 | [A splice was taken for a part of its thread's next write](bug-mount-splice-taken-for-a-write.md) | Fixed |
+| [A write that lengthened a file showed zeros in place of another mount's bytes](bug-mount-write-uncovers-false-zeros.md) | Partly fixed |
 | [A recovery served half of a rollback in a directory that had been moved out of the target](bug-moved-out-of-a-torn-rollback.md) | Fixed |
 | [Through holes, each mount could take all the room of a quota](bug-quota-overshot-through-holes.md) | Partly fixed |
 | [A recovery served half of a directory that had been rolled back by its name](bug-torn-rollback-by-name-is-missed.md) | Fixed |
@@ -188,7 +189,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [One store with another cluster's disk could keep a working cluster from serving new mounts](bug-stray-store-stops-new-mounts.md) | Fixed |
 | [One huge sparse picture holds up the check of a shot's frames](bug-frames-check-walks-every-hole.md) | Fixed |
 | [A meta behind a slow link never catches up, and an heir never gets its seat's data](bug-meta-copy-collapses-on-a-slow-link.md) | Fixed |
-| [On older kernels, callers can hang if a mount and its guard are killed together](bug-mount-callers-hang-without-the-guard.md) | Open |
+| [Callers can hang if a mount and its guard are killed together](bug-mount-callers-hang-without-the-guard.md) | Open |
 | [All writes stop while the metas cannot call the stores, though clients can](bug-stores-all-fall-silent.md) | Fixed |
 | [A write waits for a store on a slow link, although other groups could take it](bug-write-waits-for-a-trickling-store.md) | Fixed |
 
@@ -232,5 +233,6 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [The fault test's final reading ran out of its two minutes](bug-slow-final-reading.md) | No bug |
 | [CI refused a sound tree, because the fault test saw fewer than three rollbacks](bug-too-few-rollbacks.md) | Fixed |
 | [A write that comes too late for a rollback is in neither the live tree nor the undo snapshot](bug-late-write-is-overwritten-by-a-rollback.md) | Open |
+| [A detached mount held, or unmounted, the file system that had its directory next](bug-mount-acts-on-another-mount-at-its-directory.md) | Fixed |
 | [A call that fails as its mount dies may still take effect](bug-mount-death-leaves-a-call-in-doubt.md) | Open |
 | [A rollback or a clone that reported EIO, or was interrupted, might have happened](bug-rollback-with-an-unknown-outcome.md) | Partly fixed |
