@@ -25,7 +25,7 @@ type disk struct {
 	dir      string
 	lock     io.Closer
 	fail     func(error) // Stops the host.
-	watchdog watchdog
+	watchdog *watchdog
 
 	log          *pebble.DB
 	state        *pebble.DB
@@ -44,9 +44,9 @@ type disk struct {
 	restart atomic.Pointer[func(error)] // Config.Restart, once the host is open.
 }
 
-func openDisk(life context.Context, config Config, fail func(error)) (*disk, error) {
-	d := &disk{dir: config.FS.PathJoin(config.Dir, dataDir), fail: fail, identityTurn: make(chan struct{}, 1)}
-	d.fs = scrub.Wrap(watchedFS{walFS{config.FS}, &d.watchdog})
+func openDisk(life context.Context, config Config, w *watchdog, fail func(error)) (*disk, error) {
+	d := &disk{dir: config.FS.PathJoin(config.Dir, dataDir), fail: fail, watchdog: w, identityTurn: make(chan struct{}, 1)}
+	d.fs = scrub.Wrap(watchedFS{walFS{config.FS}, w})
 	d.recorded = make(chan struct{})
 	d.identityTurn <- struct{}{}
 	if err := makeDir(d.fs, d.dir); err != nil {

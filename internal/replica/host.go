@@ -180,12 +180,7 @@ func Open(config Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h, err := open(config)
-	if errors.Is(err, ErrDamaged) {
-		if err = setAside(config, err); err == nil {
-			h, err = open(config)
-		}
-	}
+	h, err := openOrRefill(config)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening %s: %w", config.Dir, err), lock.Close())
 	}
@@ -207,7 +202,7 @@ func Open(config Config) (*Host, error) {
 	return h, nil
 }
 
-func open(config Config) (*Host, error) {
+func open(config Config, w *watchdog) (*Host, error) {
 	h := &Host{
 		config:    config,
 		log:       config.Log,
@@ -232,7 +227,7 @@ func open(config Config) (*Host, error) {
 	if h.setAside, err = readSetAside(config); err != nil {
 		return nil, err
 	}
-	if h.disk, err = openDisk(h.life, config, h.stop); err != nil {
+	if h.disk, err = openDisk(h.life, config, w, h.stop); err != nil {
 		return nil, err
 	}
 	crew, place := seatOf(h.identity())

@@ -29,6 +29,7 @@ import (
 //	raft/former-N/  the first four as they were when tenure N ended (legacy.go)
 //	raft/inherited/ a copy of another node's, until it takes their place (heir.go)
 //	raft/DAMAGED    if present: why the next start must set raft/ aside
+//	raft/UNREADABLE the same after a refused read, but only if the others have their data (refill.go)
 //	damaged-N/      a former raft/, which only an operator removes
 //
 // The identity file's version covers all of it. Every version keeps this frame,
@@ -39,10 +40,11 @@ const (
 	// Format is that version.
 	Format = 7
 
-	dataDir      = "raft"
-	identityFile = "identity"
-	damagedFile  = "DAMAGED"
-	incomingDir  = "incoming"
+	dataDir        = "raft"
+	identityFile   = "identity"
+	damagedFile    = "DAMAGED"
+	unreadableFile = "UNREADABLE"
+	incomingDir    = "incoming"
 
 	maxFileBytes = 256 << 20 // More than the largest write-ahead log.
 )
@@ -119,6 +121,11 @@ func (d *disk) loadIdentity(want *pb.MetaIdentity) error {
 		reason, _ := d.readFile(damagedFile) // Only for the log.
 		return damaged("an earlier run found that %s", reason)
 	}
+	if slices.Contains(names, unreadableFile) {
+		d.watchdog.refused.Store(true)
+		reason, _ := d.readFile(unreadableFile) // Likewise.
+		return damaged("an earlier run found that %s", reason)
+	}
 	d.identity.Store(id)
 	return nil
 }
@@ -188,7 +195,11 @@ func (d *disk) meetRot(reason string) {
 // recordDamage returns ErrDamaged once the directory says so, whoever wrote that.
 func (d *disk) recordDamage(reason string) error {
 	if !d.condemned.Swap(true) {
-		d.unrecorded = durable.WriteFile(d.fs, d.dir, damagedFile, []byte(reason))
+		name := damagedFile
+		if d.watchdog.refused.Load() {
+			name = unreadableFile
+		}
+		d.unrecorded = durable.WriteFile(d.fs, d.dir, name, []byte(reason))
 		close(d.recorded)
 	}
 	if <-d.recorded; d.unrecorded != nil {

@@ -114,7 +114,7 @@ func (h *Host) answerLegacy(ctx context.Context, request *pb.LegacyRequest) (*pb
 	}
 	dir := d.path(legacyDir(request.Tenure))
 	id, err := readIdentity(d.fs, dir)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) || err == nil && id.Cluster == 0 {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) && !errors.Is(err, errUnreadable) || err == nil && id.Cluster == 0 {
 		return nil, wire.Denied(syscall.ENODATA, "%s has lost the data of that seat", h.config.Self)
 	} else if err != nil {
 		return nil, err

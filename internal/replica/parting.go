@@ -12,7 +12,7 @@ import (
 // more, it tells one other member, the keeper, its final terms and the ends of its logs. That
 // covers all that it has promised to anybody, so its next run needs only the keeper.
 //
-// No disk is trusted: the word lies in the keeper's memory. And it is of the last run that took part:
+// No disk is trusted: the word lies in the keeper's memory, and the disk is checked against it. And it is of the last run that took part:
 //
 //   - A run leaves it with one keeper, so the next run cannot start without polling that one.
 //   - The keeper gives it only to the first run that polls, however often that asks.
@@ -65,25 +65,26 @@ func (h *Host) claimParting(asker member, run uint64) []*pb.PollReply_Group {
 	return nil
 }
 
-// heedParting lets the last run's word stand in for the member that is silent, if this member and
-// the keeper have all that it names. Otherwise only the silent one has that, and must be awaited.
+// heedParting lets the last run's word stand in for the member that is silent, if this disk has all that it
+// names. The keeper's log cannot make up for an old or empty one: the disk that is gone may have entered
+// an era without the keeper, of which only the silent member can now tell.
 func (h *Host) heedParting(ctx context.Context, p *poll) {
-	if h.seats != 3 || len(p.replies) != 1 || len(p.replies[0].Parting) == 0 {
+	if h.seats != 3 || p.own.Cluster == 0 || len(p.replies) != 1 || len(p.replies[0].Parting) == 0 {
 		return
 	}
-	keeper := p.replies[0]
+	word := p.replies[0].Parting
 	whole, _ := inLoop(ctx, h, func() bool { // After a failure it is not heeded.
-		if len(keeper.Parting) > min(len(h.groups), len(keeper.Groups)) || slices.ContainsFunc(keeper.Parting, absurd) {
+		if len(word) > len(h.groups) || slices.ContainsFunc(word, absurd) {
 			return false
 		}
-		for i, left := range keeper.Parting {
-			if h.groups[i].log.last().before(endOf(left)) && endOf(keeper.Groups[i]).before(endOf(left)) {
+		for i, left := range word {
+			if log := &h.groups[i].log; log.term < left.Term || log.last().before(endOf(left)) {
 				return false
 			}
 		}
 		return true
 	})
 	if whole {
-		p.parting = keeper.Parting
+		p.parting = word
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -37,29 +38,17 @@ func (c *cluster) outliveA() {
 }
 
 func TestR15TwoOfThreeRestartInTurnWithoutTheThird(t *testing.T) {
-	for _, disk := range []string{"its own", "old", "empty"} {
-		t.Run(disk, func(t *testing.T) {
-			bubble(t, 3, 2, func(c *cluster) {
-				c.up()
-				old := map[int]*vfs.MemFS{}
-				if disk == "old" {
-					old[b], old[cc] = c.copyDisk(b), c.copyDisk(cc)
-				}
-				c.outliveA()
-				for _, m := range []int{b, cc, b} {
-					if c.stopCleanly(m); disk == "its own" {
-						c.start(m)
-					} else {
-						c.replaceDisk(m, old[m])
-						delete(old, m)
-					}
-					c.verify(b, cc)
-				}
-				c.start(a)
-				c.verify(c.all()...)
-			})
-		})
-	}
+	bubble(t, 3, 2, func(c *cluster) {
+		c.up()
+		c.outliveA()
+		for _, m := range []int{b, cc, b} {
+			c.stopCleanly(m)
+			c.start(m)
+			c.verify(b, cc)
+		}
+		c.start(a)
+		c.verify(c.all()...)
+	})
 }
 
 func TestR15WordOfWhatOnlyTheSilentMemberHoldsMeansWaiting(t *testing.T) {
@@ -157,4 +146,50 @@ func TestRandomFaultsAndCleanStops(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The keeper is cut off, and an operator abandons it. Its word must not bring back the era that has ended.
+func TestR15WordWithAnAbandonedKeeperDoesNotCount(t *testing.T) {
+	for _, disk := range []string{"old", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			bubble(t, 3, 1, func(c *cluster) {
+				c.up()
+				var old *vfs.MemFS
+				if disk == "old" {
+					old = c.copyDisk(b)
+				}
+				c.abandonTheKeeper(func() {})
+				c.replaceDisk(b, old)
+				c.expectWaiting(b, "an answer from C")
+			})
+		})
+	}
+}
+
+func TestR15ACopyOfTheStoppedDiskDoesNotUndoAForcedRecovery(t *testing.T) {
+	known.Bug(t, "raft-backup-meets-abandoned-meta", func(t *testing.T) {
+		bubble(t, 3, 1, func(c *cluster) {
+			c.up()
+			var backup *vfs.MemFS
+			c.abandonTheKeeper(func() { backup = c.copyDisk(b) })
+			c.replaceDisk(b, backup)
+			c.expectWaiting(b, "an answer from C")
+		})
+	})
+}
+
+// abandonTheKeeper leaves A with B's word. B and C then go on in a new era, and die as A comes back.
+func (c *cluster) abandonTheKeeper(whileStopped func()) {
+	c.commit(0, "everywhere")
+	c.awaitEqualLogs()
+	c.crash(cc)
+	time.Sleep(2 * time.Second)
+	c.stopCleanly(b)
+	whileStopped()
+	c.cut([]int{a}, []int{b, cc})
+	c.start(b, cc)
+	c.mustForce(b)
+	c.verify(b, cc)
+	c.crash(b, cc)
+	c.net.Heal()
 }

@@ -37,6 +37,8 @@ type watchdog struct {
 	// wedged means that the loop itself waits for a hung disk, as when it reads old
 	// entries of the log. It can then neither hand over nor step down.
 	wedged atomic.Bool
+
+	refused atomic.Bool // The disk has refused a read twice, in this run or at the end of the last.
 }
 
 // begin counts a call, until the caller adds -1 to the result.
@@ -48,7 +50,7 @@ func (w *watchdog) begin() *atomic.Int64 {
 
 // watchDisk counts its own rounds and reads no clock, so the disk is not blamed for a pause of the process.
 func (h *Host) watchDisk() {
-	w := &h.disk.watchdog
+	w := h.disk.watchdog
 	var waited, grudge time.Duration
 	for wire.Sleep(h.life, watchEvery) == nil {
 		waited, grudge = waited+watchEvery, max(grudge-watchEvery, 0)
@@ -96,6 +98,7 @@ func watchRead[T any](w *watchdog, call func() (T, error)) (T, error) {
 	result, err := call()
 	if err != nil && isBadBlock(err) {
 		if result, err = call(); isBadBlock(err) {
+			w.refused.Store(true)
 			err = fmt.Errorf("%w: %w", errUnreadable, err)
 		}
 	}
@@ -230,12 +233,10 @@ func (f pebbleFile) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 // meetBadBlock returns the error that it is given. A disk that has gone altogether cannot
-// record the damage, and so keeps its data. So does a member that has nobody to refill it.
+// record the damage, and so keeps its data. So does a member that has nobody to refill it (openOrRefill).
 func (d *disk) meetBadBlock(err error) error {
 	if errors.Is(err, errUnreadable) {
-		if crew, _ := seatOf(d.identity.Load()); len(crew.GetSeats()) != 1 {
-			d.meetRot(err.Error())
-		}
+		d.meetRot(err.Error())
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path"
 	"strings"
 	"sync/atomic"
@@ -144,7 +145,7 @@ func (c *cluster) withBadBlock() *badBlock {
 				return syscall.EIO
 			}
 		}
-		if bad.gone.Load() && op.Kind == errorfs.OpCreate && strings.Contains(op.Path, damagedFile) {
+		if bad.gone.Load() && op.Kind == errorfs.OpCreate && strings.Contains(op.Path, unreadableFile) {
 			return syscall.EIO
 		}
 		return nil
@@ -238,4 +239,64 @@ func TestTheScrubTakesABadBlockForRot(t *testing.T) {
 			}
 		})
 	}
+}
+
+// failingReads returns, for each member, whether its disk refuses all reads of files.
+func (c *cluster) failingReads() []atomic.Bool {
+	failing := make([]atomic.Bool, len(c.names))
+	c.onDisk(func(m int, op errorfs.Op) error {
+		if failing[m].Load() && (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	c.up()
+	c.fill(0, 100, 100)
+	c.awaitEqualLogs()
+	time.Sleep(3 * restAfter)
+	return failing
+}
+
+func TestDisksThatRefuseReadsTogetherKeepTheCrewsData(t *testing.T) {
+	for name, victims := range map[string][]int{"two": {a, b}, "all": {a, b, cc}} {
+		for _, lasting := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", through a start: ", lasting), func(t *testing.T) {
+				bubble(t, 3, 1, func(c *cluster) {
+					failing := c.failingReads()
+					for _, m := range victims {
+						if err := c.node(m).flush(c.t.Context(), c.node(m).groups...); err != nil {
+							c.t.Fatal(err)
+						}
+						failing[m].Store(true)
+						if c.readState(m) == nil {
+							c.t.Fatal("no block was read")
+						}
+					}
+					c.crash(victims...)
+					for _, m := range victims {
+						if lasting {
+							config, _ := c.config(m)
+							if h, err := Open(config); err == nil {
+								c.t.Errorf("%s has started empty (closing it: %v)", c.names[m], h.Close())
+							}
+						}
+						failing[m].Store(false)
+					}
+					c.start(victims...)
+					c.verify(c.all()...)
+				})
+			})
+		}
+	}
+}
+
+// The others cannot recover until it answers, so it must not wait for that.
+func TestABadBlockDoesNotStopAColdStart(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		bad := c.withBadBlock()
+		c.crash(c.all()...)
+		bad.spoil("state/MANIFEST*", 1<<40)
+		c.start(c.all()...)
+		c.verify(c.all()...)
+	})
 }

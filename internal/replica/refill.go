@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
+)
+
+// A wrong checksum stays wrong, but a refused read may be a passing fault of a controller
+// that the whole crew shares. So a member gives its data up for that only while a majority
+// without it has theirs. It answers nobody meanwhile, so two cannot rely on each other.
+
+// othersStartWithin is how long such a member looks for others that were started with it.
+const othersStartWithin = 3 * time.Second
+
+// openOrRefill opens a host, on an empty directory if the data is damaged.
+func openOrRefill(config Config) (*Host, error) {
+	w := &watchdog{}
+	h, err := open(config, w)
+	if errors.Is(err, ErrDamaged) && w.refused.Load() && !othersHaveTheirData(config) {
+		config.Log.Warn("the disk has refused a read, but this node keeps its data, which the others may need", "reason", err)
+		mark := config.FS.PathJoin(config.Dir, dataDir, unreadableFile)
+		if err := config.FS.Remove(mark); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		w = &watchdog{}
+		if h, err = open(config, w); errors.Is(err, ErrDamaged) && w.refused.Load() {
+			return nil, fmt.Errorf("%w; it is kept, since too few other meta nodes answer that have theirs: "+
+				"start those and then this one, or mend the disk", err)
+		}
+	}
+	if !errors.Is(err, ErrDamaged) {
+		return h, err
+	}
+	if err := setAside(config, err); err != nil {
+		return nil, err
+	}
+	return open(config, &watchdog{})
+}
+
+// othersHaveTheirData does not need them to have recovered: they may be waiting for this member.
+func othersHaveTheirData(config Config) bool {
+	known := rosterOfUnopened(config)
+	crew, _ := roster.Seat(known, config.Self)
+	if crew == nil {
+		return known != nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), othersStartWithin)
+	defer cancel()
+	for ; ctx.Err() == nil; _ = wire.Sleep(ctx, pollPause) {
+		var whole atomic.Int64
+		var calls sync.WaitGroup
+		for _, seat := range crew.Seats {
+			calls.Go(func() {
+				if seat.Address != config.Self && hasItsData(ctx, config.Node, known, seat) {
+					whole.Add(1)
+				}
+			})
+		}
+		if calls.Wait(); int(whole.Load()) > len(crew.Seats)/2 {
+			return true
+		}
+	}
+	return false
+}
+
+// hasItsData polls in no member's name, which is answered with the identity alone.
+func hasItsData(ctx context.Context, node *wire.Node, known *pb.Cluster, seat *pb.Seat) bool {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	reply, err := sendPoll.Call(ctx, node, seat.Address, &pb.PollRequest{Asker: &pb.MetaIdentity{Roster: known}})
+	id := reply.GetIdentity()
+	return err == nil && id.GetCluster() != 0 && !id.Blank && id.Tenure == seat.Tenure && disagreement(known, id.Roster) == nil
+}
+
+// rosterOfUnopened returns the best roster that can be had, or nil. The identity file may be what cannot be read.
+func rosterOfUnopened(config Config) *pb.Cluster {
+	if id, err := readIdentity(config.FS, config.FS.PathJoin(config.Dir, dataDir)); err == nil {
+		return id.Roster
+	}
+	if config.Latest != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), othersStartWithin)
+		defer cancel()
+		if latest, err := config.Latest(ctx); err == nil {
+			return latest
+		}
+	}
+	return config.Founding
+}
