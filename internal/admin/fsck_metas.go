@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/replica"
@@ -14,12 +16,43 @@ import (
 
 // checkMetas checks every copy of the metadata, where an audit reads only a leader's. Each meta node
 // that has a seat must have what the leaders had committed when the check began, in sound files.
+// If a seat moves meanwhile, its new occupant is checked in place of the former.
 func (f *fsck) checkMetas(ctx context.Context, network wire.Network, patience time.Duration) error {
-	s := &survey{target: Target{Metas: f.router.Cluster().Metas}, node: wire.NewNode(network)}
-	s.node.SetCluster(f.router.Cluster().Id)
+	var verdicts sync.Map // By tenure: an error, or nil.
+	for {
+		s := &survey{target: Target{Metas: f.router.Cluster().Metas}, node: wire.NewNode(network)}
+		s.node.SetCluster(f.router.Cluster().Id)
+		seated, err := s.findSeated(ctx)
+		if err != nil {
+			return err
+		}
+		unchecked := slices.DeleteFunc(slices.Clone(seated), func(address string) bool {
+			_, checked := verdicts.Load(roster.Tenure(s.roster, address))
+			return checked
+		})
+		if len(unchecked) == 0 {
+			for _, address := range seated {
+				if err, _ := verdicts.Load(roster.Tenure(s.roster, address)); err != nil {
+					f.problem("meta %s %v", address, err)
+				}
+			}
+			return ctx.Err()
+		}
+		fanOut(unchecked, func(_ int, address string) {
+			err := s.awaitMeta(ctx, address, patience)
+			if err == nil && !f.quick {
+				err = s.scrubMeta(ctx, address)
+			}
+			verdicts.Store(roster.Tenure(s.roster, address), err)
+		})
+	}
+}
+
+// findSeated returns the meta nodes that have seats, and notes how much they must have applied.
+func (s *survey) findSeated(ctx context.Context) ([]string, error) {
 	members, answers, err := s.findMetas(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	s.findLeaders(members, answers)
 	// A group may be between two leaders, and what any member knows to be committed is.
@@ -30,19 +63,7 @@ func (f *fsck) checkMetas(ctx context.Context, network wire.Network, patience ti
 			}
 		}
 	}
-	fanOut(members, func(_ int, address string) {
-		if roster.Tenure(s.roster, address) == 0 {
-			return
-		}
-		err := s.awaitMeta(ctx, address, patience)
-		if err == nil && !f.quick {
-			err = s.scrubMeta(ctx, address)
-		}
-		if err != nil {
-			f.problem("meta %s %v", address, err)
-		}
-	})
-	return ctx.Err()
+	return slices.DeleteFunc(slices.Clone(members), func(address string) bool { return roster.Tenure(s.roster, address) == 0 }), nil
 }
 
 // hearMeta rides out a short outage. Its error, like those below, reads on from the node's name.

@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 func TestFsckChecksEveryCopyOfTheMetadata(t *testing.T) {
@@ -22,6 +25,22 @@ func TestFsckChecksEveryCopyOfTheMetadata(t *testing.T) {
 			return answer
 		}
 	}
+	// drains gives the last follower's seat to a fourth node, while fsck waits for it.
+	drains := func(s *scene) (heir *pb.MetaStatus) {
+		moved := proto.CloneOf(s.roster)
+		moved.Version, moved.Tenures, moved.Metas = moved.Version+1, moved.Tenures+1, append(moved.Metas, "m3")
+		moved.Crews[0].Seats[2] = &pb.Seat{Address: "m3", Tenure: moved.Tenures}
+		heir = &pb.MetaStatus{Address: "m3", Tenure: moved.Tenures, Groups: proto.CloneOf(s.metas[2]).Groups}
+		s.metas, s.nodes["m3"] = append(s.metas, heir), s.newMeta(3)
+		s.metas[2].Groups[1].Applied = 40
+		s.after(time.Second, func() {
+			s.roster, s.metas[2] = moved, &pb.MetaStatus{Address: "m2"}
+			for _, meta := range s.metas {
+				meta.Roster = moved
+			}
+		})
+		return heir
+	}
 	rot := wire.Denied(syscall.EINVAL, "a table has rotted")
 	play(t, map[string]scenario{
 		"a follower has rot":  {func(s *scene) { scrubs(s, 0, rot) }, "meta m2 has a damaged copy of the metadata"},
@@ -35,6 +54,8 @@ func TestFsckChecksEveryCopyOfTheMetadata(t *testing.T) {
 			s.metas[2].Groups[1].Applied = 40
 			s.after(10*time.Second, func() { s.metas[2].Groups[1].Applied = 50 })
 		}, ""},
+		"it is drained meanwhile": {func(s *scene) { drains(s) }, ""},
+		"its heir has rot":        {func(s *scene) { drains(s).Rot = "a table has rotted" }, "meta m3 has a damaged disk"},
 		"its disk hangs meanwhile": {func(s *scene) {
 			scrubs(s, 24*time.Hour, nil)
 			s.after(time.Minute, func() { s.metas[2].Hung = true })
