@@ -196,3 +196,17 @@ func BenchmarkPlanForAFarm(b *testing.B) {
 		Plan(d.Map, health)
 	}
 }
+
+func TestAFullClusterRelievesAStoreWhoseMarginRepairHasFilled(t *testing.T) {
+	d := newDepot(t, 6, 0.6, 1)
+	d.change = func(_ uint32, status *pb.StoreStatus) { status.Full, status.FreeBytes = true, 0 }
+	for _, group := range d.Groups {
+		if slices.Contains(group.Members, 1) {
+			d.bytes[group.Id] += d.bytes[group.Id] / 4
+		}
+	}
+	before := d.Duties()[1]
+	if d.settle(); d.Duties()[1] >= before {
+		t.Errorf("the store still has %d groups", d.Duties()[1])
+	}
+}

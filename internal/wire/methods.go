@@ -37,6 +37,8 @@ const (
 	HeartbeatEvery = time.Second
 	// FenceAfter is how long a session may be silent, or ignore a recall.
 	FenceAfter = 30 * time.Second
+	// ReservationTerm is how long a store keeps room for a session that does not renew it. It outlasts a fence.
+	ReservationTerm = FenceAfter * 3 / 2
 	// LongPoll is the longest that a server holds a call while it waits for news.
 	LongPoll = 2 * time.Second
 	// ForwardLimit is how long a store goes on asking a forwarder for a write that has not come.
@@ -44,6 +46,9 @@ const (
 	// KnockFor is how long a meta node tries to get an answer at a store's address.
 	KnockFor = 3 * time.Second
 )
+
+// MaxReservation is the most that a store keeps for one session. It has room for the longest write beside a step of small patches.
+const MaxReservation = 4 << 30
 
 // What some calls cost a client's budget, beyond what their size suggests.
 const (
@@ -143,6 +148,8 @@ var (
 	Exclusive      = Method[pb.ExclusiveRequest, pb.ExclusiveReply]{ID: 59, Who: Everyone, Work: searchWork}
 	Locate         = Method[pb.LocateRequest, pb.LocateReply]{ID: 150, Who: Inspectors}
 	GiveUp         = Method[pb.LossRequest, pb.Empty]{ID: 151, Who: Administrators}
+	// Releasing is for a store that has refused a reservation.
+	Releasing = Method[pb.ReleasingRequest, pb.ReleasingReply]{ID: 232, Who: Servers}
 	// Found is for a store that has a sound copy of a version that was given up.
 	Found = Method[pb.LossRequest, pb.Empty]{ID: 152, Who: Servers}
 	// Losses is for a client that knows the versions' names, which cannot be guessed.
@@ -172,6 +179,9 @@ var (
 	// Witness asks a store for the latest that it has heard from the timeline.
 	Witness   = Method[pb.Empty, pb.LogPoint]{ID: 85, Who: Servers}
 	Inventory = Method[pb.InventoryRequest, pb.InventoryReply]{ID: 84, Who: Inspectors}
+	// Reserve and Prospect share a connection with the caller's writes, so they need no other.
+	Reserve  = Method[pb.ReserveRequest, pb.ReserveReply]{ID: 230, Who: Writers, Lane: Bulk}
+	Prospect = Method[pb.ProspectRequest, pb.ProspectReply]{ID: 231, Who: Writers, Lane: Bulk}
 	// Knock succeeds if the address leads to the store that has asked for a CallBack.
 	Knock = Method[pb.CallBackRequest, pb.Empty]{ID: 155, Who: Servers}
 	// Forward is how the other members of a group get the bytes that a client has sent to one.
