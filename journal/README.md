@@ -90,6 +90,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [`stores remove` let a store go that was down and had the last copy](bug-store-replaced-store-removed-while-down.md) | Fixed |
 | [A store that could not read a segment as it started deleted that segment, and the patches of what it held](bug-store-unreadable-segment-is-deleted.md) | Fixed |
 | [A store whose disk gives wrong bytes just as it starts after a crash deletes its latest writes](bug-store-wrong-read-after-a-crash-discards-records.md) | Fixed |
+| [A meta put back on a backup can undo a forced recovery, together with the meta that it abandoned](bug-raft-backup-meets-abandoned-meta.md) | Open |
 
 | Wrong answers | State |
 |---|---|

@@ -22,6 +22,8 @@ Nothing is deleted. A disk that has gone altogether cannot record the damage, so
 **Test** `TestAMemberThatStartsOnABadBlockRefillsItself`, for each kind of file, and `TestAMemberThatMeetsABadBlockRefillsItself` in `internal/replica`. Both fail without the fix.
 Beside them are the tests of one failed read, an unplugged disk and the scrub. The original reproducer, on btrfs, now says "right", with no death.
 
-**Cost** If two disks of three refuse reads at once, and still take writes, both metas set their data aside. The crew then waits until an operator has put the directories back, and removed their `DAMAGED` files.
+**Cost** A start after a refused read may take some seconds more, to ask the others. Beside a dead meta, one with a bad block keeps its data and goes on failing. The new file `UNREADABLE` is ignored by older programs.
 
-**Attack** Not yet.
+**Attack** A passing fault of two or three disks at once made all of them set their data aside, and stopped the crew until an operator came. Before the fix they had only restarted.
+Now a refused read costs a member its data only while a majority without it has theirs (internal/replica/refill.go). Otherwise it goes on with what it has, or exits if it cannot open that.
+`TestDisksThatRefuseReadsTogetherKeepTheCrewsData` failed before. A refused read also made a drained node tell its heir that the seat's data was lost; the heir now tries again, as it did before the fix. That has no test.

@@ -23,4 +23,5 @@ Once, each of the three members was also killed at every second one of the new c
 
 **Cost** None. `shards add` waits for `--replace-after`, or for 10 s after `metas remove`.
 
-**Attack** Not yet.
+**Attack** By reading only. The timeline commits `Founded` before it answers a shard's first `Follow`, so a crew without it has served nobody. If a forced recovery takes that back, the empty spare is still only
+one lost disk: it polls both others, and waits if either is empty too. Nothing was found.

@@ -21,4 +21,6 @@ The members' states are still not compared with each other. Checksums show that 
 
 **Cost** A full `fsck` takes longer by one second for each 8 MiB of the largest meta. It is no longer clean while a seated meta is down or behind, and waits up to `--patience` for one that is behind.
 
-**Attack** Not yet.
+**Attack** A seat that moved during the check made fsck blame the drained node, and pass over its heir. It now checks the heir instead (two more cases in the test, which failed).
+A meta that refills is waited for, up to `--patience`. In storms of real processes with a corrupt meta and a corrupt store, fsck named the meta's rot, and was clean at the next try. The metas' part took 0.2 to 2.7 s.
+The long wait after the first storm of `torture --seed 8 --rounds storm,hard-case` is not from this fix: it was 39 s with it, and 40 s at 34e1abb. That storm corrupts a store, so the time includes an fsck, which ended just after a session was fenced for 30 s of silence.

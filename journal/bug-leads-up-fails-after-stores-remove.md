@@ -19,4 +19,4 @@ It is still started each time, and no mark is kept, so that emptying its directo
 
 **Cost** None.
 
-**Attack** Not yet.
+**Attack** By reading only. Nothing was found.

@@ -28,4 +28,4 @@ and would have gone on answering reports. It now sends all callers away.
 **Cost** Two atomic additions for each call to the disk, and one waking a second. A sync of over 5 s now moves a leader's groups. The shards that a hung meta leads stand still for 5 to 6 s.
 A disk on which every call takes just under 5 s is not noticed, and nor is a hung one that nobody calls. Two messages have a new field, which older nodes ignore.
 
-**Attack** Not yet.
+**Attack** By reading, and by repeating its tests with the race detector. Where all disks hang, all members stop reporting, but no seat moves, since that needs the rest of the crew to be live. Nothing was found.

@@ -14,7 +14,7 @@ If the lost meta comes back on an empty or an old disk, the cluster returns by i
 **Cause** internal/replica/recovery.go:231. A restarted member needs both others, since its own disk may be old. No spare can be seated while the timeline is down. (Line numbers are those of 34e1abb.)
 
 **Fix** A restart is survived. A meta that is stopped by a signal syncs its log, and once it can promise no more, tells one other member its final terms and the ends of its logs (internal/replica/parting.go).
-That covers all that it has promised to anybody, so its next run needs only that member, on its own disk, an old one or an empty one. If neither of the two has all that the word names, it waits for the third as before.
+That covers all that it has promised to anybody, so its next run needs only that member. If its disk lacks anything that the word names, it waits for the third as before.
 No disk is trusted: the word lies in the other member's memory, goes to one run only, and is refused if it comes late.
 
 A crash beside a dead meta, or a power cut of the other two, still waits. No fix is free of a worse fault. Call the dead member A:
@@ -26,11 +26,14 @@ A crash beside a dead meta, or a power cut of the other two, still waits. No fix
 
 In both cases `force-recovery` loses nothing if the two disks are the latest. A crew of five has neither problem.
 
-**Test** `TestRestartBesideALostMetaNeedsNoOperator` in `internal/lab/sim`, and `internal/replica/parting_test.go`: restarts in turn on any disk, which fail without the fix; a test for each condition above, which fails without it;
+**Test** `TestRestartBesideALostMetaNeedsNoOperator` in `internal/lab/sim`, and `internal/replica/parting_test.go`: restarts in turn, which fail without the fix; a test for each condition above, which fails without it;
 and random faults with clean stops (300 seeds passed). `TestPowerCutBesideALostMetaNeedsNoOperator` is expected to fail. In the original reproducer five cases of six pass, and the power cut with the meta gone does not.
 
 **Cost** A stop takes one more sync and one call, of at most a second. The poll has new fields, which older nodes ignore. Nothing new is stored.
 
 **Known issue** With one meta of three dead, a crash or a power cut of another stops the cluster until it is forced. A clean restart does not. Replace the dead one soon, or run five.
 
-**Attack** Not yet.
+**Attack** Read against old and empty disks, runs in between, late, repeated and relayed polls, votes, new groups and moved seats: the word holds in all of those. A forced recovery broke it.
+If the keeper was abandoned while it ran, the word let an empty or old disk revive the ended era with it: two leaders in one term, and confirmed changes lost. The word now counts only on a disk that has all that it names
+(`TestR15WordWithAnAbandonedKeeperDoesNotCount`, which failed). [A copy made during that very stop still does it](bug-raft-backup-meets-abandoned-meta.md).
+The two arguments about crashes hold as long as no disk and no clock is trusted. The first is a proof. The second shows a choice between two stops, and not that no other design exists.

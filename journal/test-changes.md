@@ -477,6 +477,10 @@ While `rig.cleanse` waits for a clean `fsck`, it now restarts any node that a co
 The marked tests of a hung meta disk and of a dead spare are ordinary ones under new names. A failed set-up now fails them, and both demand more afterwards. The first has a spare and a third victim, with its limits unchanged.
 The six cases of a restart beside a lost meta are unchanged, in three tests: only the power cut with the meta gone keeps its mark.
 `TestRandomFaults` makes the same faults from the same seeds, by functions that a second test now shares.
+
+A second reader found `rig.cleanse` as strict as before: it restarts only nodes with a corrupt disk, which `heal` restarts without an alarm too, and its limit is unchanged. It was run in three storms that corrupted both a meta and a store.
+That reader took the old and the empty disk out of `TestR15TwoOfThreeRestartInTurnWithoutTheThird`: [serving on those was unsafe](bug-raft-one-dead-one-restarted-waits.md), and `TestR15WordWithAnAbandonedKeeperDoesNotCount` now demands a wait.
+
 ## The tests of stores, and two lists of methods
 
 `depot.setUp`, which was `farm.setUp`, in `internal/lab/sim` now fails a test that cannot be set up, where it skipped it, since its tests are no longer expected to fail. So does one check in `TestRepairGoesOnForTheShardsThatAreUp`.
