@@ -359,6 +359,7 @@ the test demands three of those, with the old seed and length. Under the race de
 CI runs both, so it passes nothing that lacks the three full rollbacks. Every rollback is judged in both.
 
 That exception has since been removed, so the test is as strict as at 34e1abb, with and without the detector. It now runs alone in CI. One run under the detector, on 32 busy cores, rolled back 30 full stages.
+A second reader compared the file with that of 34e1abb: it differs only by the added demand for three full stages, which holds with and without the detector. It is as strict.
 
 The record also keeps [all 64 bits of a snapshot's sequence](bug-load-cuts-sequences.md). The rule that uses them is unchanged, and a second reader found it as strict.
 
@@ -454,21 +455,36 @@ The old one allowed a short answer without a measurement in four cases, and the 
 | The scripts for reads and repair on a slow link and for a silent name server, and `TestRepeatedCallNumbersLeaveNothingBehind`, give way to tests beside the code. | Their bugs are fixed. | The new tests allow 2 and 1.5 times the link's time, where the scripts allowed over 5. They use a simulated link and a stand-in for the resolver, so no test runs `tc` or a real resolver now. The test of call numbers demands the hang-up, and does not weigh the heap. |
 | `TestAPacedClientsCallsAreAnsweredInTurn` loses its mark, and `FuzzConnection` builds its waiting call with the new type. | | Neither demands anything else. |
 
-No second reader has seen these yet.
+A second reader found the throttle, the test of call numbers and the two small changes as strict. The other replacements are not: the simulated link has its own idea of a move, so they measure nothing of
+`transport/place.go` over TCP, and a real link [showed a fault](bug-store-read-collapses-on-a-slow-link.md) that they pass. So the three scripts are back, unchanged but for a path, in `internal/e2e/reproducers/testdata/fixed`.
+They judge time, and are run by hand: CI does not run them. All three pass.
+
+That reader also added cases at 128 KiB/s, and made `Throttle` count a call's message as well as its file data, which a meta's chunks need. That only makes the link slower. Nobody else has checked it.
+
 ## Whole and ordered writes
 
 The reproducer of [mapped stores](bug-mount-mapped-store-missing-before-done.md) makes its marker by a truncation, since its first case is fixed and is now an ordinary test.
 `TestASplitWritePutsOffTheCutUntilItEnds` logs its piece with `WritePiece`, which replaces two calls. Its checks are unchanged.
+A second reader found both as strict: the reproducer's first case is the first step of "mapped stores precede later changes".
+
+That reader took the `RWF_DSYNC` case out of "the end of a write is observed", with [its fix](bug-mount-write-cut-in-half.md). It is now the marked `TestAWriteWithRWFDSYNCIsWhole`, which forces the order.
+"each piece under RWF_DSYNC is confirmed" checks what is saved. "a stalled write holds up nothing" shares a helper with them, and its checks are unchanged. This has had no second reader yet.
+
 ## What a recovery leaves half done is renamed
 
 `TestRecoveryStopsAndNamesARollbackThatCannotBeFinished` and `TestRecoveryNamesARollbackThatOnlySomeCrewsRemember` follow the advice of `status`. That now includes renaming the shot back, if
 [the recovery has set it aside](bug-raft-half-done-rollback-is-served.md). They demand the same as before. `TestNoRecoveryLeavesHalfOfARollbackToALostSnapshot` allowed any error, and now demands ENOENT, the line in `status` and the
 surviving frame. The control package's stand-in for a mount now returns one full page of snapshots, since the shard does the paging.
+
+A second reader finds these as strict as before: the shot is renamed back only if `status` names the place, and all its frames are still checked. The stand-in still makes the largest answer.
+`TestARecoveryFindsAHalfDoneRollbackAmongThousands` is no longer expected to fail. It has twice the clones, made side by side, and a second rollback.
+
 ## Killed callers in a container
 
 `TestCallersCanBeKilledDuringAnOutage` also demanded that a caller of `fsync` or `flock` can be killed on a mount in its own pid namespace. That passed only because [living callers got EINTR too](bug-mount-container-fsync-eintr.md), and a mount
 [cannot tell them apart](bug-mount-container-killed-caller-hangs.md). That half is now `TestCallersCanBeKilledDuringAnOutageInAContainer`, with the same steps and limit, and is expected to fail. The other half is unchanged.
 `TestWhatEndsTheWaitOfARequest` lost its case "its limit", with the code that it tested.
+A second reader compared them: both halves have the old steps and the old limit, and nothing else was dropped. The marked half is rightly racy, since a caller that is killed before its call begins does end.
 ## fsck checks the metas, and tests of their faults
 
 The `fsck` by which the fault tests judge [now also checks every seated meta](bug-leads-fsck-skips-the-followers.md). That only adds demands. The scene in `internal/admin` answers `Scrub` for it.
@@ -486,3 +502,4 @@ That reader took the old and the empty disk out of `TestR15TwoOfThreeRestartInTu
 `depot.setUp`, which was `farm.setUp`, in `internal/lab/sim` now fails a test that cannot be set up, where it skipped it, since its tests are no longer expected to fail. So does one check in `TestRepairGoesOnForTheShardsThatAreUp`.
 `TestAReadOfAGivenUpVersionFails` now waits for health before the loss, and also demands that a read waits until the version is given up. `TestEachRoleMayCallTheseMethodsOnly` admits
 [the new method `Losses`](bug-leads-given-up-frame-is-safe-to-review.md) for every role, and the test of bad input sends it nonsense too.
+A second reader found these as strict or stricter, and `TestFullStoresKeepALastCopyThatOneMisread` unchanged but for its mark. `Losses` is rightly open to all: it changes nothing, and refuses a hidden file.

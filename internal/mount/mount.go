@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -60,6 +61,8 @@ type fileSystem struct {
 
 	mappings mappings
 	symlinks symlinks
+	peeks    atomic.Int32  // Those under way (climb.go).
+	shells   chan struct{} // Has an element for each guide that runs (moved.go).
 
 	lingering sync.Map // Has the result of Linger for the number of each file that is open for writing.
 	audiences sync.Map // Has an *audience for the number of each open file (reports.go).
@@ -83,6 +86,7 @@ func Run(ctx context.Context, config Config) error {
 		dir:           dir,
 		log:           config.Log,
 		table:         newTable(),
+		shells:        make(chan struct{}, guidesAtOnce),
 	}
 	f.secrets = f.table.newSecrets(dir)
 	f.copies.Store(maxOriginals)
