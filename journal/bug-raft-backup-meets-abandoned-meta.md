@@ -1,23 +1,21 @@
-# A meta put back on a backup can undo a forced recovery, together with the meta that it abandoned
+# A meta put back on a backup could undo a forced recovery, together with the meta that it abandoned
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Lost data.
 
 **Needs** All of this, in a crew of three. B stops cleanly and leaves its word with A, and its disk is copied. A is cut off but keeps running, and an operator forces B and C, as if A were gone for good.
 Later B is put back on that copy, and can reach A but not C. A has neither restarted nor heard from the new era.
 
-**Seen** In the simulation, every time. A and B serve the ended era, without what was confirmed since. Before [a clean restart needed only one other member](bug-raft-one-dead-one-restarted-waits.md), B waited for C.
+**Seen** In the simulation, every time. A and B served the ended era, without what was confirmed since. Only code that had [the attempt to survive a restart beside a dead meta](bug-raft-one-dead-one-restarted-waits.md) did that.
 
-**Cause** `heedParting` (internal/replica/parting.go) lets B start with A alone.
+**Cause** That attempt let B start with A alone, on the word that B had left there.
 
-**Fix** Only an empty disk and an older one are shut out. With this copy, A and B see exactly what they see when B restarts beside a dead C, so whatever stops one stops the other.
-A word that lapses would close it only if `force-recovery` also waited that long, which must be more than a reboot takes. The word was kept, since a restart beside a dead meta is far more likely, and its cure was a forced recovery.
+**Fix** The attempt is undone, so B waits for C again. Checking B's disk against the word shut out only an empty disk and an older one. With this copy, A and B see exactly what they see when B restarts beside a dead C.
+A word that lapses would close it only if `force-recovery` also waited that long, which must be more than a reboot takes.
 
-**Test** `TestR15ACopyOfTheStoppedDiskDoesNotUndoAForcedRecovery` in `internal/replica` is expected to fail.
+**Test** `TestR15ACleanStopDoesNotLetAnOldDiskUndoAForcedRecovery` in `internal/replica`. Each of its three cases failed with some form of the attempt.
 
-**Cost** None.
+**Cost** A restart beside a dead meta stops a crew of three, as at 34e1abb.
 
-**Known issue** If `force-recovery` abandons a meta that is cut off but still running, and another is later restored from a backup made just before, those two can bring back the old state. Stop or restart an abandoned meta before you restore another.
-
-**Attack** Not yet.
+**Attack** None. The code that starts a member is again what it was before the attempt.

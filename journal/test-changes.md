@@ -4,7 +4,6 @@ When a fault test fails, we fix the system. A test changes only if it was wrong 
 must be at least as strict. Each entry says what changed, why, and who read it. A second reader is somebody who did
 not write the change.
 
-
 ## The load gains mappings, children, io_uring, users and readings by path
 
 [The new workloads](checking-the-mount.md) and their rules are in files of their own. These things changed in what was there:
@@ -395,6 +394,7 @@ keeps a planted bug of its own, and the three refreshed ones were run and caught
 A second reader found these as strict. The old case of a spare without a copy now demands that nothing moves, and the slow write still falls on the forced node's era.
 That reader also changed the founding tests: the case that was expected to fail must now pass, and a narrower one is expected to fail.
 A third reader found that stricter: the old cases of 0, 2 and 3 empty stores remain with the same 20 s, one of 5 is added, and each must now also give its reason in `status`. It passed 60 runs of 60.
+
 ## Mappings in parallel tests
 
 `testTwoMappings` unmapped a mapping, and its cleanup unmapped the same addresses again. By then another test could have them, which once got ENOMEM from `msync`.
@@ -434,12 +434,12 @@ A second reader found it as strict.
 That reader also saw that `TestAKilledReaderCostsAMappingNothing` holds a changed file open while its meta is paused for two seconds. A program that another test starts then must wait, which could
 spoil the timing of `TestPausedWriters`, and may have made [the late pipe](bug-script-fails-on-a-late-pipe.md). As they proposed, it now runs alone, and is otherwise unchanged.
 
-
 ## Writes that never find room
 
 `TestWritesThatNeverFindRoomAreLostLoudlyAndDeletingWorksAgain` demanded that accepted writes be thrown away after 90 s, which [was the bug](bug-mount-full-cluster-loses-accepted-writes.md).
 It is now `TestWritesThatWaitForRoomAreLostOnlyToAFenceAndDeletingWorksAgain`: the session must outlast three minutes, an operator then fences it, and every later check is as it was.
 `TestEachRoleMayCallTheseMethodsOnly` lets writers call the two new methods `Reserve` and `Prospect`, and the test of bad input sends those and `Releasing` too.
+
 ## The rules for a short page
 
 `TestPagesEndShortOnlyWhereTheKernelWillKnow` tested guesses that [are gone](bug-check-read-beside-overwrite-gives-zeros.md). `TestPagesEndShortOnlyWhereTheKernelsSizeHasBeenMeasured` replaces it.
@@ -489,17 +489,17 @@ A second reader finds these as strict as before: the shot is renamed back only i
 [cannot tell them apart](bug-mount-container-killed-caller-hangs.md). That half is now `TestCallersCanBeKilledDuringAnOutageInAContainer`, with the same steps and limit, and is expected to fail. The other half is unchanged.
 `TestWhatEndsTheWaitOfARequest` lost its case "its limit", with the code that it tested.
 A second reader compared them: both halves have the old steps and the old limit, and nothing else was dropped. The marked half is rightly racy, since a caller that is killed before its call begins does end.
+
 ## fsck checks the metas, and tests of their faults
 
 The `fsck` by which the fault tests judge [now also checks every seated meta](bug-leads-fsck-skips-the-followers.md). That only adds demands. The scene in `internal/admin` answers `Scrub` for it.
 While `rig.cleanse` waits for a clean `fsck`, it now restarts any node that a corrupt disk has stopped, and not only the store in question, since fsck now needs the metas too. What excuses a stop is unchanged.
 
 The marked tests of a hung meta disk and of a dead spare are ordinary ones under new names. A failed set-up now fails them, and both demand more afterwards. The first has a spare and a third victim, with its limits unchanged.
-The six cases of a restart beside a lost meta are unchanged, in three tests: only the power cut with the meta gone keeps its mark.
-`TestRandomFaults` makes the same faults from the same seeds, by functions that a second test now shares.
+The six cases of a restart beside a lost meta are unchanged, in three tests: the two with the meta gone keep their marks.
 
 A second reader found `rig.cleanse` as strict as before: it restarts only nodes with a corrupt disk, which `heal` restarts without an alarm too, and its limit is unchanged. It was run in three storms that corrupted both a meta and a store.
-That reader took the old and the empty disk out of `TestR15TwoOfThreeRestartInTurnWithoutTheThird`: [serving on those was unsafe](bug-raft-one-dead-one-restarted-waits.md), and `TestR15WordWithAnAbandonedKeeperDoesNotCount` now demands a wait.
+The fix for a clean restart beside a lost meta [was then undone](bug-raft-one-dead-one-restarted-waits.md), with its own tests. That case has its mark again.
 
 ## The tests of stores, and two lists of methods
 

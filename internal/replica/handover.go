@@ -13,7 +13,6 @@ const handOverPollEvery = 5 * time.Millisecond
 
 // HandOver has other members lead this one's groups, so that stopping it costs no
 // election. It returns once they do, or nobody is there to take them, or the context ends.
-// Run will then leave word for the next start (parting.go).
 func (h *Host) HandOver(ctx context.Context) {
 	passing := map[*Group]bool{} // Belongs to the loop.
 	step := func() (done bool) {

@@ -287,9 +287,6 @@ func (h *Host) Run(ctx context.Context) error {
 	if err := context.Cause(h.life); !errors.Is(err, errStopped) {
 		return err
 	}
-	if h.leaving {
-		h.part()
-	}
 	return nil
 }
 

@@ -59,8 +59,6 @@ type link struct {
 	received                    uint64
 	heard                       uint64 // The tick of the last batch that counted.
 	early                       []*pb.RaftBatch
-
-	parting *parting // What the peer left when it last stopped.
 }
 
 // urgency says how soon a message must go.

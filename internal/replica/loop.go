@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -219,40 +218,17 @@ func (h *Host) writeLog() {
 		if err != nil {
 			return
 		}
-		if err := h.syncBatch(batch); err != nil {
+		// A plain commit would not return a failed sync, but call Fatalf.
+		if err = h.disk.log.ApplyNoSyncWait(batch, pebble.Sync); err == nil {
+			err = batch.SyncWait()
+		}
+		if err != nil {
 			h.stop(fmt.Errorf("syncing the Raft log in %s: %w", h.config.Dir, err))
 			return
 		}
+		h.disk.synced.Add(1)
 		h.report(h.logSynced)
 		_ = batch.Close() // It only goes back to a pool.
-	}
-}
-
-func (h *Host) syncBatch(batch *pebble.Batch) error {
-	// A plain commit would not return a failed sync, but call Fatalf.
-	err := h.disk.log.ApplyNoSyncWait(batch, pebble.Sync)
-	if err == nil {
-		err = batch.SyncWait()
-	}
-	if err == nil {
-		h.disk.synced.Add(1)
-	}
-	return err
-}
-
-// syncRest writes what was left when the loop and writeLog ended.
-func (h *Host) syncRest() error {
-	for w := &h.writer; ; {
-		w.synced = h.disk.synced.Load()
-		if w.submit(h.shape); len(w.queue) == 0 {
-			if w.synced != w.number-1 {
-				return errors.New("the last write has failed")
-			}
-			return nil
-		}
-		if err := h.syncBatch(<-w.queue); err != nil {
-			return err
-		}
 	}
 }
 

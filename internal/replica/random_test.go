@@ -27,12 +27,12 @@ func TestRandomFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			seededBubble(t, seed, 3+2*int(seed%2), 2, func(c *cluster) { c.torment(seed, (*faults).inject) })
+			seededBubble(t, seed, 3+2*int(seed%2), 2, func(c *cluster) { c.torment(seed) })
 		})
 	}
 }
 
-func (c *cluster) torment(seed uint64, inject func(*faults)) {
+func (c *cluster) torment(seed uint64) {
 	c.onLogSync(func(int) error {
 		time.Sleep(rand.N(2 * time.Millisecond))
 		return nil
@@ -52,7 +52,7 @@ func (c *cluster) torment(seed uint64, inject func(*faults)) {
 	}
 	f := faults{cluster: c, random: rand.New(rand.NewPCG(seed, 0)), amnesiac: -1, backups: make([]*vfs.MemFS, len(c.names))}
 	for range 40 {
-		inject(&f)
+		f.inject()
 		time.Sleep(time.Duration(f.random.Int64N(int64(time.Second))) >> f.random.IntN(6))
 	}
 	c.net.Heal()
@@ -112,20 +112,15 @@ func (f *faults) inject() {
 	case 5:
 		f.backups[m] = f.disks[m].CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: f.random})
 	case 6, 7, 8:
-		f.forget(m)
+		if last := f.amnesiac; last < 0 || last == m || f.node(last) != nil && !f.status(last).Recovering {
+			f.amnesiac = m
+			f.replaceDisk(m, f.backups[m])
+			f.backups[m] = nil
+		}
 	case 9, 10:
 		f.startAll()
 	default:
 		f.net.Heal()
-	}
-}
-
-// forget restarts a member on its backup or on an empty disk, unless another is still recovering from that.
-func (f *faults) forget(m int) {
-	if last := f.amnesiac; last < 0 || last == m || f.node(last) != nil && !f.status(last).Recovering {
-		f.amnesiac = m
-		f.replaceDisk(m, f.backups[m])
-		f.backups[m] = nil
 	}
 }
 

@@ -23,8 +23,7 @@ import (
 // meet every majority that it could have been part of. For each group it then
 // adopts the newest term, and takes the newest log as its floor: it votes only
 // for candidates that reach the floor, and campaigns only once it does so itself.
-// That is as good as holding that log, and Raft does the copying. After a clean stop,
-// its own last word can stand in for one answer: see parting.go.
+// That is as good as holding that log, and Raft does the copying.
 
 const (
 	pollTimeout = time.Second
@@ -45,22 +44,7 @@ type poll struct {
 	heard   uint64          // The set of those, and this member.
 	silent  []string        // The others, each with the reason.
 	foreign []error         // Of those that belong elsewhere.
-
-	parting []*pb.PollReply_Group // The last run's word, if it makes up for the silent member.
 }
-
-// logs returns all that the poll has been told of terms and logs.
-func (p *poll) logs() [][]*pb.PollReply_Group {
-	logs := [][]*pb.PollReply_Group{p.parting}
-	for _, reply := range p.replies {
-		logs = append(logs, reply.Groups)
-	}
-	return logs
-}
-
-func endOf(g *pb.PollReply_Group) entryID { return entryID{g.LastTerm, g.LastIndex} }
-
-func absurd(g *pb.PollReply_Group) bool { return max(g.Term, g.LastTerm, g.LastIndex) > maxCounter }
 
 // recoverGroups polls until every group has caught up. A floor may name entries
 // that were never committed and are gone, so later polls replace it.
@@ -165,7 +149,6 @@ func (h *Host) pollOthers(ctx context.Context, forcing uint64) *poll {
 			p.foreign = append(p.foreign, fmt.Errorf("%s: %w", h.address(m), err))
 		}
 	}
-	h.heedParting(ctx, p)
 	return p
 }
 
@@ -211,6 +194,7 @@ func (h *Host) pollOne(ctx context.Context, request *pb.PollRequest) (*pb.PollRe
 
 func (h *Host) checkReply(p *poll, m member, reply *pb.PollReply) error {
 	other, seat := reply.Identity, h.crew.Load().Seats[m]
+	absurd := func(g *pb.PollReply_Group) bool { return max(g.Term, g.LastTerm, g.LastIndex) > maxCounter }
 	switch {
 	case other.GetAddress() != seat.Address || other.Tenure != seat.Tenure || len(reply.Groups) == 0:
 		return wire.Unavailable("it has yet to take its seat")
@@ -228,8 +212,8 @@ func (h *Host) checkReply(p *poll, m member, reply *pb.PollReply) error {
 
 // pristine reports whether no election has ever reached those who replied.
 func (p *poll) pristine() bool {
-	return !slices.ContainsFunc(p.logs(), func(groups []*pb.PollReply_Group) bool {
-		return slices.ContainsFunc(groups, func(g *pb.PollReply_Group) bool { return g.Term != 0 })
+	return !slices.ContainsFunc(p.replies, func(reply *pb.PollReply) bool {
+		return slices.ContainsFunc(reply.Groups, func(g *pb.PollReply_Group) bool { return g.Term != 0 })
 	})
 }
 
@@ -260,7 +244,7 @@ func (h *Host) awaited(p *poll) string {
 			"Put their directories back; to found a new cluster, remove those and start them again"
 	case p.cluster == 0 && h.self != 0:
 		return h.address(0) + ", which is founding the crew"
-	case trusted != 0 && p.heard&trusted == trusted, trusted == 0 && (whole >= h.majority() || p.parting != nil):
+	case trusted != 0 && p.heard&trusted == trusted, trusted == 0 && whole >= h.majority():
 		return ""
 	case silent != "":
 		return "an answer from " + silent + ". This node may have lost changes that only they hold. " +
@@ -328,12 +312,13 @@ func (h *Host) adopt(p *poll) {
 	for i, g := range h.groups {
 		var term uint64
 		g.floor = entryID{}
-		for _, groups := range p.logs() {
-			if i >= len(groups) {
+		for _, reply := range p.replies {
+			if i >= len(reply.Groups) {
 				continue // The group is newer than the answer.
 			}
-			term = max(term, groups[i].Term)
-			if last := endOf(groups[i]); g.floor.before(last) {
+			theirs := reply.Groups[i]
+			term = max(term, theirs.Term)
+			if last := (entryID{theirs.LastTerm, theirs.LastIndex}); g.floor.before(last) {
 				g.floor = last
 			}
 		}
@@ -395,9 +380,6 @@ func (h *Host) answerPoll(ctx context.Context, request *pb.PollRequest) (*pb.Pol
 		request.Relayed = true
 		return sendPoll.Call(ctx, h.config.Node, h.address(target), request)
 	}
-	if len(request.Parting) > 0 {
-		return inLoop(ctx, h, func() *pb.PollReply { h.keepParting(request); return &pb.PollReply{} })
-	}
 	// One of an earlier era is answered too, so that it learns of this one.
 	if own := h.identity(); own.Cluster != 0 && asker.Cluster != 0 && asker.Era.GetNumber() > own.Era.GetNumber() {
 		if err := h.meetEra(asker.Era); err != nil {
@@ -425,7 +407,7 @@ func (h *Host) describe(asker member, run uint64) *pb.PollReply {
 		h.polls++
 		h.forgetPromises()
 	}
-	reply := &pb.PollReply{Identity: proto.CloneOf(h.identity()), SetAside: h.hasSetDataAside(), Parting: h.claimParting(asker, run)}
+	reply := &pb.PollReply{Identity: proto.CloneOf(h.identity()), SetAside: h.hasSetDataAside()}
 	reply.Identity.Blank = reply.Identity.Blank && h.recovering()
 	for _, g := range h.groups {
 		last := g.log.last()

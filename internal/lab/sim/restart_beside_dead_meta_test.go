@@ -46,18 +46,18 @@ func upsetBesideALostMeta(t *testing.T, loss, upset string) {
 	})
 }
 
-func TestRestartBesideALostMetaNeedsNoOperator(t *testing.T) {
+func TestNoOperatorIsNeededIfALostMetaComesBack(t *testing.T) {
 	t.Parallel()
-	for _, loss := range []string{"back empty", "back old", "gone"} {
-		t.Run(loss, func(t *testing.T) { upsetBesideALostMeta(t, loss, "one restarts cleanly") })
+	for _, loss := range []string{"back empty", "back old"} {
+		for _, upset := range []string{"one restarts cleanly", "power cut"} {
+			t.Run(loss+", "+upset, func(t *testing.T) { upsetBesideALostMeta(t, loss, upset) })
+		}
 	}
 }
 
-func TestPowerCutNeedsNoOperatorIfALostMetaComesBack(t *testing.T) {
+func TestRestartBesideALostMetaNeedsNoOperator(t *testing.T) {
 	t.Parallel()
-	for _, loss := range []string{"back empty", "back old"} {
-		t.Run(loss, func(t *testing.T) { upsetBesideALostMeta(t, loss, "power cut") })
-	}
+	known.Bug(t, "raft-one-dead-one-restarted-waits", func(t *testing.T) { upsetBesideALostMeta(t, "gone", "one restarts cleanly") })
 }
 
 func TestPowerCutBesideALostMetaNeedsNoOperator(t *testing.T) {

@@ -459,16 +459,13 @@ func (x *RaftMessage) GetEntries() []*RaftMessage_Entry {
 
 // Poll is how a member that has started learns what it may have forgotten.
 type PollRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Asker   *MetaIdentity          `protobuf:"bytes,1,opt,name=asker,proto3" json:"asker,omitempty"`
-	Run     uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
-	Target  uint32                 `protobuf:"varint,3,opt,name=target,proto3" json:"target,omitempty"`   // Any other member that gets the request passes it on.
-	Forced  bool                   `protobuf:"varint,4,opt,name=forced,proto3" json:"forced,omitempty"`   // The era's kept members are to make do with each other.
-	Relayed bool                   `protobuf:"varint,5,opt,name=relayed,proto3" json:"relayed,omitempty"` // It has been passed on once, and is not again.
-	Forcing bool                   `protobuf:"varint,6,opt,name=forcing,proto3" json:"forcing,omitempty"` // The asker will begin an era with those that answer.
-	// If set, this is no poll: the asker has stopped, and leaves word of its final logs for its next run.
-	Parting       []*PollReply_Group `protobuf:"bytes,7,rep,name=parting,proto3" json:"parting,omitempty"`
-	Echo          uint64             `protobuf:"fixed64,8,opt,name=echo,proto3" json:"echo,omitempty"` // With parting: the target's challenge.
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Asker         *MetaIdentity          `protobuf:"bytes,1,opt,name=asker,proto3" json:"asker,omitempty"`
+	Run           uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
+	Target        uint32                 `protobuf:"varint,3,opt,name=target,proto3" json:"target,omitempty"`   // Any other member that gets the request passes it on.
+	Forced        bool                   `protobuf:"varint,4,opt,name=forced,proto3" json:"forced,omitempty"`   // The era's kept members are to make do with each other.
+	Relayed       bool                   `protobuf:"varint,5,opt,name=relayed,proto3" json:"relayed,omitempty"` // It has been passed on once, and is not again.
+	Forcing       bool                   `protobuf:"varint,6,opt,name=forcing,proto3" json:"forcing,omitempty"` // The asker will begin an era with those that answer.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,26 +542,11 @@ func (x *PollRequest) GetForcing() bool {
 	return false
 }
 
-func (x *PollRequest) GetParting() []*PollReply_Group {
-	if x != nil {
-		return x.Parting
-	}
-	return nil
-}
-
-func (x *PollRequest) GetEcho() uint64 {
-	if x != nil {
-		return x.Echo
-	}
-	return 0
-}
-
 type PollReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Identity      *MetaIdentity          `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	Groups        []*PollReply_Group     `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`                      // In the order of the crew's.
 	SetAside      bool                   `protobuf:"varint,3,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"` // It has a damaged-N directory that may hold a cluster's data.
-	Parting       []*PollReply_Group     `protobuf:"bytes,4,rep,name=parting,proto3" json:"parting,omitempty"`                    // What the run before the asker's left here.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,13 +600,6 @@ func (x *PollReply) GetSetAside() bool {
 		return x.SetAside
 	}
 	return false
-}
-
-func (x *PollReply) GetParting() []*PollReply_Group {
-	if x != nil {
-		return x.Parting
-	}
-	return nil
 }
 
 // StateChunk is a piece of a group's state, for a member that the leader's log
@@ -1525,21 +1500,18 @@ const file_replica_proto_rawDesc = "" +
 	" \x03(\v2\x1a.realmfs.RaftMessage.EntryR\aentries\x1a5\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
-	"\acommand\x18\x02 \x01(\fR\acommand\"\xf8\x01\n" +
+	"\acommand\x18\x02 \x01(\fR\acommand\"\xb0\x01\n" +
 	"\vPollRequest\x12+\n" +
 	"\x05asker\x18\x01 \x01(\v2\x15.realmfs.MetaIdentityR\x05asker\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x16\n" +
 	"\x06target\x18\x03 \x01(\rR\x06target\x12\x16\n" +
 	"\x06forced\x18\x04 \x01(\bR\x06forced\x12\x18\n" +
 	"\arelayed\x18\x05 \x01(\bR\arelayed\x12\x18\n" +
-	"\aforcing\x18\x06 \x01(\bR\aforcing\x122\n" +
-	"\aparting\x18\a \x03(\v2\x18.realmfs.PollReply.GroupR\aparting\x12\x12\n" +
-	"\x04echo\x18\b \x01(\x06R\x04echo\"\x9a\x02\n" +
+	"\aforcing\x18\x06 \x01(\bR\aforcing\"\xe6\x01\n" +
 	"\tPollReply\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.realmfs.MetaIdentityR\bidentity\x120\n" +
 	"\x06groups\x18\x02 \x03(\v2\x18.realmfs.PollReply.GroupR\x06groups\x12\x1b\n" +
-	"\tset_aside\x18\x03 \x01(\bR\bsetAside\x122\n" +
-	"\aparting\x18\x04 \x03(\v2\x18.realmfs.PollReply.GroupR\aparting\x1aW\n" +
+	"\tset_aside\x18\x03 \x01(\bR\bsetAside\x1aW\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -1648,21 +1620,19 @@ var file_replica_proto_depIdxs = []int32{
 	3,  // 3: realmfs.RaftBatch.messages:type_name -> realmfs.RaftMessage
 	14, // 4: realmfs.RaftMessage.entries:type_name -> realmfs.RaftMessage.Entry
 	0,  // 5: realmfs.PollRequest.asker:type_name -> realmfs.MetaIdentity
-	15, // 6: realmfs.PollRequest.parting:type_name -> realmfs.PollReply.Group
-	0,  // 7: realmfs.PollReply.identity:type_name -> realmfs.MetaIdentity
-	15, // 8: realmfs.PollReply.groups:type_name -> realmfs.PollReply.Group
-	15, // 9: realmfs.PollReply.parting:type_name -> realmfs.PollReply.Group
-	1,  // 10: realmfs.StateChunk.era:type_name -> realmfs.Era
-	18, // 11: realmfs.LegacyRequest.roster:type_name -> realmfs.Cluster
-	16, // 12: realmfs.Legacy.files:type_name -> realmfs.Legacy.File
-	0,  // 13: realmfs.Legacy.identity:type_name -> realmfs.MetaIdentity
-	17, // 14: realmfs.MetaStatus.groups:type_name -> realmfs.MetaStatus.Group
-	18, // 15: realmfs.MetaStatus.roster:type_name -> realmfs.Cluster
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	0,  // 6: realmfs.PollReply.identity:type_name -> realmfs.MetaIdentity
+	15, // 7: realmfs.PollReply.groups:type_name -> realmfs.PollReply.Group
+	1,  // 8: realmfs.StateChunk.era:type_name -> realmfs.Era
+	18, // 9: realmfs.LegacyRequest.roster:type_name -> realmfs.Cluster
+	16, // 10: realmfs.Legacy.files:type_name -> realmfs.Legacy.File
+	0,  // 11: realmfs.Legacy.identity:type_name -> realmfs.MetaIdentity
+	17, // 12: realmfs.MetaStatus.groups:type_name -> realmfs.MetaStatus.Group
+	18, // 13: realmfs.MetaStatus.roster:type_name -> realmfs.Cluster
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
