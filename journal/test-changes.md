@@ -4,7 +4,6 @@ When a fault test fails, we fix the system. A test changes only if it was wrong 
 must be at least as strict. Each entry says what changed, why, and who read it. A second reader is somebody who did
 not write the change.
 
-
 ## The load gains mappings, children, io_uring, users and readings by path
 
 [The new workloads](checking-the-mount.md) and their rules are in files of their own. These things changed in what was there:
@@ -395,6 +394,7 @@ keeps a planted bug of its own, and the three refreshed ones were run and caught
 A second reader found these as strict. The old case of a spare without a copy now demands that nothing moves, and the slow write still falls on the forced node's era.
 That reader also changed the founding tests: the case that was expected to fail must now pass, and a narrower one is expected to fail.
 A third reader found that stricter: the old cases of 0, 2 and 3 empty stores remain with the same 20 s, one of 5 is added, and each must now also give its reason in `status`. It passed 60 runs of 60.
+
 ## Mappings in parallel tests
 
 `testTwoMappings` unmapped a mapping, and its cleanup unmapped the same addresses again. By then another test could have them, which once got ENOMEM from `msync`.
@@ -434,12 +434,12 @@ A second reader found it as strict.
 That reader also saw that `TestAKilledReaderCostsAMappingNothing` holds a changed file open while its meta is paused for two seconds. A program that another test starts then must wait, which could
 spoil the timing of `TestPausedWriters`, and may have made [the late pipe](bug-script-fails-on-a-late-pipe.md). As they proposed, it now runs alone, and is otherwise unchanged.
 
-
 ## Writes that never find room
 
 `TestWritesThatNeverFindRoomAreLostLoudlyAndDeletingWorksAgain` demanded that accepted writes be thrown away after 90 s, which [was the bug](bug-mount-full-cluster-loses-accepted-writes.md).
 It is now `TestWritesThatWaitForRoomAreLostOnlyToAFenceAndDeletingWorksAgain`: the session must outlast three minutes, an operator then fences it, and every later check is as it was.
 `TestEachRoleMayCallTheseMethodsOnly` lets writers call the two new methods `Reserve` and `Prospect`, and the test of bad input sends those and `Releasing` too.
+
 ## The rules for a short page
 
 `TestPagesEndShortOnlyWhereTheKernelWillKnow` tested guesses that [are gone](bug-check-read-beside-overwrite-gives-zeros.md). `TestPagesEndShortOnlyWhereTheKernelsSizeHasBeenMeasured` replaces it.
@@ -447,6 +447,10 @@ The old one allowed a short answer without a measurement in four cases, and the 
 
 `TestAnAsynchronousReadSeesAFileGrowInAContainer` has lost its mark, and waits up to 30 s as its sibling does. Its demand of 2 s has moved to a marked test with many files.
 `TestAnUnmountRightAfterACloseLeavesTheFileFinished` has lost its mark, and runs alone, so that no other test's fork keeps the mount busy.
+
+A second reader found these as strict. The demand of 2 s was in a test that was allowed to fail, so 30 s loosens nothing that could fail before. But no test that must pass holds the turns to their second.
+The test of short pages leaves out a mount that cannot measure, which still goes by an estimate. `TestAMountThatDiesWithItsGuardFreesItsCallers` has since had its killing of the guard moved to a function.
+
 ## Slow links
 
 | Change | Why | Why it is as strict |
@@ -455,7 +459,12 @@ The old one allowed a short answer without a measurement in four cases, and the 
 | The scripts for reads and repair on a slow link and for a silent name server, and `TestRepeatedCallNumbersLeaveNothingBehind`, give way to tests beside the code. | Their bugs are fixed. | The new tests allow 2 and 1.5 times the link's time, where the scripts allowed over 5. They use a simulated link and a stand-in for the resolver, so no test runs `tc` or a real resolver now. The test of call numbers demands the hang-up, and does not weigh the heap. |
 | `TestAPacedClientsCallsAreAnsweredInTurn` loses its mark, and `FuzzConnection` builds its waiting call with the new type. | | Neither demands anything else. |
 
-No second reader has seen these yet.
+A second reader found the throttle, the test of call numbers and the two small changes as strict. The other replacements are not: the simulated link has its own idea of a move, so they measure nothing of
+`transport/place.go` over TCP, and a real link [showed a fault](bug-store-read-collapses-on-a-slow-link.md) that they pass. So the three scripts are back, unchanged but for a path, in `internal/e2e/reproducers/testdata/fixed`.
+They judge time, and are run by hand: CI does not run them. All three pass.
+
+That reader also added cases at 128 KiB/s, and made `Throttle` count a call's message as well as its file data, which a meta's chunks need. That only makes the link slower, and a third reader agrees.
+
 ## Whole and ordered writes
 
 The reproducer of [mapped stores](bug-mount-mapped-store-missing-before-done.md) makes its marker by a truncation, since its first case is fixed and is now an ordinary test.
@@ -470,19 +479,28 @@ That reader took the `RWF_DSYNC` case out of "the end of a write is observed", w
 `TestRecoveryStopsAndNamesARollbackThatCannotBeFinished` and `TestRecoveryNamesARollbackThatOnlySomeCrewsRemember` follow the advice of `status`. That now includes renaming the shot back, if
 [the recovery has set it aside](bug-raft-half-done-rollback-is-served.md). They demand the same as before. `TestNoRecoveryLeavesHalfOfARollbackToALostSnapshot` allowed any error, and now demands ENOENT, the line in `status` and the
 surviving frame. The control package's stand-in for a mount now returns one full page of snapshots, since the shard does the paging.
+
+A second reader finds these as strict as before: the shot is renamed back only if `status` names the place, and all its frames are still checked. The stand-in still makes the largest answer.
+`TestARecoveryFindsAHalfDoneRollbackAmongThousands` is no longer expected to fail. It has twice the clones, made side by side, and a second rollback.
+
 ## Killed callers in a container
 
 `TestCallersCanBeKilledDuringAnOutage` also demanded that a caller of `fsync` or `flock` can be killed on a mount in its own pid namespace. That passed only because [living callers got EINTR too](bug-mount-container-fsync-eintr.md), and a mount
 [cannot tell them apart](bug-mount-container-killed-caller-hangs.md). That half is now `TestCallersCanBeKilledDuringAnOutageInAContainer`, with the same steps and limit, and is expected to fail. The other half is unchanged.
 `TestWhatEndsTheWaitOfARequest` lost its case "its limit", with the code that it tested.
+A second reader compared them: both halves have the old steps and the old limit, and nothing else was dropped. The marked half is rightly racy, since a caller that is killed before its call begins does end.
+
 ## fsck checks the metas, and tests of their faults
 
 The `fsck` by which the fault tests judge [now also checks every seated meta](bug-leads-fsck-skips-the-followers.md). That only adds demands. The scene in `internal/admin` answers `Scrub` for it.
 While `rig.cleanse` waits for a clean `fsck`, it now restarts any node that a corrupt disk has stopped, and not only the store in question, since fsck now needs the metas too. What excuses a stop is unchanged.
 
 The marked tests of a hung meta disk and of a dead spare are ordinary ones under new names. A failed set-up now fails them, and both demand more afterwards. The first has a spare and a third victim, with its limits unchanged.
-The six cases of a restart beside a lost meta are unchanged, in three tests: only the power cut with the meta gone keeps its mark.
-`TestRandomFaults` makes the same faults from the same seeds, by functions that a second test now shares.
+The six cases of a restart beside a lost meta are unchanged, in three tests: the two with the meta gone keep their marks.
+
+A second reader found `rig.cleanse` as strict as before: it restarts only nodes with a corrupt disk, which `heal` restarts without an alarm too, and its limit is unchanged. It was run in three storms that corrupted both a meta and a store.
+The fix for a clean restart beside a lost meta [was then undone](bug-raft-one-dead-one-restarted-waits.md), with its own tests. That case has its mark again.
+
 ## The tests of stores, and two lists of methods
 
 `depot.setUp`, which was `farm.setUp`, in `internal/lab/sim` now fails a test that cannot be set up, where it skipped it, since its tests are no longer expected to fail. So does one check in `TestRepairGoesOnForTheShardsThatAreUp`.

@@ -56,6 +56,7 @@ type Pool struct {
 	forwardAbove  int
 	current       atomic.Pointer[view]
 	reads, writes wire.Flow
+	staging       wire.Line // It follows the calls of all writes.
 
 	mu        sync.Mutex
 	suspects  map[uint32]time.Time // Until when.
@@ -198,6 +199,17 @@ func (p *Pool) fitness(v *view, group *pb.Group, now time.Time) fitness {
 
 func (p *Pool) working(v *view, store uint32, now time.Time) bool {
 	return !v.Store(store).GetDown() && !now.Before(p.suspects[store])
+}
+
+// canDoWithout reports whether some group could take a write without these stores.
+func (p *Pool) canDoWithout(stores []uint32) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	v, now := p.current.Load(), time.Now()
+	useless := func(store uint32) bool { return slices.Contains(stores, store) || !p.working(v, store, now) }
+	return slices.ContainsFunc(v.ranked, func(group *pb.Group) bool {
+		return v.hasRoom(group) && len(slices.DeleteFunc(slices.Clone(group.Members), useless)) >= placement.Quorum
+	})
 }
 
 // choose returns the group for a write, or nil if the map has none. The base's
