@@ -22,7 +22,7 @@ The barrier now comes before the wait, so that no turn is spent on a round trip.
 
 Snapshots were not timed, and the run on separate machines was not repeated. The renewals of read leases, 25,000 a second there, are as many as before.
 
-Clients that each read a *different* inode are still all let in. One line for them would also hold a save's own lookup, which the leader cannot tell from theirs, and [that was tried](the-whole-farm.md).
+Clients that each read a *different* inode are still all let in. One line for them would also hold a save's own lookup, which the leader cannot tell from theirs, so we did not build it.
 We tried to show the stall with 3,000 directories in one parent. The slowest save took 0.21 s, and 1.7 s before the fix, in one run each. But those clients also share the parent, so the run does not settle it.
 
 **Test** `TestALaunchKeepsFewReadersAheadOfACommit` in `internal/shard` counts the readers who hold the state at once. `TestAReaderInLineIsNotAnsweredByADeposedLeader` and `TestALaunchRunsFewReadsAtOnceAndOthersGoPastIt` are beside it.

@@ -24,6 +24,6 @@ Both of the last rewrite the code that decides which names a recovery removes, w
 
 **Cost** None.
 
-**Known issue** A recovery after a loss of metadata takes up to 2 KB of one meta's memory for each directory, and more for files that clones and rollbacks have made. Without that much it cannot finish. Give the first crew's metas enough.
+**Known issue** A recovery after a loss of metadata takes up to 2 KB of one meta's memory for each directory, and more for files that clones and rollbacks have made. Without that much it cannot finish. Give the timeline's metas enough.
 
 **Attack**
