@@ -26,4 +26,13 @@ Beside them are the tests of one failed read, an unplugged disk and the scrub. T
 
 **Attack** A passing fault of two or three disks at once made all of them set their data aside, and stopped the crew until an operator came. Before the fix they had only restarted.
 Now a refused read costs a member its data only while a majority without it has theirs (internal/replica/refill.go). Otherwise it goes on with what it has, or exits if it cannot open that.
-`TestDisksThatRefuseReadsTogetherKeepTheCrewsData` failed before. A refused read also made a drained node tell its heir that the seat's data was lost; the heir now tries again, as it did before the fix. That has no test.
+`TestDisksThatRefuseReadsTogetherKeepTheCrewsData` failed before. A refused read also made a drained node tell its heir that the seat's data was lost; the heir now tries again, as it did before the fix. `TestARefusedReadIsNoLossOfALegacy` fails without that.
+
+A third reader attacked that rule, by reading and in the simulation. Two members cannot rely on each other: of any that give their data up, the last to ask gets no answer from the rest. Rot that is kept
+is not served, since Pebble checks each block again, and the stamps prove the log. A start that fails leaves the data whole (`TestAFailedStartLeavesUnreadableDataWhole`, for each kind of file). Two things broke, and are mended:
+
+- If a seat had ever moved, a member that could not read its identity file never got through a cold start, and so nor did its crew of three. It asked the timeline, which waited for it, and then the first roster's nodes.
+  It now asks those of `--metas` for the roster (`TestAnUnreadableIdentityDoesNotStopAColdStartAfterASeatHasMoved`).
+- After any refused read, a member that heard that a forced recovery had left it out could forget that at its next start (`TestARefusedReadDoesNotSaveADiskThatARecoveryLeftOut`).
+
+A member that cannot open its data exits unless the others answer within 3 s. If it is the first to start, it must be started again, as its error says.

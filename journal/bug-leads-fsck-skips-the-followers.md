@@ -24,3 +24,5 @@ The members' states are still not compared with each other. Checksums show that 
 **Attack** A seat that moved during the check made fsck blame the drained node, and pass over its heir. It now checks the heir instead (two more cases in the test, which failed).
 A meta that refills is waited for, up to `--patience`. In storms of real processes with a corrupt meta and a corrupt store, fsck named the meta's rot, and was clean at the next try. The metas' part took 0.2 to 2.7 s.
 The long wait after the first storm of `torture --seed 8 --rounds storm,hard-case` is not from this fix: it was 39 s with it, and 40 s at 34e1abb. That storm corrupts a store, so the time includes an fsck, which ended just after a session was fenced for 30 s of silence.
+A third reader found that the check ends, since each further round needs a new tenure, and that every seat of the roster gets a verdict. But if only a former occupant answered the last round, fsck went back
+to its old roster and dropped the heir's verdict. It now keeps the newest (one more case in the test, which failed).

@@ -19,12 +19,17 @@ import (
 // If a seat moves meanwhile, its new occupant is checked in place of the former.
 func (f *fsck) checkMetas(ctx context.Context, network wire.Network, patience time.Duration) error {
 	var verdicts sync.Map // By tenure: an error, or nil.
+	var s *survey
+	var seated []string
 	for {
-		s := &survey{target: Target{Metas: f.router.Cluster().Metas}, node: wire.NewNode(network)}
-		s.node.SetCluster(f.router.Cluster().Id)
-		seated, err := s.findSeated(ctx)
+		next := &survey{target: Target{Metas: f.router.Cluster().Metas}, node: wire.NewNode(network)}
+		next.node.SetCluster(f.router.Cluster().Id)
+		found, err := next.findSeated(ctx)
 		if err != nil {
 			return err
+		}
+		if s == nil || next.roster.Version >= s.roster.Version { // Those that answer now may all be behind.
+			s, seated = next, found
 		}
 		unchecked := slices.DeleteFunc(slices.Clone(seated), func(address string) bool {
 			_, checked := verdicts.Load(roster.Tenure(s.roster, address))

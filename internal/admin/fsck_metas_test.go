@@ -56,6 +56,21 @@ func TestFsckChecksEveryCopyOfTheMetadata(t *testing.T) {
 		}, ""},
 		"it is drained meanwhile": {func(s *scene) { drains(s) }, ""},
 		"its heir has rot":        {func(s *scene) { drains(s).Rot = "a table has rotted" }, "meta m3 has a damaged disk"},
+		"then only a former occupant answers": {func(s *scene) {
+			former, first := proto.CloneOf(s.metas[2]), s.roster
+			drains(s)
+			s.scrub = func(_ context.Context, meta int) error {
+				if meta != 3 {
+					return nil
+				}
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				s.metas[2], former.Roster = former, first
+				s.paused["m0"], s.paused["m1"], s.paused["m3"] = true, true, true
+				s.after(10*time.Second, func() { clear(s.paused) })
+				return rot
+			}
+		}, "meta m3 has a damaged copy"},
 		"its disk hangs meanwhile": {func(s *scene) {
 			scrubs(s, 24*time.Hour, nil)
 			s.after(time.Minute, func() { s.metas[2].Hung = true })

@@ -138,7 +138,7 @@ func (c *cluster) config(m int) (Config, []*ledger) {
 	config := Config{
 		Node: wire.NewNode(c.net.Node(c.names[m])), FS: c.disks[m], Dir: "/data/meta",
 		Self: c.names[m], Founding: founding(c.t, c.groups, c.names[:c.seats]...), Log: log, ReplaceAfter: 5 * time.Minute,
-		KeepLogBytes: 2 << 10, tableBytes: 1 << 10,
+		Contacts: c.names[:c.seats], KeepLogBytes: 2 << 10, tableBytes: 1 << 10,
 	}
 	if m >= c.seats {
 		config.Founding = nil

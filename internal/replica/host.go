@@ -81,6 +81,8 @@ type Config struct {
 	Founding *pb.Cluster
 	// Latest asks the timeline for the roster. A crew is founded only on its word.
 	Latest func(context.Context) (*pb.Cluster, error)
+	// Contacts are meta nodes that may know the roster while the timeline is down.
+	Contacts []string
 	// Machine makes what a group replicates, and may call the group's OnLead. It
 	// is called as the node comes to host the group, and must not wait.
 	Machine func(*Group) Machine

@@ -176,16 +176,26 @@ func (d *disk) changeIdentity(change func(*pb.MetaIdentity) error) error {
 }
 
 // condemn stops the host, and makes its next start an empty one.
-func (d *disk) condemn(reason string) error {
-	err := d.recordDamage(reason)
+func (d *disk) condemn(reason string) error { return d.condemnAs(d.damageMark(), reason) }
+
+func (d *disk) condemnAs(mark, reason string) error {
+	err := d.recordDamage(mark, reason)
 	d.fail(err)
 	return err
+}
+
+// damageMark names the file that records rot. Once a read has been refused, what looks like rot may be only that.
+func (d *disk) damageMark() string {
+	if d.watchdog.refused.Load() {
+		return unreadableFile
+	}
+	return damagedFile
 }
 
 // meetRot is condemn for one who has read rot, and is about to panic with locks held
 // that nobody could release. Only a new process can follow that.
 func (d *disk) meetRot(reason string) {
-	err := d.recordDamage(reason)
+	err := d.recordDamage(d.damageMark(), reason)
 	if restart := d.restart.Load(); restart != nil && errors.Is(err, ErrDamaged) {
 		(*restart)(err)
 	}
@@ -193,13 +203,9 @@ func (d *disk) meetRot(reason string) {
 }
 
 // recordDamage returns ErrDamaged once the directory says so, whoever wrote that.
-func (d *disk) recordDamage(reason string) error {
+func (d *disk) recordDamage(mark, reason string) error {
 	if !d.condemned.Swap(true) {
-		name := damagedFile
-		if d.watchdog.refused.Load() {
-			name = unreadableFile
-		}
-		d.unrecorded = durable.WriteFile(d.fs, d.dir, name, []byte(reason))
+		d.unrecorded = durable.WriteFile(d.fs, d.dir, mark, []byte(reason))
 		close(d.recorded)
 	}
 	if <-d.recorded; d.unrecorded != nil {

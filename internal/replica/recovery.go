@@ -203,7 +203,7 @@ func (h *Host) checkReply(p *poll, m member, reply *pb.PollReply) error {
 	case p.own.Cluster != 0 && other.Cluster != 0:
 		err := h.meetEra(other.Era)
 		if errors.Is(err, errLeftOut) {
-			return h.disk.condemn("an operator has forced a recovery without this disk")
+			return h.disk.condemnAs(damagedFile, "an operator has forced a recovery without this disk")
 		}
 		return err
 	}

@@ -72,13 +72,20 @@ func othersHaveTheirData(config Config) bool {
 	return false
 }
 
-// hasItsData polls in no member's name, which is answered with the identity alone.
 func hasItsData(ctx context.Context, node *wire.Node, known *pb.Cluster, seat *pb.Seat) bool {
+	id := askIdentity(ctx, node, known, seat.Address)
+	return id.GetCluster() != 0 && !id.Blank && id.Tenure == seat.Tenure && disagreement(known, id.Roster) == nil
+}
+
+// askIdentity polls in no member's name, which is answered with the identity alone. After a failure it returns nil.
+func askIdentity(ctx context.Context, node *wire.Node, known *pb.Cluster, address string) *pb.MetaIdentity {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	reply, err := sendPoll.Call(ctx, node, seat.Address, &pb.PollRequest{Asker: &pb.MetaIdentity{Roster: known}})
-	id := reply.GetIdentity()
-	return err == nil && id.GetCluster() != 0 && !id.Blank && id.Tenure == seat.Tenure && disagreement(known, id.Roster) == nil
+	reply, err := sendPoll.Call(ctx, node, address, &pb.PollRequest{Asker: &pb.MetaIdentity{Roster: known}})
+	if err != nil {
+		return nil
+	}
+	return reply.Identity
 }
 
 // rosterOfUnopened returns the best roster that can be had, or nil. The identity file may be what cannot be read.
@@ -93,5 +100,24 @@ func rosterOfUnopened(config Config) *pb.Cluster {
 			return latest
 		}
 	}
-	return config.Founding
+	return rosterOfContacts(config)
+}
+
+// rosterOfContacts is for a cold start, in which the timeline waits for this very member. A contact
+// may be behind, so its roster counts only if it has a seat for this member.
+func rosterOfContacts(config Config) *pb.Cluster {
+	ids := make([]*pb.MetaIdentity, len(config.Contacts))
+	var calls sync.WaitGroup
+	for i, address := range config.Contacts {
+		calls.Go(func() { ids[i] = askIdentity(context.Background(), config.Node, config.Founding, address) })
+	}
+	calls.Wait()
+	best := config.Founding
+	for _, id := range ids {
+		theirs := id.GetRoster()
+		if theirs.GetVersion() > best.GetVersion() && roster.Check(theirs) == nil && roster.Tenure(theirs, config.Self) != 0 {
+			best = theirs
+		}
+	}
+	return best
 }
