@@ -501,7 +501,7 @@ The six cases of a restart beside a lost meta are unchanged, in three tests: the
 A second reader found `rig.cleanse` as strict as before: it restarts only nodes with a corrupt disk, which `heal` restarts without an alarm too, and its limit is unchanged. It was run in three storms that corrupted both a meta and a store.
 The fix for a clean restart beside a lost meta [was then undone](bug-raft-one-dead-one-restarted-waits.md), with its own tests. That case has its mark again.
 A second reader found the six cases as strict as at first: the steps and the four minutes are unchanged, the four controls must pass, and both marked ones fail at that limit and not before. `TestRandomFaults` is again as it was
-at 34e1abb. The tests that went were those of the removed code, and the three that demand a wait are kept in `TestR15ACleanStopDoesNotLetAnOldDiskUndoAForcedRecovery`.
+at 34e1abb. The tests that went had come with the fix, among them one of random faults with clean stops. The three cases of a forced recovery are kept, in `TestR15ACleanStopDoesNotLetAnOldDiskUndoAForcedRecovery`.
 
 ## The tests of stores, and two lists of methods
 
