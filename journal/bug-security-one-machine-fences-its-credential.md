@@ -16,5 +16,6 @@
 A smaller limit for each address is the trap, since addresses cost nothing. Also, a session whose heartbeats a server has turned away should not count as silent.
 
 **Test** `TestOneMachineCannotFenceThoseThatShareItsCredential` in `internal/lab/hostile/attacks/shared_credential_test.go`. It is expected to fail.
+For a while it passed without attacking: it sent one call number again and again, and a server now hangs up on that. With a number for each call, the honest client is fenced as before.
 
 **Known issue** One hostile machine can get all that share its credential fenced. Give untrusted machines credentials of their own.

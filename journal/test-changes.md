@@ -503,6 +503,11 @@ The fix for a clean restart beside a lost meta [was then undone](bug-raft-one-de
 A second reader found the six cases as strict as at first: the steps and the four minutes are unchanged, the four controls must pass, and both marked ones fail at that limit and not before. `TestRandomFaults` is again as it was
 at 34e1abb. The tests that went had come with the fix, among them one of random faults with clean stops. The three cases of a forced recovery are kept, in `TestR15ACleanStopDoesNotLetAnOldDiskUndoAForcedRecovery`.
 
+## A marked attack that no longer attacked
+
+`TestOneMachineCannotFenceThoseThatShareItsCredential` [had come to pass for a wrong reason](bug-security-one-machine-fences-its-credential.md). Its calls now have numbers of their own, and nothing else is changed.
+No second reader has read this yet.
+
 ## The tests of stores, and two lists of methods
 
 `depot.setUp`, which was `farm.setUp`, in `internal/lab/sim` now fails a test that cannot be set up, where it skipped it, since its tests are no longer expected to fail. So does one check in `TestRepairGoesOnForTheShardsThatAreUp`.

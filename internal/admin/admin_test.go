@@ -48,7 +48,10 @@ func (s *scene) Listen(string, wire.Handler) (func(), error) { panic("admin serv
 func (s *scene) Send(string, wire.Request) { panic("admin sends no memos") }
 
 func (s *scene) Call(ctx context.Context, address string, request wire.Request) (wire.Reply, error) {
-	if s.paused[address] {
+	s.mu.Lock()
+	paused := s.paused[address]
+	s.mu.Unlock()
+	if paused {
 		<-ctx.Done()
 		return wire.Reply{}, ctx.Err()
 	}

@@ -3,7 +3,6 @@
 package attacks
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"strings"
@@ -41,7 +40,10 @@ func TestOneMachineCannotFenceThoseThatShareItsCredential(t *testing.T) {
 		leader, until := v.router.Leader(0), time.Now().Add(attack)
 		var stalls sync.WaitGroup
 		fill := func(to string, method uint16, first, count int) {
-			frames := bytes.Repeat(frameHeader(method, 0, 0), 100_000)
+			var frames []byte
+			for range 100_000 { // Each has its own number, or the server would hang up.
+				frames = append(frames, frameHeader(method, 0, 0)...)
+			}
 			for i := range count {
 				c, err := v.dial(fmt.Sprint("127.0.1.", first+i), to)
 				if err != nil {
