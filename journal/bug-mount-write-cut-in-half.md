@@ -38,7 +38,7 @@ For a write that A had confirmed, the window is only while the snapshot is being
 **Test** "the end of a write is observed" and "a stalled write holds up nothing" in `TestMounts`, and `client/split_test.go`. **The original reproducer still fails**, on case (4) alone.
 `TestAWriteWithRWFDSYNCIsWhole` and `TestAWriteThatCannotBeWatchedIsWhole` show what remains, and are expected to fail.
 
-**Cost** Each write of 256 bytes or more reads two files in procfs. An asynchronous write whose caller never sleeps is answered 1 s late. On a busy machine, `dd` with blocks of 4 KiB fell from about 100 to 50 MB/s, and blocks of 64 KiB and more showed no difference. A write stays in memory until all of it is committed, so one may exceed the backlog by 2 GiB. While the backlog is full, only the longest goes beyond 32 MiB. No format changes.
+**Cost** Each write of 256 bytes or more reads two files in procfs. An asynchronous write whose caller never sleeps is answered 1 s late. With all the fixes, `dd` with blocks of 4 KiB [fell from about 130 to 25 MB/s](../docs/performance.md#what-the-fixes-since-34e1abb-cost), and blocks of 64 KiB and more showed no difference. A write stays in memory until all of it is committed, so one may exceed the backlog by 2 GiB. While the backlog is full, only the longest goes beyond 32 MiB. No format changes.
 
 **Known issue** If a mount cannot watch a writer (from another pid namespace, as a user's mount, or for asynchronous writes), if a write holds others up for seconds, or under `pwritev2`'s `RWF_SYNC`, a snapshot can hold part of one large `write` or `writev`. The snapshot marks that file as unfinished; trust only closed files.
 
