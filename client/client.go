@@ -195,6 +195,7 @@ func (c *Client) Close(ctx context.Context) error {
 	s := c.session
 	c.awaitFinishedLocked(ctx, wire.LongPoll) // What has a mark when the session ends is never finished.
 	giveBack := c.giveBack(s)
+	c.giveBackRoomLocked(s)
 	c.abandonLocked(s)
 	c.mu.Unlock()
 

@@ -24,6 +24,8 @@ const (
 	commitPatience = 2 * time.Second
 	// roomPatience is how long a write waits while room keeps coming back, and is never enough for it.
 	roomPatience = 90 * time.Second
+	// begunPatience takes its place for the rest of a write, which may itself be what keeps the room from coming.
+	begunPatience = 15 * time.Second
 )
 
 // credit is what a session may still accept. Client.mu guards it.
@@ -33,6 +35,7 @@ type credit struct {
 
 	reservation stores.Reservation // While asking is set, only that caller uses it.
 	asking      bool
+	begun       int // How many writes that have begun wait for their turn to ask. They go first.
 	granted     time.Time
 }
 
@@ -81,6 +84,13 @@ func (c *Client) tendReservationLocked(s *session) {
 	c.stores.Shrink(&cr.reservation, s.log.Footprint()+max(cr.reserved.end-cr.spent, 0))
 }
 
+// giveBackRoomLocked is for a session that ends without a fence, since the stores do not hear of that.
+func (c *Client) giveBackRoomLocked(s *session) {
+	if cr := &s.credit; !cr.asking && cr.reservation.Held() {
+		c.stores.Shrink(&cr.reservation, 0)
+	}
+}
+
 // roomWait is one write's wait for room.
 type roomWait struct {
 	backoff   wire.Backoff
@@ -102,17 +112,20 @@ func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, f
 		if w.WriteBack {
 			need = pb.ReserveRequest_ACCEPTED // The program made its stores long ago.
 		} else if s.log.InSplitWrite(f) {
-			// It keeps its lease while it waits, and must not cost the session a fence (R14).
-			if need, wait.patience = pb.ReserveRequest_BEGUN, wire.FenceAfter/2; n.lease.yield {
-				wait.patience = 0
-			}
+			need, wait.patience = pb.ReserveRequest_BEGUN, begunPatience
 		}
 		if footprint = w.footprint(n); w.WriteBack && n.fenced > 0 || c.coversLocked(s, need, footprint) {
 			return s, footprint, nil
 		}
 		c.reviewLocked(n) // Another client may want the lease meanwhile.
+		began := time.Now()
 		if err := c.seekRoomLocked(ctx, s, need, footprint, &wait); err != nil {
 			return nil, 0, err
+		}
+		// A write that has begun can keep leases from others, and must not cost the session a fence (R14).
+		scarce := need == pb.ReserveRequest_BEGUN && (wait.committed || c.stores.Full())
+		if scarce && s.log.Starve(f, min(time.Since(began), 2*wire.LongPoll)) {
+			return nil, 0, syscall.ENOSPC
 		}
 	}
 }
@@ -134,7 +147,14 @@ func (w *Write) footprint(n *inode) int64 {
 
 // seekRoomLocked makes one attempt to get room, or waits for a while. It gives up Client.mu meanwhile.
 func (c *Client) seekRoomLocked(ctx context.Context, s *session, need pb.ReserveRequest_Need, footprint int64, wait *roomWait) error {
-	if s.credit.asking {
+	if cr := &s.credit; cr.asking && need == pb.ReserveRequest_BEGUN {
+		cr.begun++
+		err := c.await(ctx, c.changed.next())
+		if cr.begun--; err != nil || !cr.asking {
+			c.changed.raise() // For those who have let it go first, in case it does not ask after all.
+		}
+		return err
+	} else if cr.asking || cr.begun > 0 && need != pb.ReserveRequest_BEGUN {
 		return c.await(ctx, c.changed.next())
 	}
 	began, last := time.Now(), wait.committed || s.log.DirtyBytes() == 0
@@ -167,12 +187,16 @@ func (c *Client) reserveLocked(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
+	hoped := footprint // What the log needs is a bound, and shrinks as it is committed, except in a write that has begun.
+	if need == pb.ReserveRequest_BEGUN {
+		hoped += accepted
+	}
 	var extra int64
 	done := make(chan struct{})
 	if !c.spawn(func() {
 		defer close(done)
 		extra, err = c.stores.Reserve(ctx, &cr.reservation, need, accepted, footprint)
-		coming = foresee && errors.Is(err, stores.ErrRefused) && c.stores.RoomIsComing(ctx, &cr.reservation, need, accepted+footprint)
+		coming = foresee && errors.Is(err, stores.ErrRefused) && c.stores.RoomIsComing(ctx, &cr.reservation, need, hoped)
 	}) {
 		return false, errClosed
 	}

@@ -37,7 +37,7 @@ type Reservation struct {
 
 	group    *pb.Group // Nil while nothing is reserved.
 	requests uint64
-	patience time.Duration // Grows while too few stores answer.
+	patience time.Duration // Grows while too few stores answer, up to probeLimit.
 	// refused has the groups that the latest Reserve has asked in vain.
 	refused []*pb.Group
 }
@@ -76,8 +76,8 @@ func (p *Pool) Reserve(ctx context.Context, r *Reservation, need pb.ReserveReque
 	if i := slices.IndexFunc(groups, func(g *pb.Group) bool { return g.Id == r.group.GetId() }); i > 0 && v.hasRoom(groups[i]) {
 		groups[0], groups[i] = groups[i], groups[0]
 	}
-	r.patience, r.refused = max(r.patience, minPatience+4*p.typical(&p.writeTime), p.morePatience(0)), nil
-	poll := &canvass{pool: p, view: v, patience: r.patience, unanimous: need != pb.ReserveRequest_ACCEPTED}
+	r.patience, r.refused = min(max(r.patience, minPatience+4*p.typical(&p.writeTime)), probeLimit), nil
+	poll := &canvass{pool: p, view: v, patience: r.patience, need: need}
 	asked, failure := slices.Clone(r.group.GetMembers()), ErrRefused
 	defer func() { p.release(r, v, asked) }()
 	for _, group := range groups {
@@ -93,7 +93,7 @@ func (p *Pool) Reserve(ctx context.Context, r *Reservation, need pb.ReserveReque
 		if outcome == yes {
 			r.group, r.patience = group, 0
 			return int64(extra), nil
-		} else if outcome == silent && v.hasRoom(group) {
+		} else if outcome == silent && (v.hasRoom(group) || need == pb.ReserveRequest_BEGUN) {
 			failure = errStuck
 		}
 	}
@@ -101,7 +101,7 @@ func (p *Pool) Reserve(ctx context.Context, r *Reservation, need pb.ReserveReque
 		failure = errStuck
 	}
 	if errors.Is(failure, errStuck) {
-		r.patience = min(2*r.patience, maxPatience)
+		r.patience *= 2
 		p.refresh()
 	}
 	p.Shrink(r, accepted)
@@ -136,7 +136,7 @@ func (p *Pool) tell(v *view, stores []uint32, request *pb.ReserveRequest) {
 // RoomIsComing follows ErrRefused, and reports whether it is worth waiting to reserve so many bytes.
 func (p *Pool) RoomIsComing(ctx context.Context, r *Reservation, need pb.ReserveRequest_Need, bytes int64) bool {
 	v := p.current.Load()
-	ctx, cancel := context.WithTimeout(ctx, prospectLimit)
+	ctx, cancel := wire.WithSilenceLimit(ctx, prospectLimit)
 	defer cancel()
 	var stores []uint32
 	for _, group := range r.refused {
@@ -172,7 +172,7 @@ func (p *Pool) awaitRoom(ctx context.Context, numbers *Numbers, w *Write) (*pb.G
 	bytes := Footprint(max(w.Keep, w.Extents.End()))
 	for backoff := (wire.Backoff{}); ; {
 		v := p.current.Load()
-		poll := &canvass{pool: p, view: v, patience: probeLimit}
+		poll := &canvass{pool: p, view: v, patience: probeLimit, need: pb.ReserveRequest_ACCEPTED}
 		for _, group := range p.roomiest(v) {
 			if poll.foregone(group) != unknown {
 				continue
@@ -221,9 +221,16 @@ type canvass struct {
 	pool     *Pool
 	view     *view
 	patience time.Duration
-	// unanimous says that one member's refusal counts, though the other two would be a quorum.
-	unanimous bool
-	failed    map[uint32]verdict
+	need     pb.ReserveRequest_Need
+	failed   map[uint32]verdict
+}
+
+// unanimous reports whether one member's refusal counts, though the other two would be a quorum.
+func (c *canvass) unanimous() bool { return c.need != pb.ReserveRequest_ACCEPTED }
+
+// doubts reports whether a store is likely to refuse, so that its answer is worth waiting for.
+func (c *canvass) doubts(store uint32) bool {
+	return c.unanimous() && c.view.isFull(store) && (c.need == pb.ReserveRequest_NEW || !c.view.Store(store).GetDown())
 }
 
 // foregone returns the outcome for a group, if the failures so far decide it.
@@ -233,7 +240,7 @@ func (c *canvass) foregone(group *pb.Group) verdict {
 		count[c.failed[store]]++
 	}
 	switch spare := len(group.Members) - placement.Quorum; {
-	case count[no] > spare, count[no] > 0 && c.unanimous:
+	case count[no] > spare, count[no] > 0 && c.unanimous():
 		return no
 	case count[no]+count[silent] > spare:
 		return silent
@@ -245,9 +252,10 @@ func (c *canvass) foregone(group *pb.Group) verdict {
 // enough, unless all must agree and the last member is thought to be full.
 func (c *canvass) ask(ctx context.Context, group *pb.Group, call func(context.Context, *pb.Store) vote) (verdict, uint64) {
 	p, votes := c.pool, make(chan vote, len(group.Members))
+	patience := max(c.patience, p.morePatience(0))
 	for _, store := range group.Members {
 		p.calls.Go(func() {
-			ctx, cancel := context.WithTimeout(p.ctx, c.patience)
+			ctx, cancel := wire.WithSilenceLimit(p.ctx, patience)
 			defer cancel()
 			answer := call(ctx, cmp.Or(c.view.Store(store), &pb.Store{}))
 			answer.store = store
@@ -268,13 +276,16 @@ func (c *canvass) ask(ctx context.Context, group *pb.Group, call func(context.Co
 		awaited = slices.DeleteFunc(awaited, func(store uint32) bool { return store == answer.store })
 		if answer.verdict == yes {
 			agreed, extra = agreed+1, min(extra, answer.extra)
-		} else if c.failed[answer.store] = answer.verdict; c.unanimous && c.view.isFull(answer.store) {
-			c.failed[answer.store] = no
+		} else if c.failed[answer.store] = answer.verdict; c.need == pb.ReserveRequest_NEW && c.view.isFull(answer.store) {
+			c.failed[answer.store] = no // For a write that has begun, a full store still has its margin.
 		}
 		if outcome := c.foregone(group); outcome != unknown {
+			if outcome == silent {
+				p.noteStuck(group.Id)
+			}
 			return outcome, 0
 		}
-		if doubted := c.unanimous && slices.ContainsFunc(awaited, c.view.isFull); agreed >= placement.Quorum && !doubted {
+		if agreed >= placement.Quorum && !slices.ContainsFunc(awaited, c.doubts) {
 			return yes, extra
 		}
 	}

@@ -27,6 +27,8 @@ const (
 	// cut, or for its file or its memory. The second must leave time to commit before a fence (R14).
 	maxCutDelay = 3 * time.Second
 	maxDelay    = 15 * time.Second
+	// maxStarved is for how long in all it may keep them waiting while it waits for room itself.
+	maxStarved = 8 * time.Second
 	// While others wait for a split write, it is looked at again after a pause between these.
 	minPause, maxPause = 200 * time.Microsecond, 50 * time.Millisecond
 )
@@ -83,6 +85,7 @@ type splitWrite struct {
 	wanted bool // Somebody waits for its file's lease, or for its memory.
 
 	patience time.Duration
+	starved  time.Duration // See Log.Starve.
 	// These count only the time that the timer was set for, which leaves out a pause of this process.
 	silence, cutDelay, delay time.Duration
 	pause                    time.Duration // What the timer is set for,
@@ -276,6 +279,17 @@ func (l *Log) SplitWrites() int { return len(l.splitWrites) }
 
 // InSplitWrite reports whether a handle's last write may continue.
 func (l *Log) InSplitWrite(handle Handle) bool { return l.splitWrites[handle] != nil }
+
+// Starve notes that the next piece of a handle's split write has waited for room at the stores.
+// It reports whether the write has kept others waiting for so long that it must fail.
+func (l *Log) Starve(handle Handle, waited time.Duration) bool {
+	w := l.splitWrites[handle]
+	if w == nil || !w.wanted && !l.open.cutWanted {
+		return false
+	}
+	w.starved += waited
+	return w.starved >= maxStarved
+}
 
 // KeepsLease reports whether a write to a file may continue, so that its lease must stay.
 // If so, Host.SplitWriteEnded follows as soon as it can.

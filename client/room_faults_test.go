@@ -1,0 +1,212 @@
+package client_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/known"
+	"github.com/realmfs/realmfs/internal/lab/sim"
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// On these small stores an allowance is less than a write, as it is among thousands of sessions.
+
+// stintRoom has the stores give client a nothing extra, and refuse some of its reservations.
+func (w *world) stintRoom(refuse func(*pb.ReserveRequest) bool) {
+	intercept(w, wire.Reserve, func(request *pb.ReserveRequest, _ simnet.Call) simnet.Fate {
+		if request.Extra = 0; refuse(request) {
+			request.Bytes = wire.MaxReservation + 1
+		}
+		message, _ := proto.Marshal(request)
+		return simnet.Fate{Message: message}
+	})
+}
+
+// piece writes one MiB of a write() that goes on.
+func (w *world) piece(f *client.File, index int) error {
+	return second(f.Write(w.ctx, client.Write{Data: noise(1, mib), Offset: int64(index) * mib, More: true, Patience: time.Minute}))
+}
+
+func TestAWriteThatNeedsRoomGoesOnSoonAfterAPartition(t *testing.T) {
+	cramped(t, 3, 64*mib, func(w *world) {
+		f := w.open(w.a, "f", create)
+		w.Net.Partition([]string{"a"}, sim.Names(w.Stores))
+		written := background(func() error { return second(f.WriteAt(w.ctx, noise(1, 4*mib), 0)) })
+		time.Sleep(28 * time.Second)
+		w.Net.Heal()
+		w.within(5*time.Second, func() { w.ok(written()) })
+	})
+}
+
+func TestAReservationKeepsItsPlaceOnASlowLink(t *testing.T) {
+	cramped(t, 3, 64*mib, func(w *world) {
+		f, g := w.open(w.a, "f", create), w.open(w.a, "g", create)
+		asked := map[uint64]bool{}
+		w.stintRoom(func(request *pb.ReserveRequest) bool {
+			if request.Need == pb.ReserveRequest_NEW {
+				asked[request.Number] = true
+			}
+			return false
+		})
+		w.Net.Throttle("a", mib/4)
+		w.write(f, mib, noise(1, 2*mib))
+		time.Sleep(time.Second)
+		w.write(g, 0, noise(2, mib))
+		w.Net.SetHook(nil)
+		w.equal("reservations", len(asked), 2)
+	})
+}
+
+func TestAClientThatNeedsRoomDoesNotRushFromOneOverloadedStoreToTheNext(t *testing.T) {
+	cramped(t, 30, 16*mib, func(w *world) {
+		f, overloaded, asked := w.open(w.a, "f", create), make(chan struct{}), map[string]bool{}
+		intercept(w, wire.Reserve, func(_ *pb.ReserveRequest, call simnet.Call) simnet.Fate {
+			asked[call.To] = true
+			return simnet.Fate{HoldRequest: overloaded}
+		})
+		written := background(func() error { return second(f.WriteAt(w.ctx, noise(1, 4*mib), 0)) })
+		time.Sleep(8 * time.Second)
+		close(overloaded)
+		w.ok(written())
+		w.ok(f.Close(w.ctx))
+		w.Net.SetHook(nil)
+		if len(asked) > 15 {
+			t.Errorf("it has called %d stores", len(asked))
+		}
+	})
+}
+
+// Each piece is refused at first, and finds room a little later.
+func TestAWriteThatWaitsForRoomAgainAndAgainCostsNoFence(t *testing.T) {
+	for _, wanted := range []string{"f", "other"} {
+		t.Run(wanted, func(t *testing.T) {
+			cramped(t, 3, 64*mib, func(w *world) {
+				f, other := w.open(w.a, "f", create), w.open(w.a, "other", create)
+				rival := w.open(w.b, wanted, create)
+				var refusedAt time.Time
+				w.stintRoom(func(request *pb.ReserveRequest) bool {
+					if request.Need != pb.ReserveRequest_BEGUN {
+						return false
+					} else if time.Since(refusedAt) > 2200*time.Millisecond {
+						refusedAt = time.Now()
+					}
+					return time.Since(refusedAt) < time.Second
+				})
+				w.write(other, 0, []byte("accepted"))
+				w.ok(w.piece(f, 0))
+				rivalled := background(func() error { return second(rival.Append(w.ctx, []byte("!"))) })
+				for index := 1; index < 30 && w.piece(f, index) == nil; index++ {
+					time.Sleep(250 * time.Millisecond)
+				}
+				w.ok(errors.Join(f.Close(w.ctx), other.Close(w.ctx), rivalled()))
+				w.equal("sessions lost", w.a.Counters().SessionsLost, 0)
+			})
+		})
+	}
+}
+
+func TestAWriteThatHasBegunAsksForRoomBeforeThoseThatHaveNot(t *testing.T) {
+	cramped(t, 3, 64*mib, func(w *world) {
+		f, others := w.open(w.a, "f", create), make([]*client.File, 40)
+		for i := range others {
+			others[i] = w.open(w.a, fmt.Sprint(i), create)
+		}
+		w.ok(w.piece(f, 0))
+		// The new ones are refused, and then each takes a while to hear whether room is coming.
+		full := time.Now().Add(20 * time.Second)
+		w.stintRoom(func(request *pb.ReserveRequest) bool {
+			return request.Need == pb.ReserveRequest_NEW && time.Now().Before(full)
+		})
+		w.Net.SetConditions(simnet.Conditions{Delay: 20 * time.Millisecond})
+		var all errgroup.Group
+		for _, other := range others {
+			all.Go(func() error { return second(other.WriteAt(w.ctx, noise(2, mib/2), 0)) })
+		}
+		time.Sleep(5 * time.Second)
+		w.within(4*time.Second, func() {
+			for index := 1; index < 12; index++ {
+				w.ok(w.piece(f, index))
+				time.Sleep(time.Millisecond)
+			}
+		})
+		w.ok(all.Wait())
+	})
+}
+
+func TestAWriteThatHasBegunIsFinishedThoughAFullStoreDies(t *testing.T) {
+	cramped(t, 3, 64*mib, func(w *world) {
+		f := w.open(w.a, "f", create)
+		w.ok(w.piece(f, 0))
+		time.Sleep(3 * time.Second)
+		filler := w.open(w.b, "filler", create)
+		for range 44 { // The last MiBs fill the stores, and leave them most of their margins.
+			w.ok(second(filler.Write(w.ctx, client.Write{Data: noise(2, mib), Append: true, WriteBack: true})))
+			w.ok(filler.Sync(w.ctx))
+		}
+		time.Sleep(3 * time.Second)
+		w.fails(second(filler.Append(w.ctx, noise(2, mib))), syscall.ENOSPC)
+		w.Stores[0].Kill()
+		w.ok(errors.Join(w.piece(f, 1), w.piece(f, 2), w.piece(f, 3), f.Close(w.ctx)))
+		w.holds(w.b, "f", bytes.Repeat(noise(1, mib), 4))
+	})
+}
+
+// Each small patch counts as a whole object for as long as it waits for the commit of its base.
+func TestAWriteIsNotRefusedForTheRoomThatItsOwnLogMayNeed(t *testing.T) {
+	cramped(t, 3, 64*mib, func(w *world) {
+		const objects = 8
+		w.save(w.a, "f", noise(1, objects*mib))
+		f, slow := w.open(w.a, "f", create), make(chan struct{})
+		intercept(w, wire.Commit, func(*pb.CommitRequest, simnet.Call) simnet.Fate { return simnet.Fate{HoldRequest: slow} })
+		time.AfterFunc(25*time.Second, func() { close(slow) })
+		for pass := range 8 {
+			for index := range objects {
+				w.write(f, index*mib+pass, []byte{1})
+			}
+			time.Sleep(1500 * time.Millisecond)
+		}
+		w.ok(f.Close(w.ctx))
+	})
+}
+
+func TestAClientThatLeavesGivesItsRoomBack(t *testing.T) {
+	cramped(t, 3, 64*mib, func(w *world) {
+		for i := range 12 {
+			passing := w.Connect(fmt.Sprint("render", i))
+			w.save(passing, fmt.Sprint(i), noise(1, mib))
+			w.ok(passing.Close(w.ctx))
+		}
+		w.within(time.Second, func() { w.save(w.a, "f", noise(2, 20*mib)) })
+	})
+}
+
+// The stores forget what a has reserved, and give it to b before a can tell them again.
+func TestDeletingWorksAfterTheStoresHaveForgottenAReservation(t *testing.T) {
+	known.Bug(t, "deleting-waits-behind-writes-without-room", func(t *testing.T) {
+		cramped(t, 3, 16*mib, func(w *world) {
+			w.save(w.a, "old", noise(1, 100))
+			f := w.open(w.a, "f", create)
+			for index := range 8 { // No object is full, so nothing is staged yet.
+				w.write(f, index*mib, noise(1, mib-1))
+			}
+			w.Net.Partition([]string{"a"}, sim.Names(w.Stores))
+			for _, store := range w.Stores {
+				store.Kill()
+				store.Start()
+			}
+			w.fill("filler")
+			w.Net.Heal()
+			w.ok(w.a.FS().Unlink(w.ctx, "old"))
+		})
+	})
+}
