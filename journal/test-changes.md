@@ -359,6 +359,7 @@ the test demands three of those, with the old seed and length. Under the race de
 CI runs both, so it passes nothing that lacks the three full rollbacks. Every rollback is judged in both.
 
 That exception has since been removed, so the test is as strict as at 34e1abb, with and without the detector. It now runs alone in CI. One run under the detector, on 32 busy cores, rolled back 30 full stages.
+A second reader compared the file with that of 34e1abb: it differs only by the added demand for three full stages, which holds with and without the detector. It is as strict.
 
 The record also keeps [all 64 bits of a snapshot's sequence](bug-load-cuts-sequences.md). The rule that uses them is unchanged, and a second reader found it as strict.
 
@@ -459,6 +460,11 @@ No second reader has seen these yet.
 
 The reproducer of [mapped stores](bug-mount-mapped-store-missing-before-done.md) makes its marker by a truncation, since its first case is fixed and is now an ordinary test.
 `TestASplitWritePutsOffTheCutUntilItEnds` logs its piece with `WritePiece`, which replaces two calls. Its checks are unchanged.
+A second reader found both as strict: the reproducer's first case is the first step of "mapped stores precede later changes".
+
+That reader took the `RWF_DSYNC` case out of "the end of a write is observed", with [its fix](bug-mount-write-cut-in-half.md). It is now the marked `TestAWriteWithRWFDSYNCIsWhole`, which forces the order.
+"each piece under RWF_DSYNC is confirmed" checks what is saved. "a stalled write holds up nothing" shares a helper with them, and its checks are unchanged. This has had no second reader yet.
+
 ## What a recovery leaves half done is renamed
 
 `TestRecoveryStopsAndNamesARollbackThatCannotBeFinished` and `TestRecoveryNamesARollbackThatOnlySomeCrewsRemember` follow the advice of `status`. That now includes renaming the shot back, if
@@ -469,6 +475,7 @@ surviving frame. The control package's stand-in for a mount now returns one full
 `TestCallersCanBeKilledDuringAnOutage` also demanded that a caller of `fsync` or `flock` can be killed on a mount in its own pid namespace. That passed only because [living callers got EINTR too](bug-mount-container-fsync-eintr.md), and a mount
 [cannot tell them apart](bug-mount-container-killed-caller-hangs.md). That half is now `TestCallersCanBeKilledDuringAnOutageInAContainer`, with the same steps and limit, and is expected to fail. The other half is unchanged.
 `TestWhatEndsTheWaitOfARequest` lost its case "its limit", with the code that it tested.
+A second reader compared them: both halves have the old steps and the old limit, and nothing else was dropped. The marked half is rightly racy, since a caller that is killed before its call begins does end.
 ## fsck checks the metas, and tests of their faults
 
 The `fsck` by which the fault tests judge [now also checks every seated meta](bug-leads-fsck-skips-the-followers.md). That only adds demands. The scene in `internal/admin` answers `Scrub` for it.
@@ -482,3 +489,4 @@ The six cases of a restart beside a lost meta are unchanged, in three tests: onl
 `depot.setUp`, which was `farm.setUp`, in `internal/lab/sim` now fails a test that cannot be set up, where it skipped it, since its tests are no longer expected to fail. So does one check in `TestRepairGoesOnForTheShardsThatAreUp`.
 `TestAReadOfAGivenUpVersionFails` now waits for health before the loss, and also demands that a read waits until the version is given up. `TestEachRoleMayCallTheseMethodsOnly` admits
 [the new method `Losses`](bug-leads-given-up-frame-is-safe-to-review.md) for every role, and the test of bad input sends it nonsense too.
+A second reader found these as strict or stricter, and `TestFullStoresKeepALastCopyThatOneMisread` unchanged but for its mark. `Losses` is rightly open to all: it changes nothing, and refuses a hidden file.

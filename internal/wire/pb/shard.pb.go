@@ -1831,6 +1831,7 @@ type CommitReply struct {
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Outcomes []*Outcome             `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"` // Of a prefix of the steps.
 	// If the cluster has any quota: those that limit the bytes of the outcomes' files.
+	// Files are left out once the list is long.
 	Limited       bool                  `protobuf:"varint,80,opt,name=limited,proto3" json:"limited,omitempty"`
 	Limits        []*CommitReply_Limits `protobuf:"bytes,81,rep,name=limits,proto3" json:"limits,omitempty"`
 	Point         *LogPoint             `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
@@ -3836,17 +3837,94 @@ func (x *LossRequest) GetVersions() []*Version {
 	return nil
 }
 
-// Losses takes a LossRequest, and changes nothing.
+// Losses asks whether any of some versions has been given up, or any of a page of a file's.
+type LossesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Versions      []*Version             `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"` // At most wire.MaxVersionsPerPage.
+	Snapshot      uint64                 `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Ino           uint64                 `protobuf:"varint,4,opt,name=ino,proto3" json:"ino,omitempty"` // If set, the versions are this file's instead.
+	FirstObject   uint64                 `protobuf:"varint,5,opt,name=first_object,json=firstObject,proto3" json:"first_object,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LossesRequest) Reset() {
+	*x = LossesRequest{}
+	mi := &file_shard_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossesRequest) ProtoMessage() {}
+
+func (x *LossesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossesRequest.ProtoReflect.Descriptor instead.
+func (*LossesRequest) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *LossesRequest) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *LossesRequest) GetVersions() []*Version {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *LossesRequest) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *LossesRequest) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+func (x *LossesRequest) GetFirstObject() uint64 {
+	if x != nil {
+		return x.FirstObject
+	}
+	return 0
+}
+
 type LossesReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	GivenUp       bool                   `protobuf:"varint,1,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"` // Some of the versions have been.
+	GivenUp       bool                   `protobuf:"varint,1,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	Resume        uint64                 `protobuf:"varint,2,opt,name=resume,proto3" json:"resume,omitempty"` // The next page's first_object, or 0 at the end.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LossesReply) Reset() {
 	*x = LossesReply{}
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3858,7 +3936,7 @@ func (x *LossesReply) String() string {
 func (*LossesReply) ProtoMessage() {}
 
 func (x *LossesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3871,7 +3949,7 @@ func (x *LossesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossesReply.ProtoReflect.Descriptor instead.
 func (*LossesReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{48}
+	return file_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LossesReply) GetGivenUp() bool {
@@ -3879,6 +3957,13 @@ func (x *LossesReply) GetGivenUp() bool {
 		return x.GivenUp
 	}
 	return false
+}
+
+func (x *LossesReply) GetResume() uint64 {
+	if x != nil {
+		return x.Resume
+	}
+	return 0
 }
 
 // Locate finds where some versions are used, and all that have been given up. It
@@ -3894,7 +3979,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3906,7 +3991,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3919,7 +4004,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{49}
+	return file_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LocateRequest) GetHeader() *Header {
@@ -3953,7 +4038,7 @@ type LocateReply struct {
 
 func (x *LocateReply) Reset() {
 	*x = LocateReply{}
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3965,7 +4050,7 @@ func (x *LocateReply) String() string {
 func (*LocateReply) ProtoMessage() {}
 
 func (x *LocateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3978,7 +4063,7 @@ func (x *LocateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply.ProtoReflect.Descriptor instead.
 func (*LocateReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{50}
+	return file_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LocateReply) GetUses() []*LocateReply_Use {
@@ -4007,7 +4092,7 @@ type CrossingsRequest struct {
 
 func (x *CrossingsRequest) Reset() {
 	*x = CrossingsRequest{}
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4019,7 +4104,7 @@ func (x *CrossingsRequest) String() string {
 func (*CrossingsRequest) ProtoMessage() {}
 
 func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4032,7 +4117,7 @@ func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsRequest.ProtoReflect.Descriptor instead.
 func (*CrossingsRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{51}
+	return file_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CrossingsRequest) GetHeader() *Header {
@@ -4060,7 +4145,7 @@ type CrossingsReply struct {
 
 func (x *CrossingsReply) Reset() {
 	*x = CrossingsReply{}
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4072,7 +4157,7 @@ func (x *CrossingsReply) String() string {
 func (*CrossingsReply) ProtoMessage() {}
 
 func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4085,7 +4170,7 @@ func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply.ProtoReflect.Descriptor instead.
 func (*CrossingsReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{52}
+	return file_shard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CrossingsReply) GetPosition() uint64 {
@@ -4120,7 +4205,7 @@ type ListReply_Map struct {
 
 func (x *ListReply_Map) Reset() {
 	*x = ListReply_Map{}
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4132,7 +4217,7 @@ func (x *ListReply_Map) String() string {
 func (*ListReply_Map) ProtoMessage() {}
 
 func (x *ListReply_Map) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4172,7 +4257,7 @@ type AttendReply_NewContext struct {
 
 func (x *AttendReply_NewContext) Reset() {
 	*x = AttendReply_NewContext{}
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4184,7 +4269,7 @@ func (x *AttendReply_NewContext) String() string {
 func (*AttendReply_NewContext) ProtoMessage() {}
 
 func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4224,7 +4309,7 @@ type CommitReply_Limits struct {
 
 func (x *CommitReply_Limits) Reset() {
 	*x = CommitReply_Limits{}
-	mi := &file_shard_proto_msgTypes[55]
+	mi := &file_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4236,7 +4321,7 @@ func (x *CommitReply_Limits) String() string {
 func (*CommitReply_Limits) ProtoMessage() {}
 
 func (x *CommitReply_Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[55]
+	mi := &file_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4277,7 +4362,7 @@ type Staged_Holder struct {
 
 func (x *Staged_Holder) Reset() {
 	*x = Staged_Holder{}
-	mi := &file_shard_proto_msgTypes[56]
+	mi := &file_shard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4289,7 +4374,7 @@ func (x *Staged_Holder) String() string {
 func (*Staged_Holder) ProtoMessage() {}
 
 func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[56]
+	mi := &file_shard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4343,7 +4428,7 @@ type LocateReply_Use struct {
 
 func (x *LocateReply_Use) Reset() {
 	*x = LocateReply_Use{}
-	mi := &file_shard_proto_msgTypes[57]
+	mi := &file_shard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4355,7 +4440,7 @@ func (x *LocateReply_Use) String() string {
 func (*LocateReply_Use) ProtoMessage() {}
 
 func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[57]
+	mi := &file_shard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4368,7 +4453,7 @@ func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply_Use.ProtoReflect.Descriptor instead.
 func (*LocateReply_Use) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{50, 0}
+	return file_shard_proto_rawDescGZIP(), []int{51, 0}
 }
 
 func (x *LocateReply_Use) GetSnapshot() uint64 {
@@ -4438,7 +4523,7 @@ type CrossingsReply_Crossing struct {
 
 func (x *CrossingsReply_Crossing) Reset() {
 	*x = CrossingsReply_Crossing{}
-	mi := &file_shard_proto_msgTypes[58]
+	mi := &file_shard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4450,7 +4535,7 @@ func (x *CrossingsReply_Crossing) String() string {
 func (*CrossingsReply_Crossing) ProtoMessage() {}
 
 func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[58]
+	mi := &file_shard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4463,7 +4548,7 @@ func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply_Crossing.ProtoReflect.Descriptor instead.
 func (*CrossingsReply_Crossing) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{52, 0}
+	return file_shard_proto_rawDescGZIP(), []int{53, 0}
 }
 
 func (x *CrossingsReply_Crossing) GetDir() uint64 {
@@ -4819,9 +4904,16 @@ const file_shard_proto_rawDesc = "" +
 	"\bgiven_up\x18\x96\x01 \x01(\x04R\agivenUp\"d\n" +
 	"\vLossRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12,\n" +
-	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\"(\n" +
+	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\"\xb7\x01\n" +
+	"\rLossesRequest\x12'\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12,\n" +
+	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\x12\x1a\n" +
+	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x10\n" +
+	"\x03ino\x18\x04 \x01(\x04R\x03ino\x12!\n" +
+	"\ffirst_object\x18\x05 \x01(\x04R\vfirstObject\"@\n" +
 	"\vLossesReply\x12\x19\n" +
-	"\bgiven_up\x18\x01 \x01(\bR\agivenUp\"|\n" +
+	"\bgiven_up\x18\x01 \x01(\bR\agivenUp\x12\x16\n" +
+	"\x06resume\x18\x02 \x01(\x04R\x06resume\"|\n" +
 	"\rLocateRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12,\n" +
 	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\x12\x14\n" +
@@ -4863,7 +4955,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_shard_proto_goTypes = []any{
 	(Lock_Kind)(0),                  // 0: realmfs.Lock.Kind
 	(JudgeReply_Verdict)(0),         // 1: realmfs.JudgeReply.Verdict
@@ -4915,75 +5007,76 @@ var file_shard_proto_goTypes = []any{
 	(*AuditRequest)(nil),            // 47: realmfs.AuditRequest
 	(*AuditReply)(nil),              // 48: realmfs.AuditReply
 	(*LossRequest)(nil),             // 49: realmfs.LossRequest
-	(*LossesReply)(nil),             // 50: realmfs.LossesReply
-	(*LocateRequest)(nil),           // 51: realmfs.LocateRequest
-	(*LocateReply)(nil),             // 52: realmfs.LocateReply
-	(*CrossingsRequest)(nil),        // 53: realmfs.CrossingsRequest
-	(*CrossingsReply)(nil),          // 54: realmfs.CrossingsReply
-	(*ListReply_Map)(nil),           // 55: realmfs.ListReply.Map
-	(*AttendReply_NewContext)(nil),  // 56: realmfs.AttendReply.NewContext
-	(*CommitReply_Limits)(nil),      // 57: realmfs.CommitReply.Limits
-	(*Staged_Holder)(nil),           // 58: realmfs.Staged.Holder
-	(*LocateReply_Use)(nil),         // 59: realmfs.LocateReply.Use
-	(*CrossingsReply_Crossing)(nil), // 60: realmfs.CrossingsReply.Crossing
-	(*LogPoint)(nil),                // 61: realmfs.LogPoint
-	(*Place)(nil),                   // 62: realmfs.Place
-	(*Entry)(nil),                   // 63: realmfs.Entry
-	(*Inode)(nil),                   // 64: realmfs.Inode
-	(*Object)(nil),                  // 65: realmfs.Object
-	(*Holder)(nil),                  // 66: realmfs.Holder
-	(*Snapshot)(nil),                // 67: realmfs.Snapshot
-	(*Context)(nil),                 // 68: realmfs.Context
-	(*Quota)(nil),                   // 69: realmfs.Quota
-	(*Xattr)(nil),                   // 70: realmfs.Xattr
-	(*Version)(nil),                 // 71: realmfs.Version
+	(*LossesRequest)(nil),           // 50: realmfs.LossesRequest
+	(*LossesReply)(nil),             // 51: realmfs.LossesReply
+	(*LocateRequest)(nil),           // 52: realmfs.LocateRequest
+	(*LocateReply)(nil),             // 53: realmfs.LocateReply
+	(*CrossingsRequest)(nil),        // 54: realmfs.CrossingsRequest
+	(*CrossingsReply)(nil),          // 55: realmfs.CrossingsReply
+	(*ListReply_Map)(nil),           // 56: realmfs.ListReply.Map
+	(*AttendReply_NewContext)(nil),  // 57: realmfs.AttendReply.NewContext
+	(*CommitReply_Limits)(nil),      // 58: realmfs.CommitReply.Limits
+	(*Staged_Holder)(nil),           // 59: realmfs.Staged.Holder
+	(*LocateReply_Use)(nil),         // 60: realmfs.LocateReply.Use
+	(*CrossingsReply_Crossing)(nil), // 61: realmfs.CrossingsReply.Crossing
+	(*LogPoint)(nil),                // 62: realmfs.LogPoint
+	(*Place)(nil),                   // 63: realmfs.Place
+	(*Entry)(nil),                   // 64: realmfs.Entry
+	(*Inode)(nil),                   // 65: realmfs.Inode
+	(*Object)(nil),                  // 66: realmfs.Object
+	(*Holder)(nil),                  // 67: realmfs.Holder
+	(*Snapshot)(nil),                // 68: realmfs.Snapshot
+	(*Context)(nil),                 // 69: realmfs.Context
+	(*Quota)(nil),                   // 70: realmfs.Quota
+	(*Xattr)(nil),                   // 71: realmfs.Xattr
+	(*Version)(nil),                 // 72: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
 	3,  // 0: realmfs.Header.leases:type_name -> realmfs.LeaseClaim
-	61, // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
+	62, // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
 	2,  // 2: realmfs.RenewRequest.header:type_name -> realmfs.Header
 	4,  // 3: realmfs.RenewReply.leases:type_name -> realmfs.Leases
 	2,  // 4: realmfs.LookupRequest.header:type_name -> realmfs.Header
-	62, // 5: realmfs.LookupRequest.place:type_name -> realmfs.Place
-	63, // 6: realmfs.LookupReply.entry:type_name -> realmfs.Entry
-	64, // 7: realmfs.LookupReply.inode:type_name -> realmfs.Inode
-	65, // 8: realmfs.LookupReply.objects:type_name -> realmfs.Object
+	63, // 5: realmfs.LookupRequest.place:type_name -> realmfs.Place
+	64, // 6: realmfs.LookupReply.entry:type_name -> realmfs.Entry
+	65, // 7: realmfs.LookupReply.inode:type_name -> realmfs.Inode
+	66, // 8: realmfs.LookupReply.objects:type_name -> realmfs.Object
 	4,  // 9: realmfs.LookupReply.leases:type_name -> realmfs.Leases
-	64, // 10: realmfs.LookupReply.dir:type_name -> realmfs.Inode
+	65, // 10: realmfs.LookupReply.dir:type_name -> realmfs.Inode
 	12, // 11: realmfs.LookupReply.listings:type_name -> realmfs.ListReply
-	61, // 12: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
+	62, // 12: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
 	2,  // 13: realmfs.StatRequest.header:type_name -> realmfs.Header
-	64, // 14: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	65, // 15: realmfs.StatReply.objects:type_name -> realmfs.Object
+	65, // 14: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	66, // 15: realmfs.StatReply.objects:type_name -> realmfs.Object
 	4,  // 16: realmfs.StatReply.leases:type_name -> realmfs.Leases
 	12, // 17: realmfs.StatReply.listings:type_name -> realmfs.ListReply
-	61, // 18: realmfs.StatReply.point:type_name -> realmfs.LogPoint
+	62, // 18: realmfs.StatReply.point:type_name -> realmfs.LogPoint
 	2,  // 19: realmfs.ListRequest.header:type_name -> realmfs.Header
-	63, // 20: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	64, // 21: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	64, // 22: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	64, // 20: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	65, // 21: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	65, // 22: realmfs.ListReply.dir:type_name -> realmfs.Inode
 	4,  // 23: realmfs.ListReply.leases:type_name -> realmfs.Leases
-	55, // 24: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
-	61, // 25: realmfs.ListReply.point:type_name -> realmfs.LogPoint
+	56, // 24: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
+	62, // 25: realmfs.ListReply.point:type_name -> realmfs.LogPoint
 	2,  // 26: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	66, // 27: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
-	67, // 28: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	67, // 27: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
+	68, // 28: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
 	2,  // 29: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	64, // 30: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	65, // 31: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	68, // 32: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	69, // 33: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
-	61, // 34: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
+	65, // 30: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	66, // 31: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	69, // 32: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	70, // 33: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	62, // 34: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
 	2,  // 35: realmfs.AttendRequest.header:type_name -> realmfs.Header
 	2,  // 36: realmfs.FinishedRequest.header:type_name -> realmfs.Header
 	19, // 37: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
 	4,  // 38: realmfs.AttendReply.leases:type_name -> realmfs.Leases
-	56, // 39: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	57, // 39: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
 	2,  // 40: realmfs.CommitRequest.header:type_name -> realmfs.Header
 	24, // 41: realmfs.CommitRequest.steps:type_name -> realmfs.Step
 	25, // 42: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	57, // 43: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
-	61, // 44: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
+	58, // 43: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
+	62, // 44: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
 	26, // 45: realmfs.Step.changes:type_name -> realmfs.Changes
 	30, // 46: realmfs.Step.make:type_name -> realmfs.Make
 	31, // 47: realmfs.Step.link:type_name -> realmfs.Link
@@ -4992,51 +5085,53 @@ var file_shard_proto_depIdxs = []int32{
 	35, // 50: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
 	36, // 51: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
 	38, // 52: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	64, // 53: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	65, // 53: realmfs.Outcome.inodes:type_name -> realmfs.Inode
 	37, // 54: realmfs.Outcome.conflict:type_name -> realmfs.Lock
 	27, // 55: realmfs.Changes.files:type_name -> realmfs.FileChange
 	16, // 56: realmfs.Changes.claims:type_name -> realmfs.Claims
 	29, // 57: realmfs.FileChange.objects:type_name -> realmfs.Staged
 	28, // 58: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
-	65, // 59: realmfs.Staged.object:type_name -> realmfs.Object
-	58, // 60: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	62, // 61: realmfs.Make.place:type_name -> realmfs.Place
-	62, // 62: realmfs.Link.place:type_name -> realmfs.Place
-	62, // 63: realmfs.Remove.place:type_name -> realmfs.Place
+	66, // 59: realmfs.Staged.object:type_name -> realmfs.Object
+	59, // 60: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	63, // 61: realmfs.Make.place:type_name -> realmfs.Place
+	63, // 62: realmfs.Link.place:type_name -> realmfs.Place
+	63, // 63: realmfs.Remove.place:type_name -> realmfs.Place
 	32, // 64: realmfs.Remove.remover:type_name -> realmfs.Remover
-	62, // 65: realmfs.Rename.from:type_name -> realmfs.Place
-	62, // 66: realmfs.Rename.to:type_name -> realmfs.Place
+	63, // 65: realmfs.Rename.from:type_name -> realmfs.Place
+	63, // 66: realmfs.Rename.to:type_name -> realmfs.Place
 	32, // 67: realmfs.Rename.remover:type_name -> realmfs.Remover
 	28, // 68: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	70, // 69: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	71, // 69: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
 	0,  // 70: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
 	37, // 71: realmfs.SetLock.lock:type_name -> realmfs.Lock
 	2,  // 72: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	71, // 73: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	72, // 73: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
 	1,  // 74: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	61, // 75: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
+	62, // 75: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
 	2,  // 76: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	71, // 77: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	71, // 78: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	72, // 77: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	72, // 78: realmfs.NamedReply.versions:type_name -> realmfs.Version
 	2,  // 79: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
 	2,  // 80: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
 	2,  // 81: realmfs.AuditRequest.header:type_name -> realmfs.Header
 	2,  // 82: realmfs.LossRequest.header:type_name -> realmfs.Header
-	71, // 83: realmfs.LossRequest.versions:type_name -> realmfs.Version
-	2,  // 84: realmfs.LocateRequest.header:type_name -> realmfs.Header
-	71, // 85: realmfs.LocateRequest.versions:type_name -> realmfs.Version
-	59, // 86: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
-	2,  // 87: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	60, // 88: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	65, // 89: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
-	68, // 90: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	69, // 91: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	63, // 92: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
-	93, // [93:93] is the sub-list for method output_type
-	93, // [93:93] is the sub-list for method input_type
-	93, // [93:93] is the sub-list for extension type_name
-	93, // [93:93] is the sub-list for extension extendee
-	0,  // [0:93] is the sub-list for field type_name
+	72, // 83: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	2,  // 84: realmfs.LossesRequest.header:type_name -> realmfs.Header
+	72, // 85: realmfs.LossesRequest.versions:type_name -> realmfs.Version
+	2,  // 86: realmfs.LocateRequest.header:type_name -> realmfs.Header
+	72, // 87: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	60, // 88: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	2,  // 89: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	61, // 90: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	66, // 91: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
+	69, // 92: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	70, // 93: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	64, // 94: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	95, // [95:95] is the sub-list for method output_type
+	95, // [95:95] is the sub-list for method input_type
+	95, // [95:95] is the sub-list for extension type_name
+	95, // [95:95] is the sub-list for extension extendee
+	0,  // [0:95] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -5063,7 +5158,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   59,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
