@@ -147,15 +147,8 @@ func (w *Write) footprint(n *inode) int64 {
 
 // seekRoomLocked makes one attempt to get room, or waits for a while. It gives up Client.mu meanwhile.
 func (c *Client) seekRoomLocked(ctx context.Context, s *session, need pb.ReserveRequest_Need, footprint int64, wait *roomWait) error {
-	if cr := &s.credit; cr.asking && need == pb.ReserveRequest_BEGUN {
-		cr.begun++
-		err := c.await(ctx, c.changed.next())
-		if cr.begun--; err != nil || !cr.asking {
-			c.changed.raise() // For those who have let it go first, in case it does not ask after all.
-		}
-		return err
-	} else if cr.asking || cr.begun > 0 && need != pb.ReserveRequest_BEGUN {
-		return c.await(ctx, c.changed.next())
+	if cr := &s.credit; cr.asking || cr.begun > 0 && need != pb.ReserveRequest_BEGUN {
+		return c.awaitTurnLocked(ctx, cr, need)
 	}
 	began, last := time.Now(), wait.committed || s.log.DirtyBytes() == 0
 	coming, err := c.reserveLocked(ctx, s, need, footprint, last && need != pb.ReserveRequest_ACCEPTED)
@@ -178,16 +171,34 @@ func (c *Client) seekRoomLocked(ctx context.Context, s *session, need pb.Reserve
 	return interrupted(ctx)
 }
 
+// awaitTurnLocked waits while another write asks for room, or is about to.
+func (c *Client) awaitTurnLocked(ctx context.Context, cr *credit, need pb.ReserveRequest_Need) error {
+	if need != pb.ReserveRequest_BEGUN {
+		return c.await(ctx, c.changed.next())
+	}
+	cr.begun++
+	err := c.await(ctx, c.changed.next())
+	if cr.begun--; !cr.asking {
+		c.changed.raise() // For those who have let it go first, in case it does not ask after all.
+	}
+	return err
+}
+
 // reserveLocked asks the stores for room. If they refuse, it can also find out whether some is coming.
 func (c *Client) reserveLocked(
 	ctx context.Context, s *session, need pb.ReserveRequest_Need, footprint int64, foresee bool,
 ) (coming bool, err error) {
 	cr, accepted := &s.credit, s.log.Footprint()
-	needed := cr.spent + footprint
+	needed, kept := cr.spent+footprint, limit{}
+	if need == pb.ReserveRequest_NEW && s.log.SplitWrites() > 0 { // As in allow.
+		kept.end = cr.reserved.end
+		accepted += max(kept.end-cr.spent, 0)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
-	hoped := footprint // What the log needs is a bound, and shrinks as it is committed, except in a write that has begun.
+	// What the log needs is only a bound, so a new write waits to see what is left once that is committed.
+	hoped := footprint
 	if need == pb.ReserveRequest_BEGUN {
 		hoped += accepted
 	}
@@ -200,12 +211,13 @@ func (c *Client) reserveLocked(
 	}) {
 		return false, errClosed
 	}
-	cr.asking, cr.reserved = true, limit{}
+	cr.asking, cr.reserved = true, kept
 	c.mu.Unlock()
 	<-done
 	c.mu.Lock()
 	if cr.asking = false; err == nil {
 		cr.reserved, cr.granted = limitAt(needed, extra), time.Now()
+		cr.reserved.end = max(cr.reserved.end, kept.end)
 	}
 	c.changed.raise()
 	return coming, err

@@ -161,6 +161,19 @@ func TestAWriteThatHasBegunIsFinishedThoughAFullStoreDies(t *testing.T) {
 	})
 }
 
+func TestAWriteThatHasBegunKeepsItsRoomWhenAnotherIsRefused(t *testing.T) {
+	cramped(t, 3, 64*mib, func(w *world) {
+		f, other := w.open(w.a, "f", create), w.open(w.a, "other", create)
+		w.ok(w.piece(f, 0))
+		w.setCapacity(1)
+		time.Sleep(5 * time.Second)
+		w.fails(second(other.WriteAt(w.ctx, noise(2, 8*mib), 0)), syscall.ENOSPC)
+		w.ok(w.piece(f, 1))
+		w.setCapacity(sim.DiskCapacity)
+		w.ok(f.Close(w.ctx))
+	})
+}
+
 // Each small patch counts as a whole object for as long as it waits for the commit of its base.
 func TestAWriteIsNotRefusedForTheRoomThatItsOwnLogMayNeed(t *testing.T) {
 	cramped(t, 3, 64*mib, func(w *world) {

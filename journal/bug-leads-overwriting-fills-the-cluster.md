@@ -19,4 +19,4 @@ The wait has an end: ENOSPC comes when nothing more is due, or when what comes b
 
 **Cost** A store that has refused a write asks every shard, at most ten times a second.
 
-**Attack** None yet.
+**Attack** A second reader attacked it with [the fix of a full cluster](bug-mount-full-cluster-loses-accepted-writes.md), and reran the original reproducer, which passes.

@@ -19,4 +19,5 @@
 **Cost** A program that stores more than the margin on a full cluster waits in `msync`, `munmap`, `close` or its exit until room is made or the mount is fenced. The kernel does not let a signal end that.
 The changes that those stores precede wait too, so room may have to be made through another mount.
 
-**Attack** None yet.
+**Attack** A second reader attacked it with [the fix of a full cluster](bug-mount-full-cluster-loses-accepted-writes.md), and reran the original reproducer, which passes. That its wait holds up deletions is [an open bug](bug-deleting-waits-behind-writes-without-room.md).
+Not tried: more than 128 waiting write-backs, which would take all of the kernel's background requests, and so hold up the mount's read-ahead too.

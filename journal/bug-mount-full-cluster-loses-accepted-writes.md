@@ -31,4 +31,6 @@ a write (B3) and the write may not be lost (B14). Those two win over S25's "dele
 Such a client accepts nothing more while it cannot reach two stores of any group. ENOSPC takes up to 100 ms, and can take tens of seconds just after many writers have filled the cluster: the reproducer takes 40 s.
 Room that a cut-off client has reserved makes others wait for its fence, if it is the last. A write that has begun can return a short count on a full cluster.
 
-**Attack** None yet.
+**Attack** A second reader read all of it, and wrote tests in simulation. They found [a fence of a long write that waits, and needless short counts](bug-waiting-for-room-costs-a-fence.md), and [five stalls with room free](bug-reserving-stalls-with-room-free.md), now fixed.
+[Deleting behind writes without room](bug-deleting-waits-behind-writes-without-room.md) and [hostile reservations](bug-hostile-reservations-fill-the-cluster.md) are open. The original reproducer and `torture --rounds full` pass.
+Only read: a new timeline leader, the cost of `Log.Footprint`, old allowances, and objects that are sent again uncharged. The change to `rebalance` still lowers the sum that ends all moves, and `TestNearlyFullStores` passed 40 runs of 40.

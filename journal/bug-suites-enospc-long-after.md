@@ -18,4 +18,4 @@ Every read and write through a direct handle does so, and every `close`. The fla
 
 **Cost** That of the other fix.
 
-**Attack** None yet.
+**Attack** A second reader attacked it with [the fix of a full cluster](bug-mount-full-cluster-loses-accepted-writes.md), and reran the original reproducer, which passes.

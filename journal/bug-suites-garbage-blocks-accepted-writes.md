@@ -20,4 +20,4 @@ A writer that is refused first commits its log. A job that is refused all the sa
 
 **Cost** Overwriters go at the pace at which garbage is freed. In the reproducer the slowest save takes 40 s.
 
-**Attack** None yet.
+**Attack** A second reader attacked it with [the fix of a full cluster](bug-mount-full-cluster-loses-accepted-writes.md), and reran the original reproducer, which passes.

@@ -20,4 +20,4 @@ are about to release (queued releases, deleted snapshots, truncations, removed f
 
 **Cost** Compaction still begins in earnest only when the store is full, so writers then pause for it.
 
-**Attack** None yet.
+**Attack** A second reader attacked it with [the fix of a full cluster](bug-mount-full-cluster-loses-accepted-writes.md), and reran the original reproducer, which passes.

@@ -440,6 +440,8 @@ spoil the timing of `TestPausedWriters`, and may have made [the late pipe](bug-s
 `TestWritesThatNeverFindRoomAreLostLoudlyAndDeletingWorksAgain` demanded that accepted writes be thrown away after 90 s, which [was the bug](bug-mount-full-cluster-loses-accepted-writes.md).
 It is now `TestWritesThatWaitForRoomAreLostOnlyToAFenceAndDeletingWorksAgain`: the session must outlast three minutes, an operator then fences it, and every later check is as it was.
 `TestEachRoleMayCallTheseMethodsOnly` lets writers call the two new methods `Reserve` and `Prospect`, and the test of bad input sends those and `Releasing` too.
+A second reader found these as strict: the unlink still fails with EIO, only the cause of the loss differs, and both new methods check the session's pass. The old test's demand that the wait ends by itself is now
+[a marked test](bug-deleting-waits-behind-writes-without-room.md).
 ## The rules for a short page
 
 `TestPagesEndShortOnlyWhereTheKernelWillKnow` tested guesses that [are gone](bug-check-read-beside-overwrite-gives-zeros.md). `TestPagesEndShortOnlyWhereTheKernelsSizeHasBeenMeasured` replaces it.
