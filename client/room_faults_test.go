@@ -146,6 +146,7 @@ func TestAWriteThatHasBegunAsksForRoomBeforeThoseThatHaveNot(t *testing.T) {
 func TestAWriteThatHasBegunIsFinishedThoughAFullStoreDies(t *testing.T) {
 	cramped(t, 3, 64*mib, func(w *world) {
 		f := w.open(w.a, "f", create)
+		w.stintRoom(func(*pb.ReserveRequest) bool { return false })
 		w.ok(w.piece(f, 0))
 		time.Sleep(3 * time.Second)
 		filler := w.open(w.b, "filler", create)
@@ -156,8 +157,8 @@ func TestAWriteThatHasBegunIsFinishedThoughAFullStoreDies(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		w.fails(second(filler.Append(w.ctx, noise(2, mib))), syscall.ENOSPC)
 		w.Stores[0].Kill()
-		w.ok(errors.Join(w.piece(f, 1), w.piece(f, 2), w.piece(f, 3), f.Close(w.ctx)))
-		w.holds(w.b, "f", bytes.Repeat(noise(1, mib), 4))
+		w.ok(errors.Join(w.piece(f, 1), w.piece(f, 2), f.Close(w.ctx)))
+		w.holds(w.b, "f", bytes.Repeat(noise(1, mib), 3))
 	})
 }
 
