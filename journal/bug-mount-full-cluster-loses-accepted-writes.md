@@ -33,4 +33,6 @@ Room that a cut-off client has reserved makes others wait for its fence, if it i
 
 **Attack** A second reader read all of it, and wrote tests in simulation. They found [a fence of a long write that waits, and needless short counts](bug-waiting-for-room-costs-a-fence.md), and [five stalls with room free](bug-reserving-stalls-with-room-free.md), now fixed.
 [Deleting behind writes without room](bug-deleting-waits-behind-writes-without-room.md) and [hostile reservations](bug-hostile-reservations-fill-the-cluster.md) are open. The original reproducer and `torture --rounds full` pass.
-Only read: a new timeline leader, the cost of `Log.Footprint`, old allowances, and objects that are sent again uncharged. The change to `rebalance` still lowers the sum that ends all moves, and `TestNearlyFullStores` passed 40 runs of 40.
+Only read: a new timeline leader, the cost of `Log.Footprint`, old allowances, and objects that are sent again uncharged.
+`TestNearlyFullStores` still failed 1 run of about 110, now with a store 5.3% under its share: it had no room for a group outside its margin, and no other was far enough over. Any full store may now pass a group into half of
+another's room, if that evens them out. `TestAFullClusterGivesMoreToAStoreThatIsUnderItsShare` in `internal/placement` fails without that.

@@ -210,3 +210,18 @@ func TestAFullClusterRelievesAStoreWhoseMarginRepairHasFilled(t *testing.T) {
 		t.Errorf("the store still has %d groups", d.Duties()[1])
 	}
 }
+
+// No other store is far over its share.
+func TestAFullClusterGivesMoreToAStoreThatIsUnderItsShare(t *testing.T) {
+	d := newDepot(t, 54, 0, 1)
+	d.change = func(_ uint32, status *pb.StoreStatus) { status.Full, status.FreeBytes = true, 0 }
+	before := d.Duties()[1]
+	for _, group := range d.Groups {
+		if d.bytes[group.Id] = 600 << 30 / uint64(before); slices.Contains(group.Members, 1) {
+			d.bytes[group.Id] -= d.bytes[group.Id] / 5
+		}
+	}
+	if d.settle(); d.Duties()[1] <= before {
+		t.Errorf("the store still has %d groups", d.Duties()[1])
+	}
+}

@@ -354,12 +354,15 @@ func (p *planner) rebalance() {
 			if !evens(least, least) {
 				continue
 			}
+			suits := func(s *store) bool {
+				return s != nil && p.neighbours(s, rest) <= p.neighbours(leaver, rest) && evens(s.burden(0), s.burden(weight))
+			}
 			newcomer := p.choose(g, member, p.open, (*store).freeBytes)
-			if newcomer == nil && leaver.Full && leaver.burden(0) > high {
-				// Repair has filled its margin, and on a full cluster only the others' margins can relieve it.
+			if !suits(newcomer) && leaver.Full {
+				// On a full cluster even the emptiest store may have no room for a group outside its margin.
 				newcomer = p.choose(g, member, p.working, func(s *store) uint64 { return s.roomBytes() / 2 })
 			}
-			if newcomer != nil && p.neighbours(newcomer, rest) <= p.neighbours(leaver, rest) && evens(newcomer.burden(0), newcomer.burden(weight)) {
+			if suits(newcomer) {
 				p.move(g, member, newcomer)
 				break
 			}
