@@ -119,7 +119,9 @@ func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, f
 		}
 		c.reviewLocked(n) // Another client may want the lease meanwhile.
 		began := time.Now()
-		if err := c.seekRoomLocked(ctx, s, need, footprint, &wait); err != nil {
+		resume := c.stepAsideLocked(w)
+		err = c.seekRoomLocked(ctx, s, need, footprint, &wait)
+		if resume(); err != nil {
 			return nil, 0, err
 		}
 		// A write that has begun can keep leases from others, and must not cost the session a fence (R14).
@@ -127,6 +129,19 @@ func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, f
 		if scarce && s.log.Starve(f, min(time.Since(began), 2*wire.LongPoll)) {
 			return nil, 0, syscall.ENOSPC
 		}
+	}
+}
+
+// stepAsideLocked calls Write.StepAside. Its result gives up Client.mu while the caller takes its own locks again.
+func (c *Client) stepAsideLocked(w *Write) (resumeLocked func()) {
+	if w.StepAside == nil {
+		return func() {}
+	}
+	resume := w.StepAside()
+	return func() {
+		c.mu.Unlock()
+		defer c.mu.Lock()
+		resume()
 	}
 }
 

@@ -50,6 +50,9 @@ type Write struct {
 	Call Call
 	// Patience is the silence after which it clearly won't, if nothing else tells. Zero means 100 ms.
 	Patience time.Duration
+	// StepAside, if set, is called before each wait for room at the stores, and must not block. Its result is
+	// called after the wait. A write-back may take room that this write cannot, and must not be kept behind it.
+	StepAside func() (resume func())
 	// Caller names the calling thread, for Returned.
 	Caller uint64
 	// Relayed says that the kernel may throw an error away, and give its caller the count

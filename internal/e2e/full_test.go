@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -90,5 +92,43 @@ func TestStoresThroughAMappingAreSavedOnAFullCluster(t *testing.T) {
 	check(t, errors.Join(err, later.Sync(), later.Close()))
 	if got, err := os.ReadFile(filepath.Join(cluster.MountPath(1), "frame")); err != nil || !bytes.Equal(got, pixels) {
 		t.Fatalf("the frame has %.16q (%v)", got, err)
+	}
+}
+
+// It runs alone for the same reason.
+func TestAWriteThatWaitsForRoomHoldsUpNoDeletion(t *testing.T) {
+	labtest.NeedFUSE(t)
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, StoreCapacity: 64 << 20})
+	here, there := cluster.MountPath(0), cluster.MountPath(1)
+	check(t, os.WriteFile(here+"/victim", nil, 0o644))
+	check(t, os.WriteFile(here+"/mapped", make([]byte, 1<<20), 0o644))
+	file, err := os.OpenFile(here+"/mapped", os.O_RDWR, 0)
+	check(t, err)
+	memory, err := unix.Mmap(int(file.Fd()), 0, 1<<20, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	check(t, err)
+	for i := 0; err == nil; i++ {
+		err = os.WriteFile(fmt.Sprint(there, "/filler", i), make([]byte, 1<<20), 0o644)
+	}
+
+	// While files are being deleted, room is said to be coming, and a write waits for 90 s.
+	var running sync.WaitGroup
+	ctx, cancel := context.WithCancel(t.Context())
+	running.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			_ = errors.Join(os.WriteFile(there+"/scrap", nil, 0o644), os.Remove(there+"/scrap"))
+		}
+	})
+	time.Sleep(2 * time.Second) // The first mount's allowance ends.
+	running.Go(func() { _, _ = file.WriteAt(make([]byte, 256<<10), 0) })
+	time.Sleep(500 * time.Millisecond)
+	memory[len(memory)-1] = 1
+	began := time.Now()
+	err = os.Remove(here + "/victim")
+	took := time.Since(began)
+	cancel()
+	running.Wait()
+	check(t, errors.Join(err, unix.Munmap(memory), file.Close()))
+	if took > time.Minute {
+		t.Errorf("the deletion took %v", took)
 	}
 }

@@ -124,6 +124,12 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 	r.node.length.awaitReaders(r.ctx)
 	file, nodes := r.files.get(in.Fh), r.holdWriteBacks()
 	basis := file.Basis()
+	piece.StepAside = func() (resume func()) { // Afterwards it is as if the request had only just come.
+		for _, n := range nodes {
+			n.pages.order.Unlock()
+		}
+		return func() { nodes, basis = r.holdWriteBacks(), file.Basis() }
+	}
 	at, err := file.Write(r.ctx, piece)
 	written := span{uint64(at), uint64(at) + uint64(len(data))}
 	var outdated []*node

@@ -1,0 +1,23 @@
+# On a full cluster, one write to a mapped file held up every change of its mount, deletions included
+
+**State** Fixed.
+
+**Kind** Hangs and crashes.
+
+**Breaks** S25, Y9.
+
+**Seen** In the round `flood` (seed 940025, at 8b6b0cc). Writes waited for up to 111 s before they got ENOSPC, and the round took 198 s, where it took 16 and 40 s at fd6abf4. Twice all changes of a mount stood still, for 15 and 50 s:
+deletions, renames and snapshots. Each stall began and ended with one `pwrite` to a mapped file. The judge excuses delays on a full cluster, so it reported none of this. Nothing was lost.
+
+**Cause** Two fixes meet. [A write waits while room is coming](bug-mount-full-cluster-loses-accepted-writes.md), and on a cluster where anything is being deleted, some always is. And
+[each change first has the kernel write back its user's mappings](bug-mount-mapped-store-missing-before-done.md) (`awaitStoresTo` in internal/mount/stores.go). That write-back waited for `pages.order`, which the write held for all of its wait.
+The reproducer's deletion takes 30 s. It takes none without the `pwrite`, or at fd6abf4.
+
+**Fix** A write lets go of its file while it waits for room (`Write.StepAside`), and afterwards begins again as if its request had only just come. Write-backs pass it, and may take the stores' margins.
+The write itself still waits for up to 90 s while room is said to be coming, and its attempts come on top of that. That is by design.
+
+**Test** `TestAWriteThatWaitsForRoomHoldsUpNoDeletion` in `internal/e2e`, which fails without the fix. The first reproducer's deletion now takes no time.
+
+**Cost** None.
+
+**Attack**
