@@ -17,7 +17,10 @@ import (
 	"github.com/realmfs/realmfs/internal/lab/supervisor"
 )
 
-const crowdsHelp = "also save small files in bursts, from many threads at once"
+const (
+	crowdsHelp = "also save small files in bursts, from many threads at once"
+	wideHelp   = "also read files that shrink, keep descriptors open, move working directories, and make large and scattered writes"
+)
 
 func newTorture() *cobra.Command {
 	var config faults.Config
@@ -62,6 +65,9 @@ are kept. The subcommands are its parts, for a cluster that you run yourself.`,
 			if config.Harsh {
 				run += ", harsh"
 			}
+			if config.Wide {
+				run += ", wide"
+			}
 			if config.DiskCache {
 				run += ", with a cache on disk"
 			}
@@ -94,6 +100,8 @@ func registerTorture(cmd *cobra.Command, config *faults.Config) {
 	cmd.Flags().BoolVar(&config.Crowds, "crowds", false, crowdsHelp)
 	cmd.Flags().BoolVar(&config.Harsh, "harsh", false, "also use locks, make disks and links slow or faulty, fence mounts, and drain metas if there is a spare")
 	cmd.Flags().BoolVar(&config.DiskCache, "disk-cache", false, "give all mounts but one a shared cache on disk, and flip bits in it")
+	cmd.Flags().BoolVar(&config.Wide, "wide", false, wideHelp)
+	cmd.Flags().IntVar(&config.StoreDisk, "store-disk", 0, "the size of each store's disk in `MIB` (default 4096)")
 	cmd.Flags().IntVar(&config.Metas, "metas", 3, "meta processes; four are a crew and a spare")
 }
 
@@ -190,6 +198,7 @@ same time. A mount may be killed and mounted again meanwhile, and so may the loa
 	cmd.Flags().Uint64Var(&config.Seed, "seed", 1, "give each load its own")
 	cmd.Flags().BoolVar(&config.Quotas, "quotas", false, "also set and fill quotas, through the first mount")
 	cmd.Flags().BoolVar(&config.Crowds, "crowds", false, crowdsHelp)
+	cmd.Flags().BoolVar(&config.Wide, "wide", false, wideHelp)
 	cmd.Flags().BoolVar(&config.Locks, "locks", false, "also raise counters under advisory locks")
 	cmd.Flags().StringVar(&config.RenderNode, "render-node", "", "the `NAME` of a mount, not the first, that has a render node's role")
 	cmd.Flags().DurationVar(&duration, "duration", time.Minute, "0 means until interrupted")
@@ -249,6 +258,7 @@ as a record too (see docs/reliability.md); without one, use --unknown-faults.`,
 		},
 	}
 	cmd.Flags().DurationVar(&options.Skew, "skew", time.Millisecond, "the most by which the machines' clocks differed")
+	cmd.Flags().BoolVar(&options.Roamers, "wide", false, "also hold writers that go from mount to mount to the rules of each")
 	cmd.Flags().BoolVar(&options.UnknownFaults, "unknown-faults", false, "allow any delay, and any error that some fault could explain")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd

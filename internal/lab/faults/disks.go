@@ -40,8 +40,9 @@ func dropOthersMounts() error {
 
 // disks gives each server a file system of its own.
 type disks struct {
-	cluster *local.Cluster
-	dir     string
+	cluster   *local.Cluster
+	dir       string
+	storeSize int64 // 0 means diskSize.
 }
 
 func (d *disks) image(node local.Node) string { return filepath.Join(d.dir, node.String()+".img") }
@@ -50,8 +51,11 @@ func (d *disks) image(node local.Node) string { return filepath.Join(d.dir, node
 func (d *disks) copyOf(kind local.Kind) string { return filepath.Join(d.dir, "old-"+string(kind)) }
 
 func (d *disks) create(node local.Node) error {
-	image := d.image(node)
-	if err := errors.Join(os.WriteFile(image, nil, 0o644), os.Truncate(image, diskSize), os.MkdirAll(d.cluster.DataDir(node), 0o755)); err != nil {
+	image, size := d.image(node), int64(diskSize)
+	if node.Kind == local.Store && d.storeSize > 0 {
+		size = d.storeSize
+	}
+	if err := errors.Join(os.WriteFile(image, nil, 0o644), os.Truncate(image, size), os.MkdirAll(d.cluster.DataDir(node), 0o755)); err != nil {
 		return err
 	}
 	if err := tool("", "mkfs.ext4", "-q", "-m", "0", "-N", "8192", "-J", "size=8", image); err != nil {
@@ -221,4 +225,21 @@ func (d *disks) fillWhile(node local.Node, goesOn func() bool) error {
 		err = errors.New("the ballast took no space")
 	}
 	return errors.Join(err, unix.Ftruncate(ballast, 0), unix.Fsync(ballast), unix.Close(ballast))
+}
+
+// nearlyFill leaves an eighth of a disk free, which a store keeps to itself, and 128 MiB more.
+func (d *disks) nearlyFill(node local.Node) (remove func() error, err error) {
+	var disk unix.Statfs_t
+	ballast, err := os.OpenFile(d.cluster.DataDir(node), unix.O_TMPFILE|os.O_WRONLY, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	err = unix.Fstatfs(int(ballast.Fd()), &disk)
+	if size := (int64(disk.Bavail)-int64(disk.Blocks/8))*disk.Bsize - 128<<20; err == nil && size > 0 {
+		err = unix.Fallocate(int(ballast.Fd()), 0, 0, size)
+	}
+	if err != nil {
+		return nil, errors.Join(err, ballast.Close())
+	}
+	return func() error { return errors.Join(ballast.Truncate(0), ballast.Sync(), ballast.Close()) }, nil
 }

@@ -64,6 +64,7 @@ type network struct {
 	mu      sync.Mutex
 	cuts    map[link]int          // How many faults cut it.
 	spoilt  map[local.Node]string // What nftables does to its packets.
+	slow    []local.Node          // At most one, whose packets go through the queues of slowDown.
 }
 
 func newNetwork(cluster *local.Cluster) *network {
@@ -95,26 +96,49 @@ func (n *network) spoil(node local.Node, rule string) error {
 	return n.apply()
 }
 
+// slowDown queues what a node sends, and what it receives, each for a link of some rate, meanwhile.
+func (n *network) slowDown(node local.Node, rate string, meanwhile func()) error {
+	queues := fmt.Sprintf(`qdisc add dev lo root handle 1: htb
+class add dev lo parent 1: classid 1:1 htb rate %s quantum 65536
+class add dev lo parent 1: classid 1:2 htb rate %[1]s quantum 65536
+`, rate)
+	choose := func(nodes ...local.Node) error {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.slow = nodes
+		return n.apply()
+	}
+	if err := errors.Join(tool(queues, "tc", "-batch", "-"), choose(node)); err != nil {
+		return err
+	}
+	meanwhile()
+	return errors.Join(choose(), tool("", "tc", "qdisc", "del", "dev", "lo", "root"))
+}
+
 func (n *network) apply() error {
 	var marks, drops strings.Builder
 	for _, node := range n.cluster.Nodes() {
 		fmt.Fprintf(&marks, "ct state new meta skgid %d ct mark set %[1]d\n", groupOf(node))
 	}
-	treat := func(l link, rule string) {
+	treat := func(chain *strings.Builder, l link, rule string) {
 		if _, port, err := net.SplitHostPort(n.cluster.Address(l.to)); err == nil {
-			fmt.Fprintf(&drops, "tcp dport %s ct mark %d %s\n", port, groupOf(l.from), rule)
+			fmt.Fprintf(chain, "tcp dport %s ct mark %d %s\n", port, groupOf(l.from), rule)
 		}
 		if _, port, err := net.SplitHostPort(n.cluster.Address(l.from)); err == nil {
-			fmt.Fprintf(&drops, "tcp sport %s ct mark %d %s\n", port, groupOf(l.to), rule)
+			fmt.Fprintf(chain, "tcp sport %s ct mark %d %s\n", port, groupOf(l.to), rule)
 		}
 	}
 	for l := range n.cuts {
-		treat(l, "drop")
+		treat(&drops, l, "drop")
 	}
 	for node, rule := range n.spoilt {
 		for _, l := range bothWays([]local.Node{node}, n.cluster.Nodes()) {
-			treat(l, rule)
+			treat(&drops, l, rule)
 		}
+	}
+	for _, l := range links(n.slow, n.cluster.Nodes()) {
+		treat(&marks, l, "meta priority set 1:1")
+		treat(&marks, link{l.to, l.from}, "meta priority set 1:2")
 	}
 	// The table is flushed and not replaced, so that connections stay tracked.
 	return tool(fmt.Sprintf(`table ip faults

@@ -72,7 +72,7 @@ func newRig(config Config) (*rig, error) {
 			return nil, err
 		}
 	}
-	r.network, r.disks = newNetwork(r.Cluster), &disks{cluster: r.Cluster, dir: filepath.Join(r.Dir, "disk")}
+	r.network, r.disks = newNetwork(r.Cluster), &disks{cluster: r.Cluster, dir: filepath.Join(r.Dir, "disk"), storeSize: int64(config.StoreDisk) << 20}
 	if err := errors.Join(os.Mkdir(r.disks.dir, 0o755), os.Mkdir(filepath.Dir(r.record("")), 0o755)); err != nil {
 		return nil, err
 	}

@@ -40,7 +40,7 @@ func rounds() []round {
 
 // Rounds names the kinds of round.
 func Rounds() (names []string) {
-	for _, r := range slices.Concat(rounds(), operatorRounds(), harshRounds(), namedRounds(), recoveryRounds(), repairRounds()) {
+	for _, r := range slices.Concat(rounds(), operatorRounds(), harshRounds(), namedRounds(), recoveryRounds(), repairRounds(), wideRounds()) {
 		names = append(names, r.name)
 	}
 	return names
@@ -58,6 +58,7 @@ func deck(config Config) (cards []round, err error) {
 		all = append(all, namedRounds()...)
 		all = append(all, recoveryRounds()...)
 		all = append(all, repairRounds()...)
+		all = append(all, wideRounds()...)
 	}
 	for _, name := range names {
 		if !slices.Contains(Rounds(), name) {

@@ -51,6 +51,10 @@ type Config struct {
 	Harsh  bool
 	Metas  int  // 0 means the default.
 	Crowds bool // See load.Config.
+	// Wide adds the workloads of load.Config.Wide, and the rules of history.Options.Roamers.
+	Wide bool
+	// StoreDisk is the size of each store's disk in MiB, or 0 for the default.
+	StoreDisk int
 	// DiskCache gives some mounts a cache on a local disk, and damages it all the time.
 	DiskCache bool
 	Progress  io.Writer
@@ -107,6 +111,7 @@ func Campaign(ctx context.Context, config Config, clusters int) (*history.Report
 			cmd := self(ctx, "cluster", "--dir", dir, "--seed", seed, "--duration", config.Duration.String(), "--rounds", strings.Join(config.Rounds, ","),
 				"--no-read-leases="+strconv.FormatBool(config.NoReadLeases),
 				"--tls="+strconv.FormatBool(config.TLS), "--operator="+strconv.FormatBool(config.Operator), "--crowds="+strconv.FormatBool(config.Crowds),
+				"--wide="+strconv.FormatBool(config.Wide), "--store-disk", strconv.Itoa(config.StoreDisk),
 				"--harsh="+strconv.FormatBool(config.Harsh), "--disk-cache="+strconv.FormatBool(config.DiskCache), "--metas", strconv.Itoa(config.Metas))
 			cmd.SysProcAttr.Cloneflags, cmd.SysProcAttr.Pdeathsig, cmd.Stderr = syscall.CLONE_NEWNET, syscall.SIGTERM, config.Progress
 			cmd.SysProcAttr.Unshareflags = syscall.CLONE_NEWNS
@@ -158,7 +163,7 @@ func Run(ctx context.Context, config Config) (*history.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	report, err := history.Judge(events, history.Options{})
+	report, err := history.Judge(events, history.Options{Roamers: config.Wide})
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +179,7 @@ func (r *rig) torture(ctx context.Context) error {
 	defer stopLoad()
 	load := r.onMounts(loading, "load", "--record", r.record("load"), "--seed", strconv.FormatUint(r.config.Seed, 10), "--duration", "0",
 		"--quotas="+strconv.FormatBool(r.config.Operator), "--crowds="+strconv.FormatBool(r.config.Crowds),
-		"--locks="+strconv.FormatBool(r.config.Harsh))
+		"--locks="+strconv.FormatBool(r.config.Harsh), "--wide="+strconv.FormatBool(r.config.Wide))
 	if err := load.Start(); err != nil {
 		return err
 	}

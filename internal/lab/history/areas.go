@@ -13,6 +13,7 @@ const (
 	LibraryArea = ".library" // See library.go.
 	MappingArea = ".mapping" // See judge_mappings.go.
 	FrameArea   = ".frame"   // See judge_late_writers.go.
+	SoloArea    = ".solo"    // See judge_solo.go.
 	ProbeArea   = ".probe"   // Only its calls' errors and delays are judged.
 )
 
@@ -43,6 +44,10 @@ func (j *judge) judgeAreas() error {
 		switch path.Ext(name) {
 		case LibraryArea:
 			if err := j.judgeLibrary(events); err != nil {
+				return err
+			}
+		case SoloArea:
+			if err := j.judgeSolo(events); err != nil {
 				return err
 			}
 		case MappingArea:

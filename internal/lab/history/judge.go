@@ -17,6 +17,8 @@ type Options struct {
 	// UnknownFaults says that faults are missing from the record. Then delays,
 	// and the errors that some fault could explain, are not held against anyone.
 	UnknownFaults bool
+	// Roamers holds the writers that go from mount to mount to the rules of each. See judge_roamers.go.
+	Roamers bool
 }
 
 // The promises, beyond P1 to P5, that a violation can name.
@@ -154,6 +156,7 @@ func (j *judge) index() error {
 		if err != nil {
 			return err
 		}
+		w.followed = w.roams && j.Roamers
 		j.writers, j.byName[name] = append(j.writers, w), w
 	}
 	for _, e := range j.events {

@@ -174,7 +174,7 @@ func (j *judge) judgeError(e *Event) {
 		since, orphan := j.byName[e.Who].orphan(e)
 		excused = fenced && (e.Kind == Peek || e.Kind == Glance) || orphan && (j.UnknownFaults || f.fenced[e.Mount].touches(since, e.End))
 	case errnoNoSpace:
-		excused = full && !slices.Contains([]Kind{Unlink, Rmdir, Delete, Retire, Close, Fsync, Review, Peek, Glance, Stat, Lanes, List, Readdir, Tally, Shrink}, e.Kind)
+		excused = full && !slices.Contains([]Kind{Unlink, Rmdir, Delete, Retire, Close, Fsync, Review, Peek, Watch, Measure, Glance, Stat, Lanes, List, Readdir, Tally, Shrink}, e.Kind)
 	case BusError:
 		excused = killed || fenced
 	case ShortWrite:
@@ -204,7 +204,7 @@ func (f *faults) troubles(mount string) (notCalm, notMinor spans) {
 // minority of the servers.
 func (j *judge) judgeDelay(e *Event) {
 	f := j.faults
-	if w := j.byName[e.Who]; j.UnknownFaults || w != nil && w.shares || e.Kind == Increment {
+	if w := j.byName[e.Who]; j.UnknownFaults || w != nil && j.mayWait(w, e) || e.Kind == Increment {
 		return
 	}
 	notCalm, notMinor := f.troubles(e.Mount)
@@ -235,7 +235,7 @@ func (j *judge) judgeDelay(e *Event) {
 // silence, and which a snapshot after the fence lacked, never turns up.
 func (j *judge) judgeFences(w *writer) {
 	for _, silence := range j.faults.silences {
-		if j.UnknownFaults || w.roams || !slices.Contains(silence.Nodes, w.steps[0].Mount) {
+		if j.UnknownFaults || w.roams && !w.followed {
 			continue
 		}
 		limit := sighting{most: w.last()}
@@ -250,7 +250,7 @@ func (j *judge) judgeFences(w *writer) {
 			continue
 		}
 		dropped := w.steps[limit.most+1]
-		if !dropped.succeeded() || dropped.End.add(j.Skew) >= silence.Start {
+		if !slices.Contains(silence.Nodes, dropped.Mount) || !dropped.succeeded() || dropped.End.add(j.Skew) >= silence.Start {
 			continue
 		}
 		j.report.Checked[checkedLostWriters]++

@@ -109,20 +109,19 @@ func (j *judge) judgeTree(e *Event, s *snapshot) {
 		}
 		seen := sighting{s, prefixes[0], prefixes[len(prefixes)-1]}
 		w.sightings = append(w.sightings, seen)
-		if w.roams {
-			continue
-		}
-		p, moments := process{w.steps[0].Mount, w.steps[0].Epoch}, w.moments(prefixes)
-		if earlier, ok := cuts[p]; ok {
-			moments = moments.intersect(earlier)
-		}
-		cuts[p] = moments
-		if seen.most < w.last() || w.steps[seen.least].End >= s.request.Start.add(-fenceAfter) {
-			line := fmt.Sprintf("it holds %v", w.steps[seen.least])
-			if seen.most < w.last() {
-				line += fmt.Sprintf(", but not %v", w.steps[seen.most+1])
+		for _, p := range w.processes() {
+			moments := w.momentsOn(p, prefixes)
+			if earlier, ok := cuts[p]; ok {
+				moments = moments.intersect(earlier)
 			}
-			story[p] = append(story[p], line)
+			cuts[p] = moments
+			if seen.most < w.last() || w.steps[seen.least].End >= s.request.Start.add(-fenceAfter) {
+				line := fmt.Sprintf("it holds %v", w.steps[seen.least])
+				if seen.most < w.last() {
+					line += fmt.Sprintf(", but not %v", w.steps[seen.most+1])
+				}
+				story[p] = append(story[p], line)
+			}
 		}
 	}
 	for p, moments := range cuts {

@@ -21,7 +21,8 @@ type writer struct {
 	failed    Time // When its first call that did not succeed began.
 	retired   Time // When somebody began to remove its files.
 	shares    bool // It writes files that other mounts write, so it may have to wait.
-	roams     bool // It uses several mounts, so it says nothing of the order in one.
+	roams     bool // It uses several mounts, so it says nothing of the order in one,
+	followed  bool // unless it is followed from one to the next.
 	sightings []sighting
 }
 
@@ -130,6 +131,9 @@ func (w *writer) windowOf(s *snapshot, skew time.Duration) (lo, hi int) {
 		for lo < hi && w.steps[lo+1].End < s.request.Start {
 			lo++
 		}
+	}
+	if w.followed && w.failed > s.final {
+		lo = w.acceptedBy(s.request, lo, hi)
 	}
 	return lo, hi
 }

@@ -10,7 +10,7 @@
 //
 // Further workloads have directories of their own: libraries that are read by path and
 // seldom change (library.go), shared mappings (mappings.go), and writers that wake
-// after a fence (late_writers.go).
+// after a fence (late_writers.go). Config.Wide adds those of solo.go.
 //
 // The process must not start others while it runs a load: a child would close
 // the files that it inherits, and so confirm writes behind the record's back.
@@ -18,6 +18,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -54,6 +55,8 @@ type Config struct {
 	Crowds bool
 	// Locks adds counters that all mounts raise under advisory locks.
 	Locks bool
+	// Wide adds the workloads of solo.go.
+	Wide bool
 	// RenderNode names a mount, not the first, whose role lets it delete no snapshot.
 	RenderNode string
 	// Readers is how many snapshots Audit reads at once, if more than one.
@@ -174,6 +177,10 @@ func (l *load) runJobs(ctx context.Context) {
 	start(l.mounts[:1], []job{ringWriter})
 	start(l.mounts, []job{largeWriter})
 	start(l.mounts, []job{rehearse})
+	if l.Wide {
+		start(l.mounts, []job{reshaper, mover})
+		start(l.mounts[:min(2, len(l.mounts))], []job{pourer})
+	}
 	workers.Wait()
 	l.stragglers.Wait()
 	for _, m := range slices.Concat(l.mounts, l.renderNodes) {
@@ -247,6 +254,7 @@ type client struct {
 	*mount
 	root  int
 	epoch history.Time
+	area  string // Set if root is that area's directory; see enter.
 	dead  atomic.Bool
 }
 
@@ -282,7 +290,7 @@ func (m *mount) detach() {
 // observe records a call that changes nothing.
 func (c *client) observe(e *history.Event, call func() error) bool {
 	recorder := c.load.Recorder
-	e.Mount, e.Epoch, e.Start = c.Name, c.epoch, recorder.Now()
+	e.Mount, e.Epoch, e.Area, e.Start = c.Name, c.epoch, cmp.Or(e.Area, c.area), recorder.Now()
 	err := call()
 	e.End = recorder.Now()
 	if errno := unix.Errno(0); errors.As(err, &errno) {
@@ -305,7 +313,7 @@ func (c *client) change(e *history.Event, call func() error) bool {
 	if e.Who == "" {
 		e.Who, e.N = c.load.name, int(c.load.changes.Add(1))
 	}
-	e.Mount, e.Epoch, e.Start = c.Name, c.epoch, c.load.Recorder.Now()
+	e.Mount, e.Epoch, e.Area, e.Start = c.Name, c.epoch, cmp.Or(e.Area, c.area), c.load.Recorder.Now()
 	c.load.Recorder.Add(e)
 	return c.observe(e, call)
 }
@@ -336,6 +344,12 @@ func (a *agenda[T]) add(item T, after time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.due, a.items = append(a.due, time.Now().Add(after)), append(a.items, item)
+}
+
+func (a *agenda[T]) empty() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return len(a.items) == 0
 }
 
 func (a *agenda[T]) take() (item T, ok bool) {
