@@ -2,12 +2,14 @@ package faults
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,11 +44,26 @@ func (p *play) restartWatched(meta local.Node, mask uint64, offline func() error
 	}
 }
 
+// archive gives every shard records that the load never reads, and so keeps out of its caches.
+func (p *play) archive() (remove func()) {
+	const dirs, links = 12, 40
+	top := filepath.Join(p.MountPath(0), history.StagesDir, "archive")
+	for i := range dirs * links {
+		dir, target := filepath.Join(top, strconv.Itoa(i/links)), make([]byte, 500)
+		for k := range target {
+			target[k] = byte(p.random.Uint32())
+		}
+		p.must(errors.Join(os.MkdirAll(dir, 0o755), os.Symlink(hex.EncodeToString(target), filepath.Join(dir, strconv.Itoa(i)))))
+	}
+	return func() { p.must(os.RemoveAll(top)) }
+}
+
 // hungReads has one meta's disk answer no read for longer than any call may wait, and half
 // the time no write either. The load reads little that is not cached, so fsck does that.
 func (p *play) hungReads() {
 	const length = 32 * time.Second
 	meta, writesToo := pick(p.random, p.Nodes(local.Meta)), p.random.IntN(2) == 0
+	defer p.archive()()
 	defer p.begin("hung reads of meta", fmt.Sprint("writes too: ", writesToo), meta)()
 	var gate sync.RWMutex
 	var met atomic.Bool
@@ -82,6 +99,7 @@ func (p *play) hungReads() {
 func (p *play) badSector() {
 	const sector, mostStarts = 4096, 5
 	meta := pick(p.random, p.Nodes(local.Meta))
+	defer p.archive()()
 	defer p.begin("bad sector of meta", "", meta)()
 	var table *os.File // It stays open, so that no other file gets its inode.
 	var stat unix.Stat_t
@@ -105,9 +123,10 @@ func (p *play) badSector() {
 	starts, quiet, last := 0, time.Now(), int64(0)
 	p.await(p.ctx, recovery, healLimit, func(ctx context.Context) error {
 		if !p.running(meta) {
-			if starts++; starts > mostStarts {
-				return fmt.Errorf("%s has stopped %d times for one bad sector. Its log ends:\n%s", meta, starts, p.LogTail(meta, 3))
+			if starts == mostStarts {
+				return fmt.Errorf("%s has stopped again after %d starts, for one bad sector. Its log ends:\n%s", meta, starts, p.LogTail(meta, 3))
 			}
+			starts++
 			p.revive(ctx, meta)
 		}
 		limited, cancel := context.WithTimeout(ctx, 5*time.Second)
@@ -125,7 +144,7 @@ func (p *play) badSector() {
 		p.must(table.Close())
 	}
 	p.revive(p.ctx, meta)
-	p.say("%s met its bad sector %d times, and stopped %d times", meta, met.Load(), starts)
+	p.say("%s met its bad sector %d times, and was started again %d times", meta, met.Load(), starts)
 }
 
 // largestTable opens the largest of the files that hold a meta's state. There may be none.

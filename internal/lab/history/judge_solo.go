@@ -17,8 +17,12 @@ const (
 	Measure Kind = "measure" // Ask for its Length in bytes.
 )
 
-// OpenDescriptors is the promise that a descriptor which stays open is at most descriptorLag behind.
-const OpenDescriptors = "open descriptors"
+// The promises that only solo areas can break.
+const (
+	OpenDescriptors = "open descriptors" // A descriptor that stays open is at most descriptorLag behind.
+	Parents         = "parents"          // From a working directory, .. leads to its latest parent.
+	WholeWrites     = "whole writes"     // A snapshot holds a write whole or not at all.
+)
 
 const descriptorLag = time.Second
 
@@ -83,7 +87,7 @@ func (j *judge) judgeHeldOutcome(e *Event) {
 func (j *judge) judgeWatch(e *Event, w *writer) {
 	promise, checked, from := CloseToOpen, checkedWatches, e.Start.add(-j.Skew)
 	if len(e.Names) > 0 {
-		promise, checked = Paths, checkedParents
+		promise, checked = Parents, checkedParents
 	} else if e.Since != 0 {
 		promise, checked, from = OpenDescriptors, checkedDescriptors, max(e.Since.add(-j.Skew), from.add(-descriptorLag))
 	}
@@ -148,7 +152,10 @@ func (j *judge) judgeWholeWrites(e, request *Event, w *writer) {
 		v.entries[name] = entry
 	}
 	s := &snapshot{request: request, final: min(request.End, e.End)}
-	if lo, hi := w.windowOf(s, j.Skew); len(w.matching(v, lo, hi)) == 0 {
+	if lo, hi := w.windowOf(s, j.Skew); len(w.matching(v, 0, w.last())) == 0 {
+		j.violated(WholeWrites, request.Start, "%v is the state after none of the writer's calls:\n%s",
+			request, excerpt(differences(v.entries, v.expected(w, hi))))
+	} else if len(w.matching(v, lo, hi)) == 0 {
 		j.explain(e, s, w, v)
 	}
 }

@@ -53,7 +53,7 @@ var soloStories = []tale{
 		s.shrunk().End -= either[Time](bad, 1, 0)
 		s.onSolo(Event{Kind: Measure, Path: "a.f", Length: 10 * CellSize, Since: 1})
 	}},
-	{Paths, ".. leads to the old parent", func(s *story, bad bool) {
+	{Parents, ".. leads to the old parent", func(s *story, bad bool) {
 		for i, dir := range []string{"a", "b"} {
 			s.alone(Event{Kind: Mkdir, Path: dir})
 			s.soloFile(dir+"/a.notes", i+1)
@@ -62,7 +62,7 @@ var soloStories = []tale{
 		linger(s.alone(Event{Kind: Rename, Path: "a/shot", To: "b/shot"}), bad)
 		s.onSolo(Event{Kind: Watch, Path: "../a.notes", Names: []string{"a/shot", "b/shot"}, Data: "3<10", Since: 1})
 	}},
-	{"P2", "a snapshot holds a part of a large write", func(s *story, bad bool) {
+	{WholeWrites, "a snapshot holds a part of a large write", func(s *story, bad bool) {
 		s.soloFile("a.f", 1)
 		s.alone(Event{Kind: Write, Handle: 1, Length: 2 * requestCells})
 		s.onSolo(Event{Kind: Snapshot, Path: ".", Name: "s"})
