@@ -116,6 +116,9 @@ func (p *Pool) persist(ctx context.Context, numbers *Numbers, w Write, r *race) 
 		if out != nil && out.lingers {
 			ctx = r.enter(ctx, out)
 		}
+		if !first && w.Keep > 0 && !final(err) {
+			err = p.GoneIfGivenUp(ctx, w.Base, err)
+		}
 		switch {
 		case err == nil:
 			out.staged.Abandoned = !first || w.Earlier != nil
