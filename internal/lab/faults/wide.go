@@ -55,7 +55,7 @@ func (p *play) archive() (remove func()) {
 		}
 		p.must(errors.Join(os.MkdirAll(dir, 0o755), os.Symlink(hex.EncodeToString(target), filepath.Join(dir, strconv.Itoa(i)))))
 	}
-	return func() { p.must(os.RemoveAll(top)) }
+	return func() { p.await(p.ctx, recovery, healLimit, func(context.Context) error { return os.RemoveAll(top) }) }
 }
 
 // hungReads has one meta's disk answer no read for longer than any call may wait, and half

@@ -109,16 +109,25 @@ func (c *client) watchFile(ctx context.Context, random *rand.Rand, name string) 
 		return
 	}
 	defer unix.Close(held)
-	for ok := true; ok && ctx.Err() == nil; rest(ctx, about(random, pace/2)) {
-		switch random.IntN(4) {
-		case 0:
-			ok = c.readLive(&history.Event{Path: name}, func() ([]byte, error) { return c.readFile(name) })
-		case 1:
-			ok = c.readLive(&history.Event{Path: name, Since: since}, func() ([]byte, error) { return readFrom(held) })
-		case 2:
-			ok = c.sizeUp(&history.Event{Path: name}, func(stat *unix.Stat_t) error { return unix.Fstatat(c.root, name, stat, 0) })
+	// It rests only while the file seems to, since the races that it looks for are short.
+	const eagerCalls = 12
+	for ok, last, eager := true, "", 0; ok && ctx.Err() == nil; eager-- {
+		e := &history.Event{Path: name, Since: pick(random, []history.Time{0, since})}
+		switch reads := random.IntN(3) > 0; {
+		case reads && e.Since == 0:
+			ok = c.readLive(e, func() ([]byte, error) { return c.readFile(name) })
+		case reads:
+			ok = c.readLive(e, func() ([]byte, error) { return readFrom(held) })
+		case e.Since == 0:
+			ok = c.sizeUp(e, func(stat *unix.Stat_t) error { return unix.Fstatat(c.root, name, stat, 0) })
 		default:
-			ok = c.sizeUp(&history.Event{Path: name, Since: since}, func(stat *unix.Stat_t) error { return unix.Fstat(held, stat) })
+			ok = c.sizeUp(e, func(stat *unix.Stat_t) error { return unix.Fstat(held, stat) })
+		}
+		if e.Kind == history.Watch && e.Data != last {
+			last, eager = e.Data, eagerCalls
+		}
+		if eager <= 0 {
+			rest(ctx, about(random, pace))
 		}
 	}
 }
