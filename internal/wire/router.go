@@ -165,7 +165,7 @@ func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shar
 	defer cancel()
 	for backoff, tries := (Backoff{}), 0; ; tries++ {
 		a := r.begin(ctx, group, m.Patient)
-		reply, err := m.Call(a.ctx, r.through(a.route.via), a.route.address, build())
+		reply, err := m.Call(a.call, r.through(a.route.via), a.route.address, build())
 		final := err == nil || !Passing(err)
 		if r.end(a, final); final {
 			r.noteCrowd(reply)
@@ -286,7 +286,7 @@ func (r *Router) gossip(ctx context.Context, about realm.Shard) {
 // probing bounds a probe. A slow network must not hide the leader for good, so
 // some wait longer.
 func probing(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, probeLimit<<max(0, rand.IntN(8)-5))
+	return WithSilenceLimit(ctx, probeLimit<<max(0, rand.IntN(8)-5))
 }
 
 // askLeads returns nil if the node leads the group.
