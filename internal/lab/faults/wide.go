@@ -28,6 +28,7 @@ func wideRounds() []round {
 		{"bad-sector", 1, 25 * time.Second, (*play).badSector},
 		{"flood", 1, 20 * time.Second, (*play).flood},
 		{"slow-links", 1, 36 * time.Second, (*play).slowLinks},
+		{"one-crew", 1, 45 * time.Second, (*play).oneCrew},
 	}
 }
 
@@ -195,4 +196,14 @@ func (p *play) slowLinks() {
 			b.must(b.network.slowDown(b.node, "10mbit", b.wait))
 		})
 	})
+}
+
+// oneCrew cuts a mount off from one crew only, for a little less or a little more than it may be silent.
+func (p *play) oneCrew() {
+	crew := p.pickCrew()
+	p.once(0, p.Nodes(local.Mount), []fault{func(b blow) {
+		b.length = pick(b.random, []time.Duration{26 * time.Second, 40 * time.Second})
+		defer b.begin("cut %s from one crew")()
+		b.cut(bothWays(b.alone(), crew))
+	}})
 }
