@@ -469,3 +469,9 @@ The six cases of a restart beside a lost meta are unchanged, in three tests: onl
 `depot.setUp`, which was `farm.setUp`, in `internal/lab/sim` now fails a test that cannot be set up, where it skipped it, since its tests are no longer expected to fail. So does one check in `TestRepairGoesOnForTheShardsThatAreUp`.
 `TestAReadOfAGivenUpVersionFails` now waits for health before the loss, and also demands that a read waits until the version is given up. `TestEachRoleMayCallTheseMethodsOnly` admits
 [the new method `Losses`](bug-leads-given-up-frame-is-safe-to-review.md) for every role, and the test of bad input sends it nonsense too.
+
+## The wide load, and five more rounds
+
+`realmfs torture --wide` and the rounds `hung-reads`, `bad-sector`, `flood`, `slow-links` and `one-crew` only add, and must be named. So every older seed and test deals what it did.
+Three shared rules were rearranged for the roaming writers, and demand the same without `Options.Roamers`: `judgeTree` loops over a writer's processes, of which there is one, or none for a roamer;
+`judgeDelay` asks `mayWait`; and `judgeFences` takes the mount from the dropped call, which for any other writer is that of its first. `TestRoamersAreFollowedOnRequest` tells each history with and without the option.
