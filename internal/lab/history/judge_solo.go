@@ -153,8 +153,8 @@ func (j *judge) judgeWholeWrites(e, request *Event, w *writer) {
 	}
 	s := &snapshot{request: request, final: min(request.End, e.End)}
 	if lo, hi := w.windowOf(s, j.Skew); len(w.matching(v, 0, w.last())) == 0 {
-		j.violated(WholeWrites, request.Start, "%v is the state after none of the writer's calls:\n%s",
-			request, excerpt(differences(v.entries, v.expected(w, hi))))
+		j.violated(WholeWrites, request.Start, "%v is the state after none of the calls of the writer on %s:\n%s",
+			request, w.steps[0].Mount, excerpt(differences(v.entries, v.expected(w, hi))))
 	} else if len(w.matching(v, lo, hi)) == 0 {
 		j.explain(e, s, w, v)
 	}
