@@ -163,6 +163,9 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	case w.Basis != 0 && w.Basis != f.basisLocked():
 		err = ErrOtherBasis
 	default:
+		if w.WriteBack {
+			f.noteWriteBackLocked()
+		}
 		was := n.size()
 		var ch *writelog.Change
 		if w.WriteBack {
