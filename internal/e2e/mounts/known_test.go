@@ -209,3 +209,34 @@ func sendAll(path string) ([]byte, error) {
 	defer file.Close()
 	return send(file)
 }
+
+// A rename that waits for the servers holds the kernel's lock on renames, without which no dentry moves.
+func TestTheParentOfAMovedDirectoryIsWaitedForDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	known.RacyBug(t, "check-dotdot-fails-during-an-outage", func(t *testing.T) {
+		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+		d := dirs{cluster.MountPath(0), cluster.MountPath(1)}
+		shot := holdShot(t, d)
+		check(t, errors.Join(os.Mkdir(d.b+"/from", 0o755), os.Mkdir(d.b+"/to", 0o755)))
+		check(t, os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"))
+		frame, err := os.Create(d.b + "/from/frame")
+		check(t, err)
+		for _, store := range cluster.Nodes(local.Store) {
+			check(t, cluster.Pause(store))
+		}
+		_, err = frame.Write(make([]byte, 100_000))
+		renamed, found := make(chan error, 1), make(chan error, 1)
+		go func() { renamed <- os.Rename(d.b+"/from/frame", d.b+"/to/frame") }()
+		time.Sleep(time.Second)
+		go func() { found <- syscall.Stat(from(shot, "/../notes"), new(syscall.Stat_t)) }()
+		select {
+		case early := <-found:
+			found <- early
+		case <-time.After(15 * time.Second):
+		}
+		for _, store := range cluster.Nodes(local.Store) {
+			err = errors.Join(err, cluster.Resume(store))
+		}
+		check(t, errors.Join(err, <-renamed, frame.Close(), <-found))
+	})
+}
