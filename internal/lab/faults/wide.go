@@ -47,15 +47,22 @@ func (p *play) restartWatched(meta local.Node, mask uint64, offline func() error
 
 // archive gives every shard records that the load never reads, and so keeps out of its caches.
 func (p *play) archive() (remove func()) {
-	const dirs, links = 12, 40
+	const dirs, links = 10, 8
 	top := filepath.Join(p.MountPath(0), history.StagesDir, "archive")
-	for i := range dirs * links {
-		dir, target := filepath.Join(top, strconv.Itoa(i/links)), make([]byte, 500)
-		for k := range target {
-			target[k] = byte(p.random.Uint32())
-		}
-		p.must(errors.Join(os.MkdirAll(dir, 0o755), os.Symlink(hex.EncodeToString(target), filepath.Join(dir, strconv.Itoa(i)))))
+	p.must(os.Mkdir(top, 0o755))
+	for i := range dirs {
+		p.lane(func(random *rand.Rand) {
+			dir, target := filepath.Join(top, strconv.Itoa(i)), make([]byte, 2000)
+			p.must(os.Mkdir(dir, 0o755))
+			for name := range links {
+				for k := range target {
+					target[k] = byte(random.Uint32())
+				}
+				p.must(os.Symlink(hex.EncodeToString(target), filepath.Join(dir, strconv.Itoa(name))))
+			}
+		})
 	}
+	p.lanes.Wait()
 	return func() { p.await(p.ctx, recovery, healLimit, func(context.Context) error { return os.RemoveAll(top) }) }
 }
 
