@@ -488,3 +488,9 @@ The six cases of a restart beside a lost meta are unchanged, in three tests: onl
 `realmfs torture --wide` and the rounds `hung-reads`, `bad-sector`, `flood`, `slow-links` and `one-crew` only add, and must be named. So every older seed and test deals what it did.
 Three shared rules were rearranged for the roaming writers, and demand the same without `Options.Roamers`: `judgeTree` loops over a writer's processes, of which there is one, or none for a roamer;
 `judgeDelay` asks `mayWait`; and `judgeFences` takes the mount from the dropped call, which for any other writer is that of its first. `TestRoamersAreFollowedOnRequest` tells each history with and without the option.
+
+## A recovery's snapshot is no undo snapshot
+
+The judge took every snapshot of an unknown name for the undo snapshot of a stage's failed rollback, and demanded the state before. In seed 940020 a forced recovery repeated such a rollback, and its own snapshot,
+`before-recovery-...`, rightly had the state after, while the true undo snapshot had the state before. A snapshot of that name must now be one of those two states, and never half. All others are judged as before.
+The same record was judged again, and has no violation. A second reader has yet to check this.

@@ -71,6 +71,9 @@ func (j *judge) countRestore(e *Event) {
 	}
 }
 
+// rescuePrefix starts the name of the snapshot that a forced recovery takes before it repeats a rollback.
+const rescuePrefix = "before-recovery-"
+
 // judgeStageTree checks that a snapshot, or the live tree, is exactly one state.
 func (j *judge) judgeStageTree(s *stage, e *Event) {
 	j.report.Checked[checkedStageTrees]++
@@ -85,6 +88,9 @@ func (j *judge) judgeStageTree(s *stage, e *Event) {
 			return
 		}
 		when, exact = snapshot.request, snapshot.state
+		if s.snapshots[e.Name] == nil && strings.HasPrefix(e.Name, rescuePrefix) {
+			exact = -1 // It is not that rollback's undo snapshot, but was taken during it or after it.
+		}
 	}
 	seen := stageSighting{by: e, start: when.Start.add(-j.Skew), end: e.End.add(j.Skew), least: -1}
 	if when.succeeded() {

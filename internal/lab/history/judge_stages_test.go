@@ -114,6 +114,14 @@ var stageStories = []struct {
 		s.rollBack("shot")
 		s.survey("undo", either(bad, oldShot, newShot))
 	}},
+	{Restores, "a recovery's snapshot holds half of the rollback that it repeats", func(s *story, bad bool) {
+		s.step(Event{Kind: Rollback, Path: "shot", Name: "old"}).End = never
+		s.survey(rescuePrefix+"1-1", either(bad, halfShot, oldShot))
+	}},
+	{Restores, "the undo snapshot of a rollback that failed is not the state before", func(s *story, bad bool) {
+		s.step(Event{Kind: Rollback, Path: "shot", Name: "old"}).End = never
+		s.survey("undo", either(bad, oldShot, newShot))
+	}},
 	{"P3", "a newer snapshot is gone", func(s *story, bad bool) {
 		s.step(Event{Kind: Snapshot, Path: ".", Name: "new"})
 		s.rollBack("shot")
