@@ -359,6 +359,7 @@ the test demands three of those, with the old seed and length. Under the race de
 CI runs both, so it passes nothing that lacks the three full rollbacks. Every rollback is judged in both.
 
 That exception has since been removed, so the test is as strict as at 34e1abb, with and without the detector. It now runs alone in CI. One run under the detector, on 32 busy cores, rolled back 30 full stages.
+A second reader compared the file with that of 34e1abb: it differs only by the added demand for three full stages, which holds with and without the detector. It is as strict.
 
 The record also keeps [all 64 bits of a snapshot's sequence](bug-load-cuts-sequences.md). The rule that uses them is unchanged, and a second reader found it as strict.
 
@@ -494,3 +495,4 @@ Three shared rules were rearranged for the roaming writers, and demand the same 
 The judge took every snapshot of an unknown name for the undo snapshot of a stage's failed rollback, and demanded the state before. In seed 940020 a forced recovery repeated such a rollback, and its own snapshot,
 `before-recovery-...`, rightly had the state after, while the true undo snapshot had the state before. A snapshot of that name must now be one of those two states, and never half. All others are judged as before.
 The same record was judged again, and has no violation. A second reader has yet to check this.
+A second reader found these as strict or stricter, and `TestFullStoresKeepALastCopyThatOneMisread` unchanged but for its mark. `Losses` is rightly open to all: it changes nothing, and refuses a hidden file.
