@@ -41,6 +41,17 @@ func TestAReadIntoAMappingStaysBesideAnotherMmap(t *testing.T) {
 	})
 }
 
+// Without userfaultfd it cannot be set up, so it is marked as racy.
+func TestAWriteWithRWFDSYNCIsWhole(t *testing.T) {
+	known.RacyBug(t, "mount-write-cut-in-half", func(t *testing.T) {
+		playAll(t, scenario{"stalled", func(t *testing.T, d dirs) {
+			if size := sizeDuringSynchronousWrite(t, d); size != 0 {
+				t.Fatalf("a snapshot holds %d bytes of a write that is under way", size)
+			}
+		}})
+	})
+}
+
 func TestTheOffsetAfterAnAppendIsTheEnd(t *testing.T) {
 	known.Bug(t, "mount-append-goes-to-wrong-place", func(t *testing.T) {
 		playAll(t, scenario{"offset", func(t *testing.T, d dirs) {
@@ -116,6 +127,15 @@ func TestGetcwdSeesAnotherMountsMove(t *testing.T) {
 			}
 		}})
 	})
+}
+
+func TestWorkGoesOnInAContainersDirectoryThatCannotBeFollowed(t *testing.T) {
+	cluster, _ := startAsRoot(t, 2)
+	d := dirs{cluster.MountPath(0), mountInPidNamespace(t, cluster)}
+	shot := holdShot(t, d)
+	strand(t, d, t.TempDir())
+	err := os.WriteFile(from(shot, "/frame"), nil, 0o644)
+	known.Bug(t, "mount-dotdot-acts-in-old-parent", func(t *testing.T) { check(t, err) })
 }
 
 func TestANewOwnerCanChmodThroughAnOldDescriptor(t *testing.T) {
