@@ -447,6 +447,10 @@ The old one allowed a short answer without a measurement in four cases, and the 
 
 `TestAnAsynchronousReadSeesAFileGrowInAContainer` has lost its mark, and waits up to 30 s as its sibling does. Its demand of 2 s has moved to a marked test with many files.
 `TestAnUnmountRightAfterACloseLeavesTheFileFinished` has lost its mark, and runs alone, so that no other test's fork keeps the mount busy.
+
+A second reader found these as strict. The demand of 2 s was in a test that was allowed to fail, so 30 s loosens nothing that could fail before. But no test that must pass holds the turns to their second.
+The test of short pages leaves out a mount that cannot measure, which still goes by an estimate. `TestAMountThatDiesWithItsGuardFreesItsCallers` has since had its killing of the guard moved to a function.
+
 ## Slow links
 
 | Change | Why | Why it is as strict |
@@ -459,7 +463,7 @@ A second reader found the throttle, the test of call numbers and the two small c
 `transport/place.go` over TCP, and a real link [showed a fault](bug-store-read-collapses-on-a-slow-link.md) that they pass. So the three scripts are back, unchanged but for a path, in `internal/e2e/reproducers/testdata/fixed`.
 They judge time, and are run by hand: CI does not run them. All three pass.
 
-That reader also added cases at 128 KiB/s, and made `Throttle` count a call's message as well as its file data, which a meta's chunks need. That only makes the link slower. Nobody else has checked it.
+That reader also added cases at 128 KiB/s, and made `Throttle` count a call's message as well as its file data, which a meta's chunks need. That only makes the link slower, and a third reader agrees.
 
 ## Whole and ordered writes
 
@@ -493,6 +497,10 @@ While `rig.cleanse` waits for a clean `fsck`, it now restarts any node that a co
 The marked tests of a hung meta disk and of a dead spare are ordinary ones under new names. A failed set-up now fails them, and both demand more afterwards. The first has a spare and a third victim, with its limits unchanged.
 The six cases of a restart beside a lost meta are unchanged, in three tests: only the power cut with the meta gone keeps its mark.
 `TestRandomFaults` makes the same faults from the same seeds, by functions that a second test now shares.
+
+A second reader found `rig.cleanse` as strict as before: it restarts only nodes with a corrupt disk, which `heal` restarts without an alarm too, and its limit is unchanged. It was run in three storms that corrupted both a meta and a store.
+That reader took the old and the empty disk out of `TestR15TwoOfThreeRestartInTurnWithoutTheThird`: [serving on those was unsafe](bug-raft-one-dead-one-restarted-waits.md), and `TestR15WordWithAnAbandonedKeeperDoesNotCount` now demands a wait.
+
 ## The tests of stores, and two lists of methods
 
 `depot.setUp`, which was `farm.setUp`, in `internal/lab/sim` now fails a test that cannot be set up, where it skipped it, since its tests are no longer expected to fail. So does one check in `TestRepairGoesOnForTheShardsThatAreUp`.
