@@ -261,3 +261,55 @@ The load left about 1,000 snapshots. We stopped a final reading of one at a time
 `fsck` was clean, and all space was back 6 s after everything was deleted.
 
 The simulation's seeds start at 30001.
+
+## The check of b4aba56 to 09a9fda
+
+The checker wrote none of the code. Fixes were still landing, so the runs are of several commits, from **b4aba56** to **09a9fda**, and each row below names its own.
+**No run of those commits gave a wrong answer or lost a confirmed write.** Two had calls that were too slow:
+
+- **Run 6 broke the 5 s limit ten times**, with 5.1 to 7.5 s for reading or removing a tree. It had no read leases, and shared eight cores with two other clusters, where each needs five.
+  A name took 15 to 45 ms to read, whether or not another mount was paused. Run 7 had those cores to itself, took 5 to 16 ms, and passed. But its final reading needed 98 s of the 120 that are allowed.
+  So without leases, which is the default on a virtual machine, there is little to spare.
+- **In run 15, 9,139 calls took 20 to 124 s.** Its judge excused them for nearby faults. We don't: it is [a new bug](bug-paced-calls-starve.md), which 34e1abb has too.
+
+Of the 129 [promises](../docs/promises.md), **53 held, 52 are broken, and 24 were not checked**. Each of the 67 open or partly fixed bugs breaks a promise, whether or not a run showed it.
+"Held" says only that those runs found no breach. They were short, and reading the code has found far more bugs than runs have.
+[Earlier checks](#the-check-of-c647eaf) were larger.
+
+Every node was a process of its own. Up to three runs at a time shared eight cores of one busy machine, and its disk. Each was run once, and none is left out.
+Nothing was run on separate machines, nor were the planted bugs or the POSIX suites.
+
+Runs 1 to 10 are `realmfs torture`.
+
+| Run | Commit | Seed | Options | Faults | Snapshots | Violations |
+|--:|---|--:|---|--:|--:|---|
+| 1 | b4aba56 | 930001 | `--duration 3m --tls --operator --crowds` | 89 | 1,055 | 0 |
+| 2 | b4aba56 | 930002 | `--duration 3m --harsh --metas 4 --disk-cache` | 75 | 1,108 | 0 |
+| 3 | b4aba56 | 930003 | `--duration 3m --rounds hung-store,full-newcomers` | 4 | 1,535 | 0 |
+| 4 | 540f5c8 | 930004 | `--duration 150s --harsh --tls --operator --metas 4 --rounds drain,meta-drain,fences,grey,new-shard,rolling,hard-case` | 117 | 558 | 0 |
+| 5 | 540f5c8 | 930005 | `--duration 150s --rounds crew-outage,forced-recovery --metas 6` | 44 | 208 | 0 |
+| 6 | 540f5c8 | 930006 | `--duration 150s --no-read-leases --rounds full,wake,clients,early-mount,blackout,long-storm` | 28 | 311 | 10 |
+| 7 | 1ec2790 | 930009 | `--duration 110s --no-read-leases --rounds wake,clients` | 28 | 407 | 0 |
+| 8 | 6fa4092 | 930007 | `--duration 110s --harsh --crowds --metas 5 --rounds wake,fences,grey,full` | 92 | 555 | 0 |
+| 9 | 09a9fda | 930008 | `--duration 70s --tls --operator --rounds rolling,new-shard` | 63 | 519 | 0 |
+| 10 | 09a9fda | 930016 | `--duration 100s --rounds long-outage` | 2 | 856 | 0 |
+| | 09a9fda | 930010 | `--duration 60s --rounds long-outage`, too short for that round, so it proves nothing | 0 | 26 | 0 |
+
+Runs 11 to 17 are of a second, black-box recorder that is not in this repository. It judges reads under leases, descriptors that stay open, large frames and writes, extended attributes and symbolic links.
+Its faults pause, cut off, slow and kill nodes, and give servers old or empty disks. Runs 11 and 15 repeat seeds that had failed at 34e1abb. The others are fresh.
+
+| Run | Commit | Seed | Load, and special faults | Faults | Snapshots | Violations |
+|--:|---|--:|---|--:|--:|---|
+| 11 | b4aba56 | 920005 | 200 s of busy libraries and open descriptors | 101 | 496 | 0 |
+| 12 | 540f5c8 | 930011 | 180 s of libraries; split leaders, handovers, a spoilt cache on disk | 59 | 291 | 0 |
+| 13 | 540f5c8 | 930012 | 180 s of frames of up to 100 MiB and writes of up to 32 MiB; power cuts | 43 | 529 | 0 |
+| 14 | 540f5c8 | 930013 | 180 s of hot files on 12 stores and 12 mounts, with 11,789 reads through proxies | 59 | 271 | 0 |
+| 15 | 540f5c8 | 920020 | 200 s of overload by 31 mounts, 30 of them on one address, with TLS | 36 | 29 | 0, but see above |
+| 16 | 35a4468 | 930015 | 60 s of a lighter load on such mounts; faults of metas only | 8 | 34 | 0; calls of up to 19 s |
+| 17 | 6fa4092 | 930014 | 110 s of busy libraries; mounts that are killed, or away for nearly 30 s | 18 | 182 | 0 |
+| 15 again | 34e1abb | 920020 | For comparison | 36 | 31 | 88 readings with zeros, one ESTALE, 1,436 calls over 20 s |
+| 16 again | 34e1abb | 930015 | For comparison | 8 | 26 | 5 readings with zeros |
+
+Runs 18 and 19, at b4aba56, are of a script that is not in this repository either. It repeats fixed cases on three mounts with TLS, while a meta and a store are killed or paused, and checks each answer at once.
+Beside the promises below, it maps one file on two mounts, and copies files that change. Run 18 (seed 930021, 12 faults) failed only because the script gave two of its directories one name.
+Run 19 (seed 930022, 44 faults, 2,331 cases) had that mended, and found nothing.
