@@ -1,6 +1,6 @@
-# On a full cluster, one write to a mapped file holds up every change of its mount, deletions included
+# On a full cluster, one write to a mapped file held up every change of its mount, deletions included
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Hangs and crashes.
 
@@ -10,13 +10,14 @@
 deletions, renames and snapshots. Each stall began and ended with one `pwrite` to a mapped file. The judge excuses delays on a full cluster, so it reported none of this. Nothing was lost.
 
 **Cause** Two fixes meet. [A write waits while room is coming](bug-mount-full-cluster-loses-accepted-writes.md), and on a cluster where anything is being deleted, some always is. And
-[each change first has the kernel write back its user's mappings](bug-mount-mapped-store-missing-before-done.md) (`awaitStoresTo` in internal/mount/stores.go). That write-back does not end while a write to the same file waits; we did not trace which lock it waits for.
+[each change first has the kernel write back its user's mappings](bug-mount-mapped-store-missing-before-done.md) (`awaitStoresTo` in internal/mount/stores.go). That write-back waited for `pages.order`, which the write held for all of its wait.
 The reproducer's deletion takes 30 s. It takes none without the `pwrite`, or at fd6abf4.
 
-**Fix** None yet. Proposed: let a write that waits for room let go of its file, so that write-backs pass it. Or give it ENOSPC as soon as a change waits behind it.
+**Fix** A write lets go of its file while it waits for room (`Write.StepAside`), and afterwards begins again as if its request had only just come. Write-backs pass it, and may take the stores' margins.
+The write itself still waits for up to 90 s while room is said to be coming, and its attempts come on top of that. That is by design.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/check-full-cluster-holds-up-deleting/run`. It is expected to fail.
+**Test** `TestAWriteThatWaitsForRoomHoldsUpNoDeletion` in `internal/e2e`, which fails without the fix. The first reproducer's deletion now takes no time.
 
-**Known issue** On a full cluster, a write can wait for two minutes before it gets ENOSPC. If its file is mapped, that mount's other changes wait too. Delete through another mount.
+**Cost** None.
 
 **Attack**

@@ -439,6 +439,8 @@ spoil the timing of `TestPausedWriters`, and may have made [the late pipe](bug-s
 `TestWritesThatNeverFindRoomAreLostLoudlyAndDeletingWorksAgain` demanded that accepted writes be thrown away after 90 s, which [was the bug](bug-mount-full-cluster-loses-accepted-writes.md).
 It is now `TestWritesThatWaitForRoomAreLostOnlyToAFenceAndDeletingWorksAgain`: the session must outlast three minutes, an operator then fences it, and every later check is as it was.
 `TestEachRoleMayCallTheseMethodsOnly` lets writers call the two new methods `Reserve` and `Prospect`, and the test of bad input sends those and `Releasing` too.
+A second reader found these as strict: the unlink still fails with EIO, only the cause of the loss differs, and both new methods check the session's pass. The old test's demand that the wait ends by itself is now
+[a marked test](bug-deleting-waits-behind-writes-without-room.md).
 
 ## The rules for a short page
 
@@ -517,5 +519,6 @@ Three shared rules were rearranged for the roaming writers, and demand the same 
 
 The judge took every snapshot of an unknown name for the undo snapshot of a stage's failed rollback, and demanded the state before. In seed 940020 a forced recovery repeated such a rollback, and its own snapshot,
 `before-recovery-...`, rightly had the state after, while the true undo snapshot had the state before. A snapshot of that name must now be one of those two states, and never half. All others are judged as before.
-The same record was judged again, and has no violation. A second reader has yet to check this.
+The same record was judged again, and has no violation.
+A second reader agrees that the old rule was wrong for such a snapshot, that half a rollback is still caught, and that the three rearranged rules demand the same.
 A second reader found these as strict or stricter, and `TestFullStoresKeepALastCopyThatOneMisread` unchanged but for its mark. `Losses` is rightly open to all: it changes nothing, and refuses a hidden file.
