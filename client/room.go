@@ -24,6 +24,8 @@ const (
 	commitPatience = 2 * time.Second
 	// roomPatience is how long a write waits while room keeps coming back, and is never enough for it.
 	roomPatience = 90 * time.Second
+	// begunPatience takes its place for the rest of a write, which may itself be what keeps the room from coming.
+	begunPatience = 15 * time.Second
 )
 
 // credit is what a session may still accept. Client.mu guards it.
@@ -33,6 +35,7 @@ type credit struct {
 
 	reservation stores.Reservation // While asking is set, only that caller uses it.
 	asking      bool
+	begun       int // How many writes that have begun wait for their turn to ask. They go first.
 	granted     time.Time
 }
 
@@ -81,6 +84,13 @@ func (c *Client) tendReservationLocked(s *session) {
 	c.stores.Shrink(&cr.reservation, s.log.Footprint()+max(cr.reserved.end-cr.spent, 0))
 }
 
+// giveBackRoomLocked is for a session that ends without a fence, since the stores do not hear of that.
+func (c *Client) giveBackRoomLocked(s *session) {
+	if cr := &s.credit; !cr.asking && cr.reservation.Held() {
+		c.stores.Shrink(&cr.reservation, 0)
+	}
+}
+
 // roomWait is one write's wait for room.
 type roomWait struct {
 	backoff   wire.Backoff
@@ -102,18 +112,36 @@ func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, f
 		if w.WriteBack {
 			need = pb.ReserveRequest_ACCEPTED // The program made its stores long ago.
 		} else if s.log.InSplitWrite(f) {
-			// It keeps its lease while it waits, and must not cost the session a fence (R14).
-			if need, wait.patience = pb.ReserveRequest_BEGUN, wire.FenceAfter/2; n.lease.yield {
-				wait.patience = 0
-			}
+			need, wait.patience = pb.ReserveRequest_BEGUN, begunPatience
 		}
 		if footprint = w.footprint(n); w.WriteBack && n.fenced > 0 || c.coversLocked(s, need, footprint) {
 			return s, footprint, nil
 		}
 		c.reviewLocked(n) // Another client may want the lease meanwhile.
-		if err := c.seekRoomLocked(ctx, s, need, footprint, &wait); err != nil {
+		began := time.Now()
+		resume := c.stepAsideLocked(w)
+		err = c.seekRoomLocked(ctx, s, need, footprint, &wait)
+		if resume(); err != nil {
 			return nil, 0, err
 		}
+		// A write that has begun can keep leases from others, and must not cost the session a fence (R14).
+		scarce := need == pb.ReserveRequest_BEGUN && (wait.committed || c.stores.Full())
+		if scarce && s.log.Starve(f, min(time.Since(began), 2*wire.LongPoll)) {
+			return nil, 0, syscall.ENOSPC
+		}
+	}
+}
+
+// stepAsideLocked calls Write.StepAside. Its result gives up Client.mu while the caller takes its own locks again.
+func (c *Client) stepAsideLocked(w *Write) (resumeLocked func()) {
+	if w.StepAside == nil {
+		return func() {}
+	}
+	resume := w.StepAside()
+	return func() {
+		c.mu.Unlock()
+		defer c.mu.Lock()
+		resume()
 	}
 }
 
@@ -134,8 +162,8 @@ func (w *Write) footprint(n *inode) int64 {
 
 // seekRoomLocked makes one attempt to get room, or waits for a while. It gives up Client.mu meanwhile.
 func (c *Client) seekRoomLocked(ctx context.Context, s *session, need pb.ReserveRequest_Need, footprint int64, wait *roomWait) error {
-	if s.credit.asking {
-		return c.await(ctx, c.changed.next())
+	if cr := &s.credit; cr.asking || cr.begun > 0 && need != pb.ReserveRequest_BEGUN {
+		return c.awaitTurnLocked(ctx, cr, need)
 	}
 	began, last := time.Now(), wait.committed || s.log.DirtyBytes() == 0
 	coming, err := c.reserveLocked(ctx, s, need, footprint, last && need != pb.ReserveRequest_ACCEPTED)
@@ -158,30 +186,53 @@ func (c *Client) seekRoomLocked(ctx context.Context, s *session, need pb.Reserve
 	return interrupted(ctx)
 }
 
+// awaitTurnLocked waits while another write asks for room, or is about to.
+func (c *Client) awaitTurnLocked(ctx context.Context, cr *credit, need pb.ReserveRequest_Need) error {
+	if need != pb.ReserveRequest_BEGUN {
+		return c.await(ctx, c.changed.next())
+	}
+	cr.begun++
+	err := c.await(ctx, c.changed.next())
+	if cr.begun--; !cr.asking {
+		c.changed.raise() // For those who have let it go first, in case it does not ask after all.
+	}
+	return err
+}
+
 // reserveLocked asks the stores for room. If they refuse, it can also find out whether some is coming.
 func (c *Client) reserveLocked(
 	ctx context.Context, s *session, need pb.ReserveRequest_Need, footprint int64, foresee bool,
 ) (coming bool, err error) {
 	cr, accepted := &s.credit, s.log.Footprint()
-	needed := cr.spent + footprint
+	needed, kept := cr.spent+footprint, limit{}
+	if need == pb.ReserveRequest_NEW && s.log.SplitWrites() > 0 { // As in allow.
+		kept.end = cr.reserved.end
+		accepted += max(kept.end-cr.spent, 0)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
+	// What the log needs is only a bound, so a new write waits to see what is left once that is committed.
+	hoped := footprint
+	if need == pb.ReserveRequest_BEGUN {
+		hoped += accepted
+	}
 	var extra int64
 	done := make(chan struct{})
 	if !c.spawn(func() {
 		defer close(done)
 		extra, err = c.stores.Reserve(ctx, &cr.reservation, need, accepted, footprint)
-		coming = foresee && errors.Is(err, stores.ErrRefused) && c.stores.RoomIsComing(ctx, &cr.reservation, need, accepted+footprint)
+		coming = foresee && errors.Is(err, stores.ErrRefused) && c.stores.RoomIsComing(ctx, &cr.reservation, need, hoped)
 	}) {
 		return false, errClosed
 	}
-	cr.asking, cr.reserved = true, limit{}
+	cr.asking, cr.reserved = true, kept
 	c.mu.Unlock()
 	<-done
 	c.mu.Lock()
 	if cr.asking = false; err == nil {
 		cr.reserved, cr.granted = limitAt(needed, extra), time.Now()
+		cr.reserved.end = max(cr.reserved.end, kept.end)
 	}
 	c.changed.raise()
 	return coming, err

@@ -439,6 +439,8 @@ spoil the timing of `TestPausedWriters`, and may have made [the late pipe](bug-s
 `TestWritesThatNeverFindRoomAreLostLoudlyAndDeletingWorksAgain` demanded that accepted writes be thrown away after 90 s, which [was the bug](bug-mount-full-cluster-loses-accepted-writes.md).
 It is now `TestWritesThatWaitForRoomAreLostOnlyToAFenceAndDeletingWorksAgain`: the session must outlast three minutes, an operator then fences it, and every later check is as it was.
 `TestEachRoleMayCallTheseMethodsOnly` lets writers call the two new methods `Reserve` and `Prospect`, and the test of bad input sends those and `Releasing` too.
+A second reader found these as strict: the unlink still fails with EIO, only the cause of the loss differs, and both new methods check the session's pass. The old test's demand that the wait ends by itself is now
+[a marked test](bug-deleting-waits-behind-writes-without-room.md).
 
 ## The rules for a short page
 
@@ -513,4 +515,17 @@ No second reader has read this yet.
 `depot.setUp`, which was `farm.setUp`, in `internal/lab/sim` now fails a test that cannot be set up, where it skipped it, since its tests are no longer expected to fail. So does one check in `TestRepairGoesOnForTheShardsThatAreUp`.
 `TestAReadOfAGivenUpVersionFails` now waits for health before the loss, and also demands that a read waits until the version is given up. `TestEachRoleMayCallTheseMethodsOnly` admits
 [the new method `Losses`](bug-leads-given-up-frame-is-safe-to-review.md) for every role, and the test of bad input sends it nonsense too.
+
+## The wide load, and five more rounds
+
+`realmfs torture --wide` and the rounds `hung-reads`, `bad-sector`, `flood`, `slow-links` and `one-crew` only add, and must be named. So every older seed and test deals what it did.
+Three shared rules were rearranged for the roaming writers, and demand the same without `Options.Roamers`: `judgeTree` loops over a writer's processes, of which there is one, or none for a roamer;
+`judgeDelay` asks `mayWait`; and `judgeFences` takes the mount from the dropped call, which for any other writer is that of its first. `TestRoamersAreFollowedOnRequest` tells each history with and without the option.
+
+## A recovery's snapshot is no undo snapshot
+
+The judge took every snapshot of an unknown name for the undo snapshot of a stage's failed rollback, and demanded the state before. In seed 940020 a forced recovery repeated such a rollback, and its own snapshot,
+`before-recovery-...`, rightly had the state after, while the true undo snapshot had the state before. A snapshot of that name must now be one of those two states, and never half. All others are judged as before.
+The same record was judged again, and has no violation.
+A second reader agrees that the old rule was wrong for such a snapshot, that half a rollback is still caught, and that the three rearranged rules demand the same.
 A second reader found these as strict or stricter, and `TestFullStoresKeepALastCopyThatOneMisread` unchanged but for its mark. `Losses` is rightly open to all: it changes nothing, and refuses a hidden file.
