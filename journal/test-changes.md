@@ -508,7 +508,7 @@ at 34e1abb. The tests that went had come with the fix, among them one of random 
 ## A marked attack that no longer attacked
 
 `TestOneMachineCannotFenceThoseThatShareItsCredential` [had come to pass for a wrong reason](bug-security-one-machine-fences-its-credential.md). Its calls now have numbers of their own, and nothing else is changed.
-No second reader has read this yet.
+A second reader agrees.
 
 ## The tests of stores, and two lists of methods
 
