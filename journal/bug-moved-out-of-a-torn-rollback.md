@@ -14,6 +14,8 @@ A recovery renames it `NAME.half-done-ERA` if its shards have some of the restor
 
 **Test** `TestARecoverySetsAsideWhatWasMovedOutOfAHalfDoneRestore` in `internal/lab/sim/moved_rollback_test.go`, which fails without the fix, as does the one with two rollbacks. `TestARecoveryLeavesAloneWhatWasMovedOutWhole` covers the other side.
 
-**Cost** Such a move makes one more event, and a trace that every shard keeps for good. Each move of a directory to another parent reads the ancestors once more. Wire 5.
+**Cost** Such a move makes one more event, and a trace that every shard keeps until the directory is removed. Each move of a directory to another parent reads the ancestors once more. Wire 5.
 
-**Attack** None by a second reader. Try a second loss, after a first has cost the timeline its marks, or the shards the trace of a rollback that it repeated.
+**Attack** A second reader broke it in three ways, which are fixed: [a second loss missed the directory](bug-second-loss-misses-what-was-moved-out.md), or [renamed one that was whole](bug-second-loss-takes-a-whole-rollback-for-torn.md),
+and [the traces grew without bound](bug-departures-fill-the-shards.md). By reading, the added event shifts nothing: it comes before the decision takes any position, and every shard fetches every event. A directory that the decision makes is skipped.
+An exchange has a test now. `TestRestores`, `TestModel` and `TestGrowth` passed on 300 new seeds each. Not tried: a single shard that goes back into the middle of an earlier rollback than the traced one.

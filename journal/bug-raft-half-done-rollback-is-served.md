@@ -47,4 +47,4 @@ A third reader broke two of those fixes: [a deleted snapshot returned](bug-delet
 A fourth reader attacked the renaming, with three crews, each going back in turn. Nested targets, and a target that was itself moved, were renamed where they are. In each of 90 runs one crew, in half of them the timeline's,
 went back once more during or just after the recovery, and nothing half done was left under its name. Two things broke, and are fixed: [a rollback by name](bug-torn-rollback-by-name-is-missed.md),
 and [what was moved out of the target](bug-moved-out-of-a-torn-rollback.md). The whole target is renamed even if only a small part of it is half done, and a single file even if it has been replaced since. That loses nothing.
-Nobody has attacked the paging of traces.
+A fifth read the paging of traces, ran its tests, and found no fault in it. An old trace matters only if a crew goes back to before its end. A second such loss could [repeat a rollback that was whole](bug-second-loss-takes-a-whole-rollback-for-torn.md), which is fixed.

@@ -16,4 +16,4 @@ the loss had cut off was not among them, and the rollback looked whole, or wholl
 
 **Cost** A list of shards in each trace.
 
-**Attack** None by a second reader. Its author ran three layouts, with each of three crews going back.
+**Attack** Its author ran three layouts, with each of three crews going back. A second reader read it and ran its test, and found no fault. The list is taken before the switch removes the old directories, and again at the end.

@@ -482,6 +482,7 @@ surviving frame. The control package's stand-in for a mount now returns one full
 
 A second reader finds these as strict as before: the shot is renamed back only if `status` names the place, and all its frames are still checked. The stand-in still makes the largest answer.
 `TestARecoveryFindsAHalfDoneRollbackAmongThousands` is no longer expected to fail. It has twice the clones, made side by side, and a second rollback.
+Another reader finds it stricter: the first rollback still precedes all clones and has the same check, and the counts in `status` are checked too. It now has the tag `heavy`.
 
 ## Killed callers in a container
 

@@ -204,6 +204,7 @@ func (u *update) decided(decision *pb.Decision) {
 	for _, move := range decision.Moves {
 		// A directory that is made or removed is empty, and the decision names the shards below any other.
 		u.moveDir(move, decision.Made == nil && move.Parent != 0 && slices.Contains(decision.Shards, uint32(u.id)))
+		u.forgetDepartures(move)
 	}
 	id := realm.Session(decision.Attempt.Session)
 	session, held := u.sessions[id], u.prepared[id]

@@ -23,7 +23,8 @@
 //	e session                  empty: the session has ended, and has files to sweep
 //	q store releases index     pb.Notices that the store has not yet confirmed
 //	j number                   pb.Restore: a rollback or a clone that is under way
-//	J number                   pb.RestoreTrace: one of the latest
+//	J number                   pb.RestoreTrace: one that has begun, or a directory that has left one
+//	d dir number               empty: that trace is of the directory's departure
 //	D sequence                 empty: a rescue (see pb.Snapshot) that somebody has deleted
 //	R reign                    the Raft index at which it ended (see wire.Includes)
 //	W                          the cluster's secret (see package warrant)
@@ -59,7 +60,7 @@ type keys struct {
 
 	secret, quotas, traces, cut, ended kv.Key
 
-	reigns, dismissed kv.Key
+	reigns, dismissed, departed kv.Key
 }
 
 // Machine is a shard's replicated state.
@@ -113,7 +114,7 @@ func NewMachine(id realm.Shard) *Machine {
 		records: p.Byte('r'), totals: p.Byte('c'), sessions: p.Byte('s'), prepared: p.Byte('p'), leases: p.Byte('l'),
 		locks: p.Byte('k'), lockers: p.Byte('K'), orphans: p.Byte('x'), queues: p.Byte('q'), cluster: p.Byte('m'),
 		restores: p.Byte('j'), marks: p.Byte('w'), secret: p.Byte('W'), quotas: p.Byte('Q'), traces: p.Byte('J'),
-		reigns: p.Byte('R'), dismissed: p.Byte('D'),
+		reigns: p.Byte('R'), dismissed: p.Byte('D'), departed: p.Byte('d'),
 		cut: p.Byte('u'), ended: p.Byte('e'),
 	}}
 }

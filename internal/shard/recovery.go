@@ -104,6 +104,23 @@ func (u *update) trace(job *pb.Restore) {
 	}
 }
 
+func (u *update) traceDeparture(trace *pb.RestoreTrace) {
+	kv.Put(u.state, u.keys.traces.Uint(trace.Number), trace)
+	kv.Set(u.state, u.keys.departed.Uint(trace.Target.Dir).Uint(trace.Number), nil)
+}
+
+// forgetDepartures drops the traces of a directory that is removed, since nothing of a restore is
+// left in it. Otherwise all that ever passed through a restored tree would take room on every shard.
+func (u *update) forgetDepartures(move *pb.Decision_Move) {
+	if move.Parent != 0 {
+		return
+	}
+	for key := range kv.Under(u.state, u.keys.departed.Uint(move.Dir)) {
+		kv.Delete(u.state, u.keys.traces.Uint(key.LastUint()))
+		kv.Delete(u.state, key)
+	}
+}
+
 // dismiss deletes a snapshot at somebody's wish. Its data will be released, so no recovery may
 // take a rescue on another crew's old disks for one that this shard has merely missed.
 func (u *update) dismiss(sequence realm.Position) {

@@ -41,9 +41,10 @@ func (m *Machine) loadRestores(state pebble.Reader) {
 func (u *update) restoring(news *pb.Restoring) {
 	for _, move := range news.Moves {
 		u.moveDir(move, true)
+		u.forgetDepartures(move)
 	}
 	if trace := news.Departure; trace != nil {
-		kv.Put(u.state, u.keys.traces.Uint(trace.Number), trace)
+		u.traceDeparture(trace)
 	}
 	job := news.Restore
 	if job == nil {

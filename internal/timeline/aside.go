@@ -73,13 +73,13 @@ func halfDonePlace(state pebble.Reader, repeated []*pb.Place, trace *pb.RestoreT
 	}
 	job := switched(cmp.Or(trace.DepartedFrom, trace.Number), standings)
 	switch {
-	case job == nil:
-		return nil
 	case trace.DepartedFrom != 0:
 		if isMadeWhole(trace.Target) || !departedHalfDone(trace, job, standings) {
 			return nil
 		}
 		return placeOfDir(state, trace.Target.Dir)
+	case job == nil:
+		return nil
 	}
 	top := placeOfDir(state, job.Top) // The clone of a file has none: it gets its link only once it is whole.
 	if !trace.CutShort && !lacksPart(job.Number, job.Shards, standings) {

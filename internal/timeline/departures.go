@@ -18,11 +18,23 @@ const departures = 1 << 63
 
 // markRestored is called just after the event that ends a restore.
 func (u update) markRestored(job *pb.Restore) {
-	ino := cmp.Or(job.Top, job.Occupant)
-	if dir := readDir(u.state, ino); dir != nil {
-		dir.Restored = wire.TraceOf(job)
-		dir.Restored.Target, dir.Restored.Ended = nil, u.totals.Position
-		kv.Put(u.state, dirKeys.Uint(ino), dir)
+	trace := wire.TraceOf(job)
+	trace.Ended = u.totals.Position
+	u.mark(trace)
+}
+
+// mark has the top of a restore, or a directory that has left it, remember that restore unless it knows a later one.
+func (u update) mark(trace *pb.RestoreTrace) {
+	if dir := readDir(u.state, trace.Top); dir != nil && trace.Ended > dir.Restored.GetEnded() {
+		dir.Restored = &pb.RestoreTrace{Number: cmp.Or(trace.DepartedFrom, trace.Number), Clone: trace.Clone, Began: trace.Began, Ended: trace.Ended}
+		kv.Put(u.state, dirKeys.Uint(trace.Top), dir)
+	}
+}
+
+// renewMarks brings back those that the timeline may have lost. A restore that has stayed whole can be torn by the next loss.
+func (u update) renewMarks() {
+	for _, trace := range stoppedTraces(u.state) {
+		u.mark(trace)
 	}
 }
 
@@ -52,15 +64,18 @@ func (u update) traceDeparture(ino, parent uint64) {
 	kv.Put(u.state, dirKeys.Uint(ino), dir)
 	u.emit(&pb.Event{What: &pb.Event_Restoring{Restoring: &pb.Restoring{Departure: &pb.RestoreTrace{
 		Number: departures + u.next(), DepartedFrom: latest.Number, Clone: latest.Clone, Began: latest.Began, Ended: latest.Ended,
-		Target: &pb.Place{Dir: ino}, Shards: dir.Shards,
+		Target: &pb.Place{Dir: ino}, Top: ino, Shards: dir.Shards,
 	}}}})
 }
 
 // departedHalfDone reports whether a directory that has left a restore's tree may have some of it, and not all.
+// The job is nil if an earlier recovery has dropped its traces. Those of the departure then stand in for them.
 func departedHalfDone(trace *pb.RestoreTrace, job *pb.Restore, standings []*pb.ShardStanding) bool {
-	if !lacksPart(job.Number, trace.Shards, standings) {
+	job = cmp.Or(job, &pb.Restore{Number: trace.Number, Undo: &pb.Snapshot{Sequence: trace.Ended}})
+	// An earlier loss may have cost a shard either trace, though it had no part in the restore.
+	if !lacksPart(job.Number, trace.Shards, standings) || !lacksPart(trace.Number, trace.Shards, standings) {
 		return false
-	} else if job.Undo == nil || isTorn(job, trace.Shards, standings) {
+	} else if trace.Clone || isTorn(job, trace.Shards, standings) {
 		return true
 	}
 	// All have lost this rollback. If they went back by different amounts, some may still have an earlier one.

@@ -127,6 +127,7 @@ func (u update) stepRecovery(step *pb.RecoveryStep) any {
 	case *pb.RecoveryStep_Finish:
 		recovery.Stage = pb.Recovery_OVER
 		u.listRescues()
+		u.renewMarks()
 		u.emitRecovered()
 	case *pb.RecoveryStep_Accept:
 		if u.recovering() || what.Accept != recovery.Era {

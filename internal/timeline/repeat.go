@@ -71,7 +71,10 @@ func (l *leader) occupy(job *pb.Restore) ([]uint32, error) {
 	shards := union(job.Shards, []uint32{uint32(realm.Ino(job.Target.Dir).Shard())})
 	l.group.View(func(state pebble.Reader) {
 		for _, ino := range []uint64{before, job.Occupant} {
-			shards = append(union(shards, readDir(state, ino).GetShards()), uint32(realm.Ino(ino).Shard()))
+			// That list is complete at the job's end. A shard that came in later may lack the trace for good.
+			if shards = append(shards, uint32(realm.Ino(ino).Shard())); job.Stage != pb.Restore_OVER {
+				shards = union(shards, readDir(state, ino).GetShards())
+			}
 		}
 	})
 	return slices.DeleteFunc(shards, func(shard uint32) bool { return !slices.Contains(job.Undo.Shards, shard) }), nil

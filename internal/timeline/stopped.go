@@ -114,9 +114,9 @@ func (l *leader) findStopped(standings []*pb.ShardStanding, resumed []uint64) er
 	for i, shard := range standings {
 		err := l.visitTraces(realm.Shard(i+1), shard, 1, func(trace *pb.RestoreTrace) {
 			// A trace without an end may only be that of a shard which has yet to hear of it.
-			if _, known := found[trace.Number]; trace.Ended != 0 && trace.Ended <= intact {
+			if other, known := found[trace.Number]; trace.Ended != 0 && trace.Ended <= intact {
 				found[trace.Number] = nil
-			} else if !known {
+			} else if !known || other != nil && other.Ended < trace.Ended {
 				found[trace.Number], trace.Job = trace, nil
 			}
 		})

@@ -88,5 +88,5 @@ func LastAttempt(number uint64) *pb.Attempt {
 
 // TraceOf returns what is remembered of a rollback or a clone that is under way.
 func TraceOf(job *pb.Restore) *pb.RestoreTrace {
-	return &pb.RestoreTrace{Number: job.Number, Clone: job.Undo == nil, Target: job.Target, Began: job.Time}
+	return &pb.RestoreTrace{Number: job.Number, Clone: job.Undo == nil, Target: job.Target, Began: job.Time, Top: cmp.Or(job.Top, job.Occupant)}
 }

@@ -2070,6 +2070,7 @@ type RestoreTrace struct {
 	// this number had made. See timeline/departures.go.
 	DepartedFrom  uint64   `protobuf:"varint,335,opt,name=departed_from,json=departedFrom,proto3" json:"departed_from,omitempty"`
 	Shards        []uint32 `protobuf:"varint,336,rep,packed,name=shards,proto3" json:"shards,omitempty"` // Those that then had a part of that directory.
+	Top           uint64   `protobuf:"varint,337,opt,name=top,proto3" json:"top,omitempty"`              // The directory that it has made, or else what it has rolled back.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2207,6 +2208,13 @@ func (x *RestoreTrace) GetShards() []uint32 {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *RestoreTrace) GetTop() uint64 {
+	if x != nil {
+		return x.Top
+	}
+	return 0
 }
 
 // A cut hides the objects from its index on that are older than its generation. A
@@ -2469,7 +2477,7 @@ const file_types_proto_rawDesc = "" +
 	"used_bytes\x18\x04 \x01(\x04R\tusedBytes\x12\x1d\n" +
 	"\n" +
 	"used_files\x18\x05 \x01(\x04R\tusedFiles\x12\x12\n" +
-	"\x04path\x18\x06 \x01(\fR\x04path\"\xdd\x03\n" +
+	"\x04path\x18\x06 \x01(\fR\x04path\"\xf0\x03\n" +
 	"\fRestoreTrace\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05clone\x18\x02 \x01(\bR\x05clone\x12&\n" +
@@ -2485,7 +2493,8 @@ const file_types_proto_rawDesc = "" +
 	"\x0eset_aside_from\x18\xce\x02 \x01(\v2\x0e.realmfs.PlaceR\fsetAsideFrom\x12\x19\n" +
 	"\arenamed\x18\xcd\x02 \x01(\bR\arenamed\x12$\n" +
 	"\rdeparted_from\x18\xcf\x02 \x01(\x04R\fdepartedFrom\x12\x17\n" +
-	"\x06shards\x18\xd0\x02 \x03(\rR\x06shardsB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\x06shards\x18\xd0\x02 \x03(\rR\x06shards\x12\x11\n" +
+	"\x03top\x18\xd1\x02 \x01(\x04R\x03topB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_types_proto_rawDescOnce sync.Once
