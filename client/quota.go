@@ -224,8 +224,12 @@ func (f *File) prepareToGrowLocked(ctx context.Context, splits bool, size func(n
 	}
 }
 
-// turnPatience is how long one client's turn at a quota may hold up the others.
-const turnPatience = 2 * time.Second
+const (
+	// turnPatience is how long one client's turn at a quota may hold up the others.
+	turnPatience = 2 * time.Second
+	// maxTurnsWait is how long all of them may, since a hostile reader can make up turns without end.
+	maxTurnsWait = 30 * time.Second
+)
 
 // awaitTurnLocked keeps truncations that add more than maxUnasked from each taking the same room.
 // They lock the directories of their quotas, which no program can do. The end of the turn follows
@@ -238,8 +242,9 @@ func (f *File) awaitTurnLocked(ctx context.Context, size uint64) (end func(), er
 			dirs = slices.Sorted(slices.Values(n.quotas))
 		}
 	}
+	deadline := time.Now().Add(maxTurnsWait)
 	for i := 0; i < len(dirs) && err == nil; i++ {
-		err = f.lockQuotaLocked(ctx, dirs[i])
+		err = f.lockQuotaLocked(ctx, dirs[i], deadline)
 	}
 	return func() {
 		for i := 0; i < len(dirs) && !c.session.ended; i++ {
@@ -252,7 +257,7 @@ func (f *File) awaitTurnLocked(ctx context.Context, size uint64) (end func(), er
 
 // lockQuotaLocked does without the lock if its holder seems to be paused, since an absent client
 // must hold up nobody (P5). So it does if the shard refuses, as for a directory above the client's subtrees.
-func (f *File) lockQuotaLocked(ctx context.Context, dir uint64) error {
+func (f *File) lockQuotaLocked(ctx context.Context, dir uint64, deadline time.Time) error {
 	c, holder, since := f.client, uint64(0), time.Now()
 	for backoff := (wire.Backoff{}); ; {
 		var conflict Lock
@@ -260,7 +265,7 @@ func (f *File) lockQuotaLocked(ctx context.Context, dir uint64) error {
 		op := lockOperation(dir, Lock{Kind: Exclusive, Owner: f.Node().Ino}, false, func(_ bool, found Lock) { answered, conflict = true, found })
 		if err := c.submitLocked(ctx, op, f.checkLocked); !answered {
 			return err
-		} else if !errors.Is(err, syscall.EAGAIN) {
+		} else if !errors.Is(err, syscall.EAGAIN) || time.Now().After(deadline) {
 			return nil
 		}
 		if conflict.Owner != holder {

@@ -109,6 +109,52 @@ func growTogether(t *testing.T, limit int, grow func(*world, *client.File) error
 	})
 }
 
+// A hostile reader can lock a directory too, and seem to be a new holder each time that it is looked at.
+func TestTurnsAtAQuotaThatNeverEndHoldUpNobodyForEver(t *testing.T) {
+	run(t, func(w *world) {
+		w.mkdir(w.a, "show")
+		w.limit("show", 1024*mib, 0)
+		dir, f := w.ref("show").Ino, w.open(w.b, "show/b", create)
+		session, number := w.Connect("c").Session(), uint64(0)
+		lock := func(kind pb.Lock_Kind, owner uint64) *pb.Step {
+			return &pb.Step{Op: &pb.Step_SetLock{SetLock: &pb.SetLock{Ino: dir, Lock: &pb.Lock{Kind: kind, Owner: owner}}}}
+		}
+		passOn := func() {
+			number++
+			shard, steps := realm.Ino(dir).Shard(), []*pb.Step{lock(pb.Lock_SHARED, number), lock(pb.Lock_UNLOCKED, number-1)}
+			header := &pb.Header{Shard: uint32(shard), Session: session}
+			w.ok(second(wire.Commit.Ask(w.ctx, w.Router, shard, &pb.CommitRequest{Header: header, Number: number, Steps: steps})))
+		}
+		passOn()
+		done := make(chan error, 1)
+		go func() { done <- f.Truncate(w.ctx, 100*mib) }()
+		for range 60 {
+			time.Sleep(time.Second)
+			passOn()
+		}
+		w.equal("truncations that have ended", len(done), 1)
+		w.ok(<-done)
+	})
+}
+
+func TestAClientThatMayNotLockItsQuotaKeepsItsSession(t *testing.T) {
+	run(t, func(w *world) {
+		x, y := w.twoShards()
+		w.limit("/", 1024*mib, 0)
+		for _, mine := range []string{x, y} {
+			w.Net.SetHolder(mine, credential.Holder{
+				Name: mine, Serial: w.ref(mine).Ino, Role: credential.Supervisor, Subtrees: []realm.Ino{realm.Ino(w.ref(mine).Ino)},
+			})
+			c := w.Connect(mine)
+			session, f := c.Session(), w.open(c, mine+"/f", create)
+			w.ok(f.Truncate(w.ctx, 400*mib))
+			w.fails(f.Truncate(w.ctx, 1025*mib), syscall.EDQUOT)
+			w.ok(f.Close(w.ctx))
+			w.equal("its session", c.Session(), session)
+		}
+	})
+}
+
 func TestAClientThatStallsInItsTurnAtAQuotaHoldsUpNobodyForLong(t *testing.T) {
 	run(t, func(w *world) {
 		w.mkdir(w.a, "show")

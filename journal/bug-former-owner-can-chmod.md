@@ -17,8 +17,9 @@ The other half is left: the kernel refuses the new owner by itself, and sends no
 
 **Cost** Protocol (wire 5). The kernel's cached pages of a closed file go when its owner changes. A former owner who is not root but has the capability gets EPERM, if she is outside the mount's pid namespace.
 
-**Known issue** After a `chown` on one mount, the new owner can get EPERM from `chmod` on another: through a descriptor that was already open, or rarely by path. Call `stat` on it, and try again.
+**Known issue** After a `chown` on one mount, the new owner can get EPERM from `chmod` on another: through a descriptor that was already open, or rarely by path. Call `stat` on it, and try again. A root that has dropped `CAP_FOWNER` can still pass for the former owner, in a sticky directory or from outside the mount's pid namespace.
 
 **Attack** A second reader only read the first change and its test, and found no further bug.
 The check at the shard was read too. `forgetOwners` runs while the kernel holds the inode, and older answers are discarded after it. Capabilities of another user namespace count only for mapped owners. Truncation and `touch` need no ownership, as they should.
-One gap is left: user 0 is never checked, so a root without `CAP_FOWNER` can still change what it has just lost. Checking it would refuse root on a mount in a container.
+User 0 was never checked, so a root without `CAP_FOWNER` could still change what it had just lost. It now is, wherever procfs shows it ("which root needs too" in `TestWhatAnotherMountHasGivenAway`, which failed first).
+Outside the mount's pid namespace it is still trusted, or every root there could be refused. Nor does the shard apply the rule for sticky directories to it. Those two have no test.

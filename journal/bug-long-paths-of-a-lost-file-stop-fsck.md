@@ -14,4 +14,4 @@
 
 **Cost** None.
 
-**Attack** Not yet.
+**Attack** A second reader only read it, for pages that end at an object's last use and for keys of different lengths, and found nothing.

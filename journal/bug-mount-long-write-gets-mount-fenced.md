@@ -15,4 +15,4 @@ and lost its accepted writes. A write of 2 GiB does that below 70 MB/s. With 200
 
 **Cost** Such a write is cut, and the other client's write may land between its pieces.
 
-**Attack** Not yet.
+**Attack** A second reader only read it, and found nothing. Whatever ends the write in the way tries the cut again, writes behind it still have their own limits, and a new lease starts with no recall.

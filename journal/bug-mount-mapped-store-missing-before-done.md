@@ -27,10 +27,10 @@ What remains:
 
 **Cost** While a user has files mapped for writing, each of that user's changes, and each of root's, opens them all and saves their dirty pages, one change at a time for each file. So a user who maps much can slow down root's changes on that mount. A mount without such mappings pays nothing.
 
-**Known issue** A snapshot can have a later change without earlier stores to a mapping: on a user's mount, from another pid namespace, if another mount writes the same file, or if the change is a truncation, a write under `O_SYNC` or another user's. Call `msync` before writing a `done` marker.
+**Known issue** A snapshot can have a later change without earlier stores to a mapping: on a user's mount, from another pid namespace, if another mount writes the same file, or if the change is a truncation, a write under `O_SYNC` or another user's. Call `msync` before writing a `done` marker. A user who keeps the list of their mappings locked can delay each of root's changes on that mount by 5 s for each mapped file; end that process.
 
 **Attack** A second reader found and fixed two things. Pages that a write under `O_SYNC` had filled were never read, so stores to them were not waited for ("so do stores to pages that were never read" in `TestMounts`).
 And each waiting change blocked a thread of the mount, so that one user's 10,000 would have ended it (`TestChangesThatWaitForStoresTakeNoThreads`).
 A mount that was killed while 300 changes waited ended at once, and all of them got an error. Renaming the mapped file, moving the mapping, and pages that an earlier reader had left did no harm.
 Truncations, fences and a full cluster were only read: `sync_file_range` uses up the kernel's note of a failed write-back, but the client keeps its own.
-By the code, a user who keeps their own list of mappings locked delays each of root's changes by 5 s for each mapped file. That remains.
+By the code, a user who keeps their own list of mappings locked delays each of root's changes by 5 s for each mapped file. That remains, and has no test: to wait less would leave out the stores of a process that is only slow.

@@ -16,4 +16,4 @@ A count that can no longer be read is not taken for an unchanged one.
 
 **Cost** One more file is read for each write. `dd` with blocks of 4 KiB showed no difference on a busy machine. An asynchronous write whose caller never sleeps is answered 1 s late.
 
-**Attack** Not yet. By the code, an asynchronous write is still mistaken if its thread is already in a `write` of the same file when its first piece arrives.
+**Attack** A second reader only read it, and found nothing new. By the code, an asynchronous write is still mistaken if its thread is already in a `write` of the same file when its first piece arrives.

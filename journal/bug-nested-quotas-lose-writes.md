@@ -14,4 +14,4 @@
 
 **Cost** For a file that was left out, one wait for the mount's commits and one call.
 
-**Attack** Not yet.
+**Attack** A second reader only read it, for repeated commits, files without a quota and new sessions. A file that was left out takes no [turn](bug-quota-overshot-through-holes.md) at quotas that it has come under since it was last told.

@@ -27,4 +27,4 @@ Giving a version up ends this protection for it: that is how an operator gets th
 and `TestStoresThatAreAllOutOfRoomAfterACrashDoNotWaitForEachOther` the opposite danger. A third reader saw the census's tests fail without it, and read it for stores that vouch for each other, groups that change and a pending recovery.
 A census takes only a peer's index for proof, and accepting a recovery needs no room. They also read one gap: a disk that misreads the replay of all that it has of a group, and is
 [given a new id](bug-store-two-stores-with-one-id.md) at the same start, took no census of that group unless the group had changed. Such a disk now first forgets its map's position, and so doubts every group
-(`TestADiskThatIsGivenANewIdKeepsALastCopyThatItMisread`, which failed first). Nobody has attacked that last change.
+(`TestADiskThatIsGivenANewIdKeepsALastCopyThatItMisread`, which failed first). A fourth reader only read that change, for a crash between its steps, and found nothing.

@@ -14,4 +14,4 @@
 
 **Cost** A store that starts during such a fault still waits for its end. Where two stores are left that the metas can call, they get all writes.
 
-**Attack** Not yet.
+**Attack** A second reader only read it. A store that has fallen silent stays so if one of the two others then dies, until the metas can call it again. And a meta that does not answer counts as able to call the others.

@@ -463,7 +463,9 @@ The reproducer of [mapped stores](bug-mount-mapped-store-missing-before-done.md)
 A second reader found both as strict: the reproducer's first case is the first step of "mapped stores precede later changes".
 
 That reader took the `RWF_DSYNC` case out of "the end of a write is observed", with [its fix](bug-mount-write-cut-in-half.md). It is now the marked `TestAWriteWithRWFDSYNCIsWhole`, which forces the order.
-"each piece under RWF_DSYNC is confirmed" checks what is saved. "a stalled write holds up nothing" shares a helper with them, and its checks are unchanged. This has had no second reader yet.
+"each piece under RWF_DSYNC is confirmed" checks what is saved. "a stalled write holds up nothing" shares a helper with them, and its checks are unchanged.
+A further reader found the shared helper as strict, and the marked test stricter about wholeness. The old case also checked that all of a call that has returned is in another mount's snapshot, which nothing did any more.
+"each piece under RWF_DSYNC is confirmed" now checks that too.
 
 ## What a recovery leaves half done is renamed
 

@@ -63,6 +63,7 @@ type fileSystem struct {
 	symlinks symlinks
 	peeks    atomic.Int32  // Those under way (climb.go).
 	shells   chan struct{} // Has an element for each guide that runs (moved.go).
+	stalls   atomic.Int32  // The requests that may have directories locked, and have waited for killPoll.
 
 	lingering sync.Map // Has the result of Linger for the number of each file that is open for writing.
 	audiences sync.Map // Has an *audience for the number of each open file (reports.go).

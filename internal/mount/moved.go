@@ -30,7 +30,8 @@ import (
 //
 // The kernel only tries for the locks that the move takes. Renames can keep them busy, and the
 // caller itself may hold them. Or the mount may have been covered or detached. climb.go says what
-// becomes of a caller if the move keeps failing.
+// becomes of a caller if the move keeps failing. But while another request may hold them and is
+// stalled, as during an outage, no failure counts: the caller waits, as that one does.
 
 // guideScript waits until its process is known, and gets the name, the alias and the way to the parent.
 // A lookup that follows the move takes the alias away again.
@@ -42,6 +43,7 @@ const (
 	maxGuides    = 100 // For one request.
 	guidesAtOnce = 32  // Any user can have root's mount start them.
 	guidePause   = 10 * time.Millisecond
+	stallPause   = 250 * time.Millisecond
 	// guideRest is how long callers who can do without a move don't try it, once it has failed.
 	guideRest = 5 * time.Second
 	// guidePatience is how long a guide may wait for something other than this mount's answers.
@@ -83,7 +85,7 @@ func (r *request) statInPlace() (client.Attr, error) {
 			return attr, nil
 		}
 	}
-	for tries, isStuck := 0, false; ; tries++ {
+	for tries, isStuck := 0, false; ; {
 		attr, at, err := r.client.StatDir(r.ctx, r.node.id, client.Latest)
 		switch {
 		case isGone(err) && r.client.HasSubtrees() && r.table.hasName(r.node):
@@ -97,7 +99,7 @@ func (r *request) statInPlace() (client.Attr, error) {
 		case course() != climbs && r.table.isResting(r.node, course()):
 			return attr, r.stray(course())
 		}
-		var arrived bool
+		arrived, wasStalled := false, r.stalls.Load() > 0
 		if course() == descends {
 			arrived, isStuck = r.followBriefly(at), true
 		} else if arrived, err = r.follow(r.ctx, at, guidePatience); errors.Is(err, errGuideStuck) {
@@ -105,9 +107,16 @@ func (r *request) statInPlace() (client.Attr, error) {
 		} else if err != nil {
 			return attr, err
 		}
-		if arrived {
+		pause := guidePause
+		switch {
+		case arrived:
 			return attr, nil
-		} else if wire.Sleep(r.ctx, guidePause) != nil {
+		case course() != descends && (wasStalled || r.stalls.Load() > 0):
+			isStuck, pause = false, stallPause
+		default:
+			tries++
+		}
+		if wire.Sleep(r.ctx, pause) != nil {
 			return attr, syscall.EINTR
 		}
 	}

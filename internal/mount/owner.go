@@ -49,7 +49,8 @@ func (t *table) isIdleWithOtherOwner(n *node, attr client.Attr) bool {
 // through as that. The kernel's owner can be old, and another mount can change it at any time.
 // A caller whom the kernel cannot have taken for the owner has passed by a capability.
 func (r *request) setAttrIfAllowed(in *fuse.SetAttrIn, change client.AttrChange) (client.Attr, error) {
-	if needed := capabilitiesFor(in); needed != 0 && r.caller.Uid != 0 && r.table.mayPassForOwner(r.node, r.caller.Uid) {
+	isTrusted := r.caller.Uid == 0 && !isVisible(r.caller.Pid) // Its capabilities cannot be seen, and root has them as a rule.
+	if needed := capabilitiesFor(in); needed != 0 && !isTrusted && r.table.mayPassForOwner(r.node, r.caller.Uid) {
 		attr, err := r.client.SetAttr(client.AsOwner(r.ctx, r.caller.Uid), r.node.id, change)
 		if client.Errno(err) != syscall.EPERM {
 			return attr, err

@@ -11,8 +11,8 @@ import (
 	"github.com/realmfs/realmfs/client"
 )
 
-// opRmdir is from linux/fuse.h.
-const opRmdir = 11
+// These are from linux/fuse.h.
+const opLookup, opRmdir = 1, 11
 
 // request is one request of the kernel, while it is being answered.
 type request struct {
@@ -25,6 +25,7 @@ type request struct {
 
 func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
 	ctx := &requestContext{fs: f, inner: f.ctx, thread: header.Pid}
+	ctx.mayLockDirs = header.Opcode == opLookup || followsStores(header.Opcode)
 	if header.Opcode == opRmdir { // It may delete a snapshot, which is recorded.
 		ctx.inner = client.AsUser(f.ctx, header.Uid)
 	}
@@ -43,8 +44,9 @@ func (r *request) end() { r.life.end() }
 // is about to wait asks its context for Done, so the first call of Done relieves the reader and
 // starts to watch the caller.
 type requestContext struct {
-	fs     *fileSystem
-	thread uint32
+	fs          *fileSystem
+	thread      uint32
+	mayLockDirs bool // The kernel may keep directories locked until the answer.
 
 	mu     sync.Mutex      // It guards the rest, since a request may start goroutines.
 	inner  context.Context // It can be cancelled by itself once watch is set.
@@ -61,6 +63,10 @@ func (c *requestContext) Done() <-chan struct{} {
 		ctx, cancel := context.WithCancel(c.inner)
 		c.inner, c.cancel = ctx, cancel
 		c.watch = time.AfterFunc(killPoll, func() {
+			if c.mayLockDirs {
+				c.fs.stalls.Add(1)
+				defer c.fs.stalls.Add(-1)
+			}
 			awaitDeath(ctx, c.thread)
 			cancel()
 		})

@@ -270,3 +270,31 @@ func TestACallWaitsForNoMemoryThatItDoesNotUse(t *testing.T) {
 		return nil
 	})
 }
+
+// A change that waits for the servers holds locks of the kernel, without which no dentry moves.
+func TestTheParentOfAMovedDirectoryIsWaitedForDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(top string) error{
+		"a rename elsewhere":         func(top string) error { return os.Rename(top+"/from/frame", top+"/to/frame") },
+		"a change in the new parent": func(top string) error { return os.Mkdir(top+"/sq2/made", 0o755) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+			d := dirs{cluster.MountPath(0), cluster.MountPath(1)}
+			shot := holdShot(t, d)
+			check(t, errors.Join(os.Mkdir(d.b+"/from", 0o755), os.Mkdir(d.b+"/to", 0o755)))
+			check(t, os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"))
+			frame := open(t, d.b+"/from/frame", os.O_CREATE|os.O_WRONLY)
+			eachStore(t, cluster, cluster.Pause)
+			_, err := frame.Write(make([]byte, 100_000))
+			changed, found := make(chan error, 1), make(chan error, 1)
+			go func() { changed <- change(d.b) }()
+			time.Sleep(time.Second) // If the change comes later, nothing is in the way.
+			go func() { found <- syscall.Stat(from(shot, "/../notes"), new(syscall.Stat_t)) }()
+			time.Sleep(15 * time.Second)
+			eachStore(t, cluster, cluster.Resume)
+			check(t, errors.Join(err, <-changed, frame.Close(), <-found))
+		})
+	}
+}

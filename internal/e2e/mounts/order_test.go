@@ -157,6 +157,10 @@ func testSynchronousPieces(t *testing.T, d dirs) {
 	if size := sizeDuringSynchronousWrite(t, d); size != 4*508<<10 {
 		t.Errorf("%d bytes of four pieces are saved", size)
 	}
+	size, err := sizeInNewSnapshot(d.b, "confirmed", "frame")
+	if check(t, err); size != 4<<20 {
+		t.Errorf("%d bytes were confirmed", size)
+	}
 }
 
 // The kernel counts no splice among a thread's writes, so the next write has the same count.

@@ -21,6 +21,7 @@ func TestWhatAnotherMountHasGivenAway(t *testing.T) {
 	playAll(t,
 		scenario{"its former owner cannot change", testFormerOwner},
 		scenario{"unless she has the capability", testCapableFormerOwner},
+		scenario{"which root needs too", testRootAsFormerOwner},
 	)
 }
 
@@ -66,4 +67,22 @@ func testCapableFormerOwner(t *testing.T, d dirs) {
 	write(t, d.a+"/file", "")
 	fd := giveAway(t, d, "/file")
 	check(t, asFormerOwner(1<<unix.CAP_FOWNER, func() error { return unix.Fchmod(fd, 0o600) }))
+}
+
+func testRootAsFormerOwner(t *testing.T, d dirs) {
+	needProcfs(t)
+	write(t, d.a+"/file", "")
+	fd := int(open(t, d.b+"/file", os.O_RDONLY).Fd())
+	check(t, os.Chown(d.a+"/file", newOwner, newOwner))
+	var err error
+	inBriefThread(func() {
+		header, sets := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, [2]unix.CapUserData{}
+		err = unix.Capget(&header, &sets[0])
+		sets[0].Effective &^= 1 << unix.CAP_FOWNER
+		if err = errors.Join(err, unix.Capset(&header, &sets[0])); err == nil {
+			err = unix.Fchmod(fd, 0o666)
+		}
+	})
+	wantErrno(t, err, syscall.EPERM)
+	check(t, unix.Fchmod(fd, 0o600))
 }

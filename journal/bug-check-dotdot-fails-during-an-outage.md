@@ -1,0 +1,22 @@
+# While a rename waits for the servers, `..` in a moved directory fails with ESTALE
+
+**State** Fixed.
+
+**Kind** Wrong answers.
+
+**Breaks** S18.
+
+**Seen** In `realmfs torture --wide` (seed 940010, at fd6abf4), on root's mount: opening `../notes` gave ESTALE after 4 s, while a meta and a store were faulted. Calls are to wait then, and not fail.
+
+**Cause** It came with [the fix of the old parent](bug-mount-dotdot-acts-in-old-parent.md), which was worse. The kernel moves a dentry only if it gets the mount's lock on renames at once. Any rename between two directories holds that lock for as long as it
+waits for the servers. `statInPlace` gives up after `maxGuides` tries, which take about 2 s, and the kernel asks only twice.
+A change in the new parent that waits for the servers did the same, since the shell then waits for that directory's lock, and was taken for stuck.
+
+**Fix** The mount counts the lookups and changes that have waited for 0.5 s, since the kernel may hold those locks for them. While there is one, a failed move does not count, and the caller waits.
+To count every rename that is under way, as first proposed, would keep a caller waiting for ever on a mount that is only busy.
+
+**Test** `TestTheParentOfAMovedDirectoryIsWaitedForDuringAnOutage` in `internal/e2e/mounts/moved_test.go`. Both of its cases failed without the fix. The run of `torture` was not repeated.
+
+**Cost** If the move cannot be made for another reason, its ESTALE comes only once no such request is stalled. A caller whose paths are not known, as on a user's mount, waits too, though it may not climb.
+
+**Attack** Not yet. By the code, a rename that is stalled in the kernel's check of a directory's mode, after it has taken the lock, is not counted.
