@@ -14,4 +14,4 @@
 
 **Cost** New fields in protocol 5.
 
-**Attack** Not yet.
+**Attack** A second reader only read it, for pages beyond the end, snapshots and subtrees, and found nothing.

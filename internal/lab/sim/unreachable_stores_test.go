@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/store"
@@ -113,5 +114,26 @@ func TestWritesGoOnWhileTheMetasCanCallTooFewStores(t *testing.T) {
 		if err := fs.WriteFile(ctx, "/frame", randomBytes(1, 1000)); err != nil {
 			t.Errorf("a write gives %v, with these stores: %v", err, d.clusterMap().Stores)
 		}
+	})
+}
+
+func TestASilentStoreSpeaksAgainOnceItIsNeeded(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "stores-all-fall-silent", func(t *testing.T) {
+		inDepot(t, Options{Stores: 3}, func(d *depot) {
+			fs := d.Connect("render").FS()
+			d.setUp(d.awaitHealth(time.Minute))
+			d.Net.SetHook(func(call simnet.Call) simnet.Fate {
+				return simnet.Fate{DropRequest: slices.Contains(Names(d.Metas), call.From) && call.To == "store0"}
+			})
+			defer d.Net.SetHook(nil)
+			time.Sleep(2 * time.Minute)
+			d.Stores[1].Kill()
+			ctx, cancel := context.WithTimeout(d.ctx, 2*time.Minute)
+			defer cancel()
+			if err := fs.WriteFile(ctx, "/frame", randomBytes(1, 1000)); err != nil {
+				t.Errorf("a write gives %v, with these stores: %v", err, d.clusterMap().Stores)
+			}
+		})
 	})
 }
