@@ -99,7 +99,8 @@ func (r *request) statInPlace() (client.Attr, error) {
 		case course() != climbs && r.table.isResting(r.node, course()):
 			return attr, r.stray(course())
 		}
-		arrived, wasStalled := false, r.stalls.Load() > 0
+		var arrived bool
+		wasStalled := r.stalls.Load() > 0
 		if course() == descends {
 			arrived, isStuck = r.followBriefly(at), true
 		} else if arrived, err = r.follow(r.ctx, at, guidePatience); errors.Is(err, errGuideStuck) {
