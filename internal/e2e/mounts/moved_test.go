@@ -285,16 +285,19 @@ func TestTheParentOfAMovedDirectoryIsWaitedForDuringAnOutage(t *testing.T) {
 			shot := holdShot(t, d)
 			check(t, errors.Join(os.Mkdir(d.b+"/from", 0o755), os.Mkdir(d.b+"/to", 0o755)))
 			check(t, os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"))
-			frame := open(t, d.b+"/from/frame", os.O_CREATE|os.O_WRONLY)
+			write(t, d.b+"/from/frame", "")
 			eachStore(t, cluster, cluster.Pause)
-			_, err := frame.Write(make([]byte, 100_000))
+			// If this process had the file open, a program that another test starts would wait to close its copy.
+			save := exec.Command("sh", "-c", `head -c 100000 /dev/zero >"$0"`, d.b+"/from/log")
+			check(t, save.Start())
+			time.Sleep(time.Second) // If the save or the change comes later, nothing is in the way.
 			changed, found := make(chan error, 1), make(chan error, 1)
 			go func() { changed <- change(d.b) }()
-			time.Sleep(time.Second) // If the change comes later, nothing is in the way.
+			time.Sleep(time.Second)
 			go func() { found <- syscall.Stat(from(shot, "/../notes"), new(syscall.Stat_t)) }()
 			time.Sleep(15 * time.Second)
 			eachStore(t, cluster, cluster.Resume)
-			check(t, errors.Join(err, <-changed, frame.Close(), <-found))
+			check(t, errors.Join(save.Wait(), <-changed, <-found))
 		})
 	}
 }
