@@ -270,3 +270,34 @@ func TestACallWaitsForNoMemoryThatItDoesNotUse(t *testing.T) {
 		return nil
 	})
 }
+
+// A change that waits for the servers holds locks of the kernel, without which no dentry moves.
+func TestTheParentOfAMovedDirectoryIsWaitedForDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(top string) error{
+		"a rename elsewhere":         func(top string) error { return os.Rename(top+"/from/frame", top+"/to/frame") },
+		"a change in the new parent": func(top string) error { return os.Mkdir(top+"/sq2/made", 0o755) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+			d := dirs{cluster.MountPath(0), cluster.MountPath(1)}
+			shot := holdShot(t, d)
+			check(t, errors.Join(os.Mkdir(d.b+"/from", 0o755), os.Mkdir(d.b+"/to", 0o755)))
+			check(t, os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"))
+			write(t, d.b+"/from/frame", "")
+			eachStore(t, cluster, cluster.Pause)
+			// If this process had the file open, a program that another test starts would wait to close its copy.
+			save := exec.Command("sh", "-c", `head -c 100000 /dev/zero >"$0"`, d.b+"/from/log")
+			check(t, save.Start())
+			time.Sleep(time.Second) // If the save or the change comes later, nothing is in the way.
+			changed, found := make(chan error, 1), make(chan error, 1)
+			go func() { changed <- change(d.b) }()
+			time.Sleep(time.Second)
+			go func() { found <- syscall.Stat(from(shot, "/../notes"), new(syscall.Stat_t)) }()
+			time.Sleep(15 * time.Second)
+			eachStore(t, cluster, cluster.Resume)
+			check(t, errors.Join(save.Wait(), <-changed, <-found))
+		})
+	}
+}
