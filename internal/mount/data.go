@@ -45,7 +45,6 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (int, error) {
 	p, basis := r.node.pages, file.Basis()
 	r.noteMapper()
-	p.fill(span{offset, offset + uint64(len(buffer))})
 	n, err := r.readWithoutFalseZeros(file, buffer, offset)
 	if err == nil {
 		clear(buffer[n:]) // As the kernel will.

@@ -104,7 +104,7 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 	}
 	err := f.files.get(in.Fh).Extend(r.ctx, in.Offset+in.Length)
 	if err == nil {
-		r.refreshBelow(in.Offset + in.Length)
+		r.refreshBelowAllocation(in.Offset + in.Length)
 		r.node.length.grew(in.Offset + in.Length)
 	}
 	return r.status(err)

@@ -167,6 +167,7 @@ func (g *gauge) lowerTo(attr client.Attr) {
 		g.measure()
 	case size != g.from || g.hasTried():
 		g.node.length.suspect(size)
+		g.node.length.lowerings.Add(1)
 		g.from, g.tried = size, make(chan struct{})
 		go g.lower(attr, g.tried) // Once it has taken the size, the kernel waits for the locked pages.
 	}

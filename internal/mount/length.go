@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
@@ -36,6 +37,8 @@ type length struct {
 	gauges       int // How many reads are lowering the size. A stir would undo that.
 	measurements []*measurement
 	cuts         []*cut
+
+	lowerings atomic.Uint64 // How often a read has tried to lower the size.
 }
 
 // sleeper is a thread that has an answer, and may not have acted on it yet. Its next request shows

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/wire"
 )
 
 // When a write ends, the kernel raises its size to where it takes the write to have ended, and no
@@ -27,6 +28,24 @@ func (r *request) refreshBelow(start uint64) {
 	if attr, err := r.client.Stat(r.ctx, n.id, client.Recent); err == nil && !n.pages.mirror.Holds(attr) {
 		r.refresh(n, attr)
 	}
+}
+
+// refreshBelowAllocation is refreshBelow during a fallocate, which keeps the kernel from taking a smaller size.
+// A read that needs one keeps its pages locked until then. So the wait ends if a read finds the size too
+// great. That also shows that the size has no need to rise, unless the file has been shortened again.
+func (r *request) refreshBelowAllocation(end uint64) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	l := &r.node.length
+	earlier := l.lowerings.Load()
+	go func() {
+		defer cancel()
+		for l.lowerings.Load() == earlier && wire.Sleep(ctx, shortReadPause) == nil {
+			continue
+		}
+	}()
+	yielding := request{fileSystem: r.fileSystem, node: r.node, ctx: ctx}
+	yielding.refreshBelow(end)
 }
 
 // beginOvershoot keeps pages from being filled short of what the kernel takes for the append's place,

@@ -62,6 +62,8 @@ func (r *request) readUnmeasured(file *client.File, buffer []byte, offset uint64
 
 // tryPages reads, and reports whether the result may be given to the kernel.
 func (r *request) tryPages(file *client.File, buffer []byte, offset uint64, read *shortRead) (n int, safe bool, err error) {
+	read.locked = span{offset, offset + uint64(len(buffer))}
+	r.node.pages.fill(read.locked) // At each try, since a write does not wait to drop the pages of a read that it has put off.
 	if read.before, err = file.Stat(r.ctx, client.Recent); err != nil {
 		return 0, false, err
 	}
@@ -72,7 +74,7 @@ func (r *request) tryPages(file *client.File, buffer []byte, offset uint64, read
 		return 0, false, err
 	}
 	l := &r.node.length
-	read.thread, read.end, read.locked = r.caller.Pid, offset+uint64(n), span{offset, offset + uint64(len(buffer))}
+	read.thread, read.end = r.caller.Pid, offset+uint64(n)
 	read.lastPage = n > 0 && uint64(len(buffer)) <= pageSize
 	if n < len(buffer) && !l.mayEndAt(*read) {
 		return 0, false, nil

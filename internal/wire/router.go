@@ -162,7 +162,7 @@ func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shar
 		return nil, err
 	}
 	if m.ID == Heartbeat.ID {
-		ctx = context.WithValue(ctx, heartbeatKey{}, true)
+		ctx = ForHeartbeat(ctx)
 	}
 	ctx, cancel := context.WithCancel(ctx) // Ends the searches.
 	defer cancel()
@@ -188,10 +188,13 @@ func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shar
 
 type heartbeatKey struct{}
 
-// ServesHeartbeat reports whether a call is a heartbeat, or looks for the leader on behalf of one.
-func ServesHeartbeat(ctx context.Context, method uint16) bool {
-	return method == Heartbeat.ID || ctx.Value(heartbeatKey{}) != nil
+// ForHeartbeat returns a context whose calls look for the leader on behalf of a heartbeat.
+func ForHeartbeat(ctx context.Context) context.Context {
+	return context.WithValue(ctx, heartbeatKey{}, true)
 }
+
+// ServesHeartbeat reports whether a context comes from ForHeartbeat.
+func ServesHeartbeat(ctx context.Context) bool { return ctx.Value(heartbeatKey{}) != nil }
 
 // Passing reports whether a failed call is worth another try.
 func Passing(err error) bool {

@@ -2,11 +2,17 @@ package mounts
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
 )
 
 // unpolled opens a file whose growth the mount does not follow, which could hide the zeros.
@@ -60,6 +66,29 @@ func testAppendBesideATruncation(t *testing.T, d dirs) {
 	check(t, <-written)
 	if sent := wantSentToBegin(t, reader, strings.Repeat("x", 2*page)); len(sent) != 2*page+1 {
 		t.Errorf("sendfile gave %d bytes", len(sent))
+	}
+}
+
+// The read must lower the kernel's size, which it cannot until the allocation is over.
+func TestAnAllocationDoesNotWaitForAReadThatWaitsForIt(t *testing.T) {
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	meta := local.Node{Kind: local.Meta}
+	file := open(t, cluster.MountPath(0)+"/cache", os.O_CREATE|os.O_WRONLY)
+	reader := open(t, file.Name(), unpolled) // Now, so that the mount is not sure of the size that the write leaves.
+	writeAt(t, file, 0, strings.Repeat("x", 5*page))
+	check(t, errors.Join(file.Sync(), os.Truncate(cluster.MountPath(1)+"/cache", 100), cluster.Pause(meta)))
+	began := time.Now()
+	// If a call has not got far enough by its turn, the test only shows less.
+	together(t, func() error { return unix.Fallocate(int(file.Fd()), 0, 0, 200) }, func() error {
+		time.Sleep(client.MaxAge + 100*time.Millisecond)
+		_, err := send(reader)
+		return err
+	}, func() error {
+		time.Sleep(client.MaxAge + 400*time.Millisecond)
+		return cluster.Resume(meta)
+	})
+	if took := time.Since(began); took > client.MaxAge+10*time.Second {
+		t.Errorf("they took %v, so the read has run into its limit", took)
 	}
 }
 

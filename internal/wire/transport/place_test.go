@@ -190,3 +190,54 @@ func TestAHeartbeatFindsTheNextLeaderPastTheLine(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// Those frames are charged like any other, and a server reads nothing behind a frame that it paces.
+func TestAHeartbeatWaitsBehindNeitherAProbeNorACancellation(t *testing.T) {
+	issue, address := newIssuer(t), freeAddress(t)
+	leader, n := issue(as(credential.Server)), issue(as(credential.Render))
+	arrived, cancelled := make(chan struct{}, 2), make(chan struct{}, 2)
+	serveOn(t, leader, address, func(ctx context.Context, request wire.Request) wire.Reply {
+		if len(request.Message) > 0 {
+			arrived <- struct{}{}
+			<-ctx.Done()
+			cancelled <- struct{}{}
+		}
+		return wire.Reply{}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	await := func(what string, event <-chan struct{}) {
+		select {
+		case <-event:
+		case <-ctx.Done():
+			t.Fatal(what, "has not come through")
+		}
+	}
+	late, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	go func() { _, _ = n.Call(late, address, wire.Request{Method: wire.Heartbeat.ID, Message: []byte{1}}) }()
+	await("the first heartbeat", arrived)
+
+	b, owedUntil := &leader.own.Load().budget, time.Now().Add(time.Hour)
+	var debtor *account
+	b.mu.Lock()
+	for _, debtor = range b.accounts {
+		debtor.full, b.savers[0] = owedUntil, saver{&account{}, owedUntil}
+	}
+	b.mu.Unlock()
+	giveUp()
+	await("its cancellation", cancelled)
+
+	b.mu.Lock()
+	debtor.full = owedUntil
+	b.mu.Unlock()
+	go func() { _, _ = n.Call(wire.ForHeartbeat(ctx), address, wire.Request{Method: wire.Leader.ID}) }()
+	for paced := false; !paced && wire.Sleep(ctx, time.Millisecond) == nil; {
+		b.mu.Lock()
+		paced = debtor.full.After(owedUntil)
+		b.mu.Unlock()
+	}
+	if _, err := n.Call(ctx, address, wire.Request{Method: wire.Heartbeat.ID}); err != nil {
+		t.Errorf("the next heartbeat: %v", err)
+	}
+}

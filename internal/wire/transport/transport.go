@@ -78,8 +78,9 @@ type peer struct {
 	address string
 	lane    wire.Lane
 	memos   bool
-	// A client's heartbeats and their probes have a connection of their own, since a server may pace its other calls.
-	heartbeats bool
+	// A client's heartbeats have a connection of their own, since a server may pace its other calls.
+	// Their probes have another: those are paced too, but must not stand behind all the rest.
+	heartbeats, probes bool
 }
 
 // link is the calling end of one connection, from its dial to its failure.
@@ -166,8 +167,12 @@ func (n *Network) Call(ctx context.Context, address string, request wire.Request
 		return s.handler(wire.WithCaller(ctx, n.holder()), request), nil
 	}
 	p := &pending{began: time.Now(), answer: make(chan wire.Reply, 1)}
-	heartbeats := callsPool(n.holder()) == clientCalls && wire.ServesHeartbeat(ctx, request.Method)
-	l, call := n.begin(peer{address: address, lane: request.Lane, heartbeats: heartbeats}, p)
+	to := peer{address: address, lane: request.Lane}
+	if callsPool(n.holder()) == clientCalls {
+		to.heartbeats = request.Method == wire.Heartbeat.ID
+		to.probes = !to.heartbeats && wire.ServesHeartbeat(ctx)
+	}
+	l, call := n.begin(to, p)
 	if l == nil {
 		return wire.Reply{}, errClosed
 	}
@@ -298,7 +303,7 @@ func (n *Network) run(to peer, l *link) {
 	for seen, used := uint64(0), time.Now(); ; {
 		select {
 		case <-l.ring:
-			l.sendCancels()
+			l.sendCancels(to)
 			l.sendBacklog()
 		case <-idle.C:
 			if last := n.endIfIdle(l, seen, time.Since(used)); last != seen {
@@ -414,14 +419,18 @@ func (l *link) wake() {
 	}
 }
 
-func (l *link) sendCancels() {
+func (l *link) sendCancels(to peer) {
+	h := header{kind: kindCancel}
+	if to.heartbeats {
+		h.method = wire.Heartbeat.ID // Or it would be paced like the other calls, and the next heartbeat behind it.
+	}
 	l.mu.Lock()
 	calls := l.cancels
 	l.cancels = nil
 	l.mu.Unlock()
 	for _, call := range calls {
-		if l.conn.takeTurn(l.ctx) {
-			l.conn.send(l.ctx, header{kind: kindCancel, call: call}, nil)
+		if h.call = call; l.conn.takeTurn(l.ctx) {
+			l.conn.send(l.ctx, h, nil)
 		}
 	}
 }
