@@ -91,6 +91,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A store that could not read a segment as it started deleted that segment, and the patches of what it held](bug-store-unreadable-segment-is-deleted.md) | Fixed |
 | [A store whose disk gives wrong bytes just as it starts after a crash deletes its latest writes](bug-store-wrong-read-after-a-crash-discards-records.md) | Fixed |
 | [One long write, or hundreds of stalled ones, got a mount fenced](bug-mount-long-write-gets-mount-fenced.md) | Fixed |
+| [A page whose read an append had put off could lose stores to the appended bytes](bug-mount-page-read-during-an-append-loses-stores.md) | Fixed |
 | [A mount loses its writes if they are below about a thousand quotas](bug-nested-quotas-lose-writes.md) | Fixed |
 | [A meta put back on a backup could undo a forced recovery, together with the meta that it abandoned](bug-raft-backup-meets-abandoned-meta.md) | Fixed |
 | [A healthy mount on a slow link is fenced, and loses its accepted writes, when another wants one of its files](bug-recall-fences-a-mount-on-a-slow-link.md) | Fixed |
@@ -189,7 +190,9 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [One version that a peer never delivered held up all of a store's repair](bug-store-slow-peer-holds-up-repair.md) | Fixed |
 | [One store with another cluster's disk could keep a working cluster from serving new mounts](bug-stray-store-stops-new-mounts.md) | Fixed |
 | [One huge sparse picture holds up the check of a shot's frames](bug-frames-check-walks-every-hole.md) | Fixed |
+| [With TLS, a busy client's heartbeats waited behind its paced probes and cancellations](bug-heartbeat-waits-behind-a-paced-frame.md) | Fixed |
 | [A meta behind a slow link never catches up, and an heir never gets its seat's data](bug-meta-copy-collapses-on-a-slow-link.md) | Fixed |
+| [A `fallocate` and a cached read waited for each other, until the read failed](bug-mount-allocation-and-read-wait-for-each-other.md) | Fixed |
 | [Callers can hang if a mount and its guard are killed together](bug-mount-callers-hang-without-the-guard.md) | Open |
 | [All writes stop while the metas cannot call the stores, though clients can](bug-stores-all-fall-silent.md) | Fixed |
 | [A write waits for a store on a slow link, although other groups could take it](bug-write-waits-for-a-trickling-store.md) | Fixed |

@@ -14,4 +14,4 @@
 
 **Cost** A slow follower keeps the leader's two places for transfers until it is done, where it gave them up by failing.
 
-**Attack** Nobody else has tried it.
+**Attack** A second reader found no fault by reading: a paused or hung peer is silent, and so meets the old limits. The tests passed 30 times.

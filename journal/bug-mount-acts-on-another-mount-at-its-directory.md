@@ -14,4 +14,5 @@
 
 **Cost** The first open for writing takes three more system calls. A mount that ends under another file system stays in the table of mounts, as it did before.
 
-**Attack** Not yet.
+**Attack** A second reader sent SIGTERM to mounts in a pid namespace, below a bind mount, with a bind mount of their own, and at a path with a symbolic link. Each unmounted, and `TestUpAsAnOrdinaryUser` still passes.
+The test passed 300 times, and 200 with the race detector.

@@ -24,4 +24,12 @@ Beside constant saves and stats, that held an appender to five calls a second in
 
 **Known issue** If one machine appends to a file that another is shortening, or writes beyond its end under `O_SYNC` (or `O_RDWR` before Linux 6.6) after another has lengthened it, `sendfile` and mappings there can show zeros in the old last page.
 
-**Attack** Not yet.
+**Attack** A second reader found two faults that came with this fix, and fixed both: [a `fallocate` and a read waited for each other](bug-mount-allocation-and-read-wait-for-each-other.md), and
+[a page whose read was put off could lose stores](bug-mount-page-read-during-an-append-loses-stores.md).
+
+One cost is greater than stated. After a single truncation by another mount, an appender made 22 calls in 3 s, against 383 before the fix, for as long as a reader called `sendfile` on an open descriptor every 10 ms.
+Each append puts back the old size, which each read then lowers again. No answer was wrong, and it is not fixed.
+
+With no other mount, appends to a mapped file neither waited nor dropped other pages, also after `fsync`, `chmod`, `ftruncate`, `fallocate` and `msync`. A truncation by name drops all, as before.
+No refused read-ahead reached `sendfile` in 675 readings. By reading, every path clears `overshoot`, and a read that holds up the drop is soon among the refused.
+The new tests passed 60 times, and 20 with the race detector.

@@ -27,5 +27,5 @@ What is left follows from the budget: an address gets 5,000 small calls a second
 `TestAPacedLookupByPathEndsWithinTwentySeconds` in `internal/wire/transport/budget_test.go` shows that arithmetic, and is marked.
 
 Reading found a way to a fence. A heartbeat has its own connection, but its probes for a new leader stood in the paced line, and ended with the heartbeat after 2 s. So with a longer line, and the timeline's leader paused or dead, it never found the next.
-Those probes now use the heartbeats' connection (`TestAHeartbeatFindsTheNextLeaderPastTheLine`, which fails without that). It costs a client with TLS one more connection to each meta that it probes.
-A heartbeat that takes a detour goes there too. By reading, detours still form at a cut in one direction, since nothing is then acknowledged or heard on any connection.
+Those probes now have a connection of their own (`TestAHeartbeatFindsTheNextLeaderPastTheLine`, which fails without that). It costs a client with TLS one more connection to each meta that it probes.
+At first they shared that of the heartbeats, [which they then held up](bug-heartbeat-waits-behind-a-paced-frame.md). A heartbeat that takes a detour goes with the probes. By reading, detours still form at a cut in one direction, since nothing is then acknowledged or heard on any connection.

@@ -16,4 +16,6 @@ The release cannot overtake the log, since the file's own changes may be anywher
 **Cost** `AttendRequest` has a new field, `sending`. The other writer waits for as long as the link needs. A hostile client can keep a lease for 30 minutes after a recall, where it could for 30 s at a time, until `realmfs clients fence`.
 Below about 40 KiB/s, a full log still takes too long. [That breaks S13](bug-claimed-slow-link-keeps-a-lease.md), over which B12 wins.
 
-**Attack** Nobody else has tried it.
+**Attack** In simulation, a second reader paused and cut off a holder that was sending. The other writer went on 32 s later. With stores that took writes and answered none, it went on after 31 s, at 1 and 100 MiB/s and with no limit.
+But repeats count as sending: when the answers stopped in mid-transfer at 128 KiB/s, it took 132 s. A holder that was then cut from the stores alone was still spared after five minutes,
+probably since the simulated link carries bytes before it meets the cut. Over TCP, bytes that nobody acknowledges do not count. No real link was tried.

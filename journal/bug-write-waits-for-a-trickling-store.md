@@ -14,4 +14,4 @@
 
 **Cost** On a client's own slow link, a write that is behind a long queue to two members may be sent again. If no member acknowledges, the write still waits for the slow ones.
 
-**Attack** Nobody else has tried it.
+**Attack** A second reader found no fault by reading. A write cannot move for ever, since each move makes its silent members suspects, and a group of those is no way out. The tests passed 20 times.
