@@ -90,10 +90,13 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [`stores remove` let a store go that was down and had the last copy](bug-store-replaced-store-removed-while-down.md) | Fixed |
 | [A store that could not read a segment as it started deleted that segment, and the patches of what it held](bug-store-unreadable-segment-is-deleted.md) | Fixed |
 | [A store whose disk gives wrong bytes just as it starts after a crash deletes its latest writes](bug-store-wrong-read-after-a-crash-discards-records.md) | Fixed |
+| [A forced recovery on the latest disks repeats a whole rollback, and takes later saves out of the shot](bug-check-recovery-on-latest-disks-undoes-saves.md) | Open |
 | [One long write, or hundreds of stalled ones, got a mount fenced](bug-mount-long-write-gets-mount-fenced.md) | Fixed |
+| [A page whose read an append had put off could lose stores to the appended bytes](bug-mount-page-read-during-an-append-loses-stores.md) | Fixed |
 | [A mount loses its writes if they are below about a thousand quotas](bug-nested-quotas-lose-writes.md) | Fixed |
 | [A meta put back on a backup could undo a forced recovery, together with the meta that it abandoned](bug-raft-backup-meets-abandoned-meta.md) | Fixed |
 | [A healthy mount on a slow link is fenced, and loses its accepted writes, when another wants one of its files](bug-recall-fences-a-mount-on-a-slow-link.md) | Fixed |
+| [A long write that waited for room again and again got its mount fenced, or was cut short needlessly](bug-waiting-for-room-costs-a-fence.md) | Fixed |
 
 | Wrong answers | State |
 |---|---|
@@ -141,12 +144,15 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A recovery rolled back a shot again, and took later work out of it, though the shot's own crews had lost nothing](bug-recovery-repeats-a-whole-rollback.md) | Fixed |
 | [After a recovery that began again, `status` named snapshots that did not have the later saves](bug-recovery-that-begins-again-names-the-wrong-snapshot.md) | Fixed |
 | [A rollback that had succeeded was repeated, and gave EEXIST or the wrong undo snapshot](bug-rollback-repeated-after-success.md) | Fixed |
+| [While a rename waits for the servers, `..` in a moved directory fails with ESTALE](bug-check-dotdot-fails-during-an-outage.md) | Fixed |
 | [Two listings seemed stale on machines whose clocks were 30 ms apart](bug-listings-stale-under-skew.md) | No bug |
 | [`link` said that its source was missing, when that had only been replaced](bug-mount-link-misses-a-replaced-source.md) | Partly fixed |
 | [A splice was taken for a part of its thread's next write](bug-mount-splice-taken-for-a-write.md) | Fixed |
 | [A write that lengthened a file showed zeros in place of another mount's bytes](bug-mount-write-uncovers-false-zeros.md) | Partly fixed |
 | [A recovery served half of a rollback in a directory that had been moved out of the target](bug-moved-out-of-a-torn-rollback.md) | Fixed |
 | [Through holes, each mount could take all the room of a quota](bug-quota-overshot-through-holes.md) | Partly fixed |
+| [After a second loss, a directory that had been moved out of a rollback was served half done](bug-second-loss-misses-what-was-moved-out.md) | Fixed |
+| [After a second loss, a recovery repeated a whole rollback, or renamed a whole directory](bug-second-loss-takes-a-whole-rollback-for-torn.md) | Fixed |
 | [A recovery served half of a directory that had been rolled back by its name](bug-torn-rollback-by-name-is-missed.md) | Fixed |
 
 | Hangs and crashes | State |
@@ -188,13 +194,18 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [While a file is lost, stores that have crashed do not free the space of deleted files](bug-store-lost-file-holds-space-after-a-crash.md) | Fixed |
 | [One version that a peer never delivered held up all of a store's repair](bug-store-slow-peer-holds-up-repair.md) | Fixed |
 | [One store with another cluster's disk could keep a working cluster from serving new mounts](bug-stray-store-stops-new-mounts.md) | Fixed |
+| [On a full cluster, one write to a mapped file held up every change of its mount, deletions included](bug-check-full-cluster-holds-up-deleting.md) | Fixed |
+| [A mount whose accepted writes have lost their room cannot delete](bug-deleting-waits-behind-writes-without-room.md) | Open |
 | [One huge sparse picture holds up the check of a shot's frames](bug-frames-check-walks-every-hole.md) | Fixed |
 | [`fsck` could run a meta out of memory](bug-fsck-fills-a-meta.md) | Fixed |
+| [With TLS, a busy client's heartbeats waited behind its paced probes and cancellations](bug-heartbeat-waits-behind-a-paced-frame.md) | Fixed |
 | [When thousands of mounts start a job, other nodes' saves stall](bug-launch-stalls-saves.md) | Partly fixed |
 | [A meta behind a slow link never catches up, and an heir never gets its seat's data](bug-meta-copy-collapses-on-a-slow-link.md) | Fixed |
+| [A `fallocate` and a cached read waited for each other, until the read failed](bug-mount-allocation-and-read-wait-for-each-other.md) | Fixed |
 | [Callers can hang if a mount and its guard are killed together](bug-mount-callers-hang-without-the-guard.md) | Open |
 | [A recovery holds every directory in memory](bug-recovery-holds-every-directory.md) | Open |
-| [All writes stop while the metas cannot call the stores, though clients can](bug-stores-all-fall-silent.md) | Fixed |
+| [On a cluster with plenty of room, a write that had to reserve some stalled, or got ENOSPC](bug-reserving-stalls-with-room-free.md) | Fixed |
+| [All writes stop while the metas cannot call the stores, though clients can](bug-stores-all-fall-silent.md) | Partly fixed |
 | [A write waits for a store on a slow link, although other groups could take it](bug-write-waits-for-a-trickling-store.md) | Fixed |
 
 | Security | State |
@@ -223,6 +234,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A fenced session could keep its locks for long, by telling of its closes one at a time](bug-fenced-session-keeps-its-locks.md) | Fixed |
 | [After a `chown` on one mount, another let the former owner change the mode, and refused the new one](bug-former-owner-can-chmod.md) | Partly fixed |
 | [A client that claims a slow link keeps a file from its next writer for 30 minutes](bug-claimed-slow-link-keeps-a-lease.md) | Open |
+| [A hostile writer can reserve all the room, and write nothing](bug-hostile-reservations-fill-the-cluster.md) | Open |
 | [`fsck` fails, and nothing can be given up, if a lost file has many long paths](bug-long-paths-of-a-lost-file-stop-fsck.md) | Fixed |
 
 | Others | State |
@@ -236,6 +248,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [Ten seeds of the simulation failed with "a flush counted as the report of a loss"](bug-sim-flush-counted-as-report.md) | No bug |
 | [The fault test's final reading ran out of its two minutes](bug-slow-final-reading.md) | No bug |
 | [CI refused a sound tree, because the fault test saw fewer than three rollbacks](bug-too-few-rollbacks.md) | Fixed |
+| [Every directory that passed through a restored tree took room on every shard for good](bug-departures-fill-the-shards.md) | Fixed |
 | [A write that comes too late for a rollback is in neither the live tree nor the undo snapshot](bug-late-write-is-overwritten-by-a-rollback.md) | Open |
 | [A detached mount held, or unmounted, the file system that had its directory next](bug-mount-acts-on-another-mount-at-its-directory.md) | Fixed |
 | [A call that fails as its mount dies may still take effect](bug-mount-death-leaves-a-call-in-doubt.md) | Open |

@@ -45,7 +45,6 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (int, error) {
 	p, basis := r.node.pages, file.Basis()
 	r.noteMapper()
-	p.fill(span{offset, offset + uint64(len(buffer))})
 	n, err := r.readWithoutFalseZeros(file, buffer, offset)
 	if err == nil {
 		clear(buffer[n:]) // As the kernel will.
@@ -124,6 +123,12 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 	r.node.length.awaitReaders(r.ctx)
 	file, nodes := r.files.get(in.Fh), r.holdWriteBacks()
 	basis := file.Basis()
+	piece.StepAside = func() (resume func()) { // Afterwards it is as if the request had only just come.
+		for _, n := range nodes {
+			n.pages.order.Unlock()
+		}
+		return func() { nodes, basis = r.holdWriteBacks(), file.Basis() }
+	}
 	at, err := file.Write(r.ctx, piece)
 	written := span{uint64(at), uint64(at) + uint64(len(data))}
 	var outdated []*node
