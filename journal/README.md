@@ -197,10 +197,13 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [On a full cluster, one write to a mapped file held up every change of its mount, deletions included](bug-check-full-cluster-holds-up-deleting.md) | Fixed |
 | [A mount whose accepted writes have lost their room cannot delete](bug-deleting-waits-behind-writes-without-room.md) | Open |
 | [One huge sparse picture holds up the check of a shot's frames](bug-frames-check-walks-every-hole.md) | Fixed |
+| [`fsck` could run a meta out of memory](bug-fsck-fills-a-meta.md) | Fixed |
 | [With TLS, a busy client's heartbeats waited behind its paced probes and cancellations](bug-heartbeat-waits-behind-a-paced-frame.md) | Fixed |
+| [When thousands of mounts start a job, other nodes' saves stall](bug-launch-stalls-saves.md) | Partly fixed |
 | [A meta behind a slow link never catches up, and an heir never gets its seat's data](bug-meta-copy-collapses-on-a-slow-link.md) | Fixed |
 | [A `fallocate` and a cached read waited for each other, until the read failed](bug-mount-allocation-and-read-wait-for-each-other.md) | Fixed |
 | [Callers can hang if a mount and its guard are killed together](bug-mount-callers-hang-without-the-guard.md) | Open |
+| [A recovery holds every directory in memory](bug-recovery-holds-every-directory.md) | Open |
 | [On a cluster with plenty of room, a write that had to reserve some stalled, or got ENOSPC](bug-reserving-stalls-with-room-free.md) | Fixed |
 | [All writes stop while the metas cannot call the stores, though clients can](bug-stores-all-fall-silent.md) | Partly fixed |
 | [A write waits for a store on a slow link, although other groups could take it](bug-write-waits-for-a-trickling-store.md) | Fixed |
