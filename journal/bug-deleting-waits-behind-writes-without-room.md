@@ -6,6 +6,8 @@
 
 **Promise** S25: deleting still works on a full cluster.
 
+**Breaks** S25.
+
 **Seen** By a second reader of [the fix of a full cluster](bug-mount-full-cluster-loses-accepted-writes.md), which admits it. A client had reserved 8 MiB. Its stores restarted while it could not reach them, and another client filled them.
 Its next `unlink` never returned. Nothing is lost, and other mounts can delete.
 

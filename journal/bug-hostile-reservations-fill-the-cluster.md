@@ -4,6 +4,8 @@
 
 **Kind** Security.
 
+**Breaks** S25.
+
 **Seen** By a second reader of [the fix of a full cluster](bug-mount-full-cluster-loses-accepted-writes.md). A render credential opened 16 sessions, and reserved 4 GiB for each on stores of 64 GiB. The owner's save to the empty cluster waited until those sessions were fenced.
 By the code, an attacker that keeps them alive gives every write ENOSPC after 90 s, and holds up repair. It could always fill the disks, but that took time, and `status` showed it. No data is lost.
 

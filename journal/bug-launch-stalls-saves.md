@@ -4,6 +4,8 @@
 
 **Kind** Hangs and crashes.
 
+**Breaks** B8.
+
 **Seen** Beside [a launch of 4,000 mounts](job-launch.md), the p99 of other nodes' saves rose from 58 ms to 4.1 s. It also shows on one machine: 3,000 clients with read leases, in one process,
 each look up a file in ten of 50 directories, while another process saves. The three metas and three stores share two cores, and there is one shard.
 

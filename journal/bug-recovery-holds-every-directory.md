@@ -4,6 +4,8 @@
 
 **Kind** Hangs and crashes.
 
+**Breaks** O22.
+
 **Seen** The comparison of the shards held 10.5 MB for 10,000 directories and 49.9 MB for 50,000, which is 983 bytes for each. Ten million would take 10 GB on the timeline's leader, and the collector lets that double.
 We did not run a meta out of memory. If one dies so, the next leader begins the same work, and the cluster stays halted until one has enough.
 

@@ -4,6 +4,8 @@
 
 **Kind** Hangs and crashes.
 
+**Breaks** B12.
+
 **Seen** In the simulation, every time, with the metas' calls to two of three stores dropped, as a firewall on their machines would. It came with [the check that a store can be called](bug-store-unreachable-stores-are-given-the-data.md).
 
 **Cause** Each store that the metas could not call fell silent and counted as dead, whether or not any was left to take its place.
