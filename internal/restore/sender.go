@@ -95,7 +95,20 @@ func (s *sender) flush(ctx context.Context, stage pb.Restore_Stage) error {
 		return err
 	}
 	s.tree.Stage, s.tree.Levels = stage, uint32(s.levels)
+	if stage == pb.Restore_OVER {
+		s.tree.ShardEdits = s.counts()
+	}
 	return s.flushTree(ctx)
+}
+
+// counts returns the lengths of the shards' lists, which must have been flushed.
+func (s *sender) counts() *pb.EditCounts {
+	var counts []uint64
+	for shard, l := range s.lists {
+		counts = append(counts, make([]uint64, max(0, int(shard)-len(counts)))...)
+		counts[shard-1] = l.first
+	}
+	return &pb.EditCounts{ByShard: counts}
 }
 
 func (s *sender) flushTree(ctx context.Context) error {

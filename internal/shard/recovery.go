@@ -81,10 +81,29 @@ func (l *leader) noteDiverged(request *pb.FollowRequest) {
 	_ = wire.Sleep(l.ctx, tick)
 }
 
+// hasWholePart is asked at a restore's end. A shard that has lost commands hears the events
+// again, but gets no edits, so only their count tells whether it had them all before the loss.
+func (u *update) hasWholePart(job *pb.Restore, edits *pb.EditCounts) bool {
+	if edits == nil {
+		return false // It was given up.
+	}
+	var count uint64
+	if int(u.id) <= len(edits.ByShard) {
+		count = edits.ByShard[u.id-1]
+	}
+	if u.restores[job.Number].GetApplied() != count {
+		return false
+	} else if job.Undo == nil {
+		return count > 0 // Without any, the shard may have gone back to long before the clone.
+	}
+	// A rollback has no edits for what is right already, so the shard must still have the tree that it began with.
+	return u.totals.Intact == nil || job.Undo.Sequence <= *u.totals.Intact
+}
+
 // trace takes a restore's new stage, before the shard's own record of it changes. One that
 // ends before it has switched any name has changed nothing, and is forgotten. The others stay for
 // good, since nothing limits how old the disks are to which another crew may go back.
-func (u *update) trace(job *pb.Restore) {
+func (u *update) trace(job *pb.Restore, edits *pb.EditCounts) {
 	key, trace := u.keys.traces.Uint(job.Number), wire.TraceOf(job)
 	if job.Stage != pb.Restore_BUILDING {
 		traced := proto.CloneOf(job)
@@ -97,7 +116,7 @@ func (u *update) trace(job *pb.Restore) {
 	case job.Aborted, over && u.restores[job.Number].GetStage() != pb.Restore_SWITCHING:
 		kv.Delete(u.state, key)
 	case over:
-		trace.Ended = u.totals.Position
+		trace.Ended, trace.Whole = u.totals.Position, u.hasWholePart(job, edits)
 		kv.Put(u.state, key, trace)
 	default:
 		kv.Put(u.state, key, trace)

@@ -52,7 +52,7 @@ func (u *update) restoring(news *pb.Restoring) {
 	key := u.keys.restores.Uint(job.Number)
 	u.totals.LastRestore = max(u.totals.LastRestore, job.Number)
 	u.totals.StoppedRestore = u.totals.StoppedRestore || u.totals.Lost // Its edits do not come again.
-	u.trace(job)
+	u.trace(job, news.Edits)
 	if job.Stage == pb.Restore_OVER {
 		delete(u.restores, job.Number)
 		kv.Delete(u.state, key)

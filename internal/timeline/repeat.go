@@ -96,8 +96,8 @@ func isIntactAt(shard *pb.ShardStanding, position uint64) bool {
 
 // hasAllOf reports whether a shard is known to have its whole part of a rollback or a clone.
 func hasAllOf(shard *pb.ShardStanding, number uint64) bool {
-	ended := traceAt(shard, number).GetEnded()
-	return ended != 0 && isIntactAt(shard, ended)
+	trace := traceAt(shard, number)
+	return trace.GetWhole() || trace.GetEnded() != 0 && isIntactAt(shard, trace.Ended)
 }
 
 // repeat tries each rollback once in an era. One that is refused, as when its snapshot is lost, is set aside.

@@ -203,7 +203,7 @@ func (u update) stepRestore(step *pb.RestoreStep) any {
 	for _, dir := range step.Linked {
 		u.markLinked(dir, job.Number)
 	}
-	news := &pb.Restoring{}
+	news := &pb.Restoring{Edits: step.ShardEdits}
 	for ; job.Applied-step.First < uint64(len(step.Edits)); job.Applied++ {
 		edit := step.Edits[job.Applied-step.First]
 		if move := u.editTree(edit); move != nil {

@@ -378,6 +378,7 @@ type Restoring struct {
 	Restore       *Restore               `protobuf:"bytes,1,opt,name=restore,proto3" json:"restore,omitempty"`
 	Moves         []*Decision_Move       `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`
 	Departure     *RestoreTrace          `protobuf:"bytes,330,opt,name=departure,proto3" json:"departure,omitempty"` // See RestoreTrace.departed_from.
+	Edits         *EditCounts            `protobuf:"bytes,340,opt,name=edits,proto3" json:"edits,omitempty"`         // Only at the end of a restore that was carried out in full.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +430,13 @@ func (x *Restoring) GetMoves() []*Decision_Move {
 func (x *Restoring) GetDeparture() *RestoreTrace {
 	if x != nil {
 		return x.Departure
+	}
+	return nil
+}
+
+func (x *Restoring) GetEdits() *EditCounts {
+	if x != nil {
+		return x.Edits
 	}
 	return nil
 }
@@ -5002,11 +5010,12 @@ const file_meta_proto_rawDesc = "" +
 	"\x04what\"6\n" +
 	"\tRecovered\x12\x14\n" +
 	"\x05tried\x18\x01 \x03(\x04R\x05tried\x12\x13\n" +
-	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\x9b\x01\n" +
+	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\xc7\x01\n" +
 	"\tRestoring\x12*\n" +
 	"\arestore\x18\x01 \x01(\v2\x10.realmfs.RestoreR\arestore\x12,\n" +
 	"\x05moves\x18\x02 \x03(\v2\x16.realmfs.Decision.MoveR\x05moves\x124\n" +
-	"\tdeparture\x18\xca\x02 \x01(\v2\x15.realmfs.RestoreTraceR\tdeparture\"u\n" +
+	"\tdeparture\x18\xca\x02 \x01(\v2\x15.realmfs.RestoreTraceR\tdeparture\x12*\n" +
+	"\x05edits\x18\xd4\x02 \x01(\v2\x13.realmfs.EditCountsR\x05edits\"u\n" +
 	"\aAttempt\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -5434,36 +5443,37 @@ var file_meta_proto_goTypes = []any{
 	(*Quota)(nil),                          // 59: realmfs.Quota
 	(*Restore)(nil),                        // 60: realmfs.Restore
 	(*RestoreTrace)(nil),                   // 61: realmfs.RestoreTrace
-	(*Inode)(nil),                          // 62: realmfs.Inode
-	(*Changes)(nil),                        // 63: realmfs.Changes
-	(*Header)(nil),                         // 64: realmfs.Header
-	(*LogPoint)(nil),                       // 65: realmfs.LogPoint
-	(*Holder)(nil),                         // 66: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 67: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 68: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 69: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 70: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 71: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 72: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 73: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 74: realmfs.KeepRequest
-	(*Chore)(nil),                          // 75: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 76: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 77: realmfs.Cluster
-	(*Recovery)(nil),                       // 78: realmfs.Recovery
-	(*Session)(nil),                        // 79: realmfs.Session
-	(*Schedule)(nil),                       // 80: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 81: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 82: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 83: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 84: realmfs.LossRequest
-	(*Mark)(nil),                           // 85: realmfs.Mark
-	(*Outcome)(nil),                        // 86: realmfs.Outcome
-	(*Claims)(nil),                         // 87: realmfs.Claims
-	(*TreeEdit)(nil),                       // 88: realmfs.TreeEdit
-	(*Lock)(nil),                           // 89: realmfs.Lock
-	(*Entry)(nil),                          // 90: realmfs.Entry
-	(*Place)(nil),                          // 91: realmfs.Place
+	(*EditCounts)(nil),                     // 62: realmfs.EditCounts
+	(*Inode)(nil),                          // 63: realmfs.Inode
+	(*Changes)(nil),                        // 64: realmfs.Changes
+	(*Header)(nil),                         // 65: realmfs.Header
+	(*LogPoint)(nil),                       // 66: realmfs.LogPoint
+	(*Holder)(nil),                         // 67: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 68: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 69: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 70: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 71: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 72: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 73: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 74: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 75: realmfs.KeepRequest
+	(*Chore)(nil),                          // 76: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 77: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 78: realmfs.Cluster
+	(*Recovery)(nil),                       // 79: realmfs.Recovery
+	(*Session)(nil),                        // 80: realmfs.Session
+	(*Schedule)(nil),                       // 81: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 82: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 83: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 84: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 85: realmfs.LossRequest
+	(*Mark)(nil),                           // 86: realmfs.Mark
+	(*Outcome)(nil),                        // 87: realmfs.Outcome
+	(*Claims)(nil),                         // 88: realmfs.Claims
+	(*TreeEdit)(nil),                       // 89: realmfs.TreeEdit
+	(*Lock)(nil),                           // 90: realmfs.Lock
+	(*Entry)(nil),                          // 91: realmfs.Entry
+	(*Place)(nil),                          // 92: realmfs.Place
 }
 var file_meta_proto_depIdxs = []int32{
 	56,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
@@ -5478,124 +5488,125 @@ var file_meta_proto_depIdxs = []int32{
 	60,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
 	37,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
 	61,  // 11: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
-	4,   // 12: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	37,  // 13: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	62,  // 14: realmfs.Decision.made:type_name -> realmfs.Inode
-	38,  // 15: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	39,  // 16: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	40,  // 17: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	63,  // 18: realmfs.Part.changes:type_name -> realmfs.Changes
-	4,   // 19: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
-	6,   // 20: realmfs.Prepared.part:type_name -> realmfs.Part
-	64,  // 21: realmfs.PrepareRequest.header:type_name -> realmfs.Header
-	7,   // 22: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	41,  // 23: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	65,  // 24: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	65,  // 25: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
-	1,   // 26: realmfs.Events.events:type_name -> realmfs.Event
-	12,  // 27: realmfs.Events.seed:type_name -> realmfs.Seed
-	26,  // 28: realmfs.Events.era:type_name -> realmfs.EraStart
-	65,  // 29: realmfs.Events.seen:type_name -> realmfs.LogPoint
-	41,  // 30: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	41,  // 31: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	37,  // 32: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	56,  // 33: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	42,  // 34: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	58,  // 35: realmfs.Seed.map:type_name -> realmfs.MapChange
-	59,  // 36: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	64,  // 37: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	66,  // 38: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	67,  // 39: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	68,  // 40: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	69,  // 41: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	70,  // 42: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
-	5,   // 43: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	71,  // 44: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	43,  // 45: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	72,  // 46: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	73,  // 47: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	74,  // 48: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	16,  // 49: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	75,  // 50: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	76,  // 51: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	25,  // 52: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	77,  // 53: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	65,  // 54: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	78,  // 55: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	79,  // 56: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	4,   // 57: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	44,  // 58: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	45,  // 59: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	61,  // 60: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	56,  // 61: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
-	13,  // 62: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	56,  // 63: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	13,  // 64: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	80,  // 65: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	66,  // 66: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	11,  // 67: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	81,  // 68: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	7,   // 69: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	47,  // 70: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	49,  // 71: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	50,  // 72: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	82,  // 73: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	65,  // 74: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	83,  // 75: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	51,  // 76: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	84,  // 77: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	84,  // 78: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	85,  // 79: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	41,  // 80: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	86,  // 81: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
-	13,  // 82: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
-	4,   // 83: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	87,  // 84: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	55,  // 85: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	54,  // 86: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	53,  // 87: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	27,  // 88: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	57,  // 89: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	60,  // 90: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	65,  // 91: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	65,  // 92: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	58,  // 93: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	59,  // 94: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	88,  // 95: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	56,  // 96: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	56,  // 97: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	28,  // 98: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	37,  // 99: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	6,   // 100: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	56,  // 101: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	62,  // 102: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	64,  // 103: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	58,  // 104: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	61,  // 105: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	64,  // 106: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 107: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	39,  // 108: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	62,  // 109: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	37,  // 110: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	56,  // 111: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	89,  // 112: realmfs.Locks.locks:type_name -> realmfs.Lock
-	62,  // 113: realmfs.Remains.inode:type_name -> realmfs.Inode
-	66,  // 114: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	90,  // 115: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	4,   // 116: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	58,  // 117: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	46,  // 118: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	48,  // 119: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	52,  // 120: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	58,  // 121: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	61,  // 122: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	91,  // 123: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	28,  // 124: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	125, // [125:125] is the sub-list for method output_type
-	125, // [125:125] is the sub-list for method input_type
-	125, // [125:125] is the sub-list for extension type_name
-	125, // [125:125] is the sub-list for extension extendee
-	0,   // [0:125] is the sub-list for field type_name
+	62,  // 12: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
+	4,   // 13: realmfs.Decision.attempt:type_name -> realmfs.Attempt
+	37,  // 14: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	63,  // 15: realmfs.Decision.made:type_name -> realmfs.Inode
+	38,  // 16: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	39,  // 17: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	40,  // 18: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	64,  // 19: realmfs.Part.changes:type_name -> realmfs.Changes
+	4,   // 20: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
+	6,   // 21: realmfs.Prepared.part:type_name -> realmfs.Part
+	65,  // 22: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	7,   // 23: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
+	41,  // 24: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	66,  // 25: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	66,  // 26: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	1,   // 27: realmfs.Events.events:type_name -> realmfs.Event
+	12,  // 28: realmfs.Events.seed:type_name -> realmfs.Seed
+	26,  // 29: realmfs.Events.era:type_name -> realmfs.EraStart
+	66,  // 30: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	41,  // 31: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	41,  // 32: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	37,  // 33: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	56,  // 34: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	42,  // 35: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	58,  // 36: realmfs.Seed.map:type_name -> realmfs.MapChange
+	59,  // 37: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	65,  // 38: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	67,  // 39: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	68,  // 40: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	69,  // 41: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	70,  // 42: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	71,  // 43: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	5,   // 44: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
+	72,  // 45: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	43,  // 46: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	73,  // 47: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	74,  // 48: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	75,  // 49: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	16,  // 50: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
+	76,  // 51: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	77,  // 52: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	25,  // 53: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	78,  // 54: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	66,  // 55: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	79,  // 56: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	80,  // 57: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	4,   // 58: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	44,  // 59: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	45,  // 60: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	61,  // 61: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	56,  // 62: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	13,  // 63: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
+	56,  // 64: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	13,  // 65: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	81,  // 66: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	67,  // 67: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	11,  // 68: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	82,  // 69: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	7,   // 70: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	47,  // 71: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	49,  // 72: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	50,  // 73: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	83,  // 74: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	66,  // 75: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	84,  // 76: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	51,  // 77: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	85,  // 78: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	85,  // 79: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	86,  // 80: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	41,  // 81: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	87,  // 82: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	13,  // 83: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
+	4,   // 84: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	88,  // 85: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	55,  // 86: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	54,  // 87: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	53,  // 88: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	27,  // 89: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	57,  // 90: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	60,  // 91: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	66,  // 92: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	66,  // 93: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	58,  // 94: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	59,  // 95: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	89,  // 96: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	56,  // 97: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	56,  // 98: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	28,  // 99: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	37,  // 100: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	6,   // 101: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	56,  // 102: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	63,  // 103: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	65,  // 104: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	58,  // 105: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	61,  // 106: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	65,  // 107: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 108: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	39,  // 109: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	63,  // 110: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	37,  // 111: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	56,  // 112: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	90,  // 113: realmfs.Locks.locks:type_name -> realmfs.Lock
+	63,  // 114: realmfs.Remains.inode:type_name -> realmfs.Inode
+	67,  // 115: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	91,  // 116: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	4,   // 117: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	58,  // 118: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	46,  // 119: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	48,  // 120: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	52,  // 121: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	58,  // 122: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	61,  // 123: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	92,  // 124: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	28,  // 125: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	126, // [126:126] is the sub-list for method output_type
+	126, // [126:126] is the sub-list for method input_type
+	126, // [126:126] is the sub-list for extension type_name
+	126, // [126:126] is the sub-list for extension extendee
+	0,   // [0:126] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

@@ -905,11 +905,12 @@ type RestoreStep struct {
 	Restore       uint64                 `protobuf:"varint,1,opt,name=restore,proto3" json:"restore,omitempty"`
 	First         uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
 	Edits         []*TreeEdit            `protobuf:"bytes,3,rep,name=edits,proto3" json:"edits,omitempty"`
-	Stage         Restore_Stage          `protobuf:"varint,4,opt,name=stage,proto3,enum=realmfs.Restore_Stage" json:"stage,omitempty"` // Afterwards, unless it is further already.
-	Errno         uint32                 `protobuf:"varint,5,opt,name=errno,proto3" json:"errno,omitempty"`                            // It is refused, which it can be only while it is building.
-	Linked        []uint64               `protobuf:"varint,330,rep,packed,name=linked,proto3" json:"linked,omitempty"`                 // Directories outside the target: see TimelineDir.linked.
-	Levels        uint32                 `protobuf:"varint,120,opt,name=levels,proto3" json:"levels,omitempty"`                        // With SWITCHING: see Restore.
-	TakeUndo      bool                   `protobuf:"varint,7,opt,name=take_undo,json=takeUndo,proto3" json:"take_undo,omitempty"`      // The step does nothing but take the undo snapshot.
+	Stage         Restore_Stage          `protobuf:"varint,4,opt,name=stage,proto3,enum=realmfs.Restore_Stage" json:"stage,omitempty"`   // Afterwards, unless it is further already.
+	Errno         uint32                 `protobuf:"varint,5,opt,name=errno,proto3" json:"errno,omitempty"`                              // It is refused, which it can be only while it is building.
+	Linked        []uint64               `protobuf:"varint,330,rep,packed,name=linked,proto3" json:"linked,omitempty"`                   // Directories outside the target: see TimelineDir.linked.
+	Levels        uint32                 `protobuf:"varint,120,opt,name=levels,proto3" json:"levels,omitempty"`                          // With SWITCHING: see Restore.
+	TakeUndo      bool                   `protobuf:"varint,7,opt,name=take_undo,json=takeUndo,proto3" json:"take_undo,omitempty"`        // The step does nothing but take the undo snapshot.
+	ShardEdits    *EditCounts            `protobuf:"bytes,340,opt,name=shard_edits,json=shardEdits,proto3" json:"shard_edits,omitempty"` // With OVER, unless the restore is given up.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1000,6 +1001,58 @@ func (x *RestoreStep) GetTakeUndo() bool {
 	return false
 }
 
+func (x *RestoreStep) GetShardEdits() *EditCounts {
+	if x != nil {
+		return x.ShardEdits
+	}
+	return nil
+}
+
+// EditCounts says how many edits a restore has had for each shard.
+type EditCounts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ByShard       []uint64               `protobuf:"varint,1,rep,packed,name=by_shard,json=byShard,proto3" json:"by_shard,omitempty"` // From shard 1. Those past the end have had none.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EditCounts) Reset() {
+	*x = EditCounts{}
+	mi := &file_restore_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EditCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EditCounts) ProtoMessage() {}
+
+func (x *EditCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_restore_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EditCounts.ProtoReflect.Descriptor instead.
+func (*EditCounts) Descriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *EditCounts) GetByShard() []uint64 {
+	if x != nil {
+		return x.ByShard
+	}
+	return nil
+}
+
 type AbortRestoreRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Restore       uint64                 `protobuf:"varint,1,opt,name=restore,proto3" json:"restore,omitempty"`
@@ -1009,7 +1062,7 @@ type AbortRestoreRequest struct {
 
 func (x *AbortRestoreRequest) Reset() {
 	*x = AbortRestoreRequest{}
-	mi := &file_restore_proto_msgTypes[10]
+	mi := &file_restore_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1074,7 @@ func (x *AbortRestoreRequest) String() string {
 func (*AbortRestoreRequest) ProtoMessage() {}
 
 func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[10]
+	mi := &file_restore_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1087,7 @@ func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AbortRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{10}
+	return file_restore_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AbortRestoreRequest) GetRestore() uint64 {
@@ -1056,7 +1109,7 @@ type VoidRequest struct {
 
 func (x *VoidRequest) Reset() {
 	*x = VoidRequest{}
-	mi := &file_restore_proto_msgTypes[11]
+	mi := &file_restore_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1121,7 @@ func (x *VoidRequest) String() string {
 func (*VoidRequest) ProtoMessage() {}
 
 func (x *VoidRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[11]
+	mi := &file_restore_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1134,7 @@ func (x *VoidRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidRequest.ProtoReflect.Descriptor instead.
 func (*VoidRequest) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{11}
+	return file_restore_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VoidRequest) GetHeader() *Header {
@@ -1114,7 +1167,7 @@ type VoidReply struct {
 
 func (x *VoidReply) Reset() {
 	*x = VoidReply{}
-	mi := &file_restore_proto_msgTypes[12]
+	mi := &file_restore_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1179,7 @@ func (x *VoidReply) String() string {
 func (*VoidReply) ProtoMessage() {}
 
 func (x *VoidReply) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[12]
+	mi := &file_restore_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1192,7 @@ func (x *VoidReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidReply.ProtoReflect.Descriptor instead.
 func (*VoidReply) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{12}
+	return file_restore_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VoidReply) GetNext() uint64 {
@@ -1162,7 +1215,7 @@ type DiscardRequest struct {
 
 func (x *DiscardRequest) Reset() {
 	*x = DiscardRequest{}
-	mi := &file_restore_proto_msgTypes[13]
+	mi := &file_restore_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1227,7 @@ func (x *DiscardRequest) String() string {
 func (*DiscardRequest) ProtoMessage() {}
 
 func (x *DiscardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[13]
+	mi := &file_restore_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1240,7 @@ func (x *DiscardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardRequest.ProtoReflect.Descriptor instead.
 func (*DiscardRequest) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{13}
+	return file_restore_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DiscardRequest) GetHeader() *Header {
@@ -1220,7 +1273,7 @@ type DiscardReply struct {
 
 func (x *DiscardReply) Reset() {
 	*x = DiscardReply{}
-	mi := &file_restore_proto_msgTypes[14]
+	mi := &file_restore_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1285,7 @@ func (x *DiscardReply) String() string {
 func (*DiscardReply) ProtoMessage() {}
 
 func (x *DiscardReply) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[14]
+	mi := &file_restore_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1298,7 @@ func (x *DiscardReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardReply.ProtoReflect.Descriptor instead.
 func (*DiscardReply) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{14}
+	return file_restore_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DiscardReply) GetNext() *Bookmark {
@@ -1267,7 +1320,7 @@ type Bookmark struct {
 
 func (x *Bookmark) Reset() {
 	*x = Bookmark{}
-	mi := &file_restore_proto_msgTypes[15]
+	mi := &file_restore_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1332,7 @@ func (x *Bookmark) String() string {
 func (*Bookmark) ProtoMessage() {}
 
 func (x *Bookmark) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[15]
+	mi := &file_restore_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1345,7 @@ func (x *Bookmark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bookmark.ProtoReflect.Descriptor instead.
 func (*Bookmark) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{15}
+	return file_restore_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Bookmark) GetInodes() bool {
@@ -1327,7 +1380,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_restore_proto_msgTypes[16]
+	mi := &file_restore_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1392,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[16]
+	mi := &file_restore_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1405,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{16}
+	return file_restore_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *User) GetUid() uint32 {
@@ -1379,7 +1432,7 @@ type ArrivalRequest struct {
 
 func (x *ArrivalRequest) Reset() {
 	*x = ArrivalRequest{}
-	mi := &file_restore_proto_msgTypes[17]
+	mi := &file_restore_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1444,7 @@ func (x *ArrivalRequest) String() string {
 func (*ArrivalRequest) ProtoMessage() {}
 
 func (x *ArrivalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[17]
+	mi := &file_restore_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1457,7 @@ func (x *ArrivalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrivalRequest.ProtoReflect.Descriptor instead.
 func (*ArrivalRequest) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{17}
+	return file_restore_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ArrivalRequest) GetDir() uint64 {
@@ -1432,7 +1485,7 @@ type ArrivalReply struct {
 
 func (x *ArrivalReply) Reset() {
 	*x = ArrivalReply{}
-	mi := &file_restore_proto_msgTypes[18]
+	mi := &file_restore_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1497,7 @@ func (x *ArrivalReply) String() string {
 func (*ArrivalReply) ProtoMessage() {}
 
 func (x *ArrivalReply) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[18]
+	mi := &file_restore_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1510,7 @@ func (x *ArrivalReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrivalReply.ProtoReflect.Descriptor instead.
 func (*ArrivalReply) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{18}
+	return file_restore_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ArrivalReply) GetPosition() uint64 {
@@ -1477,7 +1530,7 @@ type ChangedInodes_Pair struct {
 
 func (x *ChangedInodes_Pair) Reset() {
 	*x = ChangedInodes_Pair{}
-	mi := &file_restore_proto_msgTypes[19]
+	mi := &file_restore_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1542,7 @@ func (x *ChangedInodes_Pair) String() string {
 func (*ChangedInodes_Pair) ProtoMessage() {}
 
 func (x *ChangedInodes_Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[19]
+	mi := &file_restore_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1583,7 @@ type ChangedEntries_Pair struct {
 
 func (x *ChangedEntries_Pair) Reset() {
 	*x = ChangedEntries_Pair{}
-	mi := &file_restore_proto_msgTypes[20]
+	mi := &file_restore_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1595,7 @@ func (x *ChangedEntries_Pair) String() string {
 func (*ChangedEntries_Pair) ProtoMessage() {}
 
 func (x *ChangedEntries_Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[20]
+	mi := &file_restore_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1643,7 @@ type Edit_Copy struct {
 
 func (x *Edit_Copy) Reset() {
 	*x = Edit_Copy{}
-	mi := &file_restore_proto_msgTypes[21]
+	mi := &file_restore_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1655,7 @@ func (x *Edit_Copy) String() string {
 func (*Edit_Copy) ProtoMessage() {}
 
 func (x *Edit_Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[21]
+	mi := &file_restore_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1696,7 @@ type Edit_Name struct {
 
 func (x *Edit_Name) Reset() {
 	*x = Edit_Name{}
-	mi := &file_restore_proto_msgTypes[22]
+	mi := &file_restore_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1708,7 @@ func (x *Edit_Name) String() string {
 func (*Edit_Name) ProtoMessage() {}
 
 func (x *Edit_Name) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[22]
+	mi := &file_restore_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1757,7 @@ type Edit_Link struct {
 
 func (x *Edit_Link) Reset() {
 	*x = Edit_Link{}
-	mi := &file_restore_proto_msgTypes[23]
+	mi := &file_restore_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1769,7 @@ func (x *Edit_Link) String() string {
 func (*Edit_Link) ProtoMessage() {}
 
 func (x *Edit_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[23]
+	mi := &file_restore_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1909,7 @@ const file_restore_proto_rawDesc = "" +
 	"\x04MOVE\x10\x01\x12\n" +
 	"\n" +
 	"\x06REMOVE\x10\x02\x12\t\n" +
-	"\x05REACH\x10\x03\"\xfe\x01\n" +
+	"\x05REACH\x10\x03\"\xb5\x02\n" +
 	"\vRestoreStep\x12\x18\n" +
 	"\arestore\x18\x01 \x01(\x04R\arestore\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12'\n" +
@@ -1865,7 +1918,12 @@ const file_restore_proto_rawDesc = "" +
 	"\x05errno\x18\x05 \x01(\rR\x05errno\x12\x17\n" +
 	"\x06linked\x18\xca\x02 \x03(\x04R\x06linked\x12\x16\n" +
 	"\x06levels\x18x \x01(\rR\x06levels\x12\x1b\n" +
-	"\ttake_undo\x18\a \x01(\bR\btakeUndoJ\x04\b\x06\x10\a\"/\n" +
+	"\ttake_undo\x18\a \x01(\bR\btakeUndo\x125\n" +
+	"\vshard_edits\x18\xd4\x02 \x01(\v2\x13.realmfs.EditCountsR\n" +
+	"shardEditsJ\x04\b\x06\x10\a\"'\n" +
+	"\n" +
+	"EditCounts\x12\x19\n" +
+	"\bby_shard\x18\x01 \x03(\x04R\abyShard\"/\n" +
 	"\x13AbortRestoreRequest\x12\x18\n" +
 	"\arestore\x18\x01 \x01(\x04R\arestore\"d\n" +
 	"\vVoidRequest\x12'\n" +
@@ -1906,7 +1964,7 @@ func file_restore_proto_rawDescGZIP() []byte {
 }
 
 var file_restore_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_restore_proto_goTypes = []any{
 	(Restore_Stage)(0),          // 0: realmfs.Restore.Stage
 	(TreeEdit_Kind)(0),          // 1: realmfs.TreeEdit.Kind
@@ -1920,62 +1978,64 @@ var file_restore_proto_goTypes = []any{
 	(*EditsReply)(nil),          // 9: realmfs.EditsReply
 	(*TreeEdit)(nil),            // 10: realmfs.TreeEdit
 	(*RestoreStep)(nil),         // 11: realmfs.RestoreStep
-	(*AbortRestoreRequest)(nil), // 12: realmfs.AbortRestoreRequest
-	(*VoidRequest)(nil),         // 13: realmfs.VoidRequest
-	(*VoidReply)(nil),           // 14: realmfs.VoidReply
-	(*DiscardRequest)(nil),      // 15: realmfs.DiscardRequest
-	(*DiscardReply)(nil),        // 16: realmfs.DiscardReply
-	(*Bookmark)(nil),            // 17: realmfs.Bookmark
-	(*User)(nil),                // 18: realmfs.User
-	(*ArrivalRequest)(nil),      // 19: realmfs.ArrivalRequest
-	(*ArrivalReply)(nil),        // 20: realmfs.ArrivalReply
-	(*ChangedInodes_Pair)(nil),  // 21: realmfs.ChangedInodes.Pair
-	(*ChangedEntries_Pair)(nil), // 22: realmfs.ChangedEntries.Pair
-	(*Edit_Copy)(nil),           // 23: realmfs.Edit.Copy
-	(*Edit_Name)(nil),           // 24: realmfs.Edit.Name
-	(*Edit_Link)(nil),           // 25: realmfs.Edit.Link
-	(*Header)(nil),              // 26: realmfs.Header
-	(*Snapshot)(nil),            // 27: realmfs.Snapshot
-	(*Place)(nil),               // 28: realmfs.Place
-	(*Ticket)(nil),              // 29: realmfs.Ticket
-	(*Inode)(nil),               // 30: realmfs.Inode
-	(*Entry)(nil),               // 31: realmfs.Entry
+	(*EditCounts)(nil),          // 12: realmfs.EditCounts
+	(*AbortRestoreRequest)(nil), // 13: realmfs.AbortRestoreRequest
+	(*VoidRequest)(nil),         // 14: realmfs.VoidRequest
+	(*VoidReply)(nil),           // 15: realmfs.VoidReply
+	(*DiscardRequest)(nil),      // 16: realmfs.DiscardRequest
+	(*DiscardReply)(nil),        // 17: realmfs.DiscardReply
+	(*Bookmark)(nil),            // 18: realmfs.Bookmark
+	(*User)(nil),                // 19: realmfs.User
+	(*ArrivalRequest)(nil),      // 20: realmfs.ArrivalRequest
+	(*ArrivalReply)(nil),        // 21: realmfs.ArrivalReply
+	(*ChangedInodes_Pair)(nil),  // 22: realmfs.ChangedInodes.Pair
+	(*ChangedEntries_Pair)(nil), // 23: realmfs.ChangedEntries.Pair
+	(*Edit_Copy)(nil),           // 24: realmfs.Edit.Copy
+	(*Edit_Name)(nil),           // 25: realmfs.Edit.Name
+	(*Edit_Link)(nil),           // 26: realmfs.Edit.Link
+	(*Header)(nil),              // 27: realmfs.Header
+	(*Snapshot)(nil),            // 28: realmfs.Snapshot
+	(*Place)(nil),               // 29: realmfs.Place
+	(*Ticket)(nil),              // 30: realmfs.Ticket
+	(*Inode)(nil),               // 31: realmfs.Inode
+	(*Entry)(nil),               // 32: realmfs.Entry
 }
 var file_restore_proto_depIdxs = []int32{
-	26, // 0: realmfs.ChangesRequest.header:type_name -> realmfs.Header
-	21, // 1: realmfs.ChangedInodes.pairs:type_name -> realmfs.ChangedInodes.Pair
-	22, // 2: realmfs.ChangedEntries.pairs:type_name -> realmfs.ChangedEntries.Pair
-	27, // 3: realmfs.Restore.snapshot:type_name -> realmfs.Snapshot
-	28, // 4: realmfs.Restore.source:type_name -> realmfs.Place
-	28, // 5: realmfs.Restore.target:type_name -> realmfs.Place
-	27, // 6: realmfs.Restore.undo:type_name -> realmfs.Snapshot
-	18, // 7: realmfs.Restore.user:type_name -> realmfs.User
+	27, // 0: realmfs.ChangesRequest.header:type_name -> realmfs.Header
+	22, // 1: realmfs.ChangedInodes.pairs:type_name -> realmfs.ChangedInodes.Pair
+	23, // 2: realmfs.ChangedEntries.pairs:type_name -> realmfs.ChangedEntries.Pair
+	28, // 3: realmfs.Restore.snapshot:type_name -> realmfs.Snapshot
+	29, // 4: realmfs.Restore.source:type_name -> realmfs.Place
+	29, // 5: realmfs.Restore.target:type_name -> realmfs.Place
+	28, // 6: realmfs.Restore.undo:type_name -> realmfs.Snapshot
+	19, // 7: realmfs.Restore.user:type_name -> realmfs.User
 	0,  // 8: realmfs.Restore.stage:type_name -> realmfs.Restore.Stage
-	29, // 9: realmfs.Restore.ticket:type_name -> realmfs.Ticket
-	29, // 10: realmfs.RestoreRequest.ticket:type_name -> realmfs.Ticket
+	30, // 9: realmfs.Restore.ticket:type_name -> realmfs.Ticket
+	30, // 10: realmfs.RestoreRequest.ticket:type_name -> realmfs.Ticket
 	5,  // 11: realmfs.RestoreRequest.restore:type_name -> realmfs.Restore
-	23, // 12: realmfs.Edit.copy:type_name -> realmfs.Edit.Copy
-	24, // 13: realmfs.Edit.name:type_name -> realmfs.Edit.Name
-	25, // 14: realmfs.Edit.link:type_name -> realmfs.Edit.Link
-	26, // 15: realmfs.EditsRequest.header:type_name -> realmfs.Header
+	24, // 12: realmfs.Edit.copy:type_name -> realmfs.Edit.Copy
+	25, // 13: realmfs.Edit.name:type_name -> realmfs.Edit.Name
+	26, // 14: realmfs.Edit.link:type_name -> realmfs.Edit.Link
+	27, // 15: realmfs.EditsRequest.header:type_name -> realmfs.Header
 	7,  // 16: realmfs.EditsRequest.edits:type_name -> realmfs.Edit
 	1,  // 17: realmfs.TreeEdit.kind:type_name -> realmfs.TreeEdit.Kind
 	10, // 18: realmfs.RestoreStep.edits:type_name -> realmfs.TreeEdit
 	0,  // 19: realmfs.RestoreStep.stage:type_name -> realmfs.Restore.Stage
-	26, // 20: realmfs.VoidRequest.header:type_name -> realmfs.Header
-	26, // 21: realmfs.DiscardRequest.header:type_name -> realmfs.Header
-	17, // 22: realmfs.DiscardRequest.from:type_name -> realmfs.Bookmark
-	17, // 23: realmfs.DiscardReply.next:type_name -> realmfs.Bookmark
-	30, // 24: realmfs.ChangedInodes.Pair.was:type_name -> realmfs.Inode
-	30, // 25: realmfs.ChangedInodes.Pair.now:type_name -> realmfs.Inode
-	31, // 26: realmfs.ChangedEntries.Pair.was:type_name -> realmfs.Entry
-	31, // 27: realmfs.ChangedEntries.Pair.now:type_name -> realmfs.Entry
-	31, // 28: realmfs.Edit.Name.entry:type_name -> realmfs.Entry
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	12, // 20: realmfs.RestoreStep.shard_edits:type_name -> realmfs.EditCounts
+	27, // 21: realmfs.VoidRequest.header:type_name -> realmfs.Header
+	27, // 22: realmfs.DiscardRequest.header:type_name -> realmfs.Header
+	18, // 23: realmfs.DiscardRequest.from:type_name -> realmfs.Bookmark
+	18, // 24: realmfs.DiscardReply.next:type_name -> realmfs.Bookmark
+	31, // 25: realmfs.ChangedInodes.Pair.was:type_name -> realmfs.Inode
+	31, // 26: realmfs.ChangedInodes.Pair.now:type_name -> realmfs.Inode
+	32, // 27: realmfs.ChangedEntries.Pair.was:type_name -> realmfs.Entry
+	32, // 28: realmfs.ChangedEntries.Pair.now:type_name -> realmfs.Entry
+	32, // 29: realmfs.Edit.Name.entry:type_name -> realmfs.Entry
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_restore_proto_init() }
@@ -1998,7 +2058,7 @@ func file_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_restore_proto_rawDesc), len(file_restore_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2058,6 +2058,7 @@ type RestoreTrace struct {
 	Target       *Place                 `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
 	Began        int64                  `protobuf:"varint,4,opt,name=began,proto3" json:"began,omitempty"`
 	Ended        uint64                 `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`                                      // The position at which it was over, or 0.
+	Whole        bool                   `protobuf:"varint,340,opt,name=whole,proto3" json:"whole,omitempty"`                                    // Only a shard's: it had all of its part when it heard of that end, even if that was after a loss.
 	Tried        bool                   `protobuf:"varint,147,opt,name=tried,proto3" json:"tried,omitempty"`                                    // The recovery has tried to finish or to repeat it.
 	Undo         *Snapshot              `protobuf:"bytes,148,opt,name=undo,proto3" json:"undo,omitempty"`                                       // Of the rollback with which the recovery has repeated it in the present era.
 	Job          []byte                 `protobuf:"bytes,149,opt,name=job,proto3" json:"job,omitempty"`                                         // Only a shard's: the Restore, if it has begun to switch names.
@@ -2137,6 +2138,13 @@ func (x *RestoreTrace) GetEnded() uint64 {
 		return x.Ended
 	}
 	return 0
+}
+
+func (x *RestoreTrace) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
 }
 
 func (x *RestoreTrace) GetTried() bool {
@@ -2469,13 +2477,14 @@ const file_types_proto_rawDesc = "" +
 	"used_bytes\x18\x04 \x01(\x04R\tusedBytes\x12\x1d\n" +
 	"\n" +
 	"used_files\x18\x05 \x01(\x04R\tusedFiles\x12\x12\n" +
-	"\x04path\x18\x06 \x01(\fR\x04path\"\xdd\x03\n" +
+	"\x04path\x18\x06 \x01(\fR\x04path\"\xf4\x03\n" +
 	"\fRestoreTrace\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05clone\x18\x02 \x01(\bR\x05clone\x12&\n" +
 	"\x06target\x18\x03 \x01(\v2\x0e.realmfs.PlaceR\x06target\x12\x14\n" +
 	"\x05began\x18\x04 \x01(\x03R\x05began\x12\x14\n" +
 	"\x05ended\x18\x05 \x01(\x04R\x05ended\x12\x15\n" +
+	"\x05whole\x18\xd4\x02 \x01(\bR\x05whole\x12\x15\n" +
 	"\x05tried\x18\x93\x01 \x01(\bR\x05tried\x12&\n" +
 	"\x04undo\x18\x94\x01 \x01(\v2\x11.realmfs.SnapshotR\x04undo\x12\x11\n" +
 	"\x03job\x18\x95\x01 \x01(\fR\x03job\x12\x1c\n" +
