@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -81,24 +80,20 @@ func TestARecoveryRepeatsARollbackOfWhichACrewLacksTheLastEdits(t *testing.T) {
 }
 
 // The rollback has nothing to do on one crew, whose old disks bring back a file that the snapshot lacks.
-func TestARecoveryRepeatsARollbackThatHadNoEditsForTheCrewThatWentBack(t *testing.T) {
+func TestACrewThatHadNoEditsCanStillLoseItsPartOfARollback(t *testing.T) {
 	onEitherCrew(t, func(_ *testing.T, ctx context.Context, c *Cluster, must func(error), crew int) {
 		shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
-		must(errors.Join(err, shot.rollBack(ctx, client.RestoreOptions{})))
-		fs, dirs := shot.render.FS(), []string{"/shot", "/shot/take"}
+		must(err)
+		fs, idle, busy := shot.render.FS(), "/shot", "/shot/take"
 		if int(realm.Ino(shot.dir.Ino).Shard())%2 != crew {
-			slices.Reverse(dirs)
+			idle, busy = busy, idle
 		}
-		shot.good, err = shot.render.CreateSnapshot(ctx, shot.dir, "again", client.SnapshotOptions{})
-		must(errors.Join(err, fs.WriteFile(ctx, dirs[0]+"/stray", nil)))
+		must(fs.WriteFile(ctx, idle+"/stray", nil))
 		old := c.backUp(crew)
-		must(errors.Join(fs.RemoveAll(ctx, dirs[0]+"/stray"), fs.WriteFile(ctx, dirs[1]+"/frame", []byte("bad"))))
+		must(fs.RemoveAll(ctx, idle+"/stray"))
+		shot.good, err = shot.render.CreateSnapshot(ctx, shot.dir, "again", client.SnapshotOptions{})
+		must(errors.Join(err, fs.WriteFile(ctx, busy+"/frame", []byte("worse"))))
 		must(errors.Join(shot.rollBack(ctx, client.RestoreOptions{}), old.restore(ctx)))
-		_, err = c.awaitRecovery(ctx)
-		viewer := c.Connect("viewer").FS()
-		must(errors.Join(err, shot.isGood(ctx, viewer)))
-		if _, err := viewer.Stat(ctx, dirs[0]+"/stray"); !errors.Is(err, syscall.ENOENT) {
-			must(errors.Join(errors.New("the shot has a file that its snapshot lacks"), err))
-		}
+		expectSetAside(ctx, c, must, "/shot")
 	})
 }
