@@ -439,6 +439,8 @@ spoil the timing of `TestPausedWriters`, and may have made [the late pipe](bug-s
 `TestWritesThatNeverFindRoomAreLostLoudlyAndDeletingWorksAgain` demanded that accepted writes be thrown away after 90 s, which [was the bug](bug-mount-full-cluster-loses-accepted-writes.md).
 It is now `TestWritesThatWaitForRoomAreLostOnlyToAFenceAndDeletingWorksAgain`: the session must outlast three minutes, an operator then fences it, and every later check is as it was.
 `TestEachRoleMayCallTheseMethodsOnly` lets writers call the two new methods `Reserve` and `Prospect`, and the test of bad input sends those and `Releasing` too.
+A second reader found these as strict: the unlink still fails with EIO, only the cause of the loss differs, and both new methods check the session's pass. The old test's demand that the wait ends by itself is now
+[a marked test](bug-deleting-waits-behind-writes-without-room.md).
 
 ## The rules for a short page
 
@@ -472,7 +474,9 @@ The reproducer of [mapped stores](bug-mount-mapped-store-missing-before-done.md)
 A second reader found both as strict: the reproducer's first case is the first step of "mapped stores precede later changes".
 
 That reader took the `RWF_DSYNC` case out of "the end of a write is observed", with [its fix](bug-mount-write-cut-in-half.md). It is now the marked `TestAWriteWithRWFDSYNCIsWhole`, which forces the order.
-"each piece under RWF_DSYNC is confirmed" checks what is saved. "a stalled write holds up nothing" shares a helper with them, and its checks are unchanged. This has had no second reader yet.
+"each piece under RWF_DSYNC is confirmed" checks what is saved. "a stalled write holds up nothing" shares a helper with them, and its checks are unchanged.
+A further reader found the shared helper as strict, and the marked test stricter about wholeness. The old case also checked that all of a call that has returned is in another mount's snapshot, which nothing did any more.
+"each piece under RWF_DSYNC is confirmed" now checks that too.
 
 ## What a recovery leaves half done is renamed
 
@@ -482,6 +486,7 @@ surviving frame. The control package's stand-in for a mount now returns one full
 
 A second reader finds these as strict as before: the shot is renamed back only if `status` names the place, and all its frames are still checked. The stand-in still makes the largest answer.
 `TestARecoveryFindsAHalfDoneRollbackAmongThousands` is no longer expected to fail. It has twice the clones, made side by side, and a second rollback.
+Another reader finds it stricter: the first rollback still precedes all clones and has the same check, and the counts in `status` are checked too. It now has the tag `heavy`.
 
 ## Killed callers in a container
 
@@ -500,10 +505,30 @@ The six cases of a restart beside a lost meta are unchanged, in three tests: the
 
 A second reader found `rig.cleanse` as strict as before: it restarts only nodes with a corrupt disk, which `heal` restarts without an alarm too, and its limit is unchanged. It was run in three storms that corrupted both a meta and a store.
 The fix for a clean restart beside a lost meta [was then undone](bug-raft-one-dead-one-restarted-waits.md), with its own tests. That case has its mark again.
+A second reader found the six cases as strict as at first: the steps and the four minutes are unchanged, the four controls must pass, and both marked ones fail at that limit and not before. `TestRandomFaults` is again as it was
+at 34e1abb. The tests that went had come with the fix, among them one of random faults with clean stops. The three cases of a forced recovery are kept, in `TestR15ACleanStopDoesNotLetAnOldDiskUndoAForcedRecovery`.
+
+## A marked attack that no longer attacked
+
+`TestOneMachineCannotFenceThoseThatShareItsCredential` [had come to pass for a wrong reason](bug-security-one-machine-fences-its-credential.md). Its calls now have numbers of their own, and nothing else is changed.
+A second reader agrees.
 
 ## The tests of stores, and two lists of methods
 
 `depot.setUp`, which was `farm.setUp`, in `internal/lab/sim` now fails a test that cannot be set up, where it skipped it, since its tests are no longer expected to fail. So does one check in `TestRepairGoesOnForTheShardsThatAreUp`.
 `TestAReadOfAGivenUpVersionFails` now waits for health before the loss, and also demands that a read waits until the version is given up. `TestEachRoleMayCallTheseMethodsOnly` admits
 [the new method `Losses`](bug-leads-given-up-frame-is-safe-to-review.md) for every role, and the test of bad input sends it nonsense too.
+
+## The wide load, and five more rounds
+
+`realmfs torture --wide` and the rounds `hung-reads`, `bad-sector`, `flood`, `slow-links` and `one-crew` only add, and must be named. So every older seed and test deals what it did.
+Three shared rules were rearranged for the roaming writers, and demand the same without `Options.Roamers`: `judgeTree` loops over a writer's processes, of which there is one, or none for a roamer;
+`judgeDelay` asks `mayWait`; and `judgeFences` takes the mount from the dropped call, which for any other writer is that of its first. `TestRoamersAreFollowedOnRequest` tells each history with and without the option.
+
+## A recovery's snapshot is no undo snapshot
+
+The judge took every snapshot of an unknown name for the undo snapshot of a stage's failed rollback, and demanded the state before. In seed 940020 a forced recovery repeated such a rollback, and its own snapshot,
+`before-recovery-...`, rightly had the state after, while the true undo snapshot had the state before. A snapshot of that name must now be one of those two states, and never half. All others are judged as before.
+The same record was judged again, and has no violation.
+A second reader agrees that the old rule was wrong for such a snapshot, that half a rollback is still caught, and that the three rearranged rules demand the same.
 A second reader found these as strict or stricter, and `TestFullStoresKeepALastCopyThatOneMisread` unchanged but for its mark. `Losses` is rightly open to all: it changes nothing, and refuses a hidden file.
