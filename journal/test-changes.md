@@ -532,3 +532,7 @@ The judge took every snapshot of an unknown name for the undo snapshot of a stag
 The same record was judged again, and has no violation.
 A second reader agrees that the old rule was wrong for such a snapshot, that half a rollback is still caught, and that the three rearranged rules demand the same.
 A second reader found these as strict or stricter, and `TestFullStoresKeepALastCopyThatOneMisread` unchanged but for its mark. `Losses` is rightly open to all: it changes nothing, and refuses a hidden file.
+
+## A seeded bug follows the read that it breaks
+
+`prepared-names-are-read.patch` has one other line of context, since [reads now wait in line](bug-launch-stalls-saves.md). The bug that it plants, and the test that must catch it, are the same.
