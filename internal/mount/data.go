@@ -123,11 +123,14 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 	r.node.length.awaitReaders(r.ctx)
 	file, nodes := r.files.get(in.Fh), r.holdWriteBacks()
 	basis := file.Basis()
-	piece.StepAside = func() (resume func()) { // Afterwards it is as if the request had only just come.
-		for _, n := range nodes {
-			n.pages.order.Unlock()
+	// A cached write's bytes are in the pages already, so a write-back that passed it would save some of them.
+	if in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
+		piece.StepAside = func() (resume func()) { // Afterwards it is as if the request had only just come.
+			for _, n := range nodes {
+				n.pages.order.Unlock()
+			}
+			return func() { nodes, basis = r.holdWriteBacks(), file.Basis() }
 		}
-		return func() { nodes, basis = r.holdWriteBacks(), file.Basis() }
 	}
 	at, err := file.Write(r.ctx, piece)
 	written := span{uint64(at), uint64(at) + uint64(len(data))}

@@ -161,6 +161,24 @@ func TestAReaderInLineIsNotAnsweredByADeposedLeader(t *testing.T) {
 	})
 }
 
+// Any client can name a snapshot that never comes.
+func TestReadersWhoWaitForASnapshotHoldUpNobodyElse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, _ := loneLeader(t)
+		nothing := func(records.Reader) error { return nil }
+		var hostile sync.WaitGroup
+		defer hostile.Wait()
+		for range 6000 {
+			hostile.Go(func() { _, _ = l.readInTurn(t.Context(), 1, 1<<40, nil, nothing) })
+		}
+		synctest.Wait()
+		began := time.Now()
+		if _, err := l.readInTurn(t.Context(), 1, 0, nil, nothing); err != nil || time.Since(began) >= wire.LongPoll/2 {
+			t.Errorf("an honest read gave %v after %v", err, time.Since(began))
+		}
+	})
+}
+
 func TestALaunchOverManyDirectoriesKeepsFewReadersAheadOfACommit(t *testing.T) {
 	known.Bug(t, "launch-stalls-saves", func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {

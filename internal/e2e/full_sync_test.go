@@ -1,0 +1,79 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/lab/known"
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
+)
+
+const cachedWriteBytes = 256 << 10
+
+// duringCachedWrite calls act while a write under O_SYNC waits for room, for about 3 s. The
+// kernel has put its bytes into the pages of the file "mapped", one of which has been stored to.
+func duringCachedWrite(t *testing.T, act func(mount string) error) (mount string) {
+	labtest.NeedFUSE(t)
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, StoreCapacity: 64 << 20})
+	here, there := cluster.MountPath(0), cluster.MountPath(1)
+	check(t, os.WriteFile(here+"/victim", nil, 0o644))
+	check(t, os.WriteFile(here+"/mapped", make([]byte, 1<<20), 0o644))
+	file, err := os.OpenFile(here+"/mapped", os.O_RDWR|os.O_SYNC, 0)
+	check(t, err)
+	defer file.Close()
+	memory, err := unix.Mmap(int(file.Fd()), 0, 1<<20, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	check(t, err)
+	for i := 0; err == nil; i++ {
+		err = os.WriteFile(fmt.Sprint(there, "/filler", i), make([]byte, 1<<20), 0o644)
+	}
+
+	var running sync.WaitGroup
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	running.Go(func() { // While files are being deleted, room is said to be coming.
+		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			_ = errors.Join(os.WriteFile(there+"/scrap", nil, 0o644), os.Remove(there+"/scrap"))
+		}
+	})
+	time.Sleep(2 * time.Second) // The first mount's allowance ends.
+	memory[0] = 1
+	running.Go(func() { _, _ = file.WriteAt(bytes.Repeat([]byte{'w'}, cachedWriteBytes), 0) })
+	time.Sleep(time.Second)
+	err = act(here)
+	running.Wait()
+	check(t, errors.Join(err, unix.Munmap(memory)))
+	return here
+}
+
+// A snapshot first has the mapping written back.
+func TestAWriteBackSavesNoPartOfAWriteThatWaitsForRoom(t *testing.T) {
+	mount := duringCachedWrite(t, func(mount string) error { return os.Mkdir(mount+"/.snap/during", 0o755) })
+	saved, err := os.ReadFile(mount + "/.snap/during/mapped")
+	check(t, err)
+	if found := bytes.Count(saved, []byte{'w'}); found != 0 && found != cachedWriteBytes {
+		t.Errorf("the snapshot has %d of the write's %d bytes", found, cachedWriteBytes)
+	}
+}
+
+func TestACachedWriteThatWaitsForRoomHoldsUpNoDeletion(t *testing.T) {
+	t.Parallel()
+	known.RacyBug(t, "check-full-cluster-holds-up-deleting", func(t *testing.T) {
+		duringCachedWrite(t, func(mount string) error {
+			began := time.Now()
+			err := os.Remove(mount + "/victim")
+			if took := time.Since(began); took > time.Second {
+				t.Errorf("the deletion took %v", took)
+			}
+			return err
+		})
+	})
+}
