@@ -1,6 +1,6 @@
 # On a full cluster, one write to a mapped file held up every change of its mount, deletions included
 
-**State** Fixed.
+**State** Partly fixed.
 
 **Kind** Hangs and crashes.
 
@@ -15,9 +15,15 @@ The reproducer's deletion takes 30 s. It takes none without the `pwrite`, or at 
 
 **Fix** A write lets go of its file while it waits for room (`Write.StepAside`), and afterwards begins again as if its request had only just come. Write-backs pass it, and may take the stores' margins.
 The write itself still waits for up to 90 s while room is said to be coming, and its attempts come on top of that. That is by design.
+A cached write does not let go, since [that tore it](bug-write-back-saves-part-of-a-waiting-write.md). A write-back could leave out its bytes, but would then also leave out the earlier stores that they have covered.
 
 **Test** `TestAWriteThatWaitsForRoomHoldsUpNoDeletion` in `internal/e2e`, which fails without the fix. The first reproducer's deletion now takes no time.
+`TestACachedWriteThatWaitsForRoomHoldsUpNoDeletion` shows what is left, and is expected to fail.
 
 **Cost** None.
 
-**Attack**
+**Known issue** On a full cluster, a write under `O_SYNC` (or `O_RDWR` before Linux 6.6) to a file with a writable mapping can hold up its user's and root's changes on that mount while it waits for room, for 90 s or more. Delete through another mount.
+
+**Attack** A second reader found, and showed on a real mount, that [a write-back saved part of a cached write](bug-write-back-saves-part-of-a-waiting-write.md).
+The rest was only read. The nodes are locked again in the same order and without the client's lock, on every way out, and the basis is taken afresh.
+A truncation never needed these locks, and a write-back could already come between two pieces.

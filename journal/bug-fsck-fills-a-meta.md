@@ -18,4 +18,5 @@ The command itself holds four replica groups at a time, and each copy that it su
 
 **Cost** A shard with a wrong count has its objects and counts read twice. Several wrong counts in one sum hide each other with a chance of about 2^-47; a single one always shows. Of more than 100, each audit lists other ones.
 
-**Attack**
+**Attack** A second reader compared it with the old check, by reading alone, and found nothing. Both passes read one frozen state and hash the same keys, and a name without a count or a count without a name leaves a sum wrong.
+The chance of 2^-47 is for counts that are off by little. Two in one sum that are both off by a great power of two cancel more easily.

@@ -33,4 +33,8 @@ With many more cores the old code may well be faster. No format changes.
 
 **Known issue** If thousands of mounts each read a different directory at the same instant, other nodes' saves on that shard may wait for them. Stagger the start of such a job.
 
-**Attack**
+**Attack** A second reader found nothing, by reading. The barrier still lies inside the call, so a paused leader's late answer is no different from a slow reply, and so is its pin.
+A client counts its term from before it asks, which is before the barrier, and so before a successor's grace begins. Nothing waits during a turn but for the shard's state, the shared turn, or a map that another running reader is filling.
+An inode's turn is always taken before the shared one. No leader was paused to try this.
+A hostile client can lengthen the shared line by crowding many inodes, which need not exist. Each crowded honest read then waits for one read of each of its calls at most. That was not measured.
+The new order also [keeps waiting reads from holding turns](bug-security-reader-locks-everybody-out.md), which was run.

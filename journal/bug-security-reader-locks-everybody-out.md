@@ -1,6 +1,6 @@
 # A read-only client of one subtree shuts every mount out of any directory, the top one included
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Hang, security.
 
@@ -12,9 +12,11 @@
 
 **Cause** internal/shard/reads.go:79 takes one of the inode's 256 turns before anything is checked. Line 35 then waits 2 s, holding the turn, for a snapshot whose number the client has made up. So the line moves at 128 calls a second, and honest lookups, stats and listings stand behind 6,000 others. The inode need not be in the caller's subtree. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Never wait while holding a turn: catch up with the snapshot before `readers.enter`. That made this reproducer pass. The wait for undecided operations at line 104 holds a turn too.
-For the class, check the caller's scope before it queues, and let one account have only a part of any shared line. The stores' `reads` and `fetches` slots are first come, first served as well.
+**Fix** It came with [the lines for a launch](bug-launch-stalls-saves.md). A read waits for its snapshot, its barrier and undecided operations without a turn. Beside the same 6,000 calls, the honest save took 10 ms, in one run.
+The lines are still first come, first served, whatever the caller's scope or account, and so are the stores' `reads` and `fetches` slots. So a flood of reads that do run slows the others down.
 
-**Test** `TestWaitingReadsHoldUpNobodyElse` in `internal/lab/hostile/attacks/waiting_reads_test.go`. It is expected to fail.
+**Test** `TestReadersWhoWaitForASnapshotHoldUpNobodyElse` in `internal/shard`. With the turn taken first, its honest read waits for over three hours of simulated time.
 
-**Known issue** A hostile reader can shut all mounts out of any directory. Revoke its credential.
+**Cost** None of its own.
+
+**Attack** See that of the lines.

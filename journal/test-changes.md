@@ -536,3 +536,9 @@ A second reader found these as strict or stricter, and `TestFullStoresKeepALastC
 ## A seeded bug follows the read that it breaks
 
 `prepared-names-are-read.patch` has one other line of context, since [reads now wait in line](bug-launch-stalls-saves.md). The bug that it plants, and the test that must catch it, are the same.
+
+## Waiting reads are tested in simulated time
+
+The marked `TestWaitingReadsHoldUpNobodyElse` passed once [its bug](bug-security-reader-locks-everybody-out.md) was gone. It judged real time beside 6,000 calls, so it is replaced and not unmarked.
+`TestReadersWhoWaitForASnapshotHoldUpNobodyElse` has as many calls wait for the same snapshot, and allows an honest read 1 s where the save had 30 s. It calls the leader directly, so it leaves out the transport and the mount.
+It fails with the old order. No second reader has checked this yet.

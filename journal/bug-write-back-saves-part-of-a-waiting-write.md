@@ -1,0 +1,19 @@
+# On a full cluster, a snapshot held one page of a write that was waiting for room
+
+**State** Fixed.
+
+**Kind** Wrong answers.
+
+**Seen** By reading [the fix that let write-backs pass such a write](bug-check-full-cluster-holds-up-deleting.md), and then on a real mount. A program stored to a mapping, and then wrote 256 KiB over that place under `O_SYNC`.
+A snapshot during the write's wait had 4,096 of its bytes, in three runs of three. They would also have stayed if the write had ended in ENOSPC.
+
+**Cause** The kernel copies a cached write into its pages before the mount hears of it. The write-back of a page that had been stored to carried those bytes, and the mount took them for stores.
+
+**Fix** Only a direct write lets write-backs pass. A cached one holds them back, as it did before.
+By reading, a write-back can still come in the instant between the kernel's copy and the mount's taking up the request. That is older, and was neither shown nor closed.
+
+**Test** `TestAWriteBackSavesNoPartOfAWriteThatWaitsForRoom` in `internal/e2e`, which fails without the fix.
+
+**Cost** The delay of the other bug is back for cached writes.
+
+**Attack** None yet.
