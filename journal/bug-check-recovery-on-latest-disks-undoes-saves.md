@@ -1,6 +1,6 @@
 # A forced recovery on the latest disks repeats a whole rollback, and takes later saves out of the shot
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Lost data.
 
@@ -10,12 +10,15 @@
 In the simulation, a file that is saved meanwhile is gone from the live shot afterwards. By the code it is then only in the snapshot `before-recovery-ERA-N`. 719a76f does the same.
 
 **Cause** A crew that fails at the end of a rollback has made all its edits, but has not heard the event that ends it. The other crews have, and take saves again for as long as the outage lasts.
-`hasAllOf` (internal/timeline/repeat.go) counts a shard's part as whole only if its trace has `Ended`. So the recovery takes the rollback for torn.
+`hasAllOf` (internal/timeline/repeat.go) counted a shard's part as whole only if the shard had heard that event before its loss. So the recovery took the rollback for torn.
 
-**Fix** None yet. Proposed: let a shard's trace count the edits that it has applied, and the ending event say how many each shard was sent. A shard that has them all is whole, with or without the event.
+**Fix** The ending event says how many edits each shard was sent. A shard hears it at the latest before the new era begins, and marks its trace `whole` if it has applied just so many (`hasWholePart` in internal/shard/recovery.go).
+A rollback has no edits for what is right already, so the shard must also not have gone back to before the undo snapshot. For a clone it must have had some edits. A restore that a recovery gives up carries no counts, and is never whole.
+A shard that cannot hear the end, because its disks are older than the timeline's oldest event, is judged as before.
 
-**Test** `TestARecoveryOnTheLatestDisksKeepsSavesThatFollowedARollback` in `internal/lab/sim/unheard_end_test.go`. It is expected to fail.
+**Test** `TestARecoveryOnTheLatestDisksKeepsSavesThatFollowedARollback` in `internal/lab/sim/unheard_end_test.go`, which fails without the fix.
+The two tests beside it show that a torn rollback is still repeated: one fails without the comparison of the counts, and the other without the look at the undo snapshot.
 
-**Known issue** If one of several crews fails just as a rollback ends, and is then forced to recover, that shot is rolled back again even on the latest disks. `status` names it; copy the later saves from its snapshot `before-recovery-...`.
+**Cost** A few bytes for each shard in the last event of a restore. The messages gain optional fields, and older traces are read and judged as before.
 
 **Attack**
