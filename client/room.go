@@ -118,15 +118,24 @@ func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, f
 			return s, footprint, nil
 		}
 		c.reviewLocked(n) // Another client may want the lease meanwhile.
-		began := time.Now()
+		began, queued := time.Now(), s.credit.asking
+		// A write that has begun can keep leases from others, and must not cost the session a fence (R14).
+		starved := func() bool {
+			waited := min(time.Since(began), 2*wire.LongPoll)
+			began = time.Now()
+			return need == pb.ReserveRequest_BEGUN && (wait.committed || c.stores.Full()) && s.log.Starve(f, waited)
+		}
 		resume := c.stepAsideLocked(w)
 		err = c.seekRoomLocked(ctx, s, need, footprint, &wait)
+		// It takes its turn at once, since a new write would have that while the caller takes its locks again.
+		for err == nil && queued && need == pb.ReserveRequest_BEGUN && !s.ended && !starved() && !c.coversLocked(s, need, footprint) {
+			queued = s.credit.asking
+			err = c.seekRoomLocked(ctx, s, need, footprint, &wait)
+		}
 		if resume(); err != nil {
 			return nil, 0, err
 		}
-		// A write that has begun can keep leases from others, and must not cost the session a fence (R14).
-		scarce := need == pb.ReserveRequest_BEGUN && (wait.committed || c.stores.Full())
-		if scarce && s.log.Starve(f, min(time.Since(began), 2*wire.LongPoll)) {
+		if starved() {
 			return nil, 0, syscall.ENOSPC
 		}
 	}

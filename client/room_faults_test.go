@@ -116,6 +116,14 @@ func TestAWriteThatWaitsForRoomAgainAndAgainCostsNoFence(t *testing.T) {
 }
 
 func TestAWriteThatHasBegunAsksForRoomBeforeThoseThatHaveNot(t *testing.T) {
+	begunWriteAsksFirst(t, nil)
+}
+
+func TestAWriteThatHasBegunKeepsItsTurnWhileItTakesItsLocksAgain(t *testing.T) {
+	begunWriteAsksFirst(t, func() (resume func()) { return func() { time.Sleep(time.Microsecond) } })
+}
+
+func begunWriteAsksFirst(t *testing.T, stepAside func() (resume func())) {
 	cramped(t, 3, 64*mib, func(w *world) {
 		f, others := w.open(w.a, "f", create), make([]*client.File, 40)
 		for i := range others {
@@ -135,7 +143,8 @@ func TestAWriteThatHasBegunAsksForRoomBeforeThoseThatHaveNot(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		w.within(4*time.Second, func() {
 			for index := 1; index < 12; index++ {
-				w.ok(w.piece(f, index))
+				piece := client.Write{Data: noise(1, mib), Offset: int64(index) * mib, More: true, Patience: time.Minute, StepAside: stepAside}
+				w.ok(second(f.Write(w.ctx, piece)))
 				time.Sleep(time.Millisecond)
 			}
 		})

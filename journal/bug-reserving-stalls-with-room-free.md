@@ -21,4 +21,6 @@
 
 **Cost** None measured. Giving back is not confirmed, so a store that misses it keeps the room for 45 s. In (5), a log that is held up for 90 s on end still brings ENOSPC.
 
-**Attack** None yet.
+**Attack** A second reader found nothing. Run in simulation, and not kept as tests: stores were paused for 20 s between the pieces of a write whose lease was wanted, and each piece had to reserve.
+With one of three or two of five paused, no piece waited. With two of three, the write went on as soon as they did. None got ENOSPC, and no session was lost.
+Only read: `hoped`, which decides whether to wait and never grants room, and the giving back. The tests above were run again, but not with the fix taken out.

@@ -17,4 +17,8 @@ with the margins free if one full store had died, or if another write of the mou
 
 **Cost** On a full cluster, whoever wants the file of a long write waits for up to 8 s more. A write that the mount cannot watch returns short after 8 s without room, where it had 15 s for each piece.
 
-**Attack** None yet.
+**Attack** A second reader broke one part: on a mount, a write that had begun [lost its turn to new ones](bug-begun-write-loses-its-turn-for-room.md). That is fixed.
+Run in simulation, and not kept as tests: with one of three full stores paused and the lease wanted, each piece took 0.4 s and was accepted, and no session was lost.
+Also 200 write-backs waited behind six begun writes while all room was refused for 5 s, and all were accepted within 8 s. The kernel's limit of 128 was not tried, since that needs a mount.
+Only read: `awaitTurnLocked` (no lost wake-up was found), and `kept` (what is kept is also asked for, and survives a refusal). A write-back waits for as long as begun writes keep asking, which their lengths bound.
+Also only read: the evening out of a full cluster. Each move lowers the sum of load²/capacity and adds no neighbour, so it neither flaps nor narrows a group. But each round may take half of what is left of the newcomer's margin.
