@@ -21,4 +21,8 @@ The two tests beside it show that a torn rollback is still repeated: one fails w
 
 **Cost** A few bytes for each shard in the last event of a restore. The messages gain optional fields, and older traces are read and judged as before.
 
-**Attack**
+**Attack** A second reader found no way to have a torn rollback or clone taken for whole, but found [another way to the same harm](bug-recovery-end-unheard-repeats-a-rollback.md), when the end of a recovery goes unheard.
+Only read: a new leader works out the same lists, so its counts are the same; a copy of a large file is not counted until its last object; `whole` is in the same state as the edits, so old disks cannot bring back one without the other; a shard without edits; directories that have left the tree.
+Run once each in the simulation, with tests that were not kept: 70 cases of a crew that stops hearing and recovers on its latest disks. They were rollbacks of a tree, of a directory by name, of a removed one and of a file, and clones of two trees and a file, on either of two crews (one is the timeline's), at five points. None was repeated or set aside, and no save was lost.
+In 8 more, disks were copied in the middle of a rollback or a clone, the timeline's leader was killed then, and the crew went back to those disks twice. No half was served under the target's name.
+Not run: a half copied large file, real processes, and the fix's own tests with the fix taken out.

@@ -97,7 +97,8 @@ func (u *update) hasWholePart(job *pb.Restore, edits *pb.EditCounts) bool {
 		return count > 0 // Without any, the shard may have gone back to long before the clone.
 	}
 	// A rollback has no edits for what is right already, so the shard must still have the tree that it began with.
-	return u.totals.Intact == nil || job.Undo.Sequence <= *u.totals.Intact
+	// One that is not lost has it, though during a recovery's repeat Intact still tells of the loss before.
+	return !u.totals.Lost || job.Undo.Sequence <= u.totals.GetIntact()
 }
 
 // trace takes a restore's new stage, before the shard's own record of it changes. One that

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -96,4 +97,70 @@ func TestACrewThatHadNoEditsCanStillLoseItsPartOfARollback(t *testing.T) {
 		must(errors.Join(shot.rollBack(ctx, client.RestoreOptions{}), old.restore(ctx)))
 		expectSetAside(ctx, c, must, "/shot")
 	})
+}
+
+// missTheRecoverysEnd puts the crew of /shot/take back to before a rollback, or into the middle of it. That
+// crew hears of the repeat, and then only so many more times from the timeline. If the recovery ends all the
+// same, a file is saved on another crew. The deaf crew is then forced to recover again, on its latest disks.
+func missTheRecoverysEnd(t *testing.T, midway bool, heard int32) {
+	directed(t, Options{Metas: 9, Shards: 3}, func(ctx context.Context, c *Cluster, must func(error)) {
+		render := c.Connect("render")
+		if midway { // These move the take off the timeline's crew.
+			must(errors.Join(render.FS().Mkdir(ctx, "/a", 0o755), render.FS().Mkdir(ctx, "/b", 0o755)))
+		}
+		shot, err := newSpreadShot(ctx, render, "/shot")
+		must(err)
+		take, err := render.FS().Resolve(ctx, "/shot/take")
+		must(err)
+		crew := int(realm.Ino(take.Ino).Shard()) % 3
+		old, done := c.backUp(crew), make(chan error, 1)
+		var edits, follows atomic.Int32
+		c.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			return simnet.Fate{DropRequest: call.Request.Method == wire.Edits.ID && slices.Contains(Names(old.crew), call.To) && edits.Add(1) > 1}
+		})
+		go func() { done <- shot.rollBack(ctx, client.RestoreOptions{}) }()
+		if time.Sleep(3 * time.Second); midway {
+			old = c.backUp(crew)
+		}
+		c.Net.SetHook(nil)
+		must(<-done)
+
+		var repeating atomic.Bool
+		c.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			repeating.CompareAndSwap(false, call.Request.Method == wire.Edits.ID)
+			deaf := repeating.Load() && call.Request.Method == wire.Follow.ID && slices.Contains(Names(old.crew), call.From)
+			return simnet.Fate{DropRequest: deaf && follows.Add(1) > heard}
+		})
+		must(old.restore(ctx))
+		time.Sleep(10 * time.Second)
+		limited, cancel := context.WithTimeout(ctx, 30*time.Second)
+		defer cancel()
+		status, err := c.status(limited)
+		saved := err == nil && status.Recovery != nil && status.Recovery.Over &&
+			c.Connect("painter").FS().WriteFile(limited, "/shot/later", []byte("later")) == nil
+		t.Log("saved:", saved)
+
+		latest := c.backUp(crew)
+		for _, server := range latest.crew {
+			server.Stop()
+		}
+		c.Net.SetHook(nil)
+		must(latest.restore(ctx))
+		_, err = c.awaitRecovery(ctx)
+		viewer := c.Connect("viewer").FS()
+		must(errors.Join(err, shot.isGood(ctx, viewer)))
+		if saved {
+			must(holds(ctx, viewer, "/shot/later", "later"))
+		}
+	})
+}
+
+func TestARecoveryOnTheLatestDisksKeepsSavesThatFollowedARepeat(t *testing.T) {
+	for heard := range int32(3) {
+		t.Run(fmt.Sprint("heard=", heard), func(t *testing.T) { missTheRecoverysEnd(t, false, heard) })
+	}
+}
+
+func TestACrewThatMissedARecoverysEndDoesNotBringBackTheTornRollback(t *testing.T) {
+	known.RacyBug(t, "recovery-end-unheard-repeats-a-rollback", func(t *testing.T) { missTheRecoverysEnd(t, true, 1) })
 }
