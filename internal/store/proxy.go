@@ -30,11 +30,11 @@ const (
 	// proxyBytes is the memory for a proxy's copies. They are dropped after proxyIdle without a read.
 	proxyBytes = 128 << 20
 	proxyIdle  = time.Minute
-	// maxProxyFetches is apart from maxFetches, so that no write waits behind readers for its base.
+	// maxProxyFetches is for one credential. It is apart from maxBaseFetches, so that no write waits behind readers for its base.
 	maxProxyFetches = 64
 	// proxyFetchLimit is also how long a fetch can delay the store's shutdown.
 	proxyFetchLimit = 5 * time.Second
-	// fetchWork is what a client pays for making its proxy fetch a version, of any size.
+	// fetchWork is what a client pays for making a store look for a version at its peers, of any size.
 	fetchWork = time.Millisecond
 )
 
@@ -66,12 +66,12 @@ func (h *heat) count(id engine.ID, offset uint32) bool {
 // proxy is the copies that a store keeps for the clients that read through it.
 type proxy struct {
 	copies  *cache.Cache[engine.ID, *proxyCopy]
-	fetches slots
+	fetches *turns
 	reads   atomic.Uint64
 }
 
 func newProxy() *proxy {
-	return &proxy{copies: cache.New[engine.ID, *proxyCopy](proxyBytes), fetches: make(slots, maxProxyFetches)}
+	return &proxy{copies: cache.New[engine.ID, *proxyCopy](proxyBytes), fetches: newTurns(maxProxyFetches)}
 }
 
 // proxyCopy is a whole version.
@@ -118,16 +118,18 @@ func (s *store) readAsProxy(ctx context.Context, id engine.ID, r engine.Range, m
 
 // fetchForProxy gets a whole version with its checksums, from this store's own disk if it is there.
 func (s *store) fetchForProxy(ctx context.Context, id engine.ID) (data []byte, sums []uint32, err error) {
-	if err := s.proxy.fetches.take(ctx); err != nil {
+	give, err := s.proxy.fetches.take(ctx)
+	if err != nil {
 		return nil, nil, err
 	}
-	defer s.proxy.fetches.give()
+	defer give()
 	own, err := s.engine.Read(id, engine.Range{Length: realm.ObjectSize})
 	if err == nil {
 		return own.Data, own.Sums, nil
 	}
 	s.noteDamage(id, err)
-	theirs, _, err := s.download(ctx, id, s.peers(id.Group), 0)
+	// It does not hold its turn to wait for a store that is down. The reader can ask that one itself.
+	theirs, _, err := s.download(ctx, &s.callerDownloads, id, slices.DeleteFunc(s.peers(id.Group), (*pb.Store).GetDown), 0)
 	if err != nil {
 		return nil, nil, err
 	}

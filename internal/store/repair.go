@@ -17,8 +17,7 @@ import (
 )
 
 const (
-	// maxFetches bounds the copies in memory, for repair and for bases together.
-	maxFetches    = 24
+	// repairWorkers bounds the copies that each lane has in memory. They wait for no turn that a caller can hold.
 	repairWorkers = 8
 	// repairRound is how often repair looks again at what is most endangered.
 	repairRound = 2 * time.Second
@@ -40,42 +39,26 @@ var (
 	errSourceless = fmt.Errorf("%w, nor has any other store of its group that is up", engine.ErrAbsent)
 )
 
-// obtainBase gets a base that a write needs. It waits a little first, and again
-// if nobody has it, since it may be on its way in another call.
-func (s *store) obtainBase(ctx context.Context, base engine.ID, mapPosition uint64) (err error) {
-	for try, wait := range []time.Duration{10 * time.Millisecond, 50 * time.Millisecond, 300 * time.Millisecond} {
-		if sound, err := s.awaitVersion(ctx, base, wait); sound || err != nil {
-			return err
-		}
-		if try > 0 {
-			_ = s.refresh(ctx, mapPosition) // The old map may do.
-		}
-		if err = s.fetch(ctx, base, effort{thorough: true}); !errors.Is(err, engine.ErrAbsent) {
-			return err
-		}
-	}
-	return err
-}
-
 // effort is how hard a fetch tries.
 type effort struct {
 	thorough bool // It also asks the stores that are down.
 	slow     int  // How many earlier tries have ended with errSlow.
 }
 
-// fetch copies a version from the group. It fails with engine.ErrAbsent if no store gave the version.
+// fetch repairs a version from the group. It fails with engine.ErrAbsent if no store gave the version.
 func (s *store) fetch(ctx context.Context, id engine.ID, try effort) error {
-	if err := s.fetches.take(ctx); err != nil {
-		return err
-	}
-	defer s.fetches.give()
 	peers := s.peers(id.Group)
 	if !try.thorough {
 		peers = slices.DeleteFunc(peers, (*pb.Store).GetDown)
 	}
-	c, lacking, err := s.download(ctx, id, peers, try.slow)
+	return s.copyFrom(ctx, &s.repairDownloads, id, peers, try.slow)
+}
+
+// copyFrom gets a version from some peers, whole or from their damaged copies, and keeps it.
+func (s *store) copyFrom(ctx context.Context, flow *wire.Flow, id engine.ID, peers []*pb.Store, slow int) error {
+	c, lacking, err := s.download(ctx, flow, id, peers, slow)
 	if err != nil && len(lacking) > 0 {
-		c, err = s.salvage(ctx, id, lacking, try.slow, err)
+		c, err = s.salvage(ctx, id, lacking, slow, err)
 	}
 	if err != nil {
 		return err
@@ -121,8 +104,8 @@ func newFetched(id engine.ID, about *pb.ReadReply, data []byte, sums []uint32) *
 
 // download asks one peer after another for a whole version, and does not wait long for
 // a silent one. If it fails, it also returns the peers which said that they have no sound copy.
-func (s *store) download(ctx context.Context, id engine.ID, peers []*pb.Store, slow int) (_ *fetched, lacking []*pb.Store, _ error) {
-	transfer, err := s.downloads.Begin(ctx, realm.ObjectSize)
+func (s *store) download(ctx context.Context, flow *wire.Flow, id engine.ID, peers []*pb.Store, slow int) (_ *fetched, lacking []*pb.Store, _ error) {
+	transfer, err := flow.Begin(ctx, realm.ObjectSize)
 	if err != nil {
 		return nil, nil, err
 	}

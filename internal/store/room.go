@@ -28,6 +28,14 @@ var needs = map[pb.ReserveRequest_Need]engine.Need{
 	pb.ReserveRequest_NEW: engine.NewWrite, pb.ReserveRequest_BEGUN: engine.BegunWrite, pb.ReserveRequest_ACCEPTED: engine.AcceptedWrite,
 }
 
+// payerOf bounds every client, but not those who could stop the cluster anyway.
+func payerOf(ctx context.Context) engine.Payer {
+	if caller := wire.Caller(ctx); wire.Administrators.Admit(caller) != nil {
+		return engine.Payer(caller.Serial)
+	}
+	return engine.Unbounded
+}
+
 func (s *store) reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.ReserveReply, error) {
 	if err := s.guardSession(ctx, request.Session, request.Pass); err != nil {
 		return nil, err
@@ -41,7 +49,7 @@ func (s *store) reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.Re
 	}
 	reply := &pb.ReserveReply{Store: s.id}
 	if request.Bytes <= wire.MaxReservation {
-		wanted := engine.Reservation{Number: request.Number, Bytes: int64(request.Bytes)}
+		wanted := engine.Reservation{Number: request.Number, Bytes: int64(request.Bytes), Payer: payerOf(ctx)}
 		extra, granted := s.engine.Reserve(request.Session, wanted, need, int64(min(request.Extra, wire.MaxReservation-request.Bytes)))
 		reply.Granted, reply.Extra = granted, uint64(extra)
 	}
@@ -57,7 +65,7 @@ func (s *store) prospect(ctx context.Context, request *pb.ProspectRequest) (*pb.
 	if need == engine.AcceptedWrite {
 		return &pb.ProspectReply{Good: s.engine.WouldTake(request.Session, bytes)}, nil
 	}
-	fits := func() bool { return s.engine.CouldReserve(request.Session, need, bytes) }
+	fits := func() bool { return s.engine.CouldReserve(request.Session, payerOf(ctx), need, bytes) }
 	return &pb.ProspectReply{Good: fits() || s.roomIsComing(ctx) || fits()}, nil
 }
 

@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// maxReads bounds the buffers that reads are filling.
+	// maxReads bounds the buffers that one credential's reads are filling.
 	maxReads = 32
+	// maxHeavyWrites bounds one credential's writes that have whole versions in memory, up to 4 MiB for each.
+	maxHeavyWrites = 32
 	// thirdCopyWait is how long a notice waits for a write that is under way. A
 	// commit needs only two copies, so it often overtakes the third.
 	thirdCopyWait = 50 * time.Millisecond
@@ -44,6 +46,15 @@ func (s *store) checkVersion(ctx context.Context, id engine.ID) error {
 	if id.Group == 0 || id.Shard == 0 || id.Session == 0 || id.Number == 0 {
 		return wire.Malformed("there can be no version %+v", id)
 	}
+	if id.Shard <= s.router.Cluster().Shards {
+		return nil
+	}
+	// The timeline is asked in this store's name, and cannot charge the caller.
+	give, err := s.rosterLookups.take(ctx)
+	if err != nil {
+		return err
+	}
+	defer give()
 	return s.router.Find(ctx, realm.Shard(id.Shard))
 }
 
@@ -113,6 +124,9 @@ func (s *store) parseWrite(ctx context.Context, request *pb.WriteRequest, data [
 // write does not ask whether the store is a member of the group. The shard does,
 // with the true map, and what a stranger staged goes once the shard has spoken.
 func (s *store) write(ctx context.Context, request *pb.WriteRequest, data []byte) (*pb.WriteReply, []byte, error) {
+	if err := s.guardWrite(ctx, request); err != nil {
+		return nil, nil, err
+	}
 	if request.Forwarder != 0 && len(data) == 0 {
 		forwarded, err := s.askForwarder(ctx, request)
 		if err != nil {
@@ -122,9 +136,6 @@ func (s *store) write(ctx context.Context, request *pb.WriteRequest, data []byte
 		data = forwarded
 	} else if request.Forwarder != 0 {
 		// The other members check the rest for themselves, and need not wait while this store does.
-		if err := s.guardWrite(ctx, request); err != nil {
-			return nil, nil, err
-		}
 		defer s.transit.offer(idOf(request.Version), data)()
 	}
 	w, err := s.parseWrite(ctx, request, data)
@@ -138,10 +149,10 @@ func (s *store) write(ctx context.Context, request *pb.WriteRequest, data []byte
 	if !trusted {
 		w.ID.Digest = s.key.Digest(request, data)
 	}
-	err = s.stage(w)
+	err = s.stageForCaller(ctx, w)
 	if s.noteDamage(w.Base, err) || errors.Is(err, engine.ErrAbsent) {
 		if err = s.obtainBase(ctx, w.Base, request.MapPosition); err == nil {
-			err = s.stage(w)
+			err = s.stageForCaller(ctx, w)
 		}
 	}
 	if err != nil {
@@ -154,11 +165,8 @@ func (s *store) write(ctx context.Context, request *pb.WriteRequest, data []byte
 	return reply, nil, nil
 }
 
-// admitWrite checks the caller's proofs, that the group exists, and that the session is not fenced.
+// admitWrite checks that the group exists, and that the session is not fenced.
 func (s *store) admitWrite(ctx context.Context, request *pb.WriteRequest) error {
-	if err := s.guardWrite(ctx, request); err != nil {
-		return err
-	}
 	id := idOf(request.Version)
 	if s.ledger.currentMap().Group(id.Group) == nil {
 		if err := s.refresh(ctx, request.MapPosition); err != nil {
@@ -172,6 +180,24 @@ func (s *store) admitWrite(ctx context.Context, request *pb.WriteRequest) error 
 		return wire.Errorf(pb.Failure_FENCED, "session %d is fenced", id.Session)
 	}
 	return nil
+}
+
+// stageForCaller makes a write pay, and wait for a turn, if it takes more than the bytes that it has brought.
+func (s *store) stageForCaller(ctx context.Context, w *engine.Write) error {
+	light := *w
+	light.OnlyIfLight = true
+	if err := s.stage(&light); !errors.Is(err, engine.ErrHeavy) {
+		return err
+	}
+	if err := wire.Charge(ctx, wire.Cost{Bulk: int(w.Length)}); err != nil {
+		return err
+	}
+	give, err := s.heavyWrites.take(ctx)
+	if err != nil {
+		return err
+	}
+	defer give()
+	return s.stage(w)
 }
 
 func (s *store) stage(w *engine.Write) error {
@@ -208,10 +234,11 @@ func (s *store) read(ctx context.Context, request *pb.ReadRequest, _ []byte) (*p
 	if hot && request.Route == pb.ReadRequest_DIRECT_UNLESS_HOT {
 		return &pb.ReadReply{Hot: true}, nil, nil
 	}
-	if err := s.reads.take(ctx); err != nil {
+	give, err := s.reads.take(ctx)
+	if err != nil {
 		return nil, nil, err
 	}
-	defer s.reads.give()
+	defer give()
 	reply, data, err := s.readOwn(id, wanted)
 	if err != nil {
 		return nil, nil, err

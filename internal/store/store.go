@@ -105,14 +105,16 @@ type store struct {
 	keeping  atomic.Bool // It deletes nothing: see era.go.
 	restores uint64      // What restoresFile holds. Only the loop that joins and reports uses it.
 
-	reads     slots
-	fetches   slots
-	downloads wire.Flow
-	kin       kin
-	transit   transit
-	heat      heat
-	proxy     *proxy
-	inquiry   inquiry
+	// What callers wait in line for: see docs/security.md.
+	reads, heavyWrites, baseFetches, rosterLookups *turns
+	// Repair has a flow of its own, so that it never waits for room behind what callers have asked for.
+	repairDownloads, callerDownloads wire.Flow
+
+	kin     kin
+	transit transit
+	heat    heat
+	proxy   *proxy
+	inquiry inquiry
 
 	watchdog    watchdog
 	nonce       uint64      // Tells this incarnation from any other process, even before it has joined.
@@ -121,14 +123,16 @@ type store struct {
 	repaired, damaged, clones, listed, served atomic.Uint64
 	toldFull                                  atomic.Bool
 
-	mu       sync.Mutex
-	arrivals map[engine.ID]*arrival
+	mu        sync.Mutex
+	arrivals  map[engine.ID]*arrival
+	questions map[uint32]*turns // By peer: see bases.go.
 }
 
 func runIncarnation(ctx context.Context, config Config, dir *directory, witness *witness) (err error) {
 	s := &store{
 		log: config.Log, node: wire.NewNode(config.Network), joined: make(chan struct{}),
-		reads: make(slots, maxReads), fetches: make(slots, maxFetches), arrivals: map[engine.ID]*arrival{},
+		reads: newTurns(maxReads), heavyWrites: newTurns(maxHeavyWrites), baseFetches: newTurns(maxBaseFetches), rosterLookups: newTurns(1),
+		arrivals: map[engine.ID]*arrival{}, questions: map[uint32]*turns{},
 		proxy: newProxy(), witness: witness, nonce: rand.Uint64() | 1, inquiry: inquiry{turn: make(slots, 1)},
 	}
 	if s.router, err = discover(ctx, s.node, config, dir.stamp); err != nil {

@@ -39,6 +39,8 @@ var (
 	ErrDamaged = errors.New("this store's copy is damaged")
 	ErrNoSpace = errors.New("this store's disk is full")
 	ErrBusy    = errors.New("too many writes wait for this store's disk")
+	// ErrHeavy answers Write.OnlyIfLight. Nothing has been written.
+	ErrHeavy = errors.New("the write needs a whole version in memory")
 	// ErrStillDamaged is the ErrDamaged of a read that found nothing new.
 	ErrStillDamaged = fmt.Errorf("%w, as was known", ErrDamaged)
 	// ErrIndexDamaged stops the engine. The next Open rebuilds the index.

@@ -25,10 +25,23 @@ const (
 	AcceptedWrite             // It cannot be refused any more.
 )
 
+// Payer is the credential whose share a reservation counts against.
+type Payer uint64
+
+// Unbounded is the Payer of those who are trusted with all the room.
+const Unbounded Payer = 0
+
+// holding is the sum of one payer's reservations.
+type holding struct {
+	count int
+	bytes int64
+}
+
 // Reservation is room that is kept for a session's writes. It does not survive a restart.
 type Reservation struct {
 	Number uint64 // Orders the session's requests.
 	Bytes  int64  // What its writes have yet to use.
+	Payer  Payer
 
 	renewed time.Time
 }
@@ -53,17 +66,50 @@ func (s *space) fits(need Need, bytes, reserved int64) bool {
 	return bytes <= room+s.margin()-segmentSizeFor(s.capacity) // Segments grow ahead of their writes.
 }
 
-func (s *space) setReservation(session uint64, r Reservation) {
-	s.reserved += r.Bytes - s.reservations[session].Bytes
-	if s.reservations == nil {
-		s.reservations = map[uint64]Reservation{}
+// withheld returns the room that a payer must leave unreserved, if other payers have reserved so many bytes.
+// Reserving costs nothing, so one credential could otherwise keep all others out. It is half of what
+// lies beyond one more margin, so that a farm on one credential can still fill a store to the brim.
+func (s *space) withheld(payer Payer, others int64) int64 {
+	if payer == Unbounded {
+		return 0
 	}
+	return max(s.roomBeside(others)-s.margin(), 0) / 2
+}
+
+// closedTo returns the bytes that a session cannot have: the other sessions', and what its payer must leave.
+func (s *space) closedTo(session uint64, payer Payer) int64 {
+	return s.reserved - s.reservations[session].Bytes + s.withheld(payer, s.reserved-s.holdings[payer].bytes)
+}
+
+// mayAdd reports whether the table has a place for a payer, who gets no more of them than it leaves.
+func (s *space) mayAdd(payer Payer) bool {
+	free := maxReservations - len(s.reservations)
+	return free > 0 && (payer == Unbounded || s.holdings[payer].count < free)
+}
+
+func (s *space) setReservation(session uint64, r Reservation) {
+	if s.reservations == nil {
+		s.reservations, s.holdings = map[uint64]Reservation{}, map[Payer]holding{}
+	}
+	s.endReservation(session)
 	s.reservations[session] = r
+	s.count(r.Payer, 1, r.Bytes)
 }
 
 func (s *space) endReservation(session uint64) {
-	s.reserved -= s.reservations[session].Bytes
-	delete(s.reservations, session)
+	if r, found := s.reservations[session]; found {
+		delete(s.reservations, session)
+		s.count(r.Payer, -1, -r.Bytes)
+	}
+}
+
+func (s *space) count(payer Payer, reservations int, bytes int64) {
+	s.reserved += bytes
+	if had := s.holdings[payer]; had.count+reservations == 0 {
+		delete(s.holdings, payer)
+	} else {
+		s.holdings[payer] = holding{count: had.count + reservations, bytes: had.bytes + bytes}
+	}
 }
 
 // Reserve replaces a session's reservation, unless there is no room. It adds as much of the
@@ -73,12 +119,12 @@ func (e *Engine) Reserve(session uint64, wanted Reservation, need Need, extra in
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	had, known := s.reservations[session]
-	if known && wanted.Number <= had.Number || !known && len(s.reservations) >= maxReservations {
+	if known && wanted.Number <= had.Number || !known && !s.mayAdd(wanted.Payer) {
 		return 0, false
 	}
-	others := s.reserved - had.Bytes
-	if granted = need == AcceptedWrite && wanted.Bytes <= had.Bytes || s.fits(need, wanted.Bytes, others); granted {
-		added = min(extra, max(s.roomBeside(others)-wanted.Bytes, 0)/extraOneIn)
+	closed := s.closedTo(session, wanted.Payer)
+	if granted = need == AcceptedWrite && wanted.Bytes <= had.Bytes || s.fits(need, wanted.Bytes, closed); granted {
+		added = min(extra, max(s.roomBeside(closed)-wanted.Bytes, 0)/extraOneIn)
 		wanted.Bytes += added
 	} else {
 		wanted.Bytes, s.refusedAt = had.Bytes, time.Now()
@@ -118,14 +164,14 @@ func (s *space) pressed() bool {
 // CouldReserve reports whether a session may get some room without any garbage being freed. A new write can
 // wait to see how much the others use of theirs. One that has begun cannot: its last piece keeps room
 // reserved until it is over, so two such would wait for each other.
-func (e *Engine) CouldReserve(session uint64, need Need, bytes int64) bool {
+func (e *Engine) CouldReserve(session uint64, payer Payer, need Need, bytes int64) bool {
 	s := &e.space
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if need == NewWrite {
-		return s.fits(need, bytes, -s.promised)
+		return s.fits(need, bytes, s.withheld(payer, -s.promised)-s.promised)
 	}
-	return s.fits(need, bytes, s.reserved-s.reservations[session].Bytes)
+	return s.fits(need, bytes, s.closedTo(session, payer))
 }
 
 // WouldTake reports whether a session's write of some size would be admitted now.

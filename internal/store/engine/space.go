@@ -46,6 +46,7 @@ type space struct {
 
 	reservations map[uint64]Reservation // By session.
 	reserved     int64                  // The sum of their bytes.
+	holdings     map[Payer]holding      // The same sums for each payer that has a reservation.
 	refusedAt    time.Time              // When a session last found no room.
 }
 

@@ -21,6 +21,10 @@ type Write struct {
 	Data    []byte   // The ranges' bytes, one after another.
 	Sums    []uint32 // wire.Checksums of Data.
 	Repair  bool     // It is a copy from another store.
+
+	// OnlyIfLight makes it fail with ErrHeavy if it is a repeat, or has to be written out whole.
+	// Either takes memory and time for the whole version, however little Data there is.
+	OnlyIfLight bool
 }
 
 // needsBase reports whether any byte of the base shows through.
@@ -40,12 +44,7 @@ func (e *Engine) Write(w *Write) (err error) {
 	if !w.Repair {
 		e.lastWrite.Store(time.Now().UnixNano())
 	}
-	// A repeat vouches for the bytes anew, so it has to look at them.
-	_, err = e.Verify(w.ID, &Pass{})
-	if err == nil && !w.Repair {
-		err = e.checkRepeat(w)
-	}
-	if !errors.Is(err, ErrAbsent) && !errors.Is(err, ErrDamaged) {
+	if err := e.checkHeld(w); !errors.Is(err, ErrAbsent) && !errors.Is(err, ErrDamaged) {
 		return err
 	}
 	e.lacking.writes.RLock()
@@ -70,6 +69,23 @@ func (e *Engine) Write(w *Write) (err error) {
 			return err
 		}
 	}
+}
+
+// checkHeld fails with ErrAbsent or ErrDamaged unless the write is a repeat.
+func (e *Engine) checkHeld(w *Write) error {
+	switch sound, err := e.Sound(w.ID); {
+	case err != nil:
+		return err
+	case !sound:
+		return ErrAbsent
+	case w.OnlyIfLight:
+		return ErrHeavy
+	}
+	// A repeat vouches for the bytes anew, so it has to look at them.
+	if _, err := e.Verify(w.ID, &Pass{}); err != nil || w.Repair {
+		return err
+	}
+	return e.checkRepeat(w)
 }
 
 // withLastByte gives a write that brings no bytes one of its own. Compaction keeps a record only for
@@ -124,6 +140,9 @@ func (e *Engine) writeOn(base *layout, w *Write) error {
 	l := &layout{length: w.Length, context: w.Context, extents: overlay(shared, w.Keep, w.Ranges, uint32(len(w.Data)))}
 	data, sums := w.Data, w.Sums
 	if l.wasteful() {
+		if w.OnlyIfLight {
+			return ErrHeavy
+		}
 		var err error
 		if data, err = e.flatten(w); err != nil {
 			return err
