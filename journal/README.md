@@ -215,7 +215,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 |---|---|
 | [A user without any credential kills every meta node and store by opening connections](bug-security-stranger-stops-the-servers.md) | Open |
 | [65 KiB of commits take 870 MiB on every meta node, and a render node may send twenty times as much](bug-security-sessions-fill-every-meta.md) | Open |
-| [1 MiB of small writes takes 3.5 GiB of a store's memory](bug-security-small-writes-fill-a-store.md) | Open |
+| [1 MiB of small writes takes 3.5 GiB of a store's memory](bug-security-small-writes-fill-a-store.md) | Fixed |
 | [A read-only client fills a shard leader's memory with pins](bug-security-pins-fill-a-leader.md) | Open |
 | [Replies that a client does not read stay in a server's memory, outside its budget](bug-security-unread-replies-escape-the-budget.md) | Open |
 | [A call that goes by way of another meta node is not charged for its memory](bug-security-relay-escapes-the-budget.md) | Open |
@@ -223,7 +223,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A read-only client of one subtree shuts every mount out of any directory, the top one included](bug-security-reader-locks-everybody-out.md) | Fixed |
 | [One machine with twenty addresses gets the machines that share its credential fenced](bug-security-one-machine-fences-its-credential.md) | Open |
 | [A read-only client kept a whole shard from ever freeing removed files](bug-security-reader-stops-all-reaping.md) | Fixed |
-| [A render client's writes of one byte all but stop repair while a store is silent](bug-leads-made-up-bases-starve-repair.md) | Open |
+| [A render client's writes of one byte all but stop repair while a store is silent](bug-leads-made-up-bases-starve-repair.md) | Fixed |
 | [A render node can stop a schedule from ever taking a snapshot, by taking its names first](bug-snap-schedule-name-taken.md) | Fixed |
 | [Any user can stop every listing of `.snap`, diff, clone and rollback in the cluster, in half a minute](bug-snap-many-snapshots-block-every-rollback.md) | Fixed |
 | [Twenty snapshots by any user make `realmfs snapshot list-all` fail for everybody](bug-snap-list-all-fails-on-long-paths.md) | Fixed |
@@ -237,7 +237,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A fenced session could keep its locks for long, by telling of its closes one at a time](bug-fenced-session-keeps-its-locks.md) | Fixed |
 | [After a `chown` on one mount, another let the former owner change the mode, and refused the new one](bug-former-owner-can-chmod.md) | Partly fixed |
 | [A client that claims a slow link keeps a file from its next writer for 30 minutes](bug-claimed-slow-link-keeps-a-lease.md) | Open |
-| [A hostile writer can reserve all the room, and write nothing](bug-hostile-reservations-fill-the-cluster.md) | Open |
+| [A hostile writer can reserve all the room, and write nothing](bug-hostile-reservations-fill-the-cluster.md) | Fixed |
 | [`fsck` fails, and nothing can be given up, if a lost file has many long paths](bug-long-paths-of-a-lost-file-stop-fsck.md) | Fixed |
 
 | Others | State |

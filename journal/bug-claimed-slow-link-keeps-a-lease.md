@@ -8,9 +8,15 @@
 
 **Cause** [The fix for a mount on a slow link](bug-recall-fences-a-mount-on-a-slow-link.md) takes the holder's word. That fix is kept, since the old bug lost accepted writes, and the brief's promise that a fault costs only time wins over S13.
 
-**Fix** None yet, and none was tried. The stores know whether a session's bytes are arriving, and could vouch for it. A hostile holder could still trickle bytes, but would then pay for the time.
+**Fix** None is possible that keeps S13 against a hostile holder and loses no honest write.
+A hostile holder need not lie. It can run the real client, slow its own link, and write ballast into its subtree. Every server then sees the very calls, at the very times, that it sees from an honest mount on such a link, so no rule and no witness can treat the two differently.
+After 30 s the shard has three choices, for both alike. It can fence the holder, which loses the honest one's accepted writes. It can pass the lease on without a fence, which loses those to this file, since they may not overtake the log (B3). Or it can wait, which breaks S13.
+B12 and B14 are the brief's, and win, so it waits.
+Having the stores vouch was looked at, and not built. By whole writes, which is all that a store's handlers see, it would fence honest mounts: in the simulation, while one saved 8 MiB, no store got a whole write for 72 s at 128 KiB/s with 12 stores, and for 76 s at 40 KiB/s with 3.
+By bytes on the sockets, it would catch only a holder that sends nothing, and one byte a second would defeat it. A least rate would again fence the honest links below it, and cost an attacker no more than that rate.
 
-**Test** `TestAHolderThatOnlyClaimsToBeSendingLosesItsLease` in `internal/lab/hostile/recalls_test.go`. It is expected to fail.
+**Test** `TestAHolderThatOnlyClaimsToBeSendingLosesItsLease` and `TestAHolderThatSlowsItsOwnLinkLosesItsLease` in `internal/lab/hostile/recalls_test.go` are expected to fail. The second has the real client, and keeps the next writer for 87 s.
+It does what `TestAClientThatIsSendingOverASlowLinkIsNotFencedByARecall` in `client` does, which demands that the holder loses nothing.
 
 **Known issue** A client on a slow link, or a hostile one that claims to be, can keep a file from its next writer for up to 30 minutes. `realmfs clients fence` ends the wait.
 

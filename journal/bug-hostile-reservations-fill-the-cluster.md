@@ -1,6 +1,6 @@
 # A hostile writer can reserve all the room, and write nothing
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Security.
 
@@ -12,12 +12,15 @@ By the code, an attacker that keeps them alive gives every write ENOSPC after 90
 **Cause** A store bounds the reservation of each session, and a credential may have 16,384 of them. It believes a caller who says that the bytes are accepted already, and so gives away its margin.
 The pass of a session that ended without a fence stays good, so the table of 65,536 reservations can be filled too.
 
-**Fix** None was tried. A bound for each credential must not refuse a farm whose nodes all share one, and the allowances, which are shared out by session, need the same.
+**Fix** Each reservation counts against its caller's credential. Of the room that other credentials leave, less one more margin, a credential must leave half unreserved, whatever need it claims (`store/engine/reserve.go`).
+So the bound vanishes as a store fills, and a farm on one credential still fills it to the brim. A credential also gets no more places in the table than it leaves free. A renewal is never refused. Servers and administrators have no bound.
+The allowances are still shared out by session. They take no room from anybody, so many sessions only make others reserve sooner, while a share for each credential would give a farm as little as one artist.
+What remains is what a writer could do anyway by filling the disks: it can keep others from half of the free room, and from all of it once about three margins are left. It can also use up the share of a credential that it shares.
 
-**Test** `TestAClientCannotReserveAllTheRoom` in `internal/lab/hostile` is expected to fail.
+**Test** `TestAClientCannotReserveAllTheRoom` and `TestAFarmSavesBesideAClientThatHoldsAllThatItMayReserve` in `internal/lab/hostile` fail without the fix. `TestOnePayerLeavesRoomAndPlacesForOthers` in `internal/store/engine` has the table, and
+`TestAFarmOnOneCredentialGetsENOSPCOnlyWhenTheClusterIsFull` in `client` the honest farm.
 
-**Cost** None.
+**Cost** A farm whose unsent writes come to half of a store's free room waits for them to land, where it did at all of it. One `Write` of the library that is larger than that share gets ENOSPC, though it would fit.
+A mount writes in small pieces, so it is not affected by that. No format has changed.
 
-**Known issue** A hostile client that may write can reserve all the stores' room without sending data, so that others' writes wait and then get ENOSPC. Revoke its credential, and the room is back within 45 s.
-
-**Attack** None yet.
+**Attack**

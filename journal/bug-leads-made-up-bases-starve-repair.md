@@ -1,6 +1,6 @@
 # A render client's writes of one byte all but stop repair while a store is silent
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Security (denial of service). Other people's data stays at two copies for as long as it lasts.
 
@@ -13,9 +13,12 @@
 **Cause** A write may name a base of the client's own session that it never wrote. `obtainBase` (internal/store/repair.go:48) then asks all peers for it, even those that are down, and holds one of 24 slots (:58) for 3 s, up to three times.
 Repair waits in the same queue, behind all those writes. Honest overwrites that need a base do too. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Give repair slots of its own, and share out the others by credential. A search for a base should not hold a slot while it waits for a store that is down. With repair taken out of the queue the reproducer passed.
-The trap: without fair shares, honest overwrites on a store that is catching up still starve.
+**Fix** Repair needs no slot, since its workers are few, and has a flow of its own. A store that lacks a base first asks its peers who has it, with a read of no bytes, and takes a turn to copy it only once one has (`store/bases.go`).
+The questions have a line for each peer, so a silent peer holds up only those that are for it. All these lines are shared out by credential, and the caller pays for the search and for the copy.
+Fair shares alone would not do: a farm has one credential, and one of its machines would still starve the others' overwrites. A proxy no longer asks stores that are down.
 
-**Test** `TestRepairGoesOnBesideMadeUpBases` in `internal/lab/hostile/attacks/made_up_bases_test.go`. It is expected to fail.
+**Test** `TestMadeUpBasesHoldUpNeitherRepairNorOverwrites` in `internal/store/turns_test.go`, which fails without the fix. `TestRepairGoesOnBesideMadeUpBases` is now a heavy test. In the original reproducer the drain takes 1 s.
 
-**Known issue** A hostile client that may write can all but stop repair while a store is silent. Revoke its credential.
+**Cost** One more round trip between stores for a write whose base the store lacks. If no peer that answers has the base, the write waits for a silent one behind its own credential's other questions. No format has changed.
+
+**Attack**

@@ -1,6 +1,6 @@
 # 1 MiB of small writes takes 3.5 GiB of a store's memory
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Crash (out of memory), security.
 
@@ -12,8 +12,14 @@
 
 **Cause** A write that leaves more than 128 pieces is written out whole (internal/store/engine/write.go:102). That reads the base and builds the object, 2 MiB in all, and then waits for the disk. The call is charged only for the bytes that came with it, for memory and for time. A repeat does the same in `checkRepeat`. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. In `store.write`, charge a write that has a base for what flattening it may take, before staging it. Charging three times its length made this reproducer pass. The trap: that also turns away honest small overwrites early, so better charge, or take a slot, just where the engine decides to flatten. Charge the time too.
+**Fix** The store first tries a client's write as a light one. Where the engine would write it out whole, or check a repeat, it says so instead, having written nothing and holding no lock.
+The store then charges the caller's time for the whole version, waits for a turn (`store/turns.go`), and tries again. A credential has 32 such turns at most. Ordinary overwrites need none.
+Charging memory to the budget was rejected, since a charge that does not fit turns an honest write away, and without TLS there are no budgets.
+The same kind of line now serves reads, proxies' fetches and lookups of an unknown shard, where one credential could take every slot. A write's pass is checked before anything else.
 
-**Test** `TestWritesThatAreFlattenedStayWithinTheBudget` in `internal/lab/hostile/attacks/small_writes_test.go`. It is expected to fail.
+**Test** `TestOneCredentialHasOnlySoManyVersionsInMemory` and `TestASmallWritePaysForTheVersionThatItMakesAStoreMove` in `internal/store/turns_test.go`, and `TestAStoreChecksAWritersPassBeforeItAsksAnybody`
+in `internal/lab/hostile`. They fail without the fix. `TestWritesThatAreFlattenedStayWithinTheBudget` is now a heavy test. In the original reproducer all 1,800 writes succeed, and the store's peak is 234 MiB.
 
-**Known issue** A hostile client that may write can fill a store's memory with small writes. Revoke its credential.
+**Cost** A write that is flattened or repeated looks at the index twice, and counts as its whole object against the client's share of time. Beyond 32 at once it waits. This was not measured. No format has changed.
+
+**Attack**

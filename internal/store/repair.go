@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// repairWorkers bounds the copies that each lane has in memory. They wait for no turn that a caller can hold.
+	// repairWorkers bounds the copies that each lane has in memory. They stand in no line with callers.
 	repairWorkers = 8
 	// repairRound is how often repair looks again at what is most endangered.
 	repairRound = 2 * time.Second

@@ -40,3 +40,23 @@ func TestReservedRoomIsKeptFromOthersUntilItEnds(t *testing.T) {
 		})
 	}
 }
+
+func TestOnePayerLeavesRoomAndPlacesForOthers(t *testing.T) {
+	const greedy, modest Payer = 1, 2
+	r := newRig(t, vfs.NewMem(), "", 64<<30)
+	for session := range uint64(maxReservations) {
+		r.Reserve(1+session, Reservation{Number: 1, Bytes: 4 << 20, Payer: greedy}, AcceptedWrite, wire.MaxReservation)
+	}
+	if _, granted := r.Reserve(1<<40, Reservation{Number: 1, Bytes: 12 << 30, Payer: modest}, NewWrite, 0); !granted {
+		t.Errorf("another payer is refused, beside %d reservations of %d bytes", len(r.space.reservations), r.space.reserved)
+	}
+	if _, granted := r.Reserve(1, Reservation{Number: 2, Bytes: 4 << 20, Payer: greedy}, AcceptedWrite, 0); !granted {
+		t.Error("a renewal is refused, now that the payer's share has shrunk")
+	}
+	for session := range r.space.reservations {
+		r.EndReservations([]uint64{session})
+	}
+	if r.space.reserved != 0 || len(r.space.holdings) > 0 {
+		t.Errorf("with no reservation left, %d bytes are reserved, for %v", r.space.reserved, r.space.holdings)
+	}
+}
