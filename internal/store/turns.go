@@ -74,7 +74,7 @@ func (t *turns) take(ctx context.Context) (give func(), err error) {
 
 // grant needs mu held.
 func (t *turns) grant() {
-	for {
+	for t.free > 0 {
 		var next *claimant
 		for _, c := range t.takers {
 			if c.waiting.Len() > 0 && c.held < t.free && (next == nil || c.goesBefore(next)) {
