@@ -213,7 +213,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 
 | Security | State |
 |---|---|
-| [A user without any credential kills every meta node and store by opening connections](bug-security-stranger-stops-the-servers.md) | Open |
+| [A user without any credential kills every meta node and store by opening connections](bug-security-stranger-stops-the-servers.md) | Fixed |
 | [65 KiB of commits take 870 MiB on every meta node, and a render node may send twenty times as much](bug-security-sessions-fill-every-meta.md) | Open |
 | [1 MiB of small writes takes 3.5 GiB of a store's memory](bug-security-small-writes-fill-a-store.md) | Open |
 | [A read-only client fills a shard leader's memory with pins](bug-security-pins-fill-a-leader.md) | Open |

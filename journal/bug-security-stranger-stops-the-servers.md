@@ -1,20 +1,26 @@
 # A user without any credential kills every meta node and store by opening connections
 
-**State** Open.
+**State** Fixed.
 
-**Kind** Crash, security.
+**Kind** Security.
 
-**Promise** With TLS only holders of credentials can do anything. docs/security.md admits that "nothing limits the connections of a stranger", but not that servers die of it. Its advice, a firewall, does not keep out the ordinary users of render nodes.
+**Seen** With TLS, and 2,048 descriptors for each server, an ordinary user kept 2,200 silent connections open to each. All three metas and all three stores
+exited within a minute, with "too many open files". The data was sound after a restart.
 
-**Needs** To reach the ports, and as many connections as a server has descriptors. The reproducer gives the servers 2,048. The systemd units give them 1,048,576, which takes some twenty to forty addresses, unless memory runs out first. A server that is started in another way has its shell's hard limit.
+**Cause** A server accepted without any limit, and kept a silent connection for 30 s. Sockets took the descriptors that Pebble needs, and a failed open counts as a failed disk.
+The `--http` listeners did the same, and the budget of 131,072 client connections took no notice of the process's limit.
 
-**Seen** In every run all three metas and all three stores exited within a minute, with "too many open files", and saves stopped at once. The data was sound after a restart.
+**Fix** Whatever a caller can hold before it has an account is now [bounded](../docs/security.md#strangers).
+- Its connection is in a lobby (`internal/wire/lobby`). A full lobby closes the oldest connection of the address that has the most. To stop accepting would let a stranger keep everybody out.
+- TLS would have buffered 256 KiB of certificates for each. A handshake may now have 48 KiB, which fits the largest credential.
+- Handshakes compute on half of the processors, and none has its turn while it waits for its caller. The listener queues behind them before it accepts.
+  Otherwise an honest farm that calls all at once would fill the lobby faster than it empties, and no handshake might last long enough to finish.
+- Clients' connections get half of the descriptors at most.
 
-**Cause** internal/wire/transport/server.go:62 accepts without any limit, and keeps a silent connection for 30 s. Sockets then take the descriptors that Pebble needs, and a failed open counts as a failed disk. (Line numbers are those of 34e1abb.)
+A flood of handshakes still competes with other new connections in the kernel's queue. Callers that are connected go on.
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Bound the connections that have not finished their handshake, for each address and in all, by a share of RLIMIT_NOFILE. When it is full, close the oldest. A limit of a quarter, with that eviction, made this reproducer pass.
-The trap is to stop accepting when full, which lets the stranger keep honest nodes out. The budget of 131,072 client connections should fit the descriptor limit too, and so should the `--http` listeners.
+**Test** `TestStrangersPushOutOnlyEachOther` and the three after it in `internal/wire/transport`, `TestStrangersCannotTakeANodesDescriptors` in `internal/monitor`,
+and `TestTheOldestOfTheLargestPartyGivesWay`. The original reproducer is `internal/e2e/reproducers/testdata/fixed/security-stranger-stops-the-servers/run`.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/security-stranger-stops-the-servers/run`. It is expected to fail.
-
-**Known issue** Anybody who reaches the ports can crash the servers with connections. Limit connections for each address in a firewall.
+**Cost** One credential may have a quarter of a server's descriptors, so a farm on one credential needs a limit of four times its connections. The systemd units give 1,048,576.
+A burst of handshakes has half of the processors, where it had all.

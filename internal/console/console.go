@@ -23,6 +23,7 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/lobby"
 )
 
 const (
@@ -87,6 +88,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	c.link.turn, c.health.turn = make(chan struct{}, 1), make(chan struct{}, 1)
 	server := &http.Server{
 		Handler: c.routes(), ReadHeaderTimeout: askLimit, IdleTimeout: time.Minute,
+		MaxHeaderBytes: 64 << 10, ConnState: lobby.ForHTTP(),
 		BaseContext: func(net.Listener) context.Context { return ctx },
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()

@@ -1,10 +1,14 @@
 package monitor
 
 import (
+	"io"
+	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/realmfs/realmfs/client"
 )
@@ -29,5 +33,43 @@ func TestAMountThatWaitsForItsCluster(t *testing.T) {
 		if handler.ServeHTTP(response, request); response.Code != c.code || !strings.Contains(response.Body.String(), c.saying) {
 			t.Errorf("%+v: %d, %s", c, response.Code, response.Body)
 		}
+	}
+}
+
+// announced passes on the address that Serve logs.
+type announced chan string
+
+func (a announced) Write(line []byte) (int, error) {
+	if _, address, ok := strings.Cut(string(line), "url=http://"); ok {
+		a <- strings.TrimSpace(address)
+	}
+	return len(line), nil
+}
+
+func TestStrangersCannotTakeANodesDescriptors(t *testing.T) {
+	log := make(announced, 1)
+	stop, err := Serve("127.0.0.1:0", "1.2", Mount(func() *client.Client { return nil }), slog.New(slog.NewTextHandler(log, nil)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stop()
+	address := <-log
+	var crowd []net.Conn
+	for range 300 {
+		conn, err := net.Dial("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		crowd = append(crowd, conn)
+	}
+	response, err := http.Get("http://" + address + "/healthz")
+	if err != nil {
+		t.Fatal(err)
+	}
+	response.Body.Close()
+	_ = crowd[0].SetReadDeadline(time.Now().Add(5 * time.Second))
+	if _, err := crowd[0].Read([]byte{0}); err != io.EOF {
+		t.Errorf("the first of %d strangers still has its connection: %v", len(crowd), err)
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/lobby"
 )
 
 const (
@@ -29,6 +30,8 @@ type server struct {
 	trust   *trust // Nil without TLS.
 	running sync.WaitGroup
 	budget  budget
+	lobby   lobby.Lobby
+	desks   desks
 
 	mu    sync.Mutex
 	spare []chan func() // One for each worker that waits.
@@ -62,9 +65,12 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 		n.Served.Add(request.Method)
 		return handler(ctx, request)
 	}}
+	s.desks = newDesks()
+	s.shareDescriptors(lobby.Descriptors())
 	s.running.Go(func() {
-		for backoff := (wire.Backoff{}); ; {
+		for backoff := (wire.Backoff{}); ; s.desks.queue() {
 			if socket, err := listener.Accept(); err == nil {
+				s.lobby.Enter(socket)
 				s.running.Go(func() { s.serve(socket) })
 			} else if backoff.Wait(ctx) != nil { // Being out of descriptors passes.
 				return
@@ -87,7 +93,7 @@ type caller struct {
 
 func (s *server) serve(socket net.Conn) {
 	ctx, end := context.WithCancelCause(s.ctx)
-	context.AfterFunc(ctx, func() { socket.Close() })
+	context.AfterFunc(ctx, func() { socket.Close(); s.lobby.Leave(socket) })
 	defer end(nil)
 	conn, holder, err := s.accept(ctx, end, socket)
 	if err != nil {
@@ -100,6 +106,7 @@ func (s *server) serve(socket net.Conn) {
 		return
 	}
 	defer account.close()
+	s.lobby.Leave(socket)
 	c := &caller{conn: conn, ctx: wire.WithCaller(ctx, holder), account: account, calls: map[uint64]context.CancelFunc{}}
 	defer c.close()
 	defer end(nil)
@@ -119,7 +126,7 @@ func (s *server) serve(socket net.Conn) {
 // accept finds out who is calling.
 func (s *server) accept(ctx context.Context, end context.CancelCauseFunc, socket net.Conn) (*conn, credential.Holder, error) {
 	if s.trust != nil {
-		return s.trust.accept(ctx, end, socket)
+		return s.trust.accept(ctx, end, socket, s.desks)
 	}
 	c := newConn(socket)
 	return c, credential.Anyone(), readGreeting(c.reader, 0)

@@ -102,8 +102,13 @@ func (t *trust) dial(ctx context.Context, end context.CancelCauseFunc, establish
 }
 
 // accept makes the serving end of a connection, and tells the caller the verdict.
-func (t *trust) accept(ctx context.Context, end context.CancelCauseFunc, established net.Conn) (*conn, credential.Holder, error) {
-	c, err := handshake(established, func(beneath net.Conn) *tls.Conn { return tls.Server(beneath, t.config()) })
+func (t *trust) accept(ctx context.Context, end context.CancelCauseFunc, established net.Conn, desks desks) (*conn, credential.Holder, error) {
+	caller := &stranger{desks: desks}
+	c, err := handshake(established, func(beneath net.Conn) *tls.Conn {
+		caller.Conn = beneath
+		return tls.Server(caller, t.config())
+	})
+	caller.finish()
 	if err != nil {
 		return nil, credential.Holder{}, err
 	}
