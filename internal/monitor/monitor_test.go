@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -69,7 +70,7 @@ func TestStrangersCannotTakeANodesDescriptors(t *testing.T) {
 	}
 	response.Body.Close()
 	_ = crowd[0].SetReadDeadline(time.Now().Add(5 * time.Second))
-	if _, err := crowd[0].Read([]byte{0}); err != io.EOF {
+	if _, err := crowd[0].Read([]byte{0}); !errors.Is(err, io.EOF) {
 		t.Errorf("the first of %d strangers still has its connection: %v", len(crowd), err)
 	}
 }

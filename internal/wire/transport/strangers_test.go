@@ -70,7 +70,7 @@ func TestStrangersPushOutOnlyEachOther(t *testing.T) {
 	}
 	for i, conn := range crowd[:len(crowd)/2] {
 		_ = conn.SetReadDeadline(time.Now().Add(handshakeLimit / 2))
-		if _, err := conn.Read([]byte{0}); err != io.EOF {
+		if _, err := conn.Read([]byte{0}); !errors.Is(err, io.EOF) {
 			t.Fatalf("stranger %d of %d still has its connection: %v", i, len(crowd), err)
 		}
 	}
