@@ -36,3 +36,10 @@ func TestAFarmOnOneCredentialGetsENOSPCOnlyWhenTheClusterIsFull(t *testing.T) {
 		}
 	})
 }
+
+func TestAClientsLongWriteMayTakeAllTheRoomThatIsLeft(t *testing.T) {
+	cramped(t, 3, 32*mib, func(w *world) {
+		w.Net.SetHolder("render", credential.Holder{Name: "farm", Serial: 7, Role: credential.Render})
+		w.save(w.Connect("render"), "cache", noise(1, 22*mib))
+	})
+}

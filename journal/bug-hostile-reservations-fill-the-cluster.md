@@ -20,7 +20,9 @@ What remains is what a writer could do anyway by filling the disks: it can keep 
 **Test** `TestAClientCannotReserveAllTheRoom` and `TestAFarmSavesBesideAClientThatHoldsAllThatItMayReserve` in `internal/lab/hostile` fail without the fix. `TestOnePayerLeavesRoomAndPlacesForOthers` in `internal/store/engine` has the table, and
 `TestAFarmOnOneCredentialGetsENOSPCOnlyWhenTheClusterIsFull` in `client` the honest farm.
 
-**Cost** A farm whose unsent writes come to half of a store's free room waits for them to land, where it did at all of it. One `Write` of the library that is larger than that share gets ENOSPC, though it would fit.
-A mount writes in small pieces, so it is not affected by that. No format has changed.
+**Cost** A farm whose unsent writes come to half of a store's free room waits for them to land, where it did at all of it. No format has changed.
 
-**Attack**
+**Attack** A second reader ran ten farms in simulation, with and without the bound: 6 to 36 nodes on one or two credentials, with writes of several pieces, on links down to 128 KiB/s, saving more than one share.
+None got ENOSPC or a short count, or lost a write. The worst took 96 s where it had taken 64. By the code, a write still gets ENOSPC if its farm's share stays used up for 90 s, where that took all the room before.
+One long write did get [a wrong ENOSPC](bug-long-write-exceeds-its-share.md), which is fixed. No bound applies now below 2 GiB of room, so the test in `client` no longer meets it.
+Hostile credentials halve the room in turn: eight reserved all of 512 GiB. docs/security.md says so.

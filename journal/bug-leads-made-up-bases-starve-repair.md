@@ -21,4 +21,5 @@ Fair shares alone would not do: a farm has one credential, and one of its machin
 
 **Cost** One more round trip between stores for a write whose base the store lacks. If no peer that answers has the base, the write waits for a silent one behind its own credential's other questions. No format has changed.
 
-**Attack**
+**Attack** A second reader found nothing. A read of no bytes also finds a damaged copy, so a base is still put together from several, and stores that are down are still asked.
+With real bases at a peer that answers questions and sends no data, one credential held 24 turns, another went on, and nobody was refused (`TestFetchesFromASlowPeerHoldUpNoOtherCredential`). Machines that share the flood's credential do wait behind it.

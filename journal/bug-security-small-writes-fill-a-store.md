@@ -22,4 +22,6 @@ in `internal/lab/hostile`. They fail without the fix. `TestWritesThatAreFlattene
 
 **Cost** A write that is flattened or repeated looks at the index twice, and counts as its whole object against the client's share of time. Beyond 32 at once it waits. This was not measured. No format has changed.
 
-**Attack**
+**Attack** A second reader found nothing, by reading. A heavy write or a read holds its turn only for the store's own disk, so turns cannot wait for each other between stores, and a credential that holds none is served in order.
+A repeat is still verified and compared, and a damaged copy is still written anew. A proxy that fails only sends its reader to the group.
+`TestFetchesFromASlowPeerHoldUpNoOtherCredential` and `TestOneCredentialAsksAboutOneUnknownShardAtATime` flood the lines that had no test. The cost for an honest writer of scattered patches was not measured.

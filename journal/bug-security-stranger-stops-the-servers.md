@@ -24,3 +24,7 @@ and `TestTheOldestOfTheLargestPartyGivesWay`. The original reproducer is `intern
 
 **Cost** One credential may have a quarter of a server's descriptors, so a farm on one credential needs a limit of four times its connections. The systemd units give 1,048,576.
 A burst of handshakes has half of the processors, where it had all.
+
+**Attack** A second reader ran a listener in a process of its own, with two processors. 200 honest callers got in within 1 s beside 1,500 loops of silent connections, of real ClientHellos, or of a credential holder's handshakes, and the server used at most 322 of its 2,048 descriptors.
+Beside 1,500 strangers that trickled bytes they took 10 s. An honest burst of 15,000 got into a lobby of 4,096 in 8 s, but [slow callers kept each other out](bug-slow-crowd-never-gets-in.md), which is fixed.
+A client beyond its share of the descriptors was turned away without a word. The server now logs a warning, and docs/operations.md gives the limit to plan for. The console has a test, `TestStrangersCannotTakeTheConsolesDescriptors`.

@@ -546,4 +546,4 @@ It fails with the old order. A second reader finds it stricter about the cause, 
 ## Attacks on a store have lost their marks
 
 `TestWritesThatAreFlattenedStayWithinTheBudget` and `TestRepairGoesOnBesideMadeUpBases` now have the build tag `heavy`, with the same loads and limits. The second fails, where it skipped, if the drain fails.
-`TestAClientCannotReserveAllTheRoom` is unchanged but for its mark.
+`TestAClientCannotReserveAllTheRoom` is unchanged but for its mark. A second reader finds all three as strict as before.

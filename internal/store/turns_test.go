@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
@@ -216,4 +217,94 @@ func TestMadeUpBasesHoldUpNeitherRepairNorOverwrites(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The peer answers questions at once, and never sends the data that the flood is after.
+func TestFetchesFromASlowPeerHoldUpNoOtherCredential(t *testing.T) {
+	for name, line := range map[string]struct {
+		most int64
+		call func(*rig, *pb.Version) func(context.Context, *wire.Node) error
+	}{
+		"bases": {maxBaseFetches, func(r *rig, version *pb.Version) func(context.Context, *wire.Node) error {
+			w := r.prepare(version, 10)
+			return func(ctx context.Context, from *wire.Node) error {
+				_, _, err := wire.Write.CallBulk(ctx, from, address(2), w.WriteRequest, [][]byte{w.bulk})
+				return err
+			}
+		}},
+		"a proxy's": {maxProxyFetches, func(_ *rig, version *pb.Version) func(context.Context, *wire.Node) error {
+			return func(ctx context.Context, from *wire.Node) error {
+				_, err := wire.Read.Call(ctx, from, address(2), &pb.ReadRequest{Version: version, Length: 1, Route: pb.ReadRequest_PROXY})
+				return err
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inRig(t, func(r *rig) {
+				honest, slow := r.write(r.prepare(nil, 100), 3), []*pb.Version{}
+				for range 3 * line.most {
+					slow = append(slow, r.write(r.prepare(nil, 100), 1))
+				}
+				var held atomic.Int64
+				gate := make(chan struct{})
+				r.net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
+					var read pb.ReadRequest
+					if call.To == address(1) && call.Request.Method == wire.Read.ID && proto.Unmarshal(call.Request.Message, &read) == nil && read.Length > 0 {
+						held.Add(1)
+						fate.HoldReply = gate
+					}
+					return fate
+				})
+				var flood sync.WaitGroup
+				for _, version := range slow {
+					call := line.call(r, version)
+					flood.Go(func() {
+						if err := call(r.t.Context(), r.client); err != nil {
+							r.t.Errorf("a call that had to wait was refused: %v", err)
+						}
+					})
+				}
+				if time.Sleep(time.Second); held.Load() != line.most {
+					r.t.Errorf("one credential has %d fetches under way, not %d", held.Load(), line.most)
+				}
+				ctx, cancel := context.WithTimeout(r.t.Context(), time.Second)
+				defer cancel()
+				if err := line.call(r, honest)(ctx, r.other()); err != nil {
+					r.t.Errorf("another credential's call: %v", err)
+				}
+				close(gate)
+				flood.Wait()
+			})
+		})
+	}
+}
+
+func TestOneCredentialAsksAboutOneUnknownShardAtATime(t *testing.T) {
+	inRig(t, func(r *rig) {
+		var asked atomic.Int64
+		gate := make(chan struct{})
+		r.net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
+			if call.From == address(1) && call.Request.Method == wire.Roster.ID {
+				asked.Add(1)
+				fate.HoldReply = gate
+			}
+			return fate
+		})
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		defer close(gate)
+		ctx, cancel := context.WithCancel(r.t.Context())
+		defer cancel()
+		for _, from := range []*wire.Node{r.client, r.other()} {
+			for range 100 {
+				flood.Go(func() {
+					_, _ = wire.Read.Call(ctx, from, address(1), &pb.ReadRequest{Version: &pb.Version{Group: 1, Shard: 60, Session: session, Number: 1}})
+				})
+			}
+		}
+		if time.Sleep(10 * time.Millisecond); asked.Load() != 2 {
+			r.t.Errorf("two credentials have made the store ask %d times at once", asked.Load())
+		}
+		r.write(r.prepare(nil, 10), 1) // Its shard is known.
+	})
 }

@@ -13,6 +13,8 @@ const (
 	pressedFor = 5 * time.Second
 	// A session gets one part in extraOneIn of the free room, at most, beyond what it needs.
 	extraOneIn = 8
+	// leastShare has room for the longest write, which is reserved in one piece.
+	leastShare = 2 << 30
 )
 
 // Need says what a reservation is for, and so how much of the margin it may take.
@@ -68,12 +70,14 @@ func (s *space) fits(need Need, bytes, reserved int64) bool {
 
 // withheld returns the room that a payer must leave unreserved, if other payers have reserved so many bytes.
 // Reserving costs nothing, so one credential could otherwise keep all others out. It is half of what
-// lies beyond one more margin, so that a farm on one credential can still fill a store to the brim.
+// lies beyond one more margin, so that a farm on one credential can still fill a store to the brim,
+// and it always leaves the payer leastShare, so that no write is refused for its length alone.
 func (s *space) withheld(payer Payer, others int64) int64 {
 	if payer == Unbounded {
 		return 0
 	}
-	return max(s.roomBeside(others)-s.margin(), 0) / 2
+	room := s.roomBeside(others)
+	return max(min((room-s.margin())/2, room-leastShare), 0)
 }
 
 // closedTo returns the bytes that a session cannot have: the other sessions', and what its payer must leave.

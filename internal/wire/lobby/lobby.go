@@ -12,6 +12,16 @@ import (
 	"net/netip"
 	"sync"
 	"syscall"
+	"time"
+)
+
+const (
+	// machineLinks is more connections than an honest machine opens to one server at a time.
+	machineLinks = 8
+	// turnover is how long it takes at least to turn out a whole lobby of such machines.
+	turnover = time.Second
+	// catchUp lets a listener make up for pauses that the scheduler has made too long.
+	catchUp = 10 * time.Millisecond
 )
 
 // Descriptors returns how many files this process may have open. Connections must
@@ -31,6 +41,7 @@ type Lobby struct {
 	places   map[net.Conn]*list.Element
 	parties  map[netip.Addr]*party
 	largest  ranking
+	rested   time.Time // When the listener's latest pause ends.
 }
 
 // party is the guests from one address, the oldest first.
@@ -49,13 +60,18 @@ type guest struct {
 func (p *party) oldest() guest { return p.guests.Front().Value.(guest) }
 
 // Enter adds a connection. If another has to give way, that one is closed before Enter returns.
-func (l *Lobby) Enter(conn net.Conn) {
-	if evicted := l.add(conn); evicted != nil {
+//
+// If no address has more than an honest machine would, the crowd may be a farm that calls all at once. The listener
+// should then pause as it is told. Otherwise each who dials again would turn out another before that could answer.
+func (l *Lobby) Enter(conn net.Conn) (pause time.Duration) {
+	evicted, pause := l.add(conn)
+	if evicted != nil {
 		evicted.Close()
 	}
+	return pause
 }
 
-func (l *Lobby) add(conn net.Conn) (evicted net.Conn) {
+func (l *Lobby) add(conn net.Conn) (evicted net.Conn, pause time.Duration) {
 	var address netip.Addr
 	if tcp, ok := conn.RemoteAddr().(*net.TCPAddr); ok {
 		address = tcp.AddrPort().Addr()
@@ -77,11 +93,17 @@ func (l *Lobby) add(conn net.Conn) (evicted net.Conn) {
 	} else {
 		heap.Fix(&l.largest, p.rank)
 	}
-	if len(l.places) > l.Size {
-		evicted = l.largest[0].oldest().conn
-		l.remove(evicted)
+	if len(l.places) <= l.Size {
+		return nil, 0
 	}
-	return evicted
+	if l.largest[0].guests.Len() <= machineLinks {
+		now := time.Now()
+		pause = max(l.rested.Sub(now), -catchUp) + turnover/time.Duration(len(l.places))
+		l.rested = now.Add(pause)
+	}
+	evicted = l.largest[0].oldest().conn
+	l.remove(evicted)
+	return evicted, pause
 }
 
 // Leave frees the place of a connection, if it has one.

@@ -51,3 +51,12 @@ func TestTheOldestOfTheLargestPartyGivesWay(t *testing.T) {
 		t.Errorf("an empty lobby remembers %d connections and %d addresses", len(l.places), len(l.parties))
 	}
 }
+
+func TestOneAddressCannotMakeAListenerPause(t *testing.T) {
+	l := &Lobby{Size: 32}
+	for range 100 {
+		if pause := l.Enter(&caller{}); pause > 0 {
+			t.Fatalf("the listener is to pause for %v", pause)
+		}
+	}
+}

@@ -70,8 +70,9 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 	s.running.Go(func() {
 		for backoff := (wire.Backoff{}); ; s.desks.queue() {
 			if socket, err := listener.Accept(); err == nil {
-				s.lobby.Enter(socket)
+				pause := s.lobby.Enter(socket)
 				s.running.Go(func() { s.serve(socket) })
+				time.Sleep(pause)
 			} else if backoff.Wait(ctx) != nil { // Being out of descriptors passes.
 				return
 			}
@@ -103,6 +104,8 @@ func (s *server) serve(socket net.Conn) {
 	}
 	account := s.budget.open(holder, socket.RemoteAddr())
 	if account == nil {
+		s.warn("a client is turned away, since its machine or its credential has too many connections: if it is honest, raise the limit on open files",
+			"peer", socket.RemoteAddr(), "credential", holder.Name, "limit", lobby.Descriptors())
 		return
 	}
 	defer account.close()

@@ -152,3 +152,17 @@ func TestOnlyAHandshakeThatComputesHasADesk(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A caller that is turned out dials again. If each were turned out before it could answer, none would ever get in.
+func TestACrowdFromManyAddressesHasTimeToAnswer(t *testing.T) {
+	issue, address := newIssuer(t), freeAddress(t)
+	server := issue(as(credential.Server))
+	withDescriptors(t, 256, func() { serveOn(t, server, address, echo) })
+	began := time.Now()
+	for i := range 2*server.own.Load().lobby.Size + 1 {
+		knock(t, address, net.IPv4(127, 0, 1, byte(1+i)))
+	}
+	if took := time.Since(began); took < time.Second/2 {
+		t.Errorf("a whole lobby was turned out within %v", took)
+	}
+}

@@ -190,11 +190,15 @@ func (n *Network) Revoke(serials []uint64) {
 
 // complain logs a refusal, if this is a server. A client reports it to its user.
 func (s *server) complain(peer string, err error) {
-	if _, ok := errors.AsType[distrust](err); !ok || s == nil {
-		return
+	if _, ok := errors.AsType[distrust](err); ok && s != nil {
+		s.warn("no trust between this node and another", "peer", peer, "cause", err)
 	}
+}
+
+// warn logs at most once in complainEvery.
+func (s *server) warn(message string, details ...any) {
 	last, now := s.complained.Load(), time.Now()
 	if (last == nil || now.Sub(*last) > complainEvery) && s.complained.CompareAndSwap(last, &now) {
-		slog.Warn("no trust between this node and another", "peer", peer, "cause", err)
+		slog.Warn(message, details...)
 	}
 }

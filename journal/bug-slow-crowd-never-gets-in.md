@@ -1,0 +1,18 @@
+# Slow callers that come all at once turn each other out, and none gets in
+
+**State** Fixed.
+
+**Kind** Hangs and crashes.
+
+**Seen** By a second reader of [the bounds on strangers](bug-security-stranger-stops-the-servers.md), on real sockets. 1,000 honest callers, each 400 ms late with its answers, called a server with 4,096 descriptors. After 25 s and 43,000 tries, one had got in.
+
+**Cause** The listener waited only behind handshakes that were computing. While all of them waited for their callers, it accepted at full speed. Each caller that dialled again turned out another before that could answer, so none ever computed.
+
+**Fix** If no address has more than eight connections in a full lobby, the listener pauses after each that it turns out, so that replacing them all takes a second. Those 1,000 callers now take 3 s.
+A pause for every crowd would let one stranger, at one address, hold up the listener. So a farm behind one address is not helped.
+
+**Test** `TestACrowdFromManyAddressesHasTimeToAnswer` in `internal/wire/transport` fails without the fix. `TestOneAddressCannotMakeAListenerPause` is in `internal/wire/lobby`.
+
+**Cost** A stranger with 512 addresses can hold a listener to about 4,096 new connections a second. Under 32,768 descriptors, both numbers shrink with the lobby.
+
+**Attack** None yet.
