@@ -17,7 +17,7 @@ import (
 // holdUps returns what the timeline lists for stuck clients.
 func (w *world) holdUps() (lines []string) {
 	w.t.Helper()
-	reply, err := wire.Sessions.Ask(w.ctx, w.Router, realm.Timeline, &pb.Empty{})
+	reply, err := wire.Sessions.Ask(w.ctx, w.Router, realm.Timeline, &pb.SessionsRequest{})
 	w.ok(err)
 	for _, state := range reply.Sessions {
 		lines = append(lines, state.HoldUps...)

@@ -39,12 +39,16 @@ func Clients(ctx context.Context, network wire.Network, metas []string) ([]Clien
 }
 
 func clients(ctx context.Context, router *wire.Router) ([]Client, error) {
-	reply, err := ask(ctx, router, wire.Sessions, realm.Timeline, &pb.Empty{})
-	if err != nil {
-		return nil, err
+	var states []*pb.SessionsReply_State
+	for request, more := (&pb.SessionsRequest{}), true; more; more = request.After != 0 {
+		page, err := ask(ctx, router, wire.Sessions, realm.Timeline, request)
+		if err != nil {
+			return nil, err
+		}
+		states, request.After = append(states, page.Sessions...), page.Resume
 	}
 	list := []Client{}
-	for _, state := range reply.Sessions {
+	for _, state := range states {
 		session := state.GetSession()
 		client := Client{
 			Session: session.GetId(), Name: session.GetClient(), Opened: time.Unix(0, session.GetOpened()),

@@ -91,13 +91,7 @@ func (m meta) measureCluster(ctx context.Context, s sheet) {
 			s.with("address", store.Address).flag("cluster_store_down", "Whether the timeline has stopped hearing from a store.", store.Down || store.Out)
 		}
 	}
-	if reply, err := wire.Sessions.Call(ctx, m.node, m.address, &pb.Empty{}); err == nil {
-		var stuck uint64
-		for _, session := range reply.Sessions {
-			if session.Stuck {
-				stuck++
-			}
-		}
+	if stuck, err := m.countStuck(ctx); err == nil {
 		s.gauge("cluster_stuck_clients", "Clients that have lost writes, and refuse changes until that is reported.", stuck)
 	}
 	if times, err := wire.SaveTimes.Call(ctx, m.node, m.address, &pb.Empty{}); err == nil {
@@ -106,4 +100,20 @@ func (m meta) measureCluster(ctx context.Context, s sheet) {
 		s.seconds("cluster_save_median", "The median time of those saves.", time.Duration(all.GetP50Nanoseconds()))
 		s.seconds("cluster_save_p99", "The time within which 99% of those saves were done.", time.Duration(all.GetP99Nanoseconds()))
 	}
+}
+
+func (m meta) countStuck(ctx context.Context) (stuck uint64, _ error) {
+	for request, more := (&pb.SessionsRequest{}), true; more; more = request.After != 0 {
+		page, err := wire.Sessions.Call(ctx, m.node, m.address, request)
+		if err != nil {
+			return 0, err
+		}
+		for _, session := range page.Sessions {
+			if session.Stuck {
+				stuck++
+			}
+		}
+		request.After = page.Resume
+	}
+	return stuck, nil
 }

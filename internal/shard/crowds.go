@@ -8,7 +8,7 @@ import "context"
 // making goes straight on.
 
 const (
-	// maxReaders is how many may read one directory or file at once.
+	// maxReaders is how many of one credential may read one directory or file at once.
 	maxReaders = 2
 	// crowdSize is how many must wait for one inode before their clients are told that a job is being launched.
 	crowdSize = 256
@@ -17,12 +17,13 @@ const (
 // crowds holds the readers of a shard that want the same inodes.
 type crowds struct {
 	byInode turns[uint64]
-	// shared has one line, for the readers who have others waiting behind them. Each inode has at most
-	// maxReaders places in it, so a small crowd does not wait for all of a large one.
+	// shared has one line, for the readers who have others waiting behind them. Each inode has only
+	// a few places in it, so a small crowd does not wait for all of a large one.
 	shared turns[struct{}]
 }
 
-func newCrowds() *crowds { return &crowds{byInode: turns[uint64]{width: maxReaders}} }
+// newCrowds keeps a spare turn at each inode, since those who have the others may be far back in the shared line.
+func newCrowds() *crowds { return &crowds{byInode: turns[uint64]{width: maxReaders, spare: 1}} }
 
 // enter waits for a reader's turn. The reader must wait for nothing else before it leaves.
 func (c *crowds) enter(ctx context.Context, ino uint64) (leave func(), err error) {

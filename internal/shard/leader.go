@@ -46,6 +46,7 @@ type leader struct {
 	writers    turns[realm.Ino]
 	readers    *crowds
 	listers    turns[uint64] // By directory.
+	searchers  turns[uint64] // By credential.
 	briefMaps  *cache.Cache[mapKey, *pb.ListReply_Map]
 	guests     *guests
 	readLeases *readlease.Table
@@ -65,8 +66,9 @@ type leader struct {
 func (s *Service) lead(ctx context.Context, term uint64) {
 	l := &leader{
 		Service: s, ctx: ctx, term: term, firstOrphan: s.machine.keys.orphans, readers: newCrowds(),
-		listers: turns[uint64]{width: maxListers}, briefMaps: cache.New[mapKey, *pb.ListReply_Map](briefMapBytes),
-		courier: courier{sent: map[queueID]uint64{}, removed: map[queueID]uint64{}, busy: map[queueID]bool{}},
+		listers: turns[uint64]{width: maxListers}, searchers: turns[uint64]{width: maxSearchers},
+		briefMaps: cache.New[mapKey, *pb.ListReply_Map](briefMapBytes),
+		courier:   courier{sent: map[queueID]uint64{}, removed: map[queueID]uint64{}, busy: map[queueID]bool{}},
 	}
 	l.readLeases, l.ahead.changes = readlease.New(term), map[uint64][]*readlease.Change{}
 	l.accounts.book, l.accounts.wake = quota.NewBook(term), make(chan struct{}, 1)
@@ -230,55 +232,4 @@ func (l *leader) reapAll(doomed []*pb.ShardCommand_Orphan) error {
 		})
 	}
 	return nil
-}
-
-// turns lets callers act a few at a time for each key, in the order of their
-// coming. The zero value is ready, and lets in one.
-type turns[K comparable] struct {
-	width int
-	mu    sync.Mutex
-	lines map[K]*line
-}
-
-type line struct {
-	turn    chan struct{}
-	callers int
-}
-
-func (t *turns[K]) enter(ctx context.Context, key K) (leave func(), err error) {
-	t.mu.Lock()
-	if t.lines == nil {
-		t.lines = map[K]*line{}
-	}
-	l := t.lines[key]
-	if l == nil {
-		l = &line{turn: make(chan struct{}, max(t.width, 1))}
-		t.lines[key] = l
-	}
-	l.callers++
-	t.mu.Unlock()
-	quit := func() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		if l.callers--; l.callers == 0 {
-			delete(t.lines, key)
-		}
-	}
-	select {
-	case l.turn <- struct{}{}:
-		return func() { <-l.turn; quit() }, nil
-	case <-ctx.Done():
-		quit()
-		return nil, ctx.Err()
-	}
-}
-
-// waiting returns how many callers wait in line.
-func (t *turns[K]) waiting(key K) int {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if l := t.lines[key]; l != nil {
-		return max(l.callers-cap(l.turn), 0)
-	}
-	return 0
 }

@@ -344,34 +344,105 @@ func (l *leader) addInode(s scope, g grants, ino realm.Ino, at realm.Position, p
 	return proto.Size(inode) + proto.Size(objectMap)
 }
 
-// snapshotPageBytes is where a list of snapshots is cut. Nothing limits how many hold a directory.
-const snapshotPageBytes = 256 << 10
+// maxSearchers is how many long reads one client credential may have running at a shard. Each takes
+// time, and some take memory, in proportion to the cluster's snapshots.
+const maxSearchers = 2
 
-func (l *leader) snapshots(ctx context.Context, request *pb.SnapshotsRequest) (reply *pb.SnapshotsReply, err error) {
-	reply = &pb.SnapshotsReply{}
-	reply.Position, err = l.read(ctx, 0, func(r records.Reader) error {
-		s, dir := scopeOf(ctx, r), realm.Ino(request.Dir)
-		if request.For != nil && wire.Trusted(s.Holder) {
-			s.Holder = wire.DecodeHolder(request.For)
+// awaitSearch waits for a turn at such a read.
+func (l *leader) awaitSearch(ctx context.Context) (leave func(), err error) {
+	caller := wire.Caller(ctx)
+	if wire.Trusted(caller) {
+		return func() {}, nil
+	}
+	return l.searchers.enter(ctx, caller.Serial)
+}
+
+// search is read, for one of those. Only check runs in a View. The rest gets the same state frozen, so that commits go on meanwhile.
+func (l *leader) search(ctx context.Context, snapshot uint64, check func(records.Reader) error, use func(records.Reader)) (uint64, error) {
+	if err := l.awaitReadable(ctx, snapshot); err != nil {
+		return 0, err
+	}
+	leave, err := l.awaitSearch(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer leave()
+	if err := l.checkReign(); err != nil { // It may have ended during the wait.
+		return 0, err
+	}
+	var frozen *kv.State
+	position, err := l.view(snapshot, func(r records.Reader) (err error) {
+		if err = check(r); err == nil {
+			frozen = r.Freeze()
 		}
-		// Nothing can leave the root, so there a directory that is not inside has been removed.
-		outside := !s.seesDir(dir, realm.Live) && !slices.Contains(s.Subtrees, realm.Root)
-		if outside && request.Sequence == 0 && len(request.Name) == 0 {
-			return errHidden // The part that the caller may see would pass for the whole list.
-		}
-		size := 0
-		for snapshot := range holdersAskedFor(r, request) {
-			if !s.hasDir(dir, realm.Position(snapshot.Sequence)) {
-				continue
-			}
-			if reply.More = size >= snapshotPageBytes || request.Limit != 0 && len(reply.Snapshots) == int(request.Limit); reply.More {
-				break
-			}
-			reply.Snapshots, size = append(reply.Snapshots, snapshot), size+proto.Size(snapshot)
-		}
-		return nil
+		return err
 	})
-	return reply, err
+	if err != nil {
+		return position, err
+	}
+	use(records.Load(frozen, l.machine.keys.records, l.machine.id).Read(frozen))
+	return position, l.thaw(frozen)
+}
+
+const (
+	// snapshotPageBytes is where a list of snapshots is cut. Nothing limits how many hold a directory.
+	snapshotPageBytes = 256 << 10
+	// snapshotsAtATime is how many are judged for a limited caller while commits wait. Each takes a climb through the tree.
+	snapshotsAtATime = 64
+)
+
+func (l *leader) snapshots(ctx context.Context, request *pb.SnapshotsRequest) (_ *pb.SnapshotsReply, err error) {
+	page := &snapshotsPage{request: request, reply: &pb.SnapshotsReply{}}
+	fill := func(r records.Reader) error { return page.fill(scopeOf(ctx, r)) }
+	if page.reply.Position, err = l.read(ctx, 0, fill); err != nil || !page.paused {
+		return page.reply, err
+	}
+	leave, err := l.awaitSearch(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	for page.paused && err == nil {
+		page.reply.Position, err = l.view(0, fill)
+		err = cmp.Or(err, ctx.Err(), l.checkReign())
+	}
+	return page.reply, err
+}
+
+// snapshotsPage is a reply that may take several Views.
+type snapshotsPage struct {
+	request *pb.SnapshotsRequest // Its After moves on.
+	reply   *pb.SnapshotsReply
+	size    int
+	paused  bool
+}
+
+func (p *snapshotsPage) fill(s scope) error {
+	request, reply, dir := p.request, p.reply, realm.Ino(p.request.Dir)
+	if request.For != nil && wire.Trusted(s.Holder) {
+		s.Holder = wire.DecodeHolder(request.For)
+	}
+	// Nothing can leave the root, so there a directory that is not inside has been removed.
+	outside := !s.seesDir(dir, realm.Live) && !slices.Contains(s.Subtrees, realm.Root)
+	if outside && request.Sequence == 0 && len(request.Name) == 0 {
+		return errHidden // The part that the caller may see would pass for the whole list.
+	}
+	p.paused = false
+	judged := 0
+	for snapshot := range holdersAskedFor(s.Reader, request) {
+		if p.paused = !s.all() && judged == snapshotsAtATime; p.paused {
+			break
+		}
+		judged, request.After = judged+1, snapshot.Sequence
+		if !s.hasDir(dir, realm.Position(snapshot.Sequence)) {
+			continue
+		}
+		if reply.More = p.size >= snapshotPageBytes || request.Limit != 0 && len(reply.Snapshots) == int(request.Limit); reply.More {
+			break
+		}
+		reply.Snapshots, p.size = append(reply.Snapshots, snapshot), p.size+proto.Size(snapshot)
+	}
+	return nil
 }
 
 func holdersAskedFor(r records.Reader, request *pb.SnapshotsRequest) iter.Seq[*pb.Snapshot] {

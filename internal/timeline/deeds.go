@@ -54,7 +54,7 @@ func shortPath(state pebble.Reader, dir uint64, name []byte) []byte {
 // record completes a deed with who did it and when, and returns its number.
 func (u update) record(deed *pb.Deed, ticket *pb.Ticket) uint64 {
 	u.totals.Deeds++
-	deed.Number, deed.Time = u.totals.Deeds, u.time
+	deed.Number, deed.Time, deed.Position = u.totals.Deeds, u.time, u.totals.Position
 	if deed.Path == nil {
 		deed.Path = shortPath(u.state, deed.Dir, nil)
 	}
@@ -99,7 +99,7 @@ func (u update) recordRestore(job *pb.Restore, from *pb.Snapshot) uint64 {
 	if job.Undo != nil {
 		deed.Action, deed.Undo = pb.Deed_ROLLBACK, job.Undo.Name
 	} else {
-		deed.Source = shortPath(u.state, job.Source.Dir, job.Source.Name)
+		deed.Source, deed.SourceDir = shortPath(u.state, job.Source.Dir, job.Source.Name), job.Source.Dir
 	}
 	return u.record(deed, job.Ticket)
 }
@@ -116,17 +116,24 @@ func (l *leader) deeds(ctx context.Context, request *pb.DeedsRequest) (*pb.Deeds
 	if err := l.group.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	reply, caller, seen := &pb.DeedsReply{}, wire.Caller(ctx), 0
-	l.group.View(func(state pebble.Reader) {
+	reply := &pb.DeedsReply{}
+	err := l.browse(ctx, func(state pebble.Reader) {
+		caller, seen := wire.Caller(ctx), 0
 		for key, value := range kv.Range(state, deedKeys.Uint(request.From), deedKeys.End()) {
 			if seen++; seen > deedsPage {
 				reply.Next = key.LastUint()
 				return
 			}
-			if deed := kv.Decode[pb.Deed](value); inside(state, caller, deed.Dir) {
-				reply.Deeds = append(reply.Deeds, deed)
+			// A deed has the names of its time, and a directory that is moved in does not bring that past along.
+			deed := kv.Decode[pb.Deed](value)
+			if !insideSince(state, caller, deed.Dir, deed.Position) {
+				continue
 			}
+			if deed.Action == pb.Deed_CLONE && !insideSince(state, caller, deed.SourceDir, deed.Position) {
+				deed.Snapshot, deed.Source, deed.SourceDir = nil, nil, 0
+			}
+			reply.Deeds = append(reply.Deeds, deed)
 		}
 	})
-	return reply, nil
+	return reply, err
 }

@@ -97,15 +97,18 @@ func (l *leader) drive(job *pb.Restore, names *atomic.Uint64) {
 	}
 }
 
-// describeRestores is called in a View.
-func (l *leader) describeRestores(state pebble.Reader, caller credential.Holder) (all []*pb.TimelineStatus_Restore) {
-	l.drivers.mu.Lock()
-	defer l.drivers.mu.Unlock()
-	for _, number := range slices.Sorted(maps.Keys(l.machine.restores)) {
-		job := l.machine.restores[number]
+func (d *drivers) failure(number uint64) string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.failures[number]
+}
+
+func (l *leader) describeRestores(state pebble.Reader, jobs map[uint64]*pb.Restore, caller credential.Holder) (all []*pb.TimelineStatus_Restore) {
+	for _, number := range slices.Sorted(maps.Keys(jobs)) {
+		job := jobs[number]
 		described := &pb.TimelineStatus_Restore{Number: number, Began: job.Time, Switching: job.Stage == pb.Restore_SWITCHING, Aborted: job.Aborted}
 		if !job.Aborted {
-			described.Clone, described.Failure = job.Undo == nil, l.drivers.failures[number]
+			described.Clone, described.Failure = job.Undo == nil, l.drivers.failure(number)
 		}
 		if !job.Aborted && inside(state, caller, job.Target.Dir) {
 			described.Path = shortPath(state, job.Target.Dir, job.Target.Name)
@@ -191,6 +194,9 @@ func (l *leader) restore(ctx context.Context, request *pb.RestoreRequest) (*pb.S
 	// A refusal goes through the log too, so that a ticket has one answer. A repeat of
 	// this request may be carried out meanwhile, and be the very reason for the refusal.
 	err := l.guardRestore(ctx, request)
+	if request.SnapshotName = nil; err == nil {
+		request.SnapshotName, err = l.nameOf(ctx, request.Restore.Snapshot)
+	}
 	if err == nil {
 		err = l.flush(ctx, request.Ticket, request.Restore.Target.Dir, time.Duration(request.FlushNanoseconds))
 	}
@@ -215,6 +221,17 @@ func (l *leader) restore(ctx context.Context, request *pb.RestoreRequest) (*pb.S
 		return l.answerEnded(ctx, request)
 	}
 	return reply, err
+}
+
+// nameOf finds a snapshot by its sequence among all of its directory's, whose number has no limit.
+func (l *leader) nameOf(ctx context.Context, snapshot *pb.Snapshot) ([]byte, error) {
+	var stored *pb.Snapshot
+	if err := l.browse(ctx, func(state pebble.Reader) { stored = storedSnapshot(state, snapshot) }); err != nil {
+		return nil, err
+	} else if stored == nil {
+		return nil, wire.Refused(syscall.ENOENT)
+	}
+	return stored.Name, nil
 }
 
 // restoreOf returns the number of the restore that a ticket has under way, or 0.

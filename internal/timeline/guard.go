@@ -73,6 +73,21 @@ func inside(state pebble.Reader, holder credential.Holder, dir uint64) bool {
 	return false
 }
 
+// insideSince reports whether a directory has been in one of a holder's subtrees ever since a position.
+func insideSince(state pebble.Reader, holder credential.Holder, ino, position uint64) bool {
+	if len(holder.Subtrees) == 0 {
+		return true
+	}
+	for way := []*pb.TimelineDir_Move(nil); ino != 0; {
+		if slices.Contains(holder.Subtrees, realm.Ino(ino)) && arrivalBy(way, ino) <= position {
+			return true
+		}
+		dir := readDir(state, ino)
+		way, ino = append(way, dir.GetMoved()), dir.GetParent()
+	}
+	return false
+}
+
 // outside is judged as the command is applied, so that a refusal is remembered. It
 // comes first, so that no other errno tells of what is hidden.
 func (u update) outside(dir uint64) bool { return !inside(u.state, wire.DecodeHolder(u.caller), dir) }

@@ -196,9 +196,10 @@ func (l *leader) schedules(ctx context.Context, request *pb.SchedulesRequest) (*
 		return nil, err
 	}
 	reply := &pb.SchedulesReply{}
-	l.group.View(func(state pebble.Reader) {
+	err := l.browse(ctx, func(state pebble.Reader) {
 		size := 0
-		for _, s := range l.machine.schedules {
+		for _, value := range kv.Under(state, scheduleKeys) {
+			s := kv.Decode[pb.Schedule](value)
 			if s.Id <= request.After || !inside(state, wire.Caller(ctx), s.Dir) {
 				continue
 			}
@@ -209,7 +210,7 @@ func (l *leader) schedules(ctx context.Context, request *pb.SchedulesRequest) (*
 			reply.Schedules, size = append(reply.Schedules, s), size+len(s.Path)
 		}
 	})
-	return reply, nil
+	return reply, err
 }
 
 func (l *leader) currentSchedules() (schedules []*pb.Schedule) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/schedule"
@@ -62,6 +63,7 @@ type leader struct {
 
 	drivers       drivers
 	snapshotTerms *snapshotTerms
+	browsing      sync.Map       // From a credential's serial to its turns in browse.
 	expiries      sync.WaitGroup // Deletions by schedules that wait for promises to run out.
 
 	shardLost      atomic.Bool            // Some shard has said that it needs a recovery.
@@ -127,13 +129,20 @@ func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, e
 	}
 	var status *pb.TimelineStatus
 	var cluster *placement.Map
-	l.group.View(func(state pebble.Reader) {
+	glance := func() {
 		m := l.machine
 		cluster = m.cluster
 		status = &pb.TimelineStatus{Position: m.totals.Position, Snapshots: m.totals.Snapshots, Sessions: uint64(len(m.sessions))}
-		status.Restores = l.describeRestores(state, wire.Caller(ctx))
-		m.describeRecovery(state, wire.Caller(ctx), status)
+	}
+	err := l.browseAfter(ctx, glance, func(state pebble.Reader) {
+		then := &Machine{totals: kv.Get[pb.TimelineTotals](state, totalsKey)}
+		then.loadRestores(state)
+		status.Restores = l.describeRestores(state, then.restores, wire.Caller(ctx))
+		then.describeRecovery(state, wire.Caller(ctx), status)
 	})
+	if err != nil {
+		return nil, err
+	}
 	if awaits := l.recoveryAwaits.Load(); awaits != nil {
 		status.RecoveryAwaits = *awaits
 	}

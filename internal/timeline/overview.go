@@ -14,7 +14,7 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// catalogPage keeps commands waiting while it is read, so it is small.
+// catalogPage is how many snapshots are read at a time.
 const catalogPage = 256
 
 // pathOf returns a directory's path from the root, or nil if it has none.
@@ -39,13 +39,12 @@ func (l *leader) catalog(ctx context.Context, request *pb.CatalogRequest) (*pb.C
 	}
 	// A page ends only behind a snapshot that it shows, since the place to resume has that one's name.
 	reply := &pb.CatalogReply{}
-	for from := snapshotKeys.Bytes(request.Resume); from != nil && len(reply.Realms) == 0; {
-		if err := ctx.Err(); err != nil {
-			return nil, err
+	err := l.browse(ctx, func(state pebble.Reader) {
+		for from := snapshotKeys.Bytes(request.Resume); from != nil && len(reply.Realms) == 0 && ctx.Err() == nil; {
+			reply, from = readCatalog(state, wire.Caller(ctx), from)
 		}
-		l.group.View(func(state pebble.Reader) { reply, from = readCatalog(state, wire.Caller(ctx), from) })
-	}
-	return reply, nil
+	})
+	return reply, err
 }
 
 // readCatalog returns what a caller may see of the next few snapshots, and the key of the first that it has not read, if any.

@@ -81,13 +81,25 @@ func storedSnapshot(state pebble.Reader, snapshot *pb.Snapshot) *pb.Snapshot {
 	return nil
 }
 
+// sourceOf returns the snapshot that a request restores, or nil. Only a recovery's own request lacks the name.
+func (u update) sourceOf(request *pb.RestoreRequest) *pb.Snapshot {
+	wanted := request.Restore.Snapshot
+	if len(request.SnapshotName) == 0 {
+		return storedSnapshot(u.state, wanted)
+	}
+	if named := kv.Get[pb.Snapshot](u.state, snapshotKeys.Uint(wanted.Dir).Bytes(request.SnapshotName)); named.GetSequence() == wanted.Sequence {
+		return named
+	}
+	return nil
+}
+
 // beginRestore freezes the target.
 func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
-	job := request.Restore
-	from := storedSnapshot(u.state, job.Snapshot)
-	switch {
-	case request.Refusal != 0:
+	if request.Refusal != 0 {
 		return refusal(syscall.Errno(request.Refusal))
+	}
+	job, from := request.Restore, u.sourceOf(request)
+	switch {
 	case u.outside(job.Target.Dir):
 		return refusal(syscall.EACCES)
 	case from == nil || readDir(u.state, job.Target.Dir) == nil:

@@ -147,6 +147,13 @@ func (l *leader) createSnapshot(ctx context.Context, request *pb.CreateSnapshotR
 }
 
 func (l *leader) deleteSnapshot(ctx context.Context, request *pb.DeleteSnapshotRequest) (*pb.SnapshotReply, error) {
+	// What is outside must neither lose its promises nor be waited for, which would show that it exists.
+	// The refusal still goes through the log, so that the ticket has one answer.
+	l.group.View(func(state pebble.Reader) {
+		if !inside(state, wire.Caller(ctx), request.Dir) {
+			request.Dir = 0
+		}
+	})
 	if request.Surrendered != 0 {
 		l.snapshotTerms.surrender(snapshotName{request.Dir, string(request.Name)}, request.Surrendered)
 		request.Surrendered = 0 // The log has no use for it.

@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -22,11 +24,12 @@ import (
 const (
 	// maxSessions bounds the sessions of one client credential. Every shard keeps a record of each.
 	maxSessions = 16384
-	// maxClientName keeps a list of that many sessions within one reply.
+	// maxClientName bounds what each session adds to a list of them.
 	maxClientName = 256
-	// maxHoldUp bounds each line about a stuck client, and maxHoldUpBytes those of all in one reply.
-	maxHoldUp      = 256
-	maxHoldUpBytes = 1 << 20
+	// maxHoldUp bounds each line about a stuck client.
+	maxHoldUp = 256
+	// sessionPageBytes is where a list of sessions is cut. Nothing limits how many credentials have some.
+	sessionPageBytes = 2 << 20
 )
 
 func (u update) open(request *pb.OpenSessionRequest) any {
@@ -147,7 +150,8 @@ func (l *leader) openShards() (shards []uint32) {
 func (l *leader) endSession(ctx context.Context, request *pb.EndSessionRequest) (*pb.EndSessionReply, error) {
 	reply, err := propose[pb.EndSessionReply](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_End{End: request}})
 	if err == nil && request.Reason != "" {
-		l.log.Warn("session fenced", "session", request.Session, "reason", request.Reason)
+		// A client may end its own session with any reason, so the line says whose word that is.
+		l.log.Warn("session fenced", "session", request.Session, "reason", request.Reason, "by", cmp.Or(wire.Caller(ctx).Name, "the timeline"))
 	}
 	return reply, err
 }
@@ -252,25 +256,42 @@ func (l *leader) fenceSilent() {
 	fences.Wait()
 }
 
-func (l *leader) listSessions(ctx context.Context, _ *pb.Empty) (*pb.SessionsReply, error) {
+func (l *leader) listSessions(ctx context.Context, request *pb.SessionsRequest) (*pb.SessionsReply, error) {
 	if err := l.group.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	reply := &pb.SessionsReply{}
+	all := l.sessionsAfter(realm.Session(request.After), wire.Caller(ctx))
+	slices.SortFunc(all, func(a, b *pb.SessionsReply_State) int { return cmp.Compare(a.Session.Id, b.Session.Id) })
+	size := 0
+	for i, state := range all {
+		if size += proto.Size(state); size > sessionPageBytes {
+			return &pb.SessionsReply{Sessions: all[:i+1], Resume: state.Session.Id}, nil
+		}
+	}
+	return &pb.SessionsReply{Sessions: all}, nil
+}
+
+func (l *leader) sessionsAfter(after realm.Session, caller credential.Holder) (all []*pb.SessionsReply_State) {
 	l.group.View(func(pebble.Reader) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		for id, session := range l.machine.sessions {
-			reply.Sessions = append(reply.Sessions, &pb.SessionsReply_State{Session: session.Session, SilentSeconds: uint32(l.silent[id] / time.Second)})
+			if id > after {
+				all = append(all, &pb.SessionsReply_State{Session: session.Session, SilentSeconds: uint32(l.silent[id] / time.Second)})
+			}
 		}
-		lines := max(1, maxHoldUpBytes/maxHoldUp/max(1, len(l.stuck)))
-		for _, client := range l.stuck {
-			holdUps := client.holdUps[:min(len(client.holdUps), lines)]
-			reply.Sessions = append(reply.Sessions, &pb.SessionsReply_State{Session: client.session, Stuck: true, HoldUps: holdUps})
+		for id, client := range l.stuck {
+			state := &pb.SessionsReply_State{Session: client.session, Stuck: true}
+			// The lines name files, which may be anywhere.
+			if len(caller.Subtrees) == 0 || client.session.Holder.GetSerial() == caller.Serial {
+				state.HoldUps = client.holdUps
+			}
+			if id > after {
+				all = append(all, state)
+			}
 		}
 	})
-	slices.SortFunc(reply.Sessions, func(a, b *pb.SessionsReply_State) int { return cmp.Compare(a.Session.Id, b.Session.Id) })
-	return reply, nil
+	return all
 }
 
 func (l *leader) reset(_ context.Context, request *pb.ResetRequest) (*pb.Empty, error) {

@@ -81,7 +81,7 @@ var (
 	OpenSession    = Method[pb.OpenSessionRequest, pb.OpenSessionReply]{ID: 20, Who: Everyone, Work: timelineWork}
 	EndSession     = Method[pb.EndSessionRequest, pb.EndSessionReply]{ID: 21, Who: Everyone, Work: timelineWork}
 	Heartbeat      = Method[pb.HeartbeatRequest, pb.HeartbeatReply]{ID: 22, Who: Everyone}
-	Sessions       = Method[pb.Empty, pb.SessionsReply]{ID: 23, Who: Observers}
+	Sessions       = Method[pb.SessionsRequest, pb.SessionsReply]{ID: 23, Who: Observers}
 	Reset          = Method[pb.ResetRequest, pb.Empty]{ID: 24, Who: Administrators}
 	CreateSnapshot = Method[pb.CreateSnapshotRequest, pb.SnapshotReply]{ID: 25, Who: Writers, Work: timelineWork}
 	DeleteSnapshot = Method[pb.DeleteSnapshotRequest, pb.SnapshotReply]{ID: 26, Who: Supervisors, Work: timelineWork}

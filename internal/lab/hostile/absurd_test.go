@@ -237,7 +237,7 @@ func TestACredentialHasABoundedNumberOfSessions(t *testing.T) {
 			t.Errorf("%d sessions were refused, and one was too many", refused.Load())
 		}
 		// An operator must still be able to connect, and to see whom to revoke.
-		s.ok(second(askTimeline(s.attacker("operator", s.holder(credential.Administrator)), wire.Sessions, &pb.Empty{})))
+		s.ok(second(askTimeline(s.attacker("operator", s.holder(credential.Administrator)), wire.Sessions, &pb.SessionsRequest{})))
 	})
 }
 
@@ -266,7 +266,7 @@ func TestSayingStuckHidesNoHostAndNoCredential(t *testing.T) {
 		listed := func(client string, stuck bool) {
 			t.Helper()
 			_, failure := askTimeline(a, wire.Heartbeat, &pb.HeartbeatRequest{Session: opened.Session, Pass: opened.Pass, Stuck: true, Client: client})
-			reply, err := askTimeline(operator, wire.Sessions, &pb.Empty{})
+			reply, err := askTimeline(operator, wire.Sessions, &pb.SessionsRequest{})
 			s.ok(errors.Join(failure, err))
 			if !slices.ContainsFunc(reply.Sessions, func(state *pb.SessionsReply_State) bool {
 				return state.Session.Client == "node17" && state.Session.Holder.GetSerial() == holder.Serial && state.Stuck == stuck

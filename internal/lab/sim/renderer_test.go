@@ -208,7 +208,7 @@ func (r *renderer) closeAfterLoss(ctx context.Context) (silent []*handle, _ erro
 
 // sessionOpen fails if the timeline does not list the session as open.
 func (t *trial) sessionOpen(ctx context.Context, session uint64) error {
-	reply, err := wire.Sessions.Ask(ctx, t.Router, realm.Timeline, &pb.Empty{})
+	reply, err := wire.Sessions.Ask(ctx, t.Router, realm.Timeline, &pb.SessionsRequest{})
 	for _, state := range reply.GetSessions() {
 		if state.Session.Id == session && !state.Stuck {
 			return nil

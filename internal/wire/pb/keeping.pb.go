@@ -842,20 +842,23 @@ func (x *SaveTimes) GetAll() *SaveTimes_Window {
 
 // Deed is one line of the record of who did what to snapshots.
 type Deed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"` // By the clock of the timeline's leader.
-	Action        Deed_Action            `protobuf:"varint,3,opt,name=action,proto3,enum=realmfs.Deed_Action" json:"action,omitempty"`
-	Dir           uint64                 `protobuf:"varint,4,opt,name=dir,proto3" json:"dir,omitempty"`
-	Path          []byte                 `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"` // Of that directory, or of the name in it that was restored.
-	Snapshot      []byte                 `protobuf:"bytes,6,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Undo          []byte                 `protobuf:"bytes,7,opt,name=undo,proto3" json:"undo,omitempty"`     // The snapshot that a rollback took first.
-	Source        []byte                 `protobuf:"bytes,8,opt,name=source,proto3" json:"source,omitempty"` // The path that a clone copied.
-	Errno         uint32                 `protobuf:"varint,9,opt,name=errno,proto3" json:"errno,omitempty"`  // Of a rollback or a clone that was refused after it had begun.
-	Schedule      string                 `protobuf:"bytes,10,opt,name=schedule,proto3" json:"schedule,omitempty"`
-	Credential    *Holder                `protobuf:"bytes,11,opt,name=credential,proto3" json:"credential,omitempty"` // Without its limits. Unset for the work of a schedule.
-	User          *uint32                `protobuf:"varint,12,opt,name=user,proto3,oneof" json:"user,omitempty"`
-	Client        string                 `protobuf:"bytes,13,opt,name=client,proto3" json:"client,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Number     uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Time       int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"` // By the clock of the timeline's leader.
+	Action     Deed_Action            `protobuf:"varint,3,opt,name=action,proto3,enum=realmfs.Deed_Action" json:"action,omitempty"`
+	Dir        uint64                 `protobuf:"varint,4,opt,name=dir,proto3" json:"dir,omitempty"`
+	Path       []byte                 `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"` // Of that directory, or of the name in it that was restored.
+	Snapshot   []byte                 `protobuf:"bytes,6,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Undo       []byte                 `protobuf:"bytes,7,opt,name=undo,proto3" json:"undo,omitempty"`     // The snapshot that a rollback took first.
+	Source     []byte                 `protobuf:"bytes,8,opt,name=source,proto3" json:"source,omitempty"` // The path that a clone copied.
+	Errno      uint32                 `protobuf:"varint,9,opt,name=errno,proto3" json:"errno,omitempty"`  // Of a rollback or a clone that was refused after it had begun.
+	Schedule   string                 `protobuf:"bytes,10,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	Credential *Holder                `protobuf:"bytes,11,opt,name=credential,proto3" json:"credential,omitempty"` // Without its limits. Unset for the work of a schedule.
+	User       *uint32                `protobuf:"varint,12,opt,name=user,proto3,oneof" json:"user,omitempty"`
+	Client     string                 `protobuf:"bytes,13,opt,name=client,proto3" json:"client,omitempty"`
+	// These two tell what was inside a caller's subtrees then.
+	Position      uint64 `protobuf:"varint,14,opt,name=position,proto3" json:"position,omitempty"`
+	SourceDir     uint64 `protobuf:"varint,15,opt,name=source_dir,json=sourceDir,proto3" json:"source_dir,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -979,6 +982,20 @@ func (x *Deed) GetClient() string {
 		return x.Client
 	}
 	return ""
+}
+
+func (x *Deed) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Deed) GetSourceDir() uint64 {
+	if x != nil {
+		return x.SourceDir
+	}
+	return 0
 }
 
 type DeedsRequest struct {
@@ -1418,7 +1435,7 @@ const file_keeping_proto_rawDesc = "" +
 	"\x03end\x18\x01 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05saves\x18\x02 \x01(\x04R\x05saves\x12'\n" +
 	"\x0fp50_nanoseconds\x18\x03 \x01(\x03R\x0ep50Nanoseconds\x12'\n" +
-	"\x0fp99_nanoseconds\x18\x04 \x01(\x03R\x0ep99Nanoseconds\"\xe4\x03\n" +
+	"\x0fp99_nanoseconds\x18\x04 \x01(\x03R\x0ep99Nanoseconds\"\x9f\x04\n" +
 	"\x04Deed\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12,\n" +
@@ -1435,7 +1452,10 @@ const file_keeping_proto_rawDesc = "" +
 	"credential\x18\v \x01(\v2\x0f.realmfs.HolderR\n" +
 	"credential\x12\x17\n" +
 	"\x04user\x18\f \x01(\rH\x00R\x04user\x88\x01\x01\x12\x16\n" +
-	"\x06client\x18\r \x01(\tR\x06client\"w\n" +
+	"\x06client\x18\r \x01(\tR\x06client\x12\x1a\n" +
+	"\bposition\x18\x0e \x01(\x04R\bposition\x12\x1d\n" +
+	"\n" +
+	"source_dir\x18\x0f \x01(\x04R\tsourceDir\"w\n" +
 	"\x06Action\x12\n" +
 	"\n" +
 	"\x06CREATE\x10\x00\x12\n" +

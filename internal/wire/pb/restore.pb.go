@@ -523,6 +523,7 @@ type RestoreRequest struct {
 	Restore          *Restore               `protobuf:"bytes,2,opt,name=restore,proto3" json:"restore,omitempty"`
 	FlushNanoseconds int64                  `protobuf:"varint,100,opt,name=flush_nanoseconds,json=flushNanoseconds,proto3" json:"flush_nanoseconds,omitempty"` // Of a rollback, as in CreateSnapshotRequest.
 	Refusal          uint32                 `protobuf:"varint,270,opt,name=refusal,proto3" json:"refusal,omitempty"`                                           // Set by the leader: an errno that becomes the ticket's answer.
+	SnapshotName     []byte                 `protobuf:"bytes,350,opt,name=snapshot_name,json=snapshotName,proto3" json:"snapshot_name,omitempty"`              // Set by the leader, so that applying the request takes no search.
 	Since            uint64                 `protobuf:"varint,330,opt,name=since,proto3" json:"since,omitempty"`                                               // A position that the timeline had reached before the ticket was first sent.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -584,6 +585,13 @@ func (x *RestoreRequest) GetRefusal() uint32 {
 		return x.Refusal
 	}
 	return 0
+}
+
+func (x *RestoreRequest) GetSnapshotName() []byte {
+	if x != nil {
+		return x.SnapshotName
+	}
+	return nil
 }
 
 func (x *RestoreRequest) GetSince() uint64 {
@@ -1863,12 +1871,13 @@ const file_restore_proto_rawDesc = "" +
 	"\x05Stage\x12\f\n" +
 	"\bBUILDING\x10\x00\x12\r\n" +
 	"\tSWITCHING\x10\x01\x12\b\n" +
-	"\x04OVER\x10\x02J\x04\b\f\x10\r\"\xc4\x01\n" +
+	"\x04OVER\x10\x02J\x04\b\f\x10\r\"\xea\x01\n" +
 	"\x0eRestoreRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12*\n" +
 	"\arestore\x18\x02 \x01(\v2\x10.realmfs.RestoreR\arestore\x12+\n" +
 	"\x11flush_nanoseconds\x18d \x01(\x03R\x10flushNanoseconds\x12\x19\n" +
-	"\arefusal\x18\x8e\x02 \x01(\rR\arefusal\x12\x15\n" +
+	"\arefusal\x18\x8e\x02 \x01(\rR\arefusal\x12$\n" +
+	"\rsnapshot_name\x18\xde\x02 \x01(\fR\fsnapshotName\x12\x15\n" +
 	"\x05since\x18\xca\x02 \x01(\x04R\x05since\"\x82\x03\n" +
 	"\x04Edit\x12(\n" +
 	"\x04copy\x18\x01 \x01(\v2\x12.realmfs.Edit.CopyH\x00R\x04copy\x12(\n" +

@@ -69,7 +69,7 @@ func (x ArrangeStoresRequest_What) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ArrangeStoresRequest_What.Descriptor instead.
 func (ArrangeStoresRequest_What) EnumDescriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{25, 0}
+	return file_timeline_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type OpenSessionRequest struct {
@@ -534,16 +534,61 @@ func (x *HeartbeatReply) GetAllowanceBytes() uint64 {
 	return 0
 }
 
+type SessionsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"` // The last reply's `resume`.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SessionsRequest) Reset() {
+	*x = SessionsRequest{}
+	mi := &file_timeline_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionsRequest) ProtoMessage() {}
+
+func (x *SessionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_timeline_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionsRequest.ProtoReflect.Descriptor instead.
+func (*SessionsRequest) Descriptor() ([]byte, []int) {
+	return file_timeline_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SessionsRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
 type SessionsReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sessions      []*SessionsReply_State `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	Sessions      []*SessionsReply_State `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"` // In the order of their ids.
+	Resume        uint64                 `protobuf:"varint,2,opt,name=resume,proto3" json:"resume,omitempty"`    // 0 at the end.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionsReply) Reset() {
 	*x = SessionsReply{}
-	mi := &file_timeline_proto_msgTypes[6]
+	mi := &file_timeline_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +600,7 @@ func (x *SessionsReply) String() string {
 func (*SessionsReply) ProtoMessage() {}
 
 func (x *SessionsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[6]
+	mi := &file_timeline_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +613,7 @@ func (x *SessionsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionsReply.ProtoReflect.Descriptor instead.
 func (*SessionsReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{6}
+	return file_timeline_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SessionsReply) GetSessions() []*SessionsReply_State {
@@ -576,6 +621,13 @@ func (x *SessionsReply) GetSessions() []*SessionsReply_State {
 		return x.Sessions
 	}
 	return nil
+}
+
+func (x *SessionsReply) GetResume() uint64 {
+	if x != nil {
+		return x.Resume
+	}
+	return 0
 }
 
 type ResetRequest struct {
@@ -587,7 +639,7 @@ type ResetRequest struct {
 
 func (x *ResetRequest) Reset() {
 	*x = ResetRequest{}
-	mi := &file_timeline_proto_msgTypes[7]
+	mi := &file_timeline_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +651,7 @@ func (x *ResetRequest) String() string {
 func (*ResetRequest) ProtoMessage() {}
 
 func (x *ResetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[7]
+	mi := &file_timeline_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +664,7 @@ func (x *ResetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetRequest.ProtoReflect.Descriptor instead.
 func (*ResetRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{7}
+	return file_timeline_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ResetRequest) GetSession() uint64 {
@@ -637,7 +689,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_timeline_proto_msgTypes[8]
+	mi := &file_timeline_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +701,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[8]
+	mi := &file_timeline_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +714,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{8}
+	return file_timeline_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ticket) GetSession() uint64 {
@@ -711,7 +763,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_timeline_proto_msgTypes[9]
+	mi := &file_timeline_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +775,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[9]
+	mi := &file_timeline_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +788,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{9}
+	return file_timeline_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateSnapshotRequest) GetTicket() *Ticket {
@@ -773,7 +825,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_timeline_proto_msgTypes[10]
+	mi := &file_timeline_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +837,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[10]
+	mi := &file_timeline_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +850,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{10}
+	return file_timeline_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeleteSnapshotRequest) GetTicket() *Ticket {
@@ -849,7 +901,7 @@ type SnapshotReply struct {
 
 func (x *SnapshotReply) Reset() {
 	*x = SnapshotReply{}
-	mi := &file_timeline_proto_msgTypes[11]
+	mi := &file_timeline_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +913,7 @@ func (x *SnapshotReply) String() string {
 func (*SnapshotReply) ProtoMessage() {}
 
 func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[11]
+	mi := &file_timeline_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +926,7 @@ func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotReply.ProtoReflect.Descriptor instead.
 func (*SnapshotReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{11}
+	return file_timeline_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotReply) GetPosition() uint64 {
@@ -931,7 +983,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_timeline_proto_msgTypes[12]
+	mi := &file_timeline_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +995,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[12]
+	mi := &file_timeline_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1008,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{12}
+	return file_timeline_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *JoinRequest) GetId() uint32 {
@@ -1038,7 +1090,7 @@ type JoinReply struct {
 
 func (x *JoinReply) Reset() {
 	*x = JoinReply{}
-	mi := &file_timeline_proto_msgTypes[13]
+	mi := &file_timeline_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1102,7 @@ func (x *JoinReply) String() string {
 func (*JoinReply) ProtoMessage() {}
 
 func (x *JoinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[13]
+	mi := &file_timeline_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1115,7 @@ func (x *JoinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinReply.ProtoReflect.Descriptor instead.
 func (*JoinReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{13}
+	return file_timeline_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *JoinReply) GetId() uint32 {
@@ -1138,7 +1190,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_timeline_proto_msgTypes[14]
+	mi := &file_timeline_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1202,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[14]
+	mi := &file_timeline_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1215,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{14}
+	return file_timeline_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReportRequest) GetStatus() *StoreStatus {
@@ -1216,7 +1268,7 @@ type ReportReply struct {
 
 func (x *ReportReply) Reset() {
 	*x = ReportReply{}
-	mi := &file_timeline_proto_msgTypes[15]
+	mi := &file_timeline_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1280,7 @@ func (x *ReportReply) String() string {
 func (*ReportReply) ProtoMessage() {}
 
 func (x *ReportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[15]
+	mi := &file_timeline_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1293,7 @@ func (x *ReportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportReply.ProtoReflect.Descriptor instead.
 func (*ReportReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{15}
+	return file_timeline_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReportReply) GetPosition() uint64 {
@@ -1304,7 +1356,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_timeline_proto_msgTypes[16]
+	mi := &file_timeline_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1368,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[16]
+	mi := &file_timeline_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1381,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{16}
+	return file_timeline_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VouchRequest) GetStore() uint32 {
@@ -1365,7 +1417,7 @@ type TimelineStatus struct {
 
 func (x *TimelineStatus) Reset() {
 	*x = TimelineStatus{}
-	mi := &file_timeline_proto_msgTypes[17]
+	mi := &file_timeline_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1429,7 @@ func (x *TimelineStatus) String() string {
 func (*TimelineStatus) ProtoMessage() {}
 
 func (x *TimelineStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[17]
+	mi := &file_timeline_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1442,7 @@ func (x *TimelineStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineStatus.ProtoReflect.Descriptor instead.
 func (*TimelineStatus) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{17}
+	return file_timeline_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TimelineStatus) GetPosition() uint64 {
@@ -1480,7 +1532,7 @@ type AcceptRecoveryRequest struct {
 
 func (x *AcceptRecoveryRequest) Reset() {
 	*x = AcceptRecoveryRequest{}
-	mi := &file_timeline_proto_msgTypes[18]
+	mi := &file_timeline_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1544,7 @@ func (x *AcceptRecoveryRequest) String() string {
 func (*AcceptRecoveryRequest) ProtoMessage() {}
 
 func (x *AcceptRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[18]
+	mi := &file_timeline_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1557,7 @@ func (x *AcceptRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*AcceptRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{18}
+	return file_timeline_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AcceptRecoveryRequest) GetEra() uint64 {
@@ -1527,7 +1579,7 @@ type Objection struct {
 
 func (x *Objection) Reset() {
 	*x = Objection{}
-	mi := &file_timeline_proto_msgTypes[19]
+	mi := &file_timeline_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1591,7 @@ func (x *Objection) String() string {
 func (*Objection) ProtoMessage() {}
 
 func (x *Objection) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[19]
+	mi := &file_timeline_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1604,7 @@ func (x *Objection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Objection.ProtoReflect.Descriptor instead.
 func (*Objection) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{19}
+	return file_timeline_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Objection) GetAddress() string {
@@ -1587,7 +1639,7 @@ type CallBackRequest struct {
 
 func (x *CallBackRequest) Reset() {
 	*x = CallBackRequest{}
-	mi := &file_timeline_proto_msgTypes[20]
+	mi := &file_timeline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1651,7 @@ func (x *CallBackRequest) String() string {
 func (*CallBackRequest) ProtoMessage() {}
 
 func (x *CallBackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[20]
+	mi := &file_timeline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1664,7 @@ func (x *CallBackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBackRequest.ProtoReflect.Descriptor instead.
 func (*CallBackRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{20}
+	return file_timeline_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CallBackRequest) GetAddress() string {
@@ -1638,7 +1690,7 @@ type CallBackReply struct {
 
 func (x *CallBackReply) Reset() {
 	*x = CallBackReply{}
-	mi := &file_timeline_proto_msgTypes[21]
+	mi := &file_timeline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1702,7 @@ func (x *CallBackReply) String() string {
 func (*CallBackReply) ProtoMessage() {}
 
 func (x *CallBackReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[21]
+	mi := &file_timeline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1715,7 @@ func (x *CallBackReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBackReply.ProtoReflect.Descriptor instead.
 func (*CallBackReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{21}
+	return file_timeline_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CallBackReply) GetFailure() string {
@@ -1692,7 +1744,7 @@ type MetaReport struct {
 
 func (x *MetaReport) Reset() {
 	*x = MetaReport{}
-	mi := &file_timeline_proto_msgTypes[22]
+	mi := &file_timeline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1756,7 @@ func (x *MetaReport) String() string {
 func (*MetaReport) ProtoMessage() {}
 
 func (x *MetaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[22]
+	mi := &file_timeline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1769,7 @@ func (x *MetaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaReport.ProtoReflect.Descriptor instead.
 func (*MetaReport) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{22}
+	return file_timeline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MetaReport) GetAddress() string {
@@ -1801,7 +1853,7 @@ type MetaReportReply struct {
 
 func (x *MetaReportReply) Reset() {
 	*x = MetaReportReply{}
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1865,7 @@ func (x *MetaReportReply) String() string {
 func (*MetaReportReply) ProtoMessage() {}
 
 func (x *MetaReportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1878,7 @@ func (x *MetaReportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaReportReply.ProtoReflect.Descriptor instead.
 func (*MetaReportReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{23}
+	return file_timeline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MetaReportReply) GetRoster() *Cluster {
@@ -1867,7 +1919,7 @@ type ArrangeRequest struct {
 
 func (x *ArrangeRequest) Reset() {
 	*x = ArrangeRequest{}
-	mi := &file_timeline_proto_msgTypes[24]
+	mi := &file_timeline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1931,7 @@ func (x *ArrangeRequest) String() string {
 func (*ArrangeRequest) ProtoMessage() {}
 
 func (x *ArrangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[24]
+	mi := &file_timeline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +1944,7 @@ func (x *ArrangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrangeRequest.ProtoReflect.Descriptor instead.
 func (*ArrangeRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{24}
+	return file_timeline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ArrangeRequest) GetVersion() uint64 {
@@ -1988,7 +2040,7 @@ type ArrangeStoresRequest struct {
 
 func (x *ArrangeStoresRequest) Reset() {
 	*x = ArrangeStoresRequest{}
-	mi := &file_timeline_proto_msgTypes[25]
+	mi := &file_timeline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2052,7 @@ func (x *ArrangeStoresRequest) String() string {
 func (*ArrangeStoresRequest) ProtoMessage() {}
 
 func (x *ArrangeStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[25]
+	mi := &file_timeline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2065,7 @@ func (x *ArrangeStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrangeStoresRequest.ProtoReflect.Descriptor instead.
 func (*ArrangeStoresRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{25}
+	return file_timeline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ArrangeStoresRequest) GetWhat() ArrangeStoresRequest_What {
@@ -2057,7 +2109,7 @@ type ConfirmSnapshotRequest struct {
 
 func (x *ConfirmSnapshotRequest) Reset() {
 	*x = ConfirmSnapshotRequest{}
-	mi := &file_timeline_proto_msgTypes[26]
+	mi := &file_timeline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2121,7 @@ func (x *ConfirmSnapshotRequest) String() string {
 func (*ConfirmSnapshotRequest) ProtoMessage() {}
 
 func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[26]
+	mi := &file_timeline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2134,7 @@ func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{26}
+	return file_timeline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ConfirmSnapshotRequest) GetSequence() uint64 {
@@ -2122,7 +2174,7 @@ type ConfirmSnapshotReply struct {
 
 func (x *ConfirmSnapshotReply) Reset() {
 	*x = ConfirmSnapshotReply{}
-	mi := &file_timeline_proto_msgTypes[27]
+	mi := &file_timeline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2186,7 @@ func (x *ConfirmSnapshotReply) String() string {
 func (*ConfirmSnapshotReply) ProtoMessage() {}
 
 func (x *ConfirmSnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[27]
+	mi := &file_timeline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2199,7 @@ func (x *ConfirmSnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotReply.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{27}
+	return file_timeline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ConfirmSnapshotReply) GetPromised() bool {
@@ -2169,7 +2221,7 @@ type SessionsReply_State struct {
 
 func (x *SessionsReply_State) Reset() {
 	*x = SessionsReply_State{}
-	mi := &file_timeline_proto_msgTypes[28]
+	mi := &file_timeline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2233,7 @@ func (x *SessionsReply_State) String() string {
 func (*SessionsReply_State) ProtoMessage() {}
 
 func (x *SessionsReply_State) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[28]
+	mi := &file_timeline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2246,7 @@ func (x *SessionsReply_State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionsReply_State.ProtoReflect.Descriptor instead.
 func (*SessionsReply_State) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{6, 0}
+	return file_timeline_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *SessionsReply_State) GetSession() *Session {
@@ -2242,7 +2294,7 @@ type TimelineStatus_Restore struct {
 
 func (x *TimelineStatus_Restore) Reset() {
 	*x = TimelineStatus_Restore{}
-	mi := &file_timeline_proto_msgTypes[29]
+	mi := &file_timeline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2306,7 @@ func (x *TimelineStatus_Restore) String() string {
 func (*TimelineStatus_Restore) ProtoMessage() {}
 
 func (x *TimelineStatus_Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[29]
+	mi := &file_timeline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2319,7 @@ func (x *TimelineStatus_Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineStatus_Restore.ProtoReflect.Descriptor instead.
 func (*TimelineStatus_Restore) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{17, 0}
+	return file_timeline_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *TimelineStatus_Restore) GetNumber() uint64 {
@@ -2376,9 +2428,12 @@ const file_timeline_proto_rawDesc = "" +
 	"\bsessions\x18\v \x01(\rR\bsessions\x12\x18\n" +
 	"\alimited\x18P \x01(\bR\alimited\x12\x11\n" +
 	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12(\n" +
-	"\x0fallowance_bytes\x18\x98\x02 \x01(\x04R\x0eallowanceBytes\"\xd8\x01\n" +
+	"\x0fallowance_bytes\x18\x98\x02 \x01(\x04R\x0eallowanceBytes\"'\n" +
+	"\x0fSessionsRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\"\xf0\x01\n" +
 	"\rSessionsReply\x128\n" +
-	"\bsessions\x18\x01 \x03(\v2\x1c.realmfs.SessionsReply.StateR\bsessions\x1a\x8c\x01\n" +
+	"\bsessions\x18\x01 \x03(\v2\x1c.realmfs.SessionsReply.StateR\bsessions\x12\x16\n" +
+	"\x06resume\x18\x02 \x01(\x04R\x06resume\x1a\x8c\x01\n" +
 	"\x05State\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12%\n" +
 	"\x0esilent_seconds\x18\x02 \x01(\rR\rsilentSeconds\x12\x14\n" +
@@ -2538,7 +2593,7 @@ func file_timeline_proto_rawDescGZIP() []byte {
 }
 
 var file_timeline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_timeline_proto_goTypes = []any{
 	(ArrangeStoresRequest_What)(0), // 0: realmfs.ArrangeStoresRequest.What
 	(*OpenSessionRequest)(nil),     // 1: realmfs.OpenSessionRequest
@@ -2547,67 +2602,68 @@ var file_timeline_proto_goTypes = []any{
 	(*EndSessionReply)(nil),        // 4: realmfs.EndSessionReply
 	(*HeartbeatRequest)(nil),       // 5: realmfs.HeartbeatRequest
 	(*HeartbeatReply)(nil),         // 6: realmfs.HeartbeatReply
-	(*SessionsReply)(nil),          // 7: realmfs.SessionsReply
-	(*ResetRequest)(nil),           // 8: realmfs.ResetRequest
-	(*Ticket)(nil),                 // 9: realmfs.Ticket
-	(*CreateSnapshotRequest)(nil),  // 10: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),  // 11: realmfs.DeleteSnapshotRequest
-	(*SnapshotReply)(nil),          // 12: realmfs.SnapshotReply
-	(*JoinRequest)(nil),            // 13: realmfs.JoinRequest
-	(*JoinReply)(nil),              // 14: realmfs.JoinReply
-	(*ReportRequest)(nil),          // 15: realmfs.ReportRequest
-	(*ReportReply)(nil),            // 16: realmfs.ReportReply
-	(*VouchRequest)(nil),           // 17: realmfs.VouchRequest
-	(*TimelineStatus)(nil),         // 18: realmfs.TimelineStatus
-	(*AcceptRecoveryRequest)(nil),  // 19: realmfs.AcceptRecoveryRequest
-	(*Objection)(nil),              // 20: realmfs.Objection
-	(*CallBackRequest)(nil),        // 21: realmfs.CallBackRequest
-	(*CallBackReply)(nil),          // 22: realmfs.CallBackReply
-	(*MetaReport)(nil),             // 23: realmfs.MetaReport
-	(*MetaReportReply)(nil),        // 24: realmfs.MetaReportReply
-	(*ArrangeRequest)(nil),         // 25: realmfs.ArrangeRequest
-	(*ArrangeStoresRequest)(nil),   // 26: realmfs.ArrangeStoresRequest
-	(*ConfirmSnapshotRequest)(nil), // 27: realmfs.ConfirmSnapshotRequest
-	(*ConfirmSnapshotReply)(nil),   // 28: realmfs.ConfirmSnapshotReply
-	(*SessionsReply_State)(nil),    // 29: realmfs.SessionsReply.State
-	(*TimelineStatus_Restore)(nil), // 30: realmfs.TimelineStatus.Restore
-	(*MapChange)(nil),              // 31: realmfs.MapChange
-	(*Cluster)(nil),                // 32: realmfs.Cluster
-	(*Snapshot)(nil),               // 33: realmfs.Snapshot
-	(*LogPoint)(nil),               // 34: realmfs.LogPoint
-	(*Recovery)(nil),               // 35: realmfs.Recovery
-	(*StoreStatus)(nil),            // 36: realmfs.StoreStatus
-	(*Seat)(nil),                   // 37: realmfs.Seat
-	(*Session)(nil),                // 38: realmfs.Session
+	(*SessionsRequest)(nil),        // 7: realmfs.SessionsRequest
+	(*SessionsReply)(nil),          // 8: realmfs.SessionsReply
+	(*ResetRequest)(nil),           // 9: realmfs.ResetRequest
+	(*Ticket)(nil),                 // 10: realmfs.Ticket
+	(*CreateSnapshotRequest)(nil),  // 11: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),  // 12: realmfs.DeleteSnapshotRequest
+	(*SnapshotReply)(nil),          // 13: realmfs.SnapshotReply
+	(*JoinRequest)(nil),            // 14: realmfs.JoinRequest
+	(*JoinReply)(nil),              // 15: realmfs.JoinReply
+	(*ReportRequest)(nil),          // 16: realmfs.ReportRequest
+	(*ReportReply)(nil),            // 17: realmfs.ReportReply
+	(*VouchRequest)(nil),           // 18: realmfs.VouchRequest
+	(*TimelineStatus)(nil),         // 19: realmfs.TimelineStatus
+	(*AcceptRecoveryRequest)(nil),  // 20: realmfs.AcceptRecoveryRequest
+	(*Objection)(nil),              // 21: realmfs.Objection
+	(*CallBackRequest)(nil),        // 22: realmfs.CallBackRequest
+	(*CallBackReply)(nil),          // 23: realmfs.CallBackReply
+	(*MetaReport)(nil),             // 24: realmfs.MetaReport
+	(*MetaReportReply)(nil),        // 25: realmfs.MetaReportReply
+	(*ArrangeRequest)(nil),         // 26: realmfs.ArrangeRequest
+	(*ArrangeStoresRequest)(nil),   // 27: realmfs.ArrangeStoresRequest
+	(*ConfirmSnapshotRequest)(nil), // 28: realmfs.ConfirmSnapshotRequest
+	(*ConfirmSnapshotReply)(nil),   // 29: realmfs.ConfirmSnapshotReply
+	(*SessionsReply_State)(nil),    // 30: realmfs.SessionsReply.State
+	(*TimelineStatus_Restore)(nil), // 31: realmfs.TimelineStatus.Restore
+	(*MapChange)(nil),              // 32: realmfs.MapChange
+	(*Cluster)(nil),                // 33: realmfs.Cluster
+	(*Snapshot)(nil),               // 34: realmfs.Snapshot
+	(*LogPoint)(nil),               // 35: realmfs.LogPoint
+	(*Recovery)(nil),               // 36: realmfs.Recovery
+	(*StoreStatus)(nil),            // 37: realmfs.StoreStatus
+	(*Seat)(nil),                   // 38: realmfs.Seat
+	(*Session)(nil),                // 39: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
-	31, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
-	32, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
-	29, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
-	9,  // 3: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	33, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
-	9,  // 5: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	33, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	34, // 7: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
-	31, // 8: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	32, // 9: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	35, // 10: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	34, // 11: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
-	36, // 12: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	34, // 13: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
-	31, // 14: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	32, // 15: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	35, // 16: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	34, // 17: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
-	34, // 18: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
-	31, // 19: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	30, // 20: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	35, // 21: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	30, // 22: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	32, // 23: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	37, // 24: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
+	32, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
+	33, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
+	30, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
+	10, // 3: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
+	34, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
+	10, // 5: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
+	34, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
+	35, // 7: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
+	32, // 8: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	33, // 9: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	36, // 10: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	35, // 11: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
+	37, // 12: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	35, // 13: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
+	32, // 14: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	33, // 15: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	36, // 16: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	35, // 17: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
+	35, // 18: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
+	32, // 19: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	31, // 20: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	36, // 21: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	31, // 22: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	33, // 23: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	38, // 24: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
 	0,  // 25: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	38, // 26: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	39, // 26: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
 	27, // [27:27] is the sub-list for method output_type
 	27, // [27:27] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
@@ -2622,8 +2678,8 @@ func file_timeline_proto_init() {
 	}
 	file_store_proto_init()
 	file_types_proto_init()
-	file_timeline_proto_msgTypes[8].OneofWrappers = []any{}
-	file_timeline_proto_msgTypes[24].OneofWrappers = []any{
+	file_timeline_proto_msgTypes[9].OneofWrappers = []any{}
+	file_timeline_proto_msgTypes[25].OneofWrappers = []any{
 		(*ArrangeRequest_Shard)(nil),
 		(*ArrangeRequest_Drain)(nil),
 		(*ArrangeRequest_Forget)(nil),
@@ -2635,7 +2691,7 @@ func file_timeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_timeline_proto_rawDesc), len(file_timeline_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
