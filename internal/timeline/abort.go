@@ -36,7 +36,7 @@ func (u update) requestAbort(number uint64) any {
 
 func (u update) abortRestore(job *pb.Restore, errno syscall.Errno) {
 	remains := &pb.Restore{
-		Number: job.Number, Time: job.Time, Aborted: true,
+		Number: job.Number, Time: job.Time, Aborted: true, Asker: job.Asker,
 		Snapshot: &pb.Snapshot{}, Source: &pb.Place{}, Target: &pb.Place{}, Ticket: &pb.Ticket{},
 	}
 	u.restores[job.Number] = remains

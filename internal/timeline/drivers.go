@@ -190,11 +190,11 @@ func (l *leader) restore(ctx context.Context, request *pb.RestoreRequest) (*pb.S
 	if err := checkRestore(request.Restore); err != nil {
 		return nil, err
 	}
-	request.Restore = askedRestore(request.Restore)
+	request.Restore, request.Asker, request.SnapshotName = askedRestore(request.Restore), askerOf(ctx), nil
 	// A refusal goes through the log too, so that a ticket has one answer. A repeat of
 	// this request may be carried out meanwhile, and be the very reason for the refusal.
 	err := l.guardRestore(ctx, request)
-	if request.SnapshotName = nil; err == nil {
+	if err == nil {
 		request.SnapshotName, err = l.nameOf(ctx, request.Restore.Snapshot)
 	}
 	if err == nil {

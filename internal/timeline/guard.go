@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"syscall"
 
@@ -52,6 +53,26 @@ func (l *leader) guardTicket(ctx context.Context, request any) error {
 		return wire.Malformed("ticket %d is %d or more ahead of its session's oldest", number, wire.MaxTickets)
 	}
 	return l.guardSession(ctx, ticket.GetSession(), ticket.GetPass())
+}
+
+// askerOf returns the serial of a caller's credential if that is limited to subtrees, and otherwise 0.
+func askerOf(ctx context.Context) uint64 {
+	if caller := wire.Caller(ctx); len(caller.Subtrees) > 0 {
+		return caller.Serial
+	}
+	return 0
+}
+
+// isFullFor reports whether a table that the whole cluster shares has no place for an asker.
+// A limited credential never has more places than it leaves free.
+func isFullFor[T interface{ GetAsker() uint64 }](asker uint64, table iter.Seq[T], places int) bool {
+	own, free := 0, places
+	for entry := range table {
+		if free--; asker != 0 && entry.GetAsker() == asker {
+			own++
+		}
+	}
+	return own >= free
 }
 
 // asked returns what a client may say of a new snapshot. A hold, or a schedule's

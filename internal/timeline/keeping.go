@@ -99,7 +99,7 @@ func (u update) addSchedule(s *pb.Schedule) *pb.SnapshotOutcome {
 		return refusal(syscall.EACCES)
 	case readDir(u.state, s.Dir) == nil:
 		return refusal(syscall.ENOENT)
-	case len(u.schedules) >= schedule.Max:
+	case isFullFor(s.Asker, slices.Values(u.schedules), schedule.Max):
 		return refusal(syscall.ENOSPC)
 	case taken():
 		return refusal(syscall.EEXIST)
@@ -168,7 +168,7 @@ func (l *leader) keep(ctx context.Context, request *pb.KeepRequest) (*pb.KeepRep
 		if err := schedule.Check(add); err != nil {
 			return nil, wire.Malformed("%v", err)
 		}
-		add.Path = nil
+		add.Path, add.Asker = nil, askerOf(ctx)
 	}
 	return l.keepRequest(ctx, &pb.TimelineCommand{What: &pb.TimelineCommand_Keep{Keep: request}})
 }
@@ -187,7 +187,7 @@ func (l *leader) keepRequest(ctx context.Context, command *pb.TimelineCommand) (
 
 func withPath(state pebble.Reader, s *pb.Schedule) *pb.Schedule {
 	s = proto.CloneOf(s)
-	s.Path = pathOf(state, s.Dir)
+	s.Path, s.Asker = pathOf(state, s.Dir), 0
 	return s
 }
 

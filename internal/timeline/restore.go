@@ -110,7 +110,7 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 		return refusal(syscall.ENOSPC)
 	case u.era() != 0 && !u.recovering() && !kv.Any(u.state, joinKeys):
 		return refusal(syscall.EAGAIN) // A store may know of higher numbers: see realm.RestoresInEra.
-	case u.isUnfinished(job.Target.Dir) || len(u.restores) >= maxRunning:
+	case u.isUnfinished(job.Target.Dir) || isFullFor(request.Asker, maps.Values(u.restores), maxRunning):
 		return refusal(syscall.EAGAIN)
 	case slices.ContainsFunc(slices.Collect(maps.Values(u.restores)), func(other *pb.Restore) bool { return u.overlap(job, other) }):
 		return refusal(syscall.EAGAIN)
@@ -131,7 +131,7 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 	u.totals.Restores++
 	u.totals.Frozen = u.next()
 	job.Number, job.Stage, job.Ticket, job.Time, job.Applied = u.totals.Restores, pb.Restore_BUILDING, request.Ticket, u.time, 0
-	job.Deed = u.recordRestore(job, from)
+	job.Asker, job.Deed = request.Asker, u.recordRestore(job, from)
 	u.emit(&pb.Event{What: &pb.Event_Restoring{Restoring: &pb.Restoring{Restore: job}}})
 	u.restores[job.Number] = job
 	kv.Put(u.state, restoreKeys.Uint(job.Number), job)

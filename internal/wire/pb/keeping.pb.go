@@ -100,7 +100,8 @@ type Schedule struct {
 	Daily            uint32                 `protobuf:"varint,8,opt,name=daily,proto3" json:"daily,omitempty"`
 	SkipUnchanged    bool                   `protobuf:"varint,9,opt,name=skip_unchanged,json=skipUnchanged,proto3" json:"skip_unchanged,omitempty"`
 	Uid              uint32                 `protobuf:"varint,10,opt,name=uid,proto3" json:"uid,omitempty"`
-	Path             []byte                 `protobuf:"bytes,11,opt,name=path,proto3" json:"path,omitempty"` // Of `dir`. Only in replies.
+	Path             []byte                 `protobuf:"bytes,11,opt,name=path,proto3" json:"path,omitempty"`     // Of `dir`. Only in replies.
+	Asker            uint64                 `protobuf:"fixed64,12,opt,name=asker,proto3" json:"asker,omitempty"` // As in RestoreRequest. Never in replies.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -210,6 +211,13 @@ func (x *Schedule) GetPath() []byte {
 		return x.Path
 	}
 	return nil
+}
+
+func (x *Schedule) GetAsker() uint64 {
+	if x != nil {
+		return x.Asker
+	}
+	return 0
 }
 
 // KeepRequest makes one change to what is kept.
@@ -1364,7 +1372,7 @@ var File_keeping_proto protoreflect.FileDescriptor
 
 const file_keeping_proto_rawDesc = "" +
 	"\n" +
-	"\rkeeping.proto\x12\arealmfs\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\x96\x02\n" +
+	"\rkeeping.proto\x12\arealmfs\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\xac\x02\n" +
 	"\bSchedule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -1377,7 +1385,8 @@ const file_keeping_proto_rawDesc = "" +
 	"\x0eskip_unchanged\x18\t \x01(\bR\rskipUnchanged\x12\x10\n" +
 	"\x03uid\x18\n" +
 	" \x01(\rR\x03uid\x12\x12\n" +
-	"\x04path\x18\v \x01(\fR\x04path\"\xc7\x02\n" +
+	"\x04path\x18\v \x01(\fR\x04path\x12\x14\n" +
+	"\x05asker\x18\f \x01(\x06R\x05asker\"\xc7\x02\n" +
 	"\vKeepRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x122\n" +
 	"\x04hold\x18\x02 \x01(\v2\x1c.realmfs.KeepRequest.SetHoldH\x00R\x04hold\x12%\n" +

@@ -348,6 +348,7 @@ type Restore struct {
 	NextObject uint64   `protobuf:"varint,11,opt,name=next_object,json=nextObject,proto3" json:"next_object,omitempty"`
 	Top        uint64   `protobuf:"varint,330,opt,name=top,proto3" json:"top,omitempty"`              // Only in a clone of a directory, or a rollback of one by its name: its copy.
 	Shards     []uint32 `protobuf:"varint,331,rep,packed,name=shards,proto3" json:"shards,omitempty"` // Once it is switching: those that have a part of that, or of the directory that it replaces.
+	Asker      uint64   `protobuf:"fixed64,350,opt,name=asker,proto3" json:"asker,omitempty"`         // As in RestoreRequest.
 	Deed       uint64   `protobuf:"varint,13,opt,name=deed,proto3" json:"deed,omitempty"`             // Its number in the record.
 	// While it switches: how many levels of directories it may put below the target's directory.
 	Levels uint32 `protobuf:"varint,120,opt,name=levels,proto3" json:"levels,omitempty"`
@@ -487,6 +488,13 @@ func (x *Restore) GetShards() []uint32 {
 	return nil
 }
 
+func (x *Restore) GetAsker() uint64 {
+	if x != nil {
+		return x.Asker
+	}
+	return 0
+}
+
 func (x *Restore) GetDeed() uint64 {
 	if x != nil {
 		return x.Deed
@@ -523,6 +531,7 @@ type RestoreRequest struct {
 	Restore          *Restore               `protobuf:"bytes,2,opt,name=restore,proto3" json:"restore,omitempty"`
 	FlushNanoseconds int64                  `protobuf:"varint,100,opt,name=flush_nanoseconds,json=flushNanoseconds,proto3" json:"flush_nanoseconds,omitempty"` // Of a rollback, as in CreateSnapshotRequest.
 	Refusal          uint32                 `protobuf:"varint,270,opt,name=refusal,proto3" json:"refusal,omitempty"`                                           // Set by the leader: an errno that becomes the ticket's answer.
+	Asker            uint64                 `protobuf:"fixed64,351,opt,name=asker,proto3" json:"asker,omitempty"`                                              // Set by the leader: the serial of the caller's credential, if that is limited to subtrees.
 	SnapshotName     []byte                 `protobuf:"bytes,350,opt,name=snapshot_name,json=snapshotName,proto3" json:"snapshot_name,omitempty"`              // Set by the leader, so that applying the request takes no search.
 	Since            uint64                 `protobuf:"varint,330,opt,name=since,proto3" json:"since,omitempty"`                                               // A position that the timeline had reached before the ticket was first sent.
 	unknownFields    protoimpl.UnknownFields
@@ -583,6 +592,13 @@ func (x *RestoreRequest) GetFlushNanoseconds() int64 {
 func (x *RestoreRequest) GetRefusal() uint32 {
 	if x != nil {
 		return x.Refusal
+	}
+	return 0
+}
+
+func (x *RestoreRequest) GetAsker() uint64 {
+	if x != nil {
+		return x.Asker
 	}
 	return 0
 }
@@ -1846,7 +1862,7 @@ const file_restore_proto_rawDesc = "" +
 	"\x04Pair\x12 \n" +
 	"\x03was\x18\x01 \x01(\v2\x0e.realmfs.EntryR\x03was\x12 \n" +
 	"\x03now\x18\x02 \x01(\v2\x0e.realmfs.EntryR\x03now\x12\x14\n" +
-	"\x05alone\x18\x03 \x01(\bR\x05alone\"\xf3\x04\n" +
+	"\x05alone\x18\x03 \x01(\bR\x05alone\"\x8a\x05\n" +
 	"\aRestore\x12-\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12&\n" +
 	"\x06source\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x06source\x12&\n" +
@@ -1863,7 +1879,8 @@ const file_restore_proto_rawDesc = "" +
 	"\vnext_object\x18\v \x01(\x04R\n" +
 	"nextObject\x12\x11\n" +
 	"\x03top\x18\xca\x02 \x01(\x04R\x03top\x12\x17\n" +
-	"\x06shards\x18\xcb\x02 \x03(\rR\x06shards\x12\x12\n" +
+	"\x06shards\x18\xcb\x02 \x03(\rR\x06shards\x12\x15\n" +
+	"\x05asker\x18\xde\x02 \x01(\x06R\x05asker\x12\x12\n" +
 	"\x04deed\x18\r \x01(\x04R\x04deed\x12\x16\n" +
 	"\x06levels\x18x \x01(\rR\x06levels\x12\x18\n" +
 	"\aaborted\x18y \x01(\bR\aaborted\x12\x1c\n" +
@@ -1871,12 +1888,13 @@ const file_restore_proto_rawDesc = "" +
 	"\x05Stage\x12\f\n" +
 	"\bBUILDING\x10\x00\x12\r\n" +
 	"\tSWITCHING\x10\x01\x12\b\n" +
-	"\x04OVER\x10\x02J\x04\b\f\x10\r\"\xea\x01\n" +
+	"\x04OVER\x10\x02J\x04\b\f\x10\r\"\x81\x02\n" +
 	"\x0eRestoreRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12*\n" +
 	"\arestore\x18\x02 \x01(\v2\x10.realmfs.RestoreR\arestore\x12+\n" +
 	"\x11flush_nanoseconds\x18d \x01(\x03R\x10flushNanoseconds\x12\x19\n" +
-	"\arefusal\x18\x8e\x02 \x01(\rR\arefusal\x12$\n" +
+	"\arefusal\x18\x8e\x02 \x01(\rR\arefusal\x12\x15\n" +
+	"\x05asker\x18\xdf\x02 \x01(\x06R\x05asker\x12$\n" +
 	"\rsnapshot_name\x18\xde\x02 \x01(\fR\fsnapshotName\x12\x15\n" +
 	"\x05since\x18\xca\x02 \x01(\x04R\x05since\"\x82\x03\n" +
 	"\x04Edit\x12(\n" +
