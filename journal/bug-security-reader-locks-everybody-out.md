@@ -13,7 +13,7 @@
 **Cause** internal/shard/reads.go:79 takes one of the inode's 256 turns before anything is checked. Line 35 then waits 2 s, holding the turn, for a snapshot whose number the client has made up. So the line moves at 128 calls a second, and honest lookups, stats and listings stand behind 6,000 others. The inode need not be in the caller's subtree. (Line numbers are those of 34e1abb.)
 
 **Fix** It came with [the lines for a launch](bug-launch-stalls-saves.md). A read waits for its snapshot, its barrier and undecided operations without a turn. Beside the same 6,000 calls, the honest save took 10 ms, in one run.
-The lines are still first come, first served, whatever the caller's scope or account, and so are the stores' `reads` and `fetches` slots. So a flood of reads that do run slows the others down.
+[Credentials now take turns](bug-one-credential-takes-a-whole-line.md) in those lines. The stores' `reads` and `fetches` slots were left first come, first served.
 
 **Test** `TestReadersWhoWaitForASnapshotHoldUpNobodyElse` in `internal/shard`. With the turn taken first, its honest read waits for over three hours of simulated time.
 

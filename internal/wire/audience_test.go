@@ -61,13 +61,9 @@ func declaresMethod(literal *ast.CompositeLit) bool {
 	return ok && (name.Name == "Method" || name.Name == "Memo")
 }
 
-func TestEveryMethodHasItsOwnIDAndSaysWhoMayCallIt(t *testing.T) {
-	files, methods := token.NewFileSet(), 0
-	taken := map[string]bool{strconv.Itoa(relayMethod): true}
-	isWho := func(field ast.Expr) bool {
-		pair, ok := field.(*ast.KeyValueExpr)
-		return ok && pair.Key.(*ast.Ident).Name == "Who"
-	}
+// visitSource goes through all the code of the repository but its tests.
+func visitSource(t *testing.T, visit func(*token.FileSet, ast.Node)) {
+	files := token.NewFileSet()
 	err := fs.WalkDir(os.DirFS("../.."), ".", func(name string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go") {
 			return err
@@ -77,22 +73,61 @@ func TestEveryMethodHasItsOwnIDAndSaysWhoMayCallIt(t *testing.T) {
 			return err
 		}
 		for node := range ast.Preorder(file) {
-			if literal, ok := node.(*ast.CompositeLit); ok && declaresMethod(literal) {
-				if methods++; !slices.ContainsFunc(literal.Elts, isWho) {
-					t.Errorf("%s: this method has no Who, so nobody can call it", files.Position(literal.Pos()))
-				}
-				// A second handler for an id would replace the first in silence.
-				if id, ok := literal.Elts[0].(*ast.KeyValueExpr).Value.(*ast.BasicLit); ok {
-					if taken[id.Value] {
-						t.Errorf("%s: another method has the id %s", files.Position(literal.Pos()), id.Value)
-					}
-					taken[id.Value] = true
-				}
-			}
+			visit(files, node)
 		}
 		return nil
 	})
-	if err != nil || methods < 50 {
-		t.Fatalf("found %d methods: %v", methods, err)
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestEveryMethodHasItsOwnIDAndSaysWhoMayCallIt(t *testing.T) {
+	methods, taken := 0, map[string]bool{strconv.Itoa(relayMethod): true}
+	isWho := func(field ast.Expr) bool {
+		pair, ok := field.(*ast.KeyValueExpr)
+		return ok && pair.Key.(*ast.Ident).Name == "Who"
+	}
+	visitSource(t, func(files *token.FileSet, node ast.Node) {
+		if literal, ok := node.(*ast.CompositeLit); ok && declaresMethod(literal) {
+			if methods++; !slices.ContainsFunc(literal.Elts, isWho) {
+				t.Errorf("%s: this method has no Who, so nobody can call it", files.Position(literal.Pos()))
+			}
+			// A second handler for an id would replace the first in silence.
+			if id, ok := literal.Elts[0].(*ast.KeyValueExpr).Value.(*ast.BasicLit); ok {
+				if taken[id.Value] {
+					t.Errorf("%s: another method has the id %s", files.Position(literal.Pos()), id.Value)
+				}
+				taken[id.Value] = true
+			}
+		}
+	})
+	if methods < 50 {
+		t.Fatalf("found %d methods", methods)
+	}
+}
+
+// Whoever adds a method must think about how large it can get.
+func TestTheDocumentsSayWhatBoundsEachMethod(t *testing.T) {
+	document, err := os.ReadFile("../../docs/security.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, section, _ := strings.Cut(string(document), "\n## Every call\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	methods := 0
+	visitSource(t, func(_ *token.FileSet, node ast.Node) {
+		spec, ok := node.(*ast.ValueSpec)
+		if !ok || len(spec.Values) == 0 {
+			return
+		}
+		if literal, ok := spec.Values[0].(*ast.CompositeLit); ok && declaresMethod(literal) {
+			if methods++; !strings.Contains(section, "`"+spec.Names[0].Name+"`") {
+				t.Errorf("docs/security.md, under \"Every call\", does not say what bounds %s", spec.Names[0].Name)
+			}
+		}
+	})
+	if methods < 50 {
+		t.Fatalf("found %d methods", methods)
 	}
 }
