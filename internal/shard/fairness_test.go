@@ -54,10 +54,10 @@ func TestCallersWhoGiveUpLoseNoTurnAndAddNone(t *testing.T) {
 		var callers sync.WaitGroup
 		for i := range 3000 {
 			callers.Go(func() {
-				time.Sleep(rand.N[time.Duration](300) * time.Millisecond)
+				time.Sleep(time.Duration(rand.N(300)) * time.Millisecond)
 				patience := time.Hour
 				if i%4 != 0 {
-					patience = rand.N[time.Duration](50) * time.Millisecond // It often ends just as a turn comes.
+					patience = time.Duration(rand.N(50)) * time.Millisecond // It often ends just as a turn comes.
 				}
 				ctx, cancel := context.WithTimeout(asRender(t.Context(), uint64(i%3)), patience)
 				defer cancel()
