@@ -11,6 +11,14 @@ var buffers [bits.UintSize]sync.Pool
 
 func sizeClass(size int) int { return bits.Len(uint(max(size, 1) - 1)) }
 
+// BufferSize returns the memory that a buffer for so many bytes takes. No bytes need no buffer.
+func BufferSize(size int) int {
+	if size == 0 {
+		return 0
+	}
+	return 1 << sizeClass(size)
+}
+
 // TakeBuffer returns a buffer that may hold anybody's old bytes.
 func TakeBuffer(size int) []byte {
 	if buffer, ok := buffers[sizeClass(size)].Get().(*[]byte); ok {

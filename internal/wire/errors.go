@@ -38,6 +38,9 @@ func Unavailable(format string, args ...any) error {
 	return Errorf(pb.Failure_UNAVAILABLE, format, args...)
 }
 
+// ErrOverloaded turns away a call for which a server's budget has no room.
+var ErrOverloaded = Unavailable("the server is overloaded, or this caller has used up its share of it")
+
 // Malformed tells the caller that its request makes no sense.
 func Malformed(format string, args ...any) error {
 	return Errorf(pb.Failure_MALFORMED, format, args...)
@@ -87,7 +90,7 @@ func Barred(err error) bool {
 // Failed encodes an error. One without a code, such as a disk's own errno, is
 // trouble at the server and no answer to the request, so it is UNAVAILABLE.
 func Failed(err error) Reply {
-	failure := &pb.Failure{Message: strings.ToValidUTF8(err.Error(), "?")}
+	failure := &pb.Failure{Message: strings.ToValidUTF8(err.Error(), "?"), Overloaded: errors.Is(err, ErrOverloaded)}
 	if e, ok := errors.AsType[*Error](err); ok {
 		failure.Code, failure.Errno, failure.Leader = e.Code, uint32(e.Errno), e.Leader
 	}
@@ -99,6 +102,9 @@ func decodeFailure(message []byte) error {
 	failure, err := decode[pb.Failure](message)
 	if err != nil {
 		return err
+	}
+	if failure.Overloaded {
+		return ErrOverloaded
 	}
 	return &Error{Code: failure.Code, Errno: syscall.Errno(failure.Errno), Message: failure.Message, Leader: failure.Leader}
 }

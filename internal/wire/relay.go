@@ -28,6 +28,15 @@ func Forwards(method uint16) bool {
 	return method == relayMethod || method == Forward.ID
 }
 
+// RelayMeter is a Meter that lets a client pay for its call at both nodes, as if it had called each itself.
+type RelayMeter interface {
+	// Origin returns the IP address that the call came from.
+	Origin() []byte
+	// Transfer moves all that the call costs from the server that has passed it on to its
+	// client. It fails if the client's budget has no room. If that room is needed, end is called.
+	Transfer(to credential.Holder, origin []byte, inner Request, end func()) error
+}
+
 // ServeRelay makes the router's node pass calls on to the other meta nodes.
 func (r *Router) ServeRelay() {
 	r.Node.handlers[relayMethod] = func(ctx context.Context, call Request) Reply {
@@ -36,23 +45,49 @@ func (r *Router) ServeRelay() {
 			return Failed(err)
 		}
 		once := uint16(inner.Method) != relayMethod
-		if once && inner.Caller != nil && Caller(ctx).Role == credential.Server {
-			return r.Node.Serve(WithCaller(ctx, DecodeHolder(inner.Caller)),
-				Request{Method: uint16(inner.Method), Cluster: call.Cluster, Message: inner.Message, Meter: call.Meter})
+		if once && inner.Caller != nil && Trusted(Caller(ctx)) {
+			return r.serveRelayed(ctx, call, inner)
 		}
 		if !once || !slices.Contains(r.Cluster().Metas, inner.Address) {
 			return Failed(Unavailable("this node passes calls on only to the meta nodes that it knows, and only once"))
 		}
-		inner.Caller = EncodeHolder(Caller(ctx)) // Or the call would gain this node's rights.
-		if call.Message, err = encode(inner); err != nil {
+		return r.passOn(ctx, call, inner)
+	}
+}
+
+// passOn is the first node's part.
+func (r *Router) passOn(ctx context.Context, call Request, inner *pb.Relayed) Reply {
+	inner.Caller, inner.Origin = EncodeHolder(Caller(ctx)), nil // Or the call would gain this node's rights.
+	if meter, ok := call.Meter.(RelayMeter); ok {
+		inner.Origin = meter.Origin()
+	}
+	if err := call.charge(ctx, Cost{Memory: len(call.Message)}); err != nil { // For the copy that goes on.
+		return Failed(err)
+	}
+	message, err := encode(inner)
+	if err != nil {
+		return Failed(err)
+	}
+	// The meter goes along in case the address is this node's own, since no socket then lies between.
+	reply, err := r.Node.network.Call(ctx, inner.Address, Request{Method: relayMethod, Cluster: call.Cluster, Message: message, Meter: call.Meter})
+	if err != nil {
+		return Failed(Unavailable("no answer from %s: %v", inner.Address, err))
+	}
+	return reply
+}
+
+// serveRelayed is the second node's part.
+func (r *Router) serveRelayed(ctx context.Context, call Request, inner *pb.Relayed) Reply {
+	client := DecodeHolder(inner.Caller)
+	ctx, cancel := context.WithCancel(WithCaller(ctx, client))
+	defer cancel()
+	request := Request{Method: uint16(inner.Method), Cluster: call.Cluster, Message: inner.Message, Meter: call.Meter}
+	if meter, ok := call.Meter.(RelayMeter); ok {
+		if err := meter.Transfer(client, inner.Origin, request, cancel); err != nil {
 			return Failed(err)
 		}
-		reply, err := r.Node.network.Call(ctx, inner.Address, Request{Method: relayMethod, Cluster: call.Cluster, Message: call.Message})
-		if err != nil {
-			return Failed(Unavailable("no answer from %s: %v", inner.Address, err))
-		}
-		return reply
 	}
+	return r.Node.Serve(ctx, request)
 }
 
 // detour is a network on which calls, which have no bulk, go through one node.

@@ -89,6 +89,8 @@ type Node struct {
 	network  Network
 	cluster  atomic.Uint64
 	handlers map[uint16]Handler // Filled before Listen.
+
+	turnedAway atomic.Pointer[time.Time] // When a call last failed with ErrOverloaded.
 }
 
 // NewNode returns a node that serves nothing yet.
@@ -101,6 +103,19 @@ func (n *Node) SetCluster(id uint64) { n.cluster.Store(id) }
 
 // Cluster returns the node's cluster, or 0.
 func (n *Node) Cluster() uint64 { return n.cluster.Load() }
+
+// TurnedAwayWithin reports whether a server has so lately had no room for one of the node's calls.
+func (n *Node) TurnedAwayWithin(d time.Duration) bool {
+	at := n.turnedAway.Load()
+	return at != nil && time.Since(*at) < d
+}
+
+func (n *Node) noteFailure(err error) {
+	if errors.Is(err, ErrOverloaded) {
+		now := time.Now()
+		n.turnedAway.Store(&now)
+	}
+}
 
 // Listen serves the methods that have been given handlers.
 func (n *Node) Listen(address string) (stop func(), err error) {
@@ -156,7 +171,9 @@ func (m Method[Q, R]) CallBulk(ctx context.Context, n *Node, address string, req
 		return nil, nil, Unavailable("no answer from %s: %v", address, err)
 	}
 	if answer.Failed {
-		return nil, nil, decodeFailure(answer.Message)
+		err := decodeFailure(answer.Message)
+		n.noteFailure(err)
+		return nil, nil, err
 	}
 	reply, err := decode[R](answer.Message)
 	return reply, answer.Bulk, err

@@ -3851,6 +3851,7 @@ type Relayed struct {
 	Method        uint32                 `protobuf:"varint,2,opt,name=method,proto3" json:"method,omitempty"`
 	Message       []byte                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	Caller        *Holder                `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"` // Set on the second leg, and believed only from a server.
+	Origin        []byte                 `protobuf:"bytes,6,opt,name=origin,proto3" json:"origin,omitempty"` // Likewise: the caller's IP address, whose account pays.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3909,6 +3910,13 @@ func (x *Relayed) GetMessage() []byte {
 func (x *Relayed) GetCaller() *Holder {
 	if x != nil {
 		return x.Caller
+	}
+	return nil
+}
+
+func (x *Relayed) GetOrigin() []byte {
+	if x != nil {
+		return x.Origin
 	}
 	return nil
 }
@@ -5359,12 +5367,13 @@ const file_meta_proto_rawDesc = "" +
 	"\aRemains\x12$\n" +
 	"\x05inode\x18\x01 \x01(\v2\x0e.realmfs.InodeR\x05inode\x12\x1f\n" +
 	"\vnext_object\x18\x02 \x01(\x04R\n" +
-	"nextObject\"\x84\x01\n" +
+	"nextObject\"\x9c\x01\n" +
 	"\aRelayed\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\rR\x06method\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\fR\amessage\x12'\n" +
-	"\x06caller\x18\x04 \x01(\v2\x0f.realmfs.HolderR\x06callerJ\x04\b\x05\x10\x06B-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\x06caller\x18\x04 \x01(\v2\x0f.realmfs.HolderR\x06caller\x12\x16\n" +
+	"\x06origin\x18\x06 \x01(\fR\x06originJ\x04\b\x05\x10\x06B-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_meta_proto_rawDescOnce sync.Once

@@ -1450,7 +1450,7 @@ type AttendRequest struct {
 	Unfinished []uint64 `protobuf:"varint,70,rep,packed,name=unfinished,proto3" json:"unfinished,omitempty"`
 	Marked     uint64   `protobuf:"varint,71,opt,name=marked,proto3" json:"marked,omitempty"`
 	Voided     uint64   `protobuf:"varint,72,opt,name=voided,proto3" json:"voided,omitempty"` // The last AttendReply.voided.
-	// It is giving a lease back, behind writes that are on their way over a slow link.
+	// It is giving a lease back, behind writes that are on a slow link or that servers have no room for.
 	Sending       bool `protobuf:"varint,90,opt,name=sending,proto3" json:"sending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -180,6 +180,7 @@ type Failure struct {
 	Errno         uint32                 `protobuf:"varint,2,opt,name=errno,proto3" json:"errno,omitempty"`
 	Message       string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	Leader        string                 `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	Overloaded    bool                   `protobuf:"varint,5,opt,name=overloaded,proto3" json:"overloaded,omitempty"` // With UNAVAILABLE: the server's budget had no room for the call.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +241,13 @@ func (x *Failure) GetLeader() string {
 		return x.Leader
 	}
 	return ""
+}
+
+func (x *Failure) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
+	}
+	return false
 }
 
 // Context is what a write knows of snapshots: the newest one that has held the
@@ -2292,12 +2300,15 @@ var File_types_proto protoreflect.FileDescriptor
 const file_types_proto_rawDesc = "" +
 	"\n" +
 	"\vtypes.proto\x12\arealmfs\"\a\n" +
-	"\x05Empty\"\xf9\x01\n" +
+	"\x05Empty\"\x99\x02\n" +
 	"\aFailure\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.realmfs.Failure.CodeR\x04code\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\tR\x06leader\"{\n" +
+	"\x06leader\x18\x04 \x01(\tR\x06leader\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18\x05 \x01(\bR\n" +
+	"overloaded\"{\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x00\x12\x0e\n" +
 	"\n" +

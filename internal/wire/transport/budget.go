@@ -30,10 +30,11 @@ const (
 	// serverReports are the heartbeats of stores and meta nodes.
 	serverReports
 	// forwardedCalls come from a server, but it is a client who decides how many there are.
+	// A relayed call stays here only until it is known whose it is.
 	forwardedCalls
 
 	// The clients share the remaining pools. A credential may hold as much of one as it
-	// leaves free, so half at most, and the others always find room.
+	// leaves free, so half at most, and the others always find room. share.go divides that further.
 	clientCalls
 	clientBulk
 	clientHeartbeats
@@ -41,18 +42,23 @@ const (
 	pools
 )
 
-// poolSizes gives the bytes of each pool, and how many of them one account may hold.
-var poolSizes = [pools]struct{ total, account int }{
-	serverCalls:        {reserve, reserve},
-	serverBulk:         {reserve, reserve},
-	administratorCalls: {reserve, reserve},
-	administratorBulk:  {reserve, reserve},
-	serverReports:      {reserve, reserve},
-	forwardedCalls:     {reserve, reserve},
-	clientCalls:        {1 << 30, 64 << 20},
-	clientBulk:         {1 << 30, 128 << 20},
-	clientHeartbeats:   {512 << 20, 16 << 20},
-	clientConnections:  {1 << 17 * connectionMemory, 1 << 11 * connectionMemory},
+// poolSizes is in bytes.
+var poolSizes = [pools]struct {
+	total, account int // What all may hold, and what one account may.
+	own            int // What an account may hold besides, however full the pool is.
+	leastPart      int // No account is evicted below this.
+}{
+	serverCalls:        {total: reserve, account: reserve},
+	serverBulk:         {total: reserve, account: reserve},
+	administratorCalls: {total: reserve, account: reserve},
+	administratorBulk:  {total: reserve, account: reserve},
+	serverReports:      {total: reserve, account: reserve},
+	forwardedCalls:     {total: reserve, account: reserve},
+	clientCalls:        {total: 1 << 30, account: 64 << 20, own: 32 << 10},
+	clientBulk:         {total: 1 << 30, account: 128 << 20},
+	clientHeartbeats:   {total: 512 << 20, account: 16 << 20, own: 48 << 10},
+	// A mount has up to four connections to a server. It must not lose them to addresses that have fewer.
+	clientConnections: {total: 1 << 17 * connectionMemory, account: 1 << 11 * connectionMemory, leastPart: 16 * connectionMemory},
 }
 
 const (
@@ -117,21 +123,16 @@ type accountKey struct {
 	address netip.Addr
 }
 
-// share is what all the accounts of one credential hold. budget.mu guards it.
-type share struct {
-	held     [pools]int
-	accounts int
-}
-
 // account is for the connections that one address has made with one credential.
 type account struct {
+	accountKey
 	budget *budget
 	share  *share
 	calls  pool // The pool of its ordinary calls. The next one is for its bulk.
 
 	// budget.mu guards the rest.
 	connections int
-	held        [pools]int
+	held        [pools]holding
 	// Each bucket is kept as the time at which it will be full. Heartbeats have their own,
 	// so that a busy client is slowed down and not fenced.
 	full, heartbeatsFull time.Time
@@ -148,41 +149,56 @@ func callsPool(holder credential.Holder) pool {
 	return clientCalls
 }
 
-// open returns the account for a new connection, or nil if it has too many.
-func (b *budget) open(holder credential.Holder, remote net.Addr) *account {
-	key := accountKey{serial: holder.Serial}
+// seat is one connection's place in its account.
+type seat struct {
+	*account
+	end  func() // Ends the connection. Nothing less frees a call whose client has stopped sending or reading.
+	bill *bill  // For the connection itself. Only clients have one.
+}
+
+// open returns the seat for a new connection, or nil if its account has too many.
+func (b *budget) open(holder credential.Holder, remote net.Addr, end func()) *seat {
+	var address netip.Addr
 	if tcp, ok := remote.(*net.TCPAddr); ok {
-		key.address = tcp.AddrPort().Addr()
+		address = tcp.AddrPort().Addr()
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	s := &seat{account: b.account(holder, address), end: end}
+	if s.calls == clientCalls {
+		s.bill = &bill{account: s.account, pool: clientConnections, held: connectionMemory, end: end}
+		if !s.bill.enter() {
+			return nil
+		}
+	}
+	s.connections++
+	now := time.Now()
+	s.saveUp(now)
+	s.spend(s.calls, connectionWork, now)
+	return s
+}
+
+func (s *seat) close() {
+	s.budget.mu.Lock()
+	defer s.budget.mu.Unlock()
+	s.connections--
+	if s.bill != nil {
+		s.bill.leave()
+	}
+}
+
+// account finds an account, or begins one. It needs mu held.
+func (b *budget) account(holder credential.Holder, address netip.Addr) *account {
 	b.sweep()
+	key := accountKey{holder.Serial, address}
 	if b.shares[key.serial] == nil {
 		b.shares[key.serial] = &share{}
 	}
-	a := b.accounts[key]
-	if a == nil {
-		a = &account{budget: b, share: b.shares[key.serial], calls: callsPool(holder)}
-		b.accounts[key] = a
-		a.share.accounts++
+	if b.accounts[key] == nil {
+		b.accounts[key] = &account{accountKey: key, budget: b, share: b.shares[key.serial], calls: callsPool(holder)}
+		b.shares[key.serial].accounts++
 	}
-	if a.calls == clientCalls && !a.take(clientConnections, connectionMemory) {
-		return nil
-	}
-	a.connections++
-	now := time.Now()
-	a.saveUp(now)
-	a.spend(a.calls, connectionWork, now)
-	return a
-}
-
-func (a *account) close() {
-	a.budget.mu.Lock()
-	defer a.budget.mu.Unlock()
-	a.connections--
-	if a.calls == clientCalls {
-		a.add(clientConnections, -connectionMemory)
-	}
+	return b.accounts[key]
 }
 
 // sweep forgets the accounts that hold and owe nothing. An account outlives its
@@ -197,7 +213,7 @@ func (b *budget) sweep() {
 	}
 	b.swept = now
 	maps.DeleteFunc(b.accounts, func(key accountKey, a *account) bool {
-		if a.connections > 0 || a.held != [pools]int{} || a.full.After(now) || a.heartbeatsFull.After(now) {
+		if a.connections > 0 || a.holdsAny() || a.full.After(now) || a.heartbeatsFull.After(now) {
 			return false
 		}
 		if a.share.accounts--; a.share.accounts == 0 {
@@ -205,6 +221,15 @@ func (b *budget) sweep() {
 		}
 		return true
 	})
+}
+
+func (a *account) holdsAny() bool {
+	for p := range pools {
+		if a.held[p].bytes > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // poolFor returns the pool that pays for a frame.
@@ -220,22 +245,6 @@ func (a *account) poolFor(h header) pool {
 		return serverReports
 	}
 	return a.calls
-}
-
-// take reserves memory, and reports whether there was room. It needs budget.mu held.
-func (a *account) take(p pool, bytes int) bool {
-	free := poolSizes[p].total - a.budget.used[p] - bytes
-	if free < 0 || a.held[p]+bytes > poolSizes[p].account || p >= clientCalls && a.share.held[p]+bytes > free {
-		return false
-	}
-	a.add(p, bytes)
-	return true
-}
-
-func (a *account) add(p pool, bytes int) {
-	a.budget.used[p] += bytes
-	a.share.held[p] += bytes
-	a.held[p] += bytes
 }
 
 // spend takes work from a bucket, or gives it back if it is negative. It returns how long the
@@ -275,7 +284,7 @@ func (a *account) saveUp(now time.Time) {
 func (a *account) byteWork(message, bulk int, now time.Time) time.Duration {
 	a.saveUp(now)
 	cheap := min(bulk, burstBytes-a.burst)
-	if a.held[clientBulk] > burstQueue {
+	if a.held[clientBulk].bytes > burstQueue {
 		cheap = 0
 	}
 	if a.othersSave(now) {
@@ -305,28 +314,46 @@ func (a *account) pace(ctx context.Context, h header) error {
 	return wire.Sleep(ctx, wait)
 }
 
-// bill is the memory that one call holds.
-type bill struct {
-	account *account
-	pool    pool
-	held    int // budget.mu guards it.
-}
-
 // admit returns nil if there is no room for the call.
-func (a *account) admit(h header) *bill {
-	b := &bill{account: a, pool: a.poolFor(h), held: callMemory + h.message + h.bulk}
+func (s *seat) admit(h header) *bill {
+	request := h.message + wire.BufferSize(h.bulk)
+	b := &bill{account: s.account, pool: s.poolFor(h), forReply: callMemory, end: s.end}
 	if h.lane == wire.Bulk {
-		b.held = max(b.held, bulkCallMemory)
+		b.forReply = max(callMemory, bulkCallMemory-request)
 	}
-	a.budget.mu.Lock()
-	defer a.budget.mu.Unlock()
-	if !a.take(b.pool, b.held) {
+	b.held = request + b.forReply
+	s.budget.mu.Lock()
+	defer s.budget.mu.Unlock()
+	if !b.enter() {
 		return nil
 	}
 	return b
 }
 
-var errOverloaded = wire.Unavailable("the server is overloaded, or this caller has used up its share of it")
+// Origin implements wire.RelayMeter.
+func (b *bill) Origin() []byte { return b.account.address.AsSlice() }
+
+// Transfer implements wire.RelayMeter.
+func (b *bill) Transfer(to credential.Holder, origin []byte, inner wire.Request, end func()) error {
+	if b.pool != forwardedCalls { // This node has passed the call on to itself.
+		return nil
+	}
+	address, _ := netip.AddrFromSlice(origin)
+	budget := b.account.budget
+	budget.mu.Lock()
+	defer budget.mu.Unlock()
+	a := budget.account(to, address)
+	relayed := *b
+	// The inner message is a copy, and the frame is kept too.
+	b.account, b.held, b.end = a, b.held+len(inner.Message), end
+	b.pool = a.poolFor(header{method: inner.Method, message: len(inner.Message)})
+	if !b.enter() {
+		*b = relayed
+		return wire.ErrOverloaded
+	}
+	relayed.leave()
+	return nil
+}
 
 // Charge implements wire.Meter. It makes the call wait for its turn. Otherwise many small
 // frames that stand for much work would all be under way before the first was paid for.
@@ -336,7 +363,7 @@ func (b *bill) Charge(ctx context.Context, cost wire.Cost) error {
 		// The caller will try again, and would never catch up if it paid for every try.
 		// File data comes back at its lowest price, so cancelling earns nothing.
 		_, _ = b.add(wire.Cost{Work: -cost.Work - time.Duration(cost.Bulk)*bulkByteWork/burstDiscount})
-		return errOverloaded
+		return wire.ErrOverloaded
 	}
 	return err
 }
@@ -350,33 +377,30 @@ func (b *bill) add(cost wire.Cost) (wait time.Duration, err error) {
 	a.budget.mu.Lock()
 	defer a.budget.mu.Unlock()
 	if cost.Memory > 0 && !a.take(b.pool, cost.Memory) {
-		return 0, errOverloaded
+		return 0, wire.ErrOverloaded
 	}
 	b.held += cost.Memory
 	now := time.Now()
 	return a.spend(b.pool, cost.Work+a.byteWork(0, cost.Bulk, now), now), nil
 }
 
-// chargeReply returns the reply, or a failure if there is no room to keep it until the
-// caller takes it. Every call is safe to repeat.
+// chargeReply returns the reply, or lets go of it and returns a failure if there is no room
+// to keep it until the caller takes it. Every call is safe to repeat.
 func (b *bill) chargeReply(reply wire.Reply) wire.Reply {
-	beyond := len(reply.Message) + len(reply.Bulk) - callMemory
-	if b.pool == clientBulk {
-		beyond -= bulkCallMemory
-	}
 	work := time.Duration(len(reply.Message))*messageByteWork + time.Duration(len(reply.Bulk))*bulkByteWork
 	if reply.Failed {
 		work += failureWork
 	}
 	_, _ = b.add(wire.Cost{Work: work}) // The account's next frame waits for this.
-	if _, err := b.add(wire.Cost{Memory: max(beyond, 0)}); err != nil {
+	if _, err := b.add(wire.Cost{Memory: max(len(reply.Message)+cap(reply.Bulk)-b.forReply, 0)}); err != nil {
+		recycle(reply)
 		return wire.Failed(err)
 	}
 	return reply
 }
 
-func (b *bill) release() {
-	b.account.budget.mu.Lock()
-	defer b.account.budget.mu.Unlock()
-	b.account.add(b.pool, -b.held)
+func recycle(reply wire.Reply) {
+	if reply.Pooled {
+		wire.ReturnBuffer(reply.Bulk)
+	}
 }

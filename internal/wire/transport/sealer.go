@@ -91,8 +91,12 @@ func (s *sealer) seal(to []byte, pieces ...[]byte) []byte {
 // write is conn.write with TLS. It seals less than one brief system call takes, which then
 // is still in the cache, and is opened at the other end while the next is sealed.
 func (s *sealer) write(ready []byte, pieces [][]byte) (rest []byte, err error) {
-	buffer := wire.TakeBuffer(briefBytes / 2)
-	defer wire.ReturnBuffer(buffer)
+	// A peer that does not read keeps the buffer here, and no budget counts it. So a small frame gets none.
+	var buffer []byte
+	if len(pieces) > 0 {
+		buffer = wire.TakeBuffer(min(briefBytes/2, total(pieces)+2*recordBytes))
+		defer wire.ReturnBuffer(buffer)
+	}
 	for len(ready) > 0 || len(pieces) > 0 {
 		if len(ready) > 0 {
 			n, err := s.socket.Write(ready)

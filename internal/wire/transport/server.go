@@ -79,7 +79,7 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 type caller struct {
 	*conn
 	ctx     context.Context // Ends with the connection.
-	account *account
+	account *seat
 
 	mu    sync.Mutex
 	calls map[uint64]context.CancelFunc // Of those that are running.
@@ -95,7 +95,7 @@ func (s *server) serve(socket net.Conn) {
 		linger(socket)
 		return
 	}
-	account := s.budget.open(holder, socket.RemoteAddr())
+	account := s.budget.open(holder, socket.RemoteAddr(), func() { end(wire.ErrOverloaded) })
 	if account == nil {
 		return
 	}
@@ -153,7 +153,7 @@ func (s *server) receive(c *caller, h header) error {
 	case bill == nil:
 		_, err := c.reader.Discard(h.message + h.bulk)
 		if !memo {
-			c.reply(c.ctx, h, wire.Failed(errOverloaded))
+			c.reply(c.ctx, h, wire.Failed(wire.ErrOverloaded))
 		}
 		return err
 	case memo:
@@ -190,14 +190,12 @@ func (s *server) receiveCall(c *caller, h header, bill *bill) error {
 		return err
 	}
 	s.start(func() {
-		reply := s.handler(ctx, request)
-		sent := bill.chargeReply(reply) // A caller that has given up pays too.
-		c.reply(ctx, h, sent)
+		// A caller that has given up pays too. No variable may keep a reply that was not paid for.
+		reply := bill.chargeReply(s.handler(ctx, request))
+		c.reply(ctx, h, reply)
 		c.finish(h.call)
 		wire.ReturnBuffer(bulk)
-		if reply.Pooled {
-			wire.ReturnBuffer(reply.Bulk)
-		}
+		recycle(reply)
 		bill.release()
 	})
 	return nil

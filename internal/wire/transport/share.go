@@ -1,0 +1,143 @@
+package transport
+
+import "container/list"
+
+// Thousands of machines may share a credential, and one of them can have as many addresses as it likes.
+// So a limit for each address does not keep it from taking the credential's whole share of a pool. Three rules do:
+//
+//   - Each address has a little memory of its own, which nobody else can take. That carries its heartbeats.
+//   - The last eighth of the share is only for addresses that stay within their part: half of what
+//     each would have if all that use the pool had the same.
+//   - If those reach the last sixteenth, the address that holds most is evicted, down to its part. Waiting
+//     for it to let go would not do, since it decides itself how fast it sends and reads.
+//
+// An honest farm that wants more than its share is held at the first mark, and its calls end by themselves.
+
+// share is what all the accounts of one credential hold. budget.mu guards it.
+type share struct {
+	held     [pools]int // Without the accounts' own memory.
+	leaving  [pools]int // How much of that has been evicted, and not yet released.
+	holders  [pools]map[*account]bool
+	accounts int
+}
+
+// holding is what one account has of one pool. budget.mu guards it.
+type holding struct {
+	bytes   int
+	leaving int
+	staying list.List // The bills that have not been evicted, the oldest first.
+}
+
+// shared returns how much of an account's bytes the pool pays for.
+func (p pool) shared(bytes int) int { return max(bytes-poolSizes[p].own, 0) }
+
+// take reserves memory, and reports whether there was room. It needs budget.mu held.
+func (a *account) take(p pool, bytes int) bool {
+	held := a.held[p].bytes
+	if held+bytes > poolSizes[p].account {
+		return false
+	}
+	if more := p.shared(held+bytes) - p.shared(held); more > 0 && !a.findRoom(p, more) {
+		return false
+	}
+	a.add(p, bytes)
+	return true
+}
+
+// findRoom never counts on what is leaving, so a share is not exceeded even for a moment.
+func (a *account) findRoom(p pool, bytes int) bool {
+	s, free := a.share, poolSizes[p].total-a.budget.used[p]
+	if p < clientCalls {
+		return bytes <= free
+	}
+	limit, wanted := (free+s.held[p])/2, s.held[p]+bytes
+	if wanted <= limit-limit/8 {
+		return true
+	}
+	holders := len(s.holders[p])
+	if !s.holders[p][a] {
+		holders++
+	}
+	part := max(limit/holders/2, poolSizes[p].leastPart)
+	if p.shared(a.held[p].bytes)+bytes > part {
+		return false
+	}
+	if wanted-s.leaving[p] > limit-limit/16 {
+		s.evict(p, part)
+	}
+	return wanted <= limit
+}
+
+// evict ends the newest bills of the account that holds most, until no more than its part stays.
+func (s *share) evict(p pool, part int) {
+	staying := func(h *holding) int { return p.shared(h.bytes - h.leaving) }
+	most := &holding{}
+	for a := range s.holders[p] {
+		if staying(&a.held[p]) > staying(most) {
+			most = &a.held[p]
+		}
+	}
+	for staying(most) > part && most.staying.Len() > 0 {
+		b := most.staying.Remove(most.staying.Back()).(*bill)
+		b.leaving = b.held
+		most.leaving += b.held
+		s.leaving[p] += b.held
+		b.end()
+	}
+}
+
+// add needs budget.mu held.
+func (a *account) add(p pool, bytes int) {
+	h, s := &a.held[p], a.share
+	before := p.shared(h.bytes)
+	h.bytes += bytes
+	after := p.shared(h.bytes)
+	a.budget.used[p] += after - before
+	s.held[p] += after - before
+	switch {
+	case before > 0 && after == 0:
+		delete(s.holders[p], a)
+	case before == 0 && after > 0:
+		if s.holders[p] == nil {
+			s.holders[p] = map[*account]bool{}
+		}
+		s.holders[p][a] = true
+	}
+}
+
+// bill is the memory that one call, or one connection, holds. budget.mu guards it.
+type bill struct {
+	account *account
+	pool    pool
+	held    int
+	// forReply is the part of held that is meant for the reply.
+	forReply int
+	// end makes the holder release the bill soon, whatever the client does. It must not wait.
+	end     func()
+	place   *list.Element // In the holding's list.
+	leaving int           // What it held when it was evicted.
+}
+
+// enter charges a new bill, and reports whether there was room. It needs budget.mu held.
+func (b *bill) enter() bool {
+	if !b.account.take(b.pool, b.held) {
+		return false
+	}
+	b.place = b.account.held[b.pool].staying.PushBack(b)
+	return true
+}
+
+// leave undoes enter. It needs budget.mu held.
+func (b *bill) leave() {
+	h := &b.account.held[b.pool]
+	h.staying.Remove(b.place) // This does nothing after an eviction.
+	h.leaving -= b.leaving
+	b.account.share.leaving[b.pool] -= b.leaving
+	b.account.add(b.pool, -b.held)
+}
+
+func (b *bill) release() {
+	b.account.budget.mu.Lock()
+	defer b.account.budget.mu.Unlock()
+	b.leave()
+}
