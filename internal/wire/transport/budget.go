@@ -42,23 +42,18 @@ const (
 	pools
 )
 
-// poolSizes is in bytes.
-var poolSizes = [pools]struct {
-	total, account int // What all may hold, and what one account may.
-	own            int // What an account may hold besides, however full the pool is.
-	leastPart      int // No account is evicted below this.
-}{
-	serverCalls:        {total: reserve, account: reserve},
-	serverBulk:         {total: reserve, account: reserve},
-	administratorCalls: {total: reserve, account: reserve},
-	administratorBulk:  {total: reserve, account: reserve},
-	serverReports:      {total: reserve, account: reserve},
-	forwardedCalls:     {total: reserve, account: reserve},
-	clientCalls:        {total: 1 << 30, account: 64 << 20, own: 32 << 10},
-	clientBulk:         {total: 1 << 30, account: 128 << 20},
-	clientHeartbeats:   {total: 512 << 20, account: 16 << 20, own: 48 << 10},
-	// A mount has up to four connections to a server. It must not lose them to addresses that have fewer.
-	clientConnections: {total: 1 << 17 * connectionMemory, account: 1 << 11 * connectionMemory, leastPart: 16 * connectionMemory},
+// poolSizes gives the bytes of each pool, and how many of them one account may hold.
+var poolSizes = [pools]struct{ total, account int }{
+	serverCalls:        {reserve, reserve},
+	serverBulk:         {reserve, reserve},
+	administratorCalls: {reserve, reserve},
+	administratorBulk:  {reserve, reserve},
+	serverReports:      {reserve, reserve},
+	forwardedCalls:     {reserve, reserve},
+	clientCalls:        {1 << 30, 64 << 20},
+	clientBulk:         {1 << 30, 128 << 20},
+	clientHeartbeats:   {512 << 20, 16 << 20},
+	clientConnections:  {1 << 17 * connectionMemory, 1 << 11 * connectionMemory},
 }
 
 const (
@@ -125,10 +120,10 @@ type accountKey struct {
 
 // account is for the connections that one address has made with one credential.
 type account struct {
-	accountKey
-	budget *budget
-	share  *share
-	calls  pool // The pool of its ordinary calls. The next one is for its bulk.
+	address netip.Addr
+	budget  *budget
+	share   *share
+	calls   pool // The pool of its ordinary calls. The next one is for its bulk.
 
 	// budget.mu guards the rest.
 	connections int
@@ -149,41 +144,31 @@ func callsPool(holder credential.Holder) pool {
 	return clientCalls
 }
 
-// seat is one connection's place in its account.
-type seat struct {
-	*account
-	end  func() // Ends the connection. Nothing less frees a call whose client has stopped sending or reading.
-	bill *bill  // For the connection itself. Only clients have one.
-}
-
-// open returns the seat for a new connection, or nil if its account has too many.
-func (b *budget) open(holder credential.Holder, remote net.Addr, end func()) *seat {
+// open returns the account for a new connection, or nil if it has too many.
+func (b *budget) open(holder credential.Holder, remote net.Addr) *account {
 	var address netip.Addr
 	if tcp, ok := remote.(*net.TCPAddr); ok {
 		address = tcp.AddrPort().Addr()
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	s := &seat{account: b.account(holder, address), end: end}
-	if s.calls == clientCalls {
-		s.bill = &bill{account: s.account, pool: clientConnections, held: connectionMemory, end: end}
-		if !s.bill.enter() {
-			return nil
-		}
+	a := b.account(holder, address)
+	if a.calls == clientCalls && !a.take(clientConnections, connectionMemory) {
+		return nil
 	}
-	s.connections++
+	a.connections++
 	now := time.Now()
-	s.saveUp(now)
-	s.spend(s.calls, connectionWork, now)
-	return s
+	a.saveUp(now)
+	a.spend(a.calls, connectionWork, now)
+	return a
 }
 
-func (s *seat) close() {
-	s.budget.mu.Lock()
-	defer s.budget.mu.Unlock()
-	s.connections--
-	if s.bill != nil {
-		s.bill.leave()
+func (a *account) close() {
+	a.budget.mu.Lock()
+	defer a.budget.mu.Unlock()
+	a.connections--
+	if a.calls == clientCalls {
+		a.add(clientConnections, -connectionMemory)
 	}
 }
 
@@ -195,7 +180,7 @@ func (b *budget) account(holder credential.Holder, address netip.Addr) *account 
 		b.shares[key.serial] = &share{}
 	}
 	if b.accounts[key] == nil {
-		b.accounts[key] = &account{accountKey: key, budget: b, share: b.shares[key.serial], calls: callsPool(holder)}
+		b.accounts[key] = &account{address: address, budget: b, share: b.shares[key.serial], calls: callsPool(holder)}
 		b.shares[key.serial].accounts++
 	}
 	return b.accounts[key]
@@ -314,16 +299,17 @@ func (a *account) pace(ctx context.Context, h header) error {
 	return wire.Sleep(ctx, wait)
 }
 
-// admit returns nil if there is no room for the call.
-func (s *seat) admit(h header) *bill {
+// admit returns nil if there is no room for the call. If the call is evicted, end ends its
+// connection: nothing less frees a call whose client has stopped sending or reading.
+func (a *account) admit(h header, end func()) *bill {
 	request := h.message + wire.BufferSize(h.bulk)
-	b := &bill{account: s.account, pool: s.poolFor(h), forReply: callMemory, end: s.end}
+	b := &bill{account: a, pool: a.poolFor(h), forReply: callMemory, end: end}
 	if h.lane == wire.Bulk {
 		b.forReply = max(callMemory, bulkCallMemory-request)
 	}
 	b.held = request + b.forReply
-	s.budget.mu.Lock()
-	defer s.budget.mu.Unlock()
+	a.budget.mu.Lock()
+	defer a.budget.mu.Unlock()
 	if !b.enter() {
 		return nil
 	}

@@ -29,10 +29,13 @@ func render(serial uint64) credential.Holder {
 	return credential.Holder{Serial: serial, Role: credential.Render}
 }
 
+// stay is for a call that ignores its eviction.
+func stay() {}
+
 // fill makes calls of ever smaller sizes, until not even an empty one fits.
 func fill(a *account, h header) {
 	for size := wire.MaxMessage; size > 0; size /= 2 {
-		for h.message = size - 1; a.admit(h) != nil; {
+		for h.message = size - 1; a.admit(h, stay) != nil; {
 		}
 	}
 }
@@ -78,7 +81,7 @@ func TestOneMachineLeavesRoomForThousandsWithItsCredential(t *testing.T) {
 	for k := 1; k <= 4000; k++ {
 		a := b.open(render(1), machine(k))
 		for range 12 { // One poll for each shard that this node leads, and a save.
-			if a.admit(header{method: wire.Attend.ID, message: 100}) == nil {
+			if a.admit(header{method: wire.Attend.ID, message: 100}, stay) == nil {
 				t.Fatalf("machine %d was turned away", k)
 			}
 		}
@@ -91,7 +94,7 @@ func TestACredentialOnManyMachinesLeavesHalfOfEachPool(t *testing.T) {
 		a := b.open(render(1), machine(k))
 		fill(a, header{})
 		fill(a, header{lane: wire.Bulk})
-		for a.admit(header{method: wire.Heartbeat.ID}) != nil || b.open(render(1), machine(k)) != nil {
+		for a.admit(header{method: wire.Heartbeat.ID}, stay) != nil || b.open(render(1), machine(k)) != nil {
 		}
 	}
 	for p := clientCalls; p < pools; p++ {
@@ -105,11 +108,11 @@ func TestWhatServersPassOnCannotCrowdOutTheirOwnCalls(t *testing.T) {
 	var b budget
 	a := b.open(credential.Anyone(), machine(0))
 	fill(a, header{method: wire.Forward.ID})
-	if a.admit(header{method: wire.Follow.ID}) == nil {
+	if a.admit(header{method: wire.Follow.ID}, stay) == nil {
 		t.Error("forwarded calls kept a shard from following the timeline")
 	}
 	fill(a, header{method: wire.Prepare.ID})
-	if a.admit(header{method: wire.Report.ID}) == nil {
+	if a.admit(header{method: wire.Report.ID}, stay) == nil {
 		t.Error("commits kept a store from reporting")
 	}
 }
@@ -117,7 +120,7 @@ func TestWhatServersPassOnCannotCrowdOutTheirOwnCalls(t *testing.T) {
 func TestDecodingAndRepliesCountAgainstTheBudget(t *testing.T) {
 	var b budget
 	a := b.open(render(1), machine(0))
-	first, second, room := a.admit(header{}), a.admit(header{}), poolSizes[clientCalls].account
+	first, second, room := a.admit(header{}, stay), a.admit(header{}, stay), poolSizes[clientCalls].account
 	if err := first.Charge(t.Context(), wire.Cost{Memory: room - 1<<20}); err != nil {
 		t.Fatal(err)
 	}
@@ -198,15 +201,15 @@ func TestCallsThatStandForMuchWorkStartOneAfterAnother(t *testing.T) {
 		var b budget
 		_ = b.open(render(1), machine(0)).pace(t.Context(), header{method: wire.Commit.ID})
 		greedy, began, dear := b.open(render(2), machine(1)), time.Now(), wire.Cost{Work: time.Second}
-		if err := greedy.admit(header{}).Charge(t.Context(), dear); err != nil || time.Since(began) != 0 {
+		if err := greedy.admit(header{}, stay).Charge(t.Context(), dear); err != nil || time.Since(began) != 0 {
 			t.Errorf("the first call got %v after %v", err, time.Since(began))
 		}
 		impatient, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if greedy.admit(header{}).Charge(impatient, dear) == nil {
+		if greedy.admit(header{}, stay).Charge(impatient, dear) == nil {
 			t.Error("the second call started before the first was paid for")
 		}
-		if err := greedy.admit(header{}).Charge(t.Context(), dear); err != nil || time.Since(began) > workShare*time.Second {
+		if err := greedy.admit(header{}, stay).Charge(t.Context(), dear); err != nil || time.Since(began) > workShare*time.Second {
 			t.Errorf("its repeat got %v after %v", err, time.Since(began))
 		}
 	})
@@ -231,7 +234,7 @@ func TestAFrameGoesAtTheSpeedOfTheLinkAndAStreamIsPaced(t *testing.T) {
 			}
 			time.Sleep(2 * time.Second)
 		}
-		waiting := node.admit(header{lane: wire.Bulk, bulk: 2 * burstQueue})
+		waiting := node.admit(header{lane: wire.Bulk, bulk: 2 * burstQueue}, stay)
 		if took := send(100); took < time.Second {
 			t.Errorf("at a store that does not keep up, a frame took only %v", took)
 		}

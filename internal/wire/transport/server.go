@@ -79,7 +79,8 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 type caller struct {
 	*conn
 	ctx     context.Context // Ends with the connection.
-	account *seat
+	end     func()          // Ends it.
+	account *account
 
 	mu    sync.Mutex
 	calls map[uint64]context.CancelFunc // Of those that are running.
@@ -95,12 +96,13 @@ func (s *server) serve(socket net.Conn) {
 		linger(socket)
 		return
 	}
-	account := s.budget.open(holder, socket.RemoteAddr(), func() { end(wire.ErrOverloaded) })
+	account := s.budget.open(holder, socket.RemoteAddr())
 	if account == nil {
 		return
 	}
 	defer account.close()
 	c := &caller{conn: conn, ctx: wire.WithCaller(ctx, holder), account: account, calls: map[uint64]context.CancelFunc{}}
+	c.end = func() { end(wire.ErrOverloaded) }
 	defer c.close()
 	defer end(nil)
 
@@ -148,7 +150,7 @@ func (s *server) receive(c *caller, h header) error {
 	if !memo && h.kind != kindRequest {
 		return fmt.Errorf("%w: a frame of kind %d is no request", errProtocol, h.kind)
 	}
-	bill := c.account.admit(h)
+	bill := c.account.admit(h, c.end)
 	switch {
 	case bill == nil:
 		_, err := c.reader.Discard(h.message + h.bulk)

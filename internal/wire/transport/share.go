@@ -3,7 +3,7 @@ package transport
 import "container/list"
 
 // Thousands of machines may share a credential, and one of them can have as many addresses as it likes.
-// So a limit for each address does not keep it from taking the credential's whole share of a pool. Three rules do:
+// So a limit for each address does not keep it from taking the credential's whole share of a pool. Hence three rules:
 //
 //   - Each address has a little memory of its own, which nobody else can take. That carries its heartbeats.
 //   - The last eighth of the share is only for addresses that stay within their part: half of what
@@ -12,6 +12,14 @@ import "container/list"
 //     for it to let go would not do, since it decides itself how fast it sends and reads.
 //
 // An honest farm that wants more than its share is held at the first mark, and its calls end by themselves.
+// A machine still gets a part for each address, since nothing tells it from as many machines.
+
+// ownMemory is what each account may hold of a pool however full that is: three polls, and the largest heartbeat.
+var ownMemory = [pools]int{clientCalls: 32 << 10, clientHeartbeats: 48 << 10}
+
+// connectionsPart is an address's part of the connections, and enough for two mounts. Connections are
+// never evicted: a session that lost that of its heartbeats might not get another.
+const connectionsPart = 8 * connectionMemory
 
 // share is what all the accounts of one credential hold. budget.mu guards it.
 type share struct {
@@ -29,7 +37,7 @@ type holding struct {
 }
 
 // shared returns how much of an account's bytes the pool pays for.
-func (p pool) shared(bytes int) int { return max(bytes-poolSizes[p].own, 0) }
+func (p pool) shared(bytes int) int { return max(bytes-ownMemory[p], 0) }
 
 // take reserves memory, and reports whether there was room. It needs budget.mu held.
 func (a *account) take(p pool, bytes int) bool {
@@ -54,11 +62,14 @@ func (a *account) findRoom(p pool, bytes int) bool {
 	if wanted <= limit-limit/8 {
 		return true
 	}
+	if p == clientConnections {
+		return wanted <= limit && a.held[p].bytes+bytes <= connectionsPart
+	}
 	holders := len(s.holders[p])
 	if !s.holders[p][a] {
 		holders++
 	}
-	part := max(limit/holders/2, poolSizes[p].leastPart)
+	part := limit / holders / 2
 	if p.shared(a.held[p].bytes)+bytes > part {
 		return false
 	}
@@ -105,7 +116,7 @@ func (a *account) add(p pool, bytes int) {
 	}
 }
 
-// bill is the memory that one call, or one connection, holds. budget.mu guards it.
+// bill is the memory that one call holds. budget.mu guards it.
 type bill struct {
 	account *account
 	pool    pool
