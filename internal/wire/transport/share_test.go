@@ -38,7 +38,10 @@ type hog struct {
 func newHog(b *budget, addresses int) *hog {
 	h := &hog{}
 	for k := range addresses {
-		h.accounts = append(h.accounts, b.open(render(1), machine(1+k)))
+		// How many connections there may be depends on the machine that runs the test.
+		a := b.account(render(1), machine(1+k).(*net.TCPAddr).AddrPort().Addr())
+		a.connections++
+		h.accounts = append(h.accounts, a)
 	}
 	return h
 }
@@ -116,9 +119,10 @@ func TestNoNumberOfAddressesKeepsOutAHeartbeatOrAPoll(t *testing.T) {
 	}
 }
 
-func TestAThousandAddressesLeaveRoomForAMountsConnections(t *testing.T) {
+func TestTheLastConnectionsAreForAddressesThatHaveFew(t *testing.T) {
 	var b budget
-	for k := range 1000 {
+	last := poolSizes[clientConnections].total / 2 / 8
+	for k := range last/connectionsPart - 1 {
 		for b.open(render(1), machine(1+k)) != nil {
 		}
 	}
@@ -218,7 +222,7 @@ func TestAnEvictionFreesCallsThatWouldNeverEnd(t *testing.T) {
 
 func TestAReplyThatTheBudgetHasNoRoomForIsLetGo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const size = 4 << 20
+		const size = 5 << 20 // Then there is room left for the calls themselves.
 		var replies []weak.Pointer[[size]byte]
 		ctx, cancel := context.WithCancel(t.Context())
 		s := &server{ctx: ctx, handler: func(context.Context, wire.Request) wire.Reply {
