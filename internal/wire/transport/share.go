@@ -13,20 +13,18 @@ import "container/list"
 //
 // An honest farm that wants more than its share is held at the first mark, and its calls end by themselves.
 // A machine still gets a part for each address, since nothing tells it from as many machines.
+// Connections have a rule of their own: see seat.
 
 // ownMemory is what each account may hold of a pool however full that is: three polls, and the largest heartbeat.
 var ownMemory = [pools]int{clientCalls: 32 << 10, clientHeartbeats: 48 << 10}
 
-// connectionsPart is an address's part of the connections, and enough for two mounts. Connections are
-// never evicted: a session that lost that of its heartbeats might not get another.
-const connectionsPart = 8 * connectionMemory
-
 // share is what all the accounts of one credential hold. budget.mu guards it.
 type share struct {
-	held     [pools]int // Without the accounts' own memory.
-	leaving  [pools]int // How much of that has been evicted, and not yet released.
-	holders  [pools]map[*account]bool
-	accounts int
+	held       [pools]int // Without the accounts' own memory.
+	leaving    [pools]int // How much of that has been evicted, and not yet released.
+	holders    [pools]map[*account]bool
+	accounts   int
+	latecomers list.List // The func that ends each connection that was opened beyond the first mark, the oldest first.
 }
 
 // holding is what one account has of one pool. budget.mu guards it.
@@ -52,18 +50,22 @@ func (a *account) take(p pool, bytes int) bool {
 	return true
 }
 
+// limit returns how much a credential may hold, which is as much as it leaves free, and the two marks below that.
+func (a *account) limit(p pool) (limit, first, second int) {
+	limit = (poolSizes[p].total - a.budget.used[p] + a.share.held[p]) / 2
+	return limit, limit - limit/8, limit - limit/16
+}
+
 // findRoom never counts on what is leaving, so a share is not exceeded even for a moment.
 func (a *account) findRoom(p pool, bytes int) bool {
-	s, free := a.share, poolSizes[p].total-a.budget.used[p]
 	if p < clientCalls {
-		return bytes <= free
+		return a.budget.used[p]+bytes <= poolSizes[p].total
 	}
-	limit, wanted := (free+s.held[p])/2, s.held[p]+bytes
-	if wanted <= limit-limit/8 {
-		return true
-	}
-	if p == clientConnections {
-		return wanted <= limit && a.held[p].bytes+bytes <= connectionsPart
+	s := a.share
+	wanted := s.held[p] + bytes
+	limit, first, second := a.limit(p)
+	if wanted <= first || p == clientConnections {
+		return wanted <= limit
 	}
 	holders := len(s.holders[p])
 	if !s.holders[p][a] {
@@ -73,10 +75,32 @@ func (a *account) findRoom(p pool, bytes int) bool {
 	if p.shared(a.held[p].bytes)+bytes > part {
 		return false
 	}
-	if wanted-s.leaving[p] > limit-limit/16 {
+	if wanted-s.leaving[p] > second {
 		s.evict(p, part)
 	}
 	return wanted <= limit
+}
+
+// seat follows open, and keeps room for the next connection. Those that come beyond the first mark take
+// turns: beyond the second, each ends the oldest of them. So whoever dials gets a heartbeat through, however
+// many addresses are against it. Earlier connections stay, as the address that has most may be an honest one.
+func (a *account) seat(end func()) (leave func()) {
+	b, s := a.budget, a.share
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	_, first, second := a.limit(clientConnections)
+	if a.calls != clientCalls || s.held[clientConnections] <= first {
+		return func() {}
+	}
+	if oldest := s.latecomers.Front(); oldest != nil && s.held[clientConnections] > second {
+		s.latecomers.Remove(oldest).(func())()
+	}
+	place := s.latecomers.PushBack(end)
+	return func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		s.latecomers.Remove(place)
+	}
 }
 
 // evict ends the newest bills of the account that holds most, until no more than its part stays.

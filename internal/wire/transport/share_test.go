@@ -119,17 +119,30 @@ func TestNoNumberOfAddressesKeepsOutAHeartbeatOrAPoll(t *testing.T) {
 	}
 }
 
-func TestTheLastConnectionsAreForAddressesThatHaveFew(t *testing.T) {
+func TestNoNumberOfAddressesKeepsOutAConnectionOrEndsAnOldOne(t *testing.T) {
 	var b budget
-	last := poolSizes[clientConnections].total / 2 / 8
-	for k := range last/connectionsPart - 1 {
-		for b.open(render(1), machine(1+k)) != nil {
+	var ended []func()
+	dial := func(from int) bool {
+		a := b.open(render(1), machine(from))
+		if a != nil {
+			var leave func()
+			leave = a.seat(func() { ended = append(ended, leave, a.close) })
 		}
+		for _, undo := range ended {
+			undo()
+		}
+		ended = nil
+		return a != nil
 	}
-	for range 4 {
-		if b.open(render(1), machine(0)) == nil {
-			t.Fatal("a connection was turned away")
-		}
+	for range 20 {
+		b.open(render(1), machine(0)).seat(func() { t.Error("an old connection was ended") })
+	}
+	most := poolSizes[clientConnections].total / 2 / connectionMemory
+	for k := range 2 * most {
+		dial(1 + k%60_000)
+	}
+	if !dial(0) || b.used[clientConnections] > most*connectionMemory {
+		t.Errorf("a connection was turned away, or there are too many: %d", b.used[clientConnections]/connectionMemory)
 	}
 }
 
