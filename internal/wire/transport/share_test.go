@@ -219,6 +219,8 @@ func TestAnEvictionFreesCallsThatWouldNeverEnd(t *testing.T) {
 			t.Fatalf("address %d got %v", from, err)
 		}
 	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
 	// Together these want more than the credential's share, and the later ones no more than their part.
 	for k := range byte(7) {
 		hold(1+k, 63)
@@ -226,7 +228,7 @@ func TestAnEvictionFreesCallsThatWouldNeverEnd(t *testing.T) {
 	for k := range byte(10) {
 		hold(10+k, 12)
 		for backoff := (wire.Backoff{}); own.own.Load().budget.inUse(clientCalls) > 480<<20; {
-			if backoff.Wait(t.Context()) != nil {
+			if backoff.Wait(ctx) != nil {
 				t.Fatal("nothing was freed")
 			}
 		}
