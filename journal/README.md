@@ -217,11 +217,11 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [65 KiB of commits take 870 MiB on every meta node, and a render node may send twenty times as much](bug-security-sessions-fill-every-meta.md) | Open |
 | [1 MiB of small writes takes 3.5 GiB of a store's memory](bug-security-small-writes-fill-a-store.md) | Open |
 | [A read-only client fills a shard leader's memory with pins](bug-security-pins-fill-a-leader.md) | Open |
-| [Replies that a client does not read stay in a server's memory, outside its budget](bug-security-unread-replies-escape-the-budget.md) | Open |
-| [A call that goes by way of another meta node is not charged for its memory](bug-security-relay-escapes-the-budget.md) | Open |
+| [Replies that a client does not read stay in a server's memory, outside its budget](bug-security-unread-replies-escape-the-budget.md) | Fixed |
+| [A call that goes by way of another meta node is not charged for its memory](bug-security-relay-escapes-the-budget.md) | Fixed |
 | [A read-only client that repeats call numbers takes a server's memory outside every budget](bug-leads-repeated-call-numbers-leak.md) | Fixed |
 | [A read-only client of one subtree shuts every mount out of any directory, the top one included](bug-security-reader-locks-everybody-out.md) | Fixed |
-| [One machine with twenty addresses gets the machines that share its credential fenced](bug-security-one-machine-fences-its-credential.md) | Open |
+| [One machine with twenty addresses gets the machines that share its credential fenced](bug-security-one-machine-fences-its-credential.md) | Partly fixed |
 | [A read-only client kept a whole shard from ever freeing removed files](bug-security-reader-stops-all-reaping.md) | Fixed |
 | [A render client's writes of one byte all but stop repair while a store is silent](bug-leads-made-up-bases-starve-repair.md) | Open |
 | [A render node can stop a schedule from ever taking a snapshot, by taking its names first](bug-snap-schedule-name-taken.md) | Fixed |

@@ -17,8 +17,8 @@ administrators, for clients, and for clients' heartbeats. The code is `internal/
 A fixed limit for each credential does not work. A studio may give one credential to 4,000 machines, whose polls alone
 hold hundreds of MiB, and a limit that large lets two credentials fill the pool. So a credential may hold as much as it
 leaves free, which is the dynamic threshold that switches use for their buffers. Alone it gets 512 MiB, as before, and the
-next one can still get 256. Within a credential each IP address has a small fixed limit, so that one machine cannot shut
-out the others that share its credential.
+next one can still get 256. Within a credential each IP address has a small fixed limit, so that one address cannot shut
+out the others that share its credential. A machine with many addresses [needed more](bug-security-one-machine-fences-its-credential.md).
 
 We considered allocating a request's memory as its bytes arrive. That only makes the attack cost 512 MiB of traffic,
 which is half a second on a render node's network, so the budget is needed anyway.

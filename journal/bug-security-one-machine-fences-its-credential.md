@@ -1,6 +1,6 @@
 # One machine with twenty addresses gets the machines that share its credential fenced
 
-**State** Open.
+**State** Partly fixed. No number of addresses keeps out another machine's heartbeats. Hundreds can still stall its saves.
 
 **Kind** Security; loss of other machines' unconfirmed writes and locks.
 
@@ -12,10 +12,33 @@
 
 **Cause** internal/wire/transport/budget.go:228 limits a credential as a whole, first come, first served. Sixteen addresses fill its 256 MiB for heartbeats, and eight its 512 MiB for calls, with small calls whose replies they do not read. Nothing limits how long a reply may wait. Every other address of that credential is then turned away. Revoking it locks out the farm too. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Give each live session a small reserve for its heartbeat that no other account can take, or let each connection always have one small frame outside the pools. Close a connection whose replies have waited for some seconds, and when a share is full, take room from the account that holds most.
-A smaller limit for each address is the trap, since addresses cost nothing. Also, a session whose heartbeats a server has turned away should not count as silent.
+**Fix** `internal/wire/transport/share.go` divides a credential's share, and [security.md](../docs/security.md#budgets) has the rules. Each address has a little memory of its own, for its heartbeats and three polls.
+The end of each share is kept for addresses that hold little, and is freed by closing connections of the one that holds most. The last of the connections take turns, so a client can reach a new leader.
 
-**Test** `TestOneMachineCannotFenceThoseThatShareItsCredential` in `internal/lab/hostile/attacks/shared_credential_test.go`. It is expected to fail.
-For a while it passed without attacking: it sent one call number again and again, and a server now hangs up on that. With a number for each call, the honest client is fenced as before.
+A stalled client had a second way to a fence: it could not answer a recall, since its writes or its commit were turned away. A refusal now says that it came from the budget, and the client then asks for the time that a slow link gets.
 
-**Known issue** One hostile machine can get all that share its credential fenced. Give untrusted machines credentials of their own.
+Closing connections of the address that has the most connections was built, and taken out again. That address may be an honest host with many mounts, which would lose its heartbeats' connections.
+
+**What is left** A server cannot tell one machine with N addresses from N machines, so that machine gets N parts. From about 220 addresses on, a part is less than one write of 1 MiB, and the others' writes
+get in only when the attacker leaves a gap. The largest commits need more than a part from about 25 addresses on. Such a client waits, and loses nothing unless a recall is kept waiting for 30 minutes.
+By arithmetic, thousands of addresses can also keep out a fourth poll at one node, or a poll that names thousands of open files. A recall or a roll call then still fences that client.
+Two other rules were considered, and not built. A line in which each address has one place makes each write wait for N others, which is a stall too. Evicting the oldest call, whoever holds it, would end the calls of an
+honest farm of thousands before any had finished. A cure needs an identity that costs something, and a credential for each machine is that.
+
+**Test** In `internal/wire/transport/share_test.go`, `TestAMachineWithManyAddressesLeavesAnotherItsPart`, `TestNoNumberOfAddressesKeepsOutAHeartbeatOrAPoll`, `TestNoNumberOfAddressesKeepsOutAConnectionOrEndsAnOldOne` and
+`TestAnEvictionFreesCallsThatWouldNeverEnd` each fail without their rule. So does `TestAClientThatServersTurnAwayIsNotFencedByARecall` in `client/overload_test.go`. `TestHundredsOfAddressesLeaveRoomForAWrite` is expected to fail.
+
+With real processes, `TestOneMachineCannotFenceThoseThatShareItsCredential` in `internal/lab/hostile/attacks` (build tag `heavy`) had the honest client fenced before the fix, and passes now.
+The original reproducer passes too, but shows nothing: it repeats one call number, and a server hangs up on that.
+In one run each, 20, 150 and 600 addresses held all metas and stores with unfinished frames, and dialled again when they were closed. An honest client made 60 saves of 4 MiB meanwhile and answered a recall. Its slowest took 0.4, 0.4 and 1.9 s.
+
+**Cost** Admitting a call takes about 0.3 µs, where it took 0.07. A credential can hold 80 KiB more for each of its addresses. Addresses that hold much are turned away at seven eighths of the share, and no longer at all of it.
+If many small ones then arrive at once, a large one has a connection closed, and repeats its calls. A credential's connections begin to take turns at fifteen sixteenths of their limit.
+The next writer of a file waits for a holder that is being turned away. `Failure` has a new field, which older nodes ignore.
+
+With every refusal and eviction logged, the main job and a launch by 200 clients of the library had none, on one credential and one address. `TestTwoHundredMountsOnOneCredentialAreRefusedNothing` and
+`TestAFarmThatWantsMoreThanItsShareLosesNoConnection` check the accounts of farms with an address for each machine.
+
+**Known issue** A hostile machine with hundreds of addresses can stall the saves of all that share its credential, and one with thousands can get them fenced. Give untrusted machines credentials of their own.
+
+**Attack**

@@ -1,6 +1,6 @@
 # A call that goes by way of another meta node is not charged for its memory
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Crash (out of memory), security.
 
@@ -12,8 +12,13 @@
 
 **Cause** The first node charges the encoded size only. The second decodes the call on the meter of the server-to-server connection (internal/wire/relay.go:41), and internal/wire/transport/budget.go:346 charges nothing in that pool. The call then waits 2 s for a position, decoded. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Charge a relayed call at the second node to an account of the relayed credential, for memory, work and its reply. Charging the memory to the `forwardedCalls` pool made this reproducer pass, but then one client can fill that pool, which all relays share.
+**Fix** The first node passes on the client's address with its credential. The second moves the whole bill to that account before it decodes the inner call, so memory, work and the reply
+are charged as for a direct call, and the pool that all relays share is free again. The first node also charges for the copy that it sends on.
+There was a second way: a call that a node was asked to pass on to itself crossed no socket, and had no meter at all. It now keeps the client's.
 
-**Test** `TestARelayedCallIsChargedWhereItIsDecoded` in `internal/lab/hostile/attacks/relay_test.go`. It is expected to fail.
+**Test** `TestAClientPaysForARelayedCallWhereItIsDecoded` in `internal/wire/transport/share_test.go` fails for each way without its fix. With real processes, `TestARelayedCallIsChargedWhereItIsDecoded`
+in `internal/lab/hostile/attacks` (build tag `heavy`) held 1,530 MiB before, and 48 after. The original reproducer passes.
 
-**Known issue** A hostile reader can fill a meta's memory with relayed calls. Revoke its credential.
+**Cost** `Relayed` has a new field. Calls that an older node passes on lack it, and share one account for each credential. Relayed calls are now paced at both nodes.
+
+**Attack**

@@ -1,6 +1,6 @@
 # Replies that a client does not read stay in a server's memory, outside its budget
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Crash (out of memory), security.
 
@@ -12,8 +12,13 @@
 
 **Cause** internal/wire/transport/server.go:188. If the account has no room for a reply, a small failure is sent in its place. But the real reply stays referenced until that has been sent, and the client can put that off by reading slowly. The client also chooses the lane, so a read is admitted for 8 KiB (budget.go:318). (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Let go of the reply as soon as its charge has failed. That made this reproducer pass. Sounder still, take the lane from the method, and reserve the largest reply before the handler runs.
+**Fix** A reply for which there is no room is let go at once. Three smaller gaps of the same kind are closed too. Buffers are charged at their real size, which is a power of two.
+A large request in the bulk lane no longer gets 256 KiB of reply for nothing. And a stalled connection no longer keeps 128 KiB for sealing a small frame.
+The client still chooses the lane, but that only decides which of its two limits pays. Reserving the largest reply first would leave an address eight calls, so a reply is still built before it is charged.
 
-**Test** `TestRepliesThatAreNotReadStayWithinTheBudget` in `internal/lab/hostile/attacks/unread_replies_test.go`. It is expected to fail.
+**Test** `TestAReplyThatTheBudgetHasNoRoomForIsLetGo` in `internal/wire/transport/share_test.go` finds 200 MiB kept without the fix. With real processes, `TestRepliesThatAreNotReadStayWithinTheBudget`
+in `internal/lab/hostile/attacks` (build tag `heavy`) held 1,550 MiB before, and 88 after. The original reproducer passes. The three smaller gaps have no test of their own.
 
-**Known issue** A hostile reader can fill a server's memory with replies that it does not read. Revoke its credential.
+**Cost** File data whose size is not a power of two counts for up to twice its size.
+
+**Attack**

@@ -147,7 +147,7 @@ func TestNoNumberOfAddressesKeepsOutAConnectionOrEndsAnOldOne(t *testing.T) {
 }
 
 func TestHundredsOfAddressesLeaveRoomForAWrite(t *testing.T) {
-	known.Bug(t, "security-many-addresses-stall-their-credential", func(t *testing.T) {
+	known.Bug(t, "security-one-machine-fences-its-credential", func(t *testing.T) {
 		var b budget
 		newHog(&b, 300).settle(aWrite, true)
 		if b.open(render(1), machine(0)).admit(aWrite, stay) == nil {
