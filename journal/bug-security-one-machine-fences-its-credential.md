@@ -1,6 +1,6 @@
 # One machine with twenty addresses gets the machines that share its credential fenced
 
-**State** Partly fixed. No number of addresses keeps out another machine's heartbeats. Hundreds can still stall its saves.
+**State** Partly fixed. No number of addresses takes the memory for another machine's heartbeats. Hundreds can still stall its saves.
 
 **Kind** Security; loss of other machines' unconfirmed writes and locks.
 
@@ -22,6 +22,7 @@ Closing connections of the address that has the most connections was built, and 
 **What is left** A server cannot tell one machine with N addresses from N machines, so that machine gets N parts. From about 220 addresses on, a part is less than one write of 1 MiB, and the others' writes
 get in only when the attacker leaves a gap. The largest commits need more than a part from about 25 addresses on. Such a client waits, and loses nothing unless a recall is kept waiting for 30 minutes.
 By arithmetic, thousands of addresses can also keep out a fourth poll at one node, or a poll that names thousands of open files. A recall or a roll call then still fences that client.
+Probes for a new leader, and heartbeats that go by way of another node, share the memory of those three polls there. And each address still has its own share of time, so many can keep a server's processors busy.
 Two other rules were considered, and not built. A line in which each address has one place makes each write wait for N others, which is a stall too. Evicting the oldest call, whoever holds it, would end the calls of an
 honest farm of thousands before any had finished. A cure needs an identity that costs something, and a credential for each machine is that.
 
