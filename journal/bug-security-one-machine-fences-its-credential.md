@@ -31,7 +31,7 @@ honest farm of thousands before any had finished. A cure needs an identity that 
 
 With real processes, `TestOneMachineCannotFenceThoseThatShareItsCredential` in `internal/lab/hostile/attacks` (build tag `heavy`) had the honest client fenced before the fix, and passes now.
 The original reproducer passes too, but shows nothing: it repeats one call number, and a server hangs up on that.
-In one run each, 20, 150 and 600 addresses held all metas and stores with unfinished frames, and dialled again when they were closed. An honest client made 60 saves of 4 MiB meanwhile and answered a recall. Its slowest took 0.4, 0.4 and 1.9 s.
+In one run each, 20, 150 and 600 addresses held all metas and stores with unfinished frames, and dialled again when they were closed. An honest client made 60 saves of 4 MiB meanwhile and answered a recall. Its slowest took 0.4, 0.4 and 1.9 s. With 2,048 descriptors for each server, so that 600 addresses also used up the connections, it took 1.8 s.
 
 **Cost** Admitting a call takes about 0.3 µs, where it took 0.07. A credential can hold 80 KiB more for each of its addresses. Addresses that hold much are turned away at seven eighths of the share, and no longer at all of it.
 If many small ones then arrive at once, a large one has a connection closed, and repeats its calls. A credential's connections begin to take turns at fifteen sixteenths of their limit.
