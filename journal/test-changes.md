@@ -547,3 +547,7 @@ It fails with the old order. A second reader finds it stricter about the cause, 
 
 The tests of unread replies, relayed calls and a shared credential in `internal/lab/hostile/attacks` are unchanged, but for their marks and their build tag, which is now `heavy`.
 The calls of `admit` in `budget_test.go` have one more argument, and demand the same.
+## Attacks on a store have lost their marks
+
+`TestWritesThatAreFlattenedStayWithinTheBudget` and `TestRepairGoesOnBesideMadeUpBases` now have the build tag `heavy`, with the same loads and limits. The second fails, where it skipped, if the drain fails.
+`TestAClientCannotReserveAllTheRoom` is unchanged but for its mark.
