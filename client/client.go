@@ -103,8 +103,9 @@ type Client struct {
 	space    Space
 	saves    []byte // For the next heartbeat.
 	counters Counters
-	changed  signal // The session, or the room in its log, has changed.
-	ticks    uint64 // See stamp.
+	changed  signal             // The session, or the room in its log, has changed.
+	ticks    uint64             // See stamp.
+	answered [wire.Lanes]uint64 // The tick of the latest answer to a commit in each lane.
 	waiters  waiters
 
 	allowance uint64 // From the last heartbeat, for the next session.

@@ -18,7 +18,7 @@ func (h logHost) Send(commit *writelog.Commit) {
 	c, s := h.client, h.session
 	c.counters.Commits++
 	sent := c.stamp()
-	request := &pb.CommitRequest{Header: c.header(commit.Shard, s), Number: commit.Number, Steps: commit.Steps, Local: commit.Local}
+	request := &pb.CommitRequest{Header: c.header(commit.Shard, s), Number: commit.Number, Steps: commit.Steps, Local: commit.Local, Lane: commit.Lane}
 	for i, e := range commit.Entries {
 		if len(e.Releases) > 0 {
 			markUnfinished(commit.Steps[i].GetChanges(), e.Releases, commit.Number)
@@ -40,6 +40,7 @@ func (c *Client) runCommit(s *session, commit *writelog.Commit, request *pb.Comm
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	resume()
+	sent.overlapped = c.noteAnswer(commit, sent)
 	if err == nil && !s.ended {
 		c.counters.Steps += uint64(len(reply.Outcomes))
 		err = s.log.Answered(commit, reply.Outcomes, func(e *writelog.Entry, step *pb.Step, outcome *pb.Outcome) error {
@@ -65,6 +66,16 @@ func (c *Client) runCommit(s *session, commit *writelog.Commit, request *pb.Comm
 	if request.Header.Pin != 0 {
 		c.unpin(commit.Shard, sent.tick)
 	}
+}
+
+// noteAnswer reports whether a commit in another lane has been answered since this one was sent.
+// The records in this answer may then be older than what the client has heard since.
+func (c *Client) noteAnswer(commit *writelog.Commit, sent stamp) (overlapped bool) {
+	for lane, tick := range c.answered {
+		overlapped = overlapped || lane != int(commit.Lane) && tick > sent.tick
+	}
+	c.answered[commit.Lane] = c.stamp().tick
+	return overlapped
 }
 
 // judgeHolders follows a shard's refusal of a step whose holders have restarted or left their

@@ -22,11 +22,13 @@ type stamp struct {
 	tick uint64
 	at   time.Time
 	era  uint64 // A shard answers only in the era of the request.
+	// overlapped is for a commit. See noteAnswer.
+	overlapped bool
 }
 
 func (c *Client) stamp() stamp {
 	c.ticks++
-	return stamp{c.ticks, time.Now(), c.era.Load()}
+	return stamp{tick: c.ticks, at: time.Now(), era: c.era.Load()}
 }
 
 // inode is what the client knows of a node, and what it is doing to it.

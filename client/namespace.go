@@ -17,8 +17,11 @@ func (c *Client) operation(step *pb.Step, touched func(), succeeded func(*pb.Out
 		if outcome.Errno != 0 {
 			return syscall.Errno(outcome.Errno)
 		}
-		// These records show the step, so they are exempt from the doubts just cast.
-		sent.tick = c.stamp().tick
+		// These records show the step, so they are exempt from the doubts just cast. But they
+		// may lack a step of another lane, whose doubts must stand.
+		if !sent.overlapped {
+			sent.tick = c.stamp().tick
+		}
 		for _, record := range outcome.Inodes {
 			c.absorb(c.inode(Node{Ino: record.Ino}), record, sent)
 		}

@@ -24,30 +24,30 @@ var (
 	errLocked = errors.New("an undecided operation is in the way")
 )
 
-// answer is what a shard remembers of a session's last commit.
+// answer is what a shard remembers of the last commit in a lane.
 type answer struct {
 	outcomes  []*pb.Outcome
 	milestone *pb.Milestone
 }
 
 // answered returns the answer to a commit, or nil if it has yet to be carried out.
-func (m *Machine) answered(id realm.Session, number uint64) (*answer, error) {
-	switch session := m.sessions[id]; {
-	case session == nil:
-		return nil, wire.Ended(id)
-	case number < session.Number:
-		return nil, wire.Malformed("commit %d comes after commit %d", number, session.Number)
-	case number == session.Number:
-		return &answer{session.Outcomes, session.Milestone}, nil
+func (m *Machine) answered(id laneID, number uint64) (*answer, error) {
+	switch lane := m.lane(id); {
+	case m.sessions[id.session] == nil:
+		return nil, wire.Ended(id.session)
+	case number < lane.GetNumber():
+		return nil, wire.Malformed("commit %d comes after commit %d", number, lane.Number)
+	case number == lane.GetNumber():
+		return &answer{lane.GetOutcomes(), lane.GetMilestone()}, nil
 	}
 	return nil, nil
 }
 
 // answeredAcross is answered for a commit that needs other shards. It fails if another
 // shard has spent the number, since the timeline would ignore every further attempt.
-func (m *Machine) answeredAcross(id realm.Session, number uint64) (*answer, error) {
+func (m *Machine) answeredAcross(id laneID, number uint64) (*answer, error) {
 	done, err := m.answered(id, number)
-	if done == nil && err == nil && wire.CompareAttempts(m.sessions[id].Decided, wire.LastAttempt(number)) >= 0 {
+	if done == nil && err == nil && wire.IsDecided(m.sessions[id.session].Decided, wire.LastAttempt(id.number, number)) {
 		err = wire.Malformed("commit %d, or a later one, has been decided for another shard", number)
 	}
 	return done, err
@@ -56,12 +56,12 @@ func (m *Machine) answeredAcross(id realm.Session, number uint64) (*answer, erro
 // commit carries out the steps that need no other shard, up to the first that does.
 func (u *update) commit(request *pb.CommitRequest) any {
 	id := realm.Session(request.Header.Session)
-	if earlier, err := u.answered(id, request.Number); err != nil {
+	if earlier, err := u.answered(laneOfCommit(request), request.Number); err != nil {
 		return err
 	} else if earlier != nil {
 		return earlier
 	}
-	if u.prepared[id] != nil {
+	if u.prepared[laneOfCommit(request)] != nil {
 		return errLocked // It may be this very commit, which must not happen twice.
 	}
 	var outcomes []*pb.Outcome
@@ -80,8 +80,8 @@ func (u *update) commit(request *pb.CommitRequest) any {
 			break
 		}
 	}
-	session := u.sessions[id]
-	session.Number, session.Outcomes, session.Milestone = request.Number, outcomes, nil
+	session, lane := u.sessions[id], u.editLane(laneOfCommit(request))
+	lane.Number, lane.Outcomes, lane.Milestone = request.Number, outcomes, nil
 	u.putSession(id, session)
 	return &answer{outcomes: outcomes}
 }
@@ -168,12 +168,12 @@ func (u *update) prepare(prepared *pb.Prepared) any {
 		return wire.Ended(id)
 	}
 	reply := &pb.PrepareReply{Position: u.totals.Position, Overtaken: u.overtaken(prepared.Part)}
-	if held := u.prepared[id]; held != nil {
+	if held := u.prepared[laneOf(attempt)]; held != nil {
 		reply.Retry = wire.CompareAttempts(held.Attempt, attempt) != 0
 		return reply
 	}
 	// Locks that were taken after the decision would never be given up.
-	if wire.CompareAttempts(attempt, session.Decided) <= 0 || attempt.Number <= session.Number {
+	if wire.IsDecided(session.Decided, attempt) || attempt.Number <= u.lane(laneOf(attempt)).GetNumber() {
 		reply.Retry = true
 		return reply
 	}
@@ -185,16 +185,16 @@ func (u *update) prepare(prepared *pb.Prepared) any {
 	if errno, refused := errors.AsType[syscall.Errno](err); refused {
 		reply.Errno = uint32(errno)
 	} else if reply.Retry = err != nil; !reply.Retry {
-		u.prepared[id] = prepared
-		kv.Put(u.state, u.keys.prepared.Uint(attempt.Session), prepared)
+		u.prepared[laneOf(attempt)] = prepared
+		kv.Put(u.state, u.preparedKey(laneOf(attempt)), prepared)
 	}
 	return reply
 }
 
-func (u *update) unprepare(id realm.Session) {
+func (u *update) unprepare(id laneID) {
 	if u.prepared[id] != nil {
 		delete(u.prepared, id)
-		kv.Delete(u.state, u.keys.prepared.Uint(uint64(id)))
+		kv.Delete(u.state, u.preparedKey(id))
 	}
 }
 
@@ -207,8 +207,8 @@ func (u *update) decided(decision *pb.Decision) {
 		u.forgetDepartures(move)
 	}
 	id := realm.Session(decision.Attempt.Session)
-	session, held := u.sessions[id], u.prepared[id]
-	session.Decided = wire.DecidedThrough(decision)
+	session, held := u.sessions[id], u.prepared[laneOf(decision.Attempt)]
+	session.Decided = wire.WithDecision(session.Decided, decision)
 	outcome := &pb.Outcome{Errno: decision.Errno}
 	if decision.Commit {
 		part := &pb.Part{} // A new directory's shard needs no locks, and has not prepared.
@@ -218,13 +218,14 @@ func (u *update) decided(decision *pb.Decision) {
 		outcome = u.carryOut(id, part, decision.Made)
 		outcome.Overtaken = decision.Overtaken
 	}
-	if held != nil && wire.CompareAttempts(held.Attempt, session.Decided) <= 0 {
-		u.unprepare(id)
+	if held != nil && wire.IsDecided(session.Decided, held.Attempt) {
+		u.unprepare(laneOf(held.Attempt))
 	}
 	final := decision.Commit || decision.Errno != 0
-	if final && realm.Shard(decision.Attempt.Home) == u.id && decision.Attempt.Number > session.Number {
-		session.Number, session.Outcomes = decision.Attempt.Number, []*pb.Outcome{outcome}
-		session.Milestone = &pb.Milestone{Position: u.totals.Position, Shards: decision.Shards}
+	if final && realm.Shard(decision.Attempt.Home) == u.id && decision.Attempt.Number > u.lane(laneOf(decision.Attempt)).GetNumber() {
+		lane := u.editLane(laneOf(decision.Attempt))
+		lane.Number, lane.Outcomes = decision.Attempt.Number, []*pb.Outcome{outcome}
+		lane.Milestone = &pb.Milestone{Position: u.totals.Position, Shards: decision.Shards}
 	}
 	u.putSession(id, session)
 }

@@ -21,6 +21,9 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 	if n := len(request.Steps); n == 0 || n > wire.MaxSteps || request.Number == 0 || wire.Home(request.Steps[0]) != l.machine.id {
 		return nil, wire.Malformed("a commit has a number and 1 to %d steps, and goes to the shard of the first", wire.MaxSteps)
 	}
+	if err := wire.CheckLane(request.Lane); err != nil {
+		return nil, err
+	}
 	if err := l.lighten(ctx, request); err != nil {
 		return nil, err
 	}
@@ -94,7 +97,7 @@ func (l *leader) commitHere(ctx context.Context, request *pb.CommitRequest) (*an
 
 func (l *leader) proposeSteps(ctx context.Context, request *pb.CommitRequest) (*answer, error) {
 	header := request.Header
-	logged := &pb.CommitRequest{Header: &pb.Header{Session: header.Session}, Number: request.Number, Steps: request.Steps, Local: request.Local}
+	logged := &pb.CommitRequest{Header: &pb.Header{Session: header.Session}, Number: request.Number, Steps: request.Steps, Local: request.Local, Lane: request.Lane}
 	command := &pb.ShardCommand{Limits: limitsOf(ctx), What: &pb.ShardCommand_Commit{Commit: logged}}
 	who := readlease.ChangerOf(header.Session, header)
 	who.MayPostpone = slices.ContainsFunc(request.Steps, (*pb.Step).GetMayPostpone)
@@ -106,16 +109,16 @@ func (l *leader) proposeSteps(ctx context.Context, request *pb.CommitRequest) (*
 // drive makes one attempt at a commit's first step across shards (R4). It fails
 // with errLocked if the attempt was aborted.
 func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *answer, err error) {
-	session := realm.Session(request.Header.Session)
+	lane := laneOfCommit(request)
 	// A repeat of the request would otherwise abort the attempt that it repeats.
-	leave, err := l.drivers.enter(ctx, session)
+	leave, err := l.drivers.enter(ctx, lane)
 	if err != nil {
 		return nil, err
 	}
 	defer leave()
 	view := &remoteView{router: l.router}
 	l.group.View(func(pebble.Reader) {
-		done, err = l.machine.answeredAcross(session, request.Number)
+		done, err = l.machine.answeredAcross(lane, request.Number)
 		view.position = l.machine.totals.Position
 	})
 	if done != nil || err != nil {
@@ -126,7 +129,9 @@ func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *an
 	defer stop()
 	view.ctx = attempt
 	decision := &pb.Decision{
-		Attempt: &pb.Attempt{Session: uint64(session), Number: request.Number, Home: uint32(l.machine.id), Term: l.term, Try: l.tries.Add(1)},
+		Attempt: &pb.Attempt{
+			Session: request.Header.Session, Lane: request.Lane, Number: request.Number, Home: uint32(l.machine.id), Term: l.term, Try: l.tries.Add(1),
+		},
 	}
 	var plan *namespace.Plan
 	if err = l.allowAcross(ctx, request.Steps[0], view); err == nil {
@@ -148,7 +153,7 @@ func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *an
 	if err != nil {
 		return nil, wire.Unavailable("deciding a commit across shards: %v", err)
 	}
-	l.group.View(func(pebble.Reader) { done, err = l.machine.answeredAcross(session, request.Number) })
+	l.group.View(func(pebble.Reader) { done, err = l.machine.answeredAcross(lane, request.Number) })
 	if done == nil && err == nil {
 		err = errLocked
 	}
@@ -194,6 +199,9 @@ func (l *leader) prepareAll(ctx context.Context, plan *namespace.Plan, decision 
 func (l *leader) prepare(ctx context.Context, request *pb.PrepareRequest) (*pb.PrepareReply, error) {
 	if request.Prepared.GetAttempt() == nil || request.Prepared.Part == nil {
 		return nil, wire.Malformed("a prepare needs an attempt and a part")
+	}
+	if err := wire.CheckLane(request.Prepared.Attempt.Lane); err != nil {
+		return nil, err
 	}
 	if err := l.checkWeight(request.Prepared.Part); err != nil {
 		return nil, err

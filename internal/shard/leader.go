@@ -42,7 +42,7 @@ type leader struct {
 	warrants   atomic.Pointer[warrant.Key]
 	sealed     atomic.Pointer[pb.LogPoint] // The last that was handed out.
 	tries      atomic.Uint64
-	drivers    turns[realm.Session]
+	drivers    turns[laneID]
 	writers    turns[realm.Ino]
 	readers    *crowds
 	listers    turns[uint64] // By directory.

@@ -13,7 +13,7 @@
 //	r ...                      the records (see package records)
 //	c                          pb.ShardTotals
 //	s session                  pb.ShardSession, while the session lives
-//	p session                  pb.Prepared: an undecided part, and its locks
+//	p session lane             pb.Prepared: an undecided part, and its locks
 //	l ino                      empty: the file is leased
 //	w session ino              the number of the mark: the file is open for writing there
 //	k ino                      pb.Locks
@@ -82,7 +82,7 @@ type Machine struct {
 	records  *records.Records
 	totals   *pb.ShardTotals
 	sessions map[realm.Session]*pb.ShardSession
-	prepared map[realm.Session]*pb.Prepared
+	prepared map[laneID]*pb.Prepared
 	leases   map[realm.Ino]lease
 	leased   map[realm.Session]map[realm.Ino]bool // The same leases, by their holders.
 	marks    map[realm.Session]map[realm.Ino]uint64
@@ -132,8 +132,8 @@ func (m *Machine) load(state pebble.Reader) {
 	}
 	m.publishEra()
 	m.publishPoint()
-	m.sessions = loadBySession[pb.ShardSession](state, m.keys.sessions)
-	m.prepared = loadBySession[pb.Prepared](state, m.keys.prepared)
+	m.loadSessions(state)
+	m.loadPrepared(state)
 	m.leases, m.leased = map[realm.Ino]lease{}, map[realm.Session]map[realm.Ino]bool{}
 	for key := range kv.Under(state, m.keys.leases) {
 		inode := m.records.Read(state).Inode(realm.Ino(key.LastUint()), realm.Live)
@@ -148,12 +148,11 @@ func (m *Machine) load(state pebble.Reader) {
 	m.cluster = saved.Map(state, m.keys.cluster)
 }
 
-func loadBySession[M any](state pebble.Reader, prefix kv.Key) map[realm.Session]*M {
-	messages := map[realm.Session]*M{}
-	for key, value := range kv.Under(state, prefix) {
-		messages[realm.Session(key.LastUint())] = kv.Decode[M](value)
+func (m *Machine) loadSessions(state pebble.Reader) {
+	m.sessions = map[realm.Session]*pb.ShardSession{}
+	for key, value := range kv.Under(state, m.keys.sessions) {
+		m.sessions[realm.Session(key.LastUint())] = kv.Decode[pb.ShardSession](value)
 	}
-	return messages
 }
 
 // update is one command being applied.
@@ -305,7 +304,9 @@ func (u *update) putSession(id realm.Session, session *pb.ShardSession) {
 func (u *update) endSession(id realm.Session) {
 	delete(u.sessions, id)
 	kv.Delete(u.state, u.keys.sessions.Uint(uint64(id)))
-	u.unprepare(id)
+	for lane := range uint32(wire.Lanes) {
+		u.unprepare(laneID{id, lane})
+	}
 	u.sweepSession(id, maxCommandWeight)
 }
 
@@ -314,7 +315,7 @@ func (u *update) acquire(session realm.Session, ino realm.Ino, claim uint64) any
 	switch claims := u.sessions[session].GetClaims(); {
 	case u.sessions[session] == nil:
 		return wire.Ended(session)
-	case claim < claims.GetNext() && !slices.Contains(claims.Pending, claim):
+	case !standsBy(claims, claim):
 		return wire.Malformed("request %d for a lease was answered long ago", claim)
 	case inode == nil:
 		return wire.Refused(syscall.ESTALE)

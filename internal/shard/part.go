@@ -19,7 +19,9 @@ var errReplan = errors.New("the step was planned on what is no longer so")
 // check makes sure that carryOut cannot fail on a part. An errno is final.
 func (u *update) check(session realm.Session, part *pb.Part) error {
 	for _, other := range u.prepared {
-		if namespace.Conflict(part, other.Part) {
+		// Prepared changes rely on their session's leases and unsettled versions, which only its changes give up.
+		bothChange := laneOf(other.Attempt).session == session && part.GetChanges() != nil && other.Part.Changes != nil
+		if bothChange || namespace.Conflict(part, other.Part) {
 			return errLocked
 		}
 	}
@@ -132,7 +134,7 @@ func (u *update) carryOut(session realm.Session, part *pb.Part, made *pb.Inode) 
 		}
 		outcome.Inodes = firstThatFit(outcome.Inodes)
 		if changes.Claims != nil {
-			u.sessions[session].Claims = changes.Claims
+			u.sessions[session].Claims = bothClaims(u.sessions[session].Claims, changes.Claims)
 		}
 		u.sessions[session].Settled = max(u.sessions[session].Settled, changes.Settled)
 	}

@@ -139,7 +139,7 @@ func (m *Machine) preparedIn(dir uint64, asksFor func(name []byte) bool) (found 
 }
 
 func (m *Machine) isUndecided(prepared *pb.Prepared) bool {
-	return m.prepared[realm.Session(prepared.Attempt.Session)] == prepared
+	return m.prepared[laneOf(prepared.Attempt)] == prepared
 }
 
 // lookup returns nil if a directory that exists has no such name.

@@ -168,7 +168,7 @@ func (s *scale) addEvent(event *pb.Event) {
 		s.weight += wire.RecordWeight * (s.writing(id) + int(s.sessions[id].GetLockedFiles()))
 	}
 	if decision := event.GetDecision(); decision != nil {
-		part := s.prepared[realm.Session(decision.Attempt.GetSession())].GetPart()
+		part := s.prepared[laneOf(decision.Attempt)].GetPart()
 		for _, edit := range part.GetEntries() {
 			s.addInode(edit.Dir)
 		}
@@ -203,7 +203,7 @@ func (l *leader) lighten(ctx context.Context, request *pb.CommitRequest) (err er
 			}
 			weight = s.weight
 			if !fits {
-				if earlier, _ := l.machine.answered(realm.Session(request.Header.Session), request.Number); earlier == nil {
+				if earlier, _ := l.machine.answered(laneOfCommit(request), request.Number); earlier == nil {
 					err = errTooHeavy
 				}
 				return

@@ -18,7 +18,7 @@ const spreadDepth = 3
 // decide ends an attempt, unless it has ended already: the first decision wins (R4).
 func (u update) decide(decision *pb.Decision) *pb.Milestone {
 	session := u.sessions[realm.Session(decision.Attempt.GetSession())]
-	if session == nil || wire.CompareAttempts(decision.Attempt, session.Decided) <= 0 {
+	if session == nil || wire.IsDecided(session.Decided, decision.Attempt) {
 		return &pb.Milestone{Position: u.totals.Position}
 	}
 	if decision.Commit {
@@ -34,7 +34,7 @@ func (u update) decide(decision *pb.Decision) *pb.Milestone {
 	} else {
 		decision = &pb.Decision{Attempt: decision.Attempt, Errno: decision.Errno}
 	}
-	session.Decided = wire.DecidedThrough(decision)
+	session.Decided = wire.WithDecision(session.Decided, decision)
 	u.putSession(session)
 	u.emit(&pb.Event{What: &pb.Event_Decision{Decision: decision}})
 	return &pb.Milestone{Position: u.totals.Position}

@@ -219,6 +219,9 @@ func (l *leader) decide(ctx context.Context, decision *pb.Decision) (*pb.Milesto
 	if makes != (decision.Made != nil) || makes && (len(decision.Moves) != 1 || decision.Moves[0].Parent == 0) {
 		return nil, wire.Malformed("a new directory needs one move and an inode")
 	}
+	if err := wire.CheckLane(decision.Attempt.GetLane()); err != nil {
+		return nil, err
+	}
 	return propose[pb.Milestone](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Decide{Decide: decision}})
 }
 

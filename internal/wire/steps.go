@@ -63,7 +63,19 @@ func Crosses(step *pb.Step) bool {
 	return false
 }
 
-// CompareAttempts orders two attempts of one session. Nil comes first.
+// Lanes is how many lanes a session has. The servers remember one answer and one undecided attempt
+// for each, so a commit across shards has its lane to itself, and holds up none in the others.
+const Lanes = 5
+
+// CheckLane refuses a lane that no session has.
+func CheckLane(lane uint32) error {
+	if lane >= Lanes {
+		return Malformed("a session has %d lanes", Lanes)
+	}
+	return nil
+}
+
+// CompareAttempts orders two attempts in one lane.
 func CompareAttempts(a, b *pb.Attempt) int {
 	return cmp.Or(
 		cmp.Compare(a.GetNumber(), b.GetNumber()),
@@ -72,18 +84,27 @@ func CompareAttempts(a, b *pb.Attempt) int {
 		cmp.Compare(a.GetTry(), b.GetTry()))
 }
 
-// DecidedThrough returns the last attempt that a decision rules out: its own if
-// it is an abort, and otherwise every attempt at that commit.
-func DecidedThrough(decision *pb.Decision) *pb.Attempt {
-	if !decision.Commit && decision.Errno == 0 {
-		return decision.Attempt
+// IsDecided reports whether an attempt has been decided, or ruled out by a later one. The
+// list has the last such attempt of each lane that the session has used.
+func IsDecided(decided []*pb.Attempt, attempt *pb.Attempt) bool {
+	return slices.ContainsFunc(decided, func(last *pb.Attempt) bool {
+		return last.Lane == attempt.GetLane() && CompareAttempts(attempt, last) <= 0
+	})
+}
+
+// WithDecision returns a new list for IsDecided. An abort rules out its own attempt,
+// and any other decision rules out every attempt at that commit.
+func WithDecision(decided []*pb.Attempt, decision *pb.Decision) []*pb.Attempt {
+	through := decision.Attempt
+	if decision.Commit || decision.Errno != 0 {
+		through = LastAttempt(through.Lane, through.Number)
 	}
-	return LastAttempt(decision.Attempt.GetNumber())
+	return append(slices.DeleteFunc(slices.Clone(decided), func(last *pb.Attempt) bool { return last.Lane == through.Lane }), through)
 }
 
 // LastAttempt returns an attempt that comes after every real one at a commit.
-func LastAttempt(number uint64) *pb.Attempt {
-	return &pb.Attempt{Number: number, Home: math.MaxUint32, Term: math.MaxUint64, Try: math.MaxUint64}
+func LastAttempt(lane uint32, number uint64) *pb.Attempt {
+	return &pb.Attempt{Lane: lane, Number: number, Home: math.MaxUint32, Term: math.MaxUint64, Try: math.MaxUint64}
 }
 
 // TraceOf returns what is remembered of a rollback or a clone that is under way.

@@ -90,6 +90,7 @@ func TestPick(t *testing.T) {
 	data := func(shard realm.Shard) Traits { return Traits{Shard: shard, Ready: true, Ordered: true} }
 	offered := func(t Traits) Traits { t.Offered = true; return t }
 	crossing := Traits{Shard: 3, Ready: true, Crosses: true}
+	crossingData := Traits{Shard: 3, Ready: true, Crosses: true, Ordered: true}
 	unstaged, mark := Traits{Shard: 1, Ordered: true}, Traits{Ready: true}
 	large := Traits{Shard: 1, Ready: true, Ordered: true, Bytes: wire.MaxCommitBytes + 1}
 	for name, test := range map[string]struct {
@@ -104,8 +105,14 @@ func TestPick(t *testing.T) {
 		"except for writes in flight":      {[]Traits{offered(data(1)), op(2)}, ""},
 		"or writes for a busy shard":       {[]Traits{offered(op(1)), data(1), op(2)}, ""},
 		"a crossing step goes alone":       {[]Traits{crossing, op(3)}, "a"},
-		"once the others are answered":     {[]Traits{offered(op(1)), crossing, op(2)}, ""},
-		"and nothing starts beside it":     {[]Traits{op(1), offered(crossing)}, ""},
+		"beside other commits":             {[]Traits{offered(op(3)), crossing, op(2)}, "b"},
+		"and others start beside it":       {[]Traits{offered(crossing), op(3), data(3)}, "bc"},
+		"also those that cross":            {[]Traits{offered(crossing), crossing, crossing}, "b"},
+		"while there is a lane":            {append(slices.Repeat([]Traits{offered(crossing)}, wire.Lanes-1), crossing, op(3)), "f"},
+		"it waits for earlier writes":      {[]Traits{offered(data(1)), crossing}, ""},
+		"crossing writes overtake":         {[]Traits{offered(op(3)), offered(crossing), crossingData, op(2)}, "c"},
+		"and are not overtaken":            {[]Traits{offered(crossingData), crossing, op(2)}, ""},
+		"not even in a batch":              {[]Traits{op(2), crossingData, op(2)}, "a"},
 		"a large step goes alone":          {[]Traits{large, data(1)}, "a"},
 	} {
 		var log []item

@@ -47,8 +47,8 @@ type Traits struct {
 	Ordered bool
 	// Ready says that its data is staged.
 	Ready bool
-	// Crosses says that its step may need other shards. The timeline orders such
-	// attempts by session, so no other commit may be in flight beside it.
+	// Crosses says that its step may need other shards. Such a step has a commit
+	// and a lane of its own.
 	Crosses bool
 	// Offered says that it is in a commit in flight.
 	Offered bool
@@ -59,17 +59,37 @@ type Traits struct {
 // Entry is an element of the log.
 type Entry interface{ Traits() Traits }
 
-// Pick returns the entries of a commit that may start now, all for one shard that
-// has none in flight. If the first of them crosses, nothing is in flight.
-func Pick[E Entry](log []E) []E {
-	var busy []realm.Shard
+// flight is what a log has in flight.
+type flight struct {
+	shards   []realm.Shard // Each has a local commit. Those all share one lane.
+	crossing int           // How many of the other lanes are taken.
+}
+
+func flightOf[E Entry](log []E) (f flight) {
 	for _, entry := range log {
-		if traits := entry.Traits(); traits.Offered && traits.Crosses {
-			return nil
-		} else if traits.Offered && !slices.Contains(busy, traits.Shard) {
-			busy = append(busy, traits.Shard)
+		switch traits := entry.Traits(); {
+		case !traits.Offered:
+		case traits.Crosses:
+			f.crossing++
+		case !slices.Contains(f.shards, traits.Shard):
+			f.shards = append(f.shards, traits.Shard)
 		}
 	}
+	return f
+}
+
+// admits reports whether a commit may start with an entry.
+func (f flight) admits(traits Traits) bool {
+	if traits.Crosses {
+		return !traits.Offered && f.crossing < wire.Lanes-1
+	}
+	return !slices.Contains(f.shards, traits.Shard)
+}
+
+// Pick returns the entries of a commit that may start now. They are either one entry that
+// crosses, or entries for one shard that has no local commit in flight.
+func Pick[E Entry](log []E) []E {
+	inFlight := flightOf(log)
 	var batch []E
 	var shard realm.Shard
 	bytes := 0
@@ -77,15 +97,14 @@ func Pick[E Entry](log []E) []E {
 		traits := entry.Traits()
 		fits := traits.Shard == shard && bytes+traits.Bytes <= wire.MaxCommitBytes && !traits.Crosses
 		if len(batch) == 0 {
-			fits = !slices.Contains(busy, traits.Shard) && (!traits.Crosses || len(busy) == 0)
+			fits = inFlight.admits(traits)
 		}
 		if traits.Shard != 0 && traits.Ready && fits {
 			batch, shard, bytes = append(batch, entry), traits.Shard, bytes+traits.Bytes
 		} else if traits.Ordered {
 			break
 		}
-		// One that crosses goes alone, or waits for its turn and must not starve.
-		if traits.Crosses || len(batch) == wire.MaxSteps {
+		if traits.Crosses && fits || len(batch) == wire.MaxSteps {
 			break
 		}
 	}

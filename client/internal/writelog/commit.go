@@ -19,6 +19,7 @@ type Commit struct {
 	// Local says that the shard must not involve others. If the first step needs them, the
 	// shard gives no outcome, and the step is offered again.
 	Local   bool
+	Lane    uint32     // Is 0 for a local commit. Any other has its lane to itself.
 	Entries []*Entry   // In the order of the log. Never empty.
 	Steps   []*pb.Step // One for each entry.
 
@@ -35,12 +36,26 @@ func (l *Log) Dispatch() {
 		if len(batch) == 0 {
 			return
 		}
+		first, lane := batch[0], uint32(0)
+		if first.crosses {
+			lane = l.freeLane()
+		}
 		for _, e := range batch {
-			e.offered = true
+			e.offered, e.lane = true, lane
 		}
 		l.commits++
-		l.host.Send(&Commit{Shard: batch[0].shard, Number: l.commits, Local: !batch[0].crosses, Entries: batch, Steps: l.encode(batch)})
+		l.host.Send(&Commit{Shard: first.shard, Number: l.commits, Local: !first.crosses, Lane: lane, Entries: batch, Steps: l.encode(batch)})
 	}
+}
+
+// freeLane is for a commit that is not local. It returns the lowest, since
+// the servers keep a record for each lane that a session has used.
+func (l *Log) freeLane() uint32 {
+	lane := uint32(1)
+	for slices.ContainsFunc(l.queue, func(e *Entry) bool { return e.offered && e.lane == lane }) {
+		lane++
+	}
+	return lane
 }
 
 // encode turns entries into steps. Each step of changes says which version numbers are settled

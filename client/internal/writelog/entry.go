@@ -29,9 +29,10 @@ type Entry struct {
 	settles        bool        // It exists only to tell its shard of abandoned versions.
 	crosses        bool        // Its step is known or expected to need other shards.
 
-	orphaned bool // Its caller does not wait, and may have issued more since.
-	offered  bool // It is in a commit in flight.
-	refusals int  // How often its shard has found that too few stores hold its versions.
+	orphaned bool   // Its caller does not wait, and may have issued more since.
+	offered  bool   // It is in a commit in flight,
+	lane     uint32 // in this lane.
+	refusals int    // How often its shard has found that too few stores hold its versions.
 
 	// over and err are set once, and then done is closed. Only entries that the host made have done.
 	over bool

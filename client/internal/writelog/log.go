@@ -73,7 +73,7 @@ type Log struct {
 	// splitWrites has the write() calls that may continue. Their pieces are all in the open stretch.
 	splitWrites map[Handle]*splitWrite
 
-	// commits is the number of the latest commit. A shard has at most one in flight.
+	// commits is the number of the latest commit.
 	commits uint64
 	// abandoned gives, by shard, a bound on the numbers of versions that were staged and will
 	// never be committed. A shard keeps its key until it has been told of a floor above the bound.

@@ -441,7 +441,7 @@ func (x *Restoring) GetEdits() *EditCounts {
 	return nil
 }
 
-// Attempt names one try at one commit across shards. A session's attempts are
+// Attempt names one try at one commit across shards. A session's attempts in one lane are
 // ordered by number, home, term and try, and deciding one aborts all before it.
 // The client chooses the session and the number, and may send one number to many
 // shards. Only the other three fields make the name unique.
@@ -452,6 +452,7 @@ type Attempt struct {
 	Home          uint32                 `protobuf:"varint,120,opt,name=home,proto3" json:"home,omitempty"`   // The shard that drives it, and answers the client.
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`     // Of that shard's leader.
 	Try           uint64                 `protobuf:"varint,4,opt,name=try,proto3" json:"try,omitempty"`
+	Lane          uint32                 `protobuf:"varint,470,opt,name=lane,proto3" json:"lane,omitempty"` // See CommitRequest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +518,13 @@ func (x *Attempt) GetTerm() uint64 {
 func (x *Attempt) GetTry() uint64 {
 	if x != nil {
 		return x.Try
+	}
+	return 0
+}
+
+func (x *Attempt) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
 	}
 	return 0
 }
@@ -1933,7 +1941,7 @@ type TimelineSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
 	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Decided       *Attempt               `protobuf:"bytes,3,opt,name=decided,proto3" json:"decided,omitempty"`
+	Decided       []*Attempt             `protobuf:"bytes,3,rep,name=decided,proto3" json:"decided,omitempty"` // See wire.IsDecided.
 	OldestTicket  uint64                 `protobuf:"varint,4,opt,name=oldest_ticket,json=oldestTicket,proto3" json:"oldest_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1983,7 +1991,7 @@ func (x *TimelineSession) GetNonce() uint64 {
 	return 0
 }
 
-func (x *TimelineSession) GetDecided() *Attempt {
+func (x *TimelineSession) GetDecided() []*Attempt {
 	if x != nil {
 		return x.Decided
 	}
@@ -2805,11 +2813,9 @@ func (x *ShardTotals) GetJoined() uint64 {
 
 type ShardSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`      // Of the last commit that this shard answered,
-	Outcomes      []*Outcome             `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`   // with these outcomes,
-	Milestone     *Milestone             `protobuf:"bytes,3,opt,name=milestone,proto3" json:"milestone,omitempty"` // to be given once this is reached.
+	Lanes         []*ShardSession_Lane   `protobuf:"bytes,470,rep,name=lanes,proto3" json:"lanes,omitempty"` // Up to the highest that it has used here.
 	Settled       uint64                 `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
-	Decided       *Attempt               `protobuf:"bytes,5,opt,name=decided,proto3" json:"decided,omitempty"`
+	Decided       []*Attempt             `protobuf:"bytes,5,rep,name=decided,proto3" json:"decided,omitempty"` // See wire.IsDecided.
 	Claims        *Claims                `protobuf:"bytes,6,opt,name=claims,proto3" json:"claims,omitempty"`
 	LockedFiles   uint32                 `protobuf:"varint,120,opt,name=locked_files,json=lockedFiles,proto3" json:"locked_files,omitempty"` // How many it has locks on.
 	unknownFields protoimpl.UnknownFields
@@ -2846,23 +2852,9 @@ func (*ShardSession) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
-func (x *ShardSession) GetNumber() uint64 {
+func (x *ShardSession) GetLanes() []*ShardSession_Lane {
 	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *ShardSession) GetOutcomes() []*Outcome {
-	if x != nil {
-		return x.Outcomes
-	}
-	return nil
-}
-
-func (x *ShardSession) GetMilestone() *Milestone {
-	if x != nil {
-		return x.Milestone
+		return x.Lanes
 	}
 	return nil
 }
@@ -2874,7 +2866,7 @@ func (x *ShardSession) GetSettled() uint64 {
 	return 0
 }
 
-func (x *ShardSession) GetDecided() *Attempt {
+func (x *ShardSession) GetDecided() []*Attempt {
 	if x != nil {
 		return x.Decided
 	}
@@ -4208,7 +4200,7 @@ func (x *Seed_Mark) GetKey() []byte {
 type Seed_Session struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Decided       *Attempt               `protobuf:"bytes,2,opt,name=decided,proto3" json:"decided,omitempty"`
+	Decided       []*Attempt             `protobuf:"bytes,2,rep,name=decided,proto3" json:"decided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4250,7 +4242,7 @@ func (x *Seed_Session) GetId() uint64 {
 	return 0
 }
 
-func (x *Seed_Session) GetDecided() *Attempt {
+func (x *Seed_Session) GetDecided() []*Attempt {
 	if x != nil {
 		return x.Decided
 	}
@@ -4797,6 +4789,66 @@ func (x *ShardCommand_Delivered_Stretch) GetThrough() uint64 {
 	return 0
 }
 
+type ShardSession_Lane struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`      // Of the last commit that this shard answered,
+	Outcomes      []*Outcome             `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`   // with these outcomes,
+	Milestone     *Milestone             `protobuf:"bytes,3,opt,name=milestone,proto3" json:"milestone,omitempty"` // to be given once this is reached.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardSession_Lane) Reset() {
+	*x = ShardSession_Lane{}
+	mi := &file_meta_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardSession_Lane) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardSession_Lane) ProtoMessage() {}
+
+func (x *ShardSession_Lane) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardSession_Lane.ProtoReflect.Descriptor instead.
+func (*ShardSession_Lane) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{23, 0}
+}
+
+func (x *ShardSession_Lane) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ShardSession_Lane) GetOutcomes() []*Outcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *ShardSession_Lane) GetMilestone() *Milestone {
+	if x != nil {
+		return x.Milestone
+	}
+	return nil
+}
+
 type RecoveryStep_Begin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
@@ -4810,7 +4862,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4822,7 +4874,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4883,7 +4935,7 @@ type RecoveryStep_Stopped struct {
 
 func (x *RecoveryStep_Stopped) Reset() {
 	*x = RecoveryStep_Stopped{}
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4895,7 +4947,7 @@ func (x *RecoveryStep_Stopped) String() string {
 func (*RecoveryStep_Stopped) ProtoMessage() {}
 
 func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4931,7 +4983,7 @@ type RecoveryStep_SetAside struct {
 
 func (x *RecoveryStep_SetAside) Reset() {
 	*x = RecoveryStep_SetAside{}
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4943,7 +4995,7 @@ func (x *RecoveryStep_SetAside) String() string {
 func (*RecoveryStep_SetAside) ProtoMessage() {}
 
 func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5015,13 +5067,14 @@ const file_meta_proto_rawDesc = "" +
 	"\arestore\x18\x01 \x01(\v2\x10.realmfs.RestoreR\arestore\x12,\n" +
 	"\x05moves\x18\x02 \x03(\v2\x16.realmfs.Decision.MoveR\x05moves\x124\n" +
 	"\tdeparture\x18\xca\x02 \x01(\v2\x15.realmfs.RestoreTraceR\tdeparture\x12*\n" +
-	"\x05edits\x18\xd4\x02 \x01(\v2\x13.realmfs.EditCountsR\x05edits\"u\n" +
+	"\x05edits\x18\xd4\x02 \x01(\v2\x13.realmfs.EditCountsR\x05edits\"\x8a\x01\n" +
 	"\aAttempt\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04home\x18x \x01(\rR\x04home\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x10\n" +
-	"\x03try\x18\x04 \x01(\x04R\x03try\"\xd9\x03\n" +
+	"\x03try\x18\x04 \x01(\x04R\x03try\x12\x13\n" +
+	"\x04lane\x18\xd6\x03 \x01(\rR\x04lane\"\xd9\x03\n" +
 	"\bDecision\x12*\n" +
 	"\aattempt\x18\x01 \x01(\v2\x10.realmfs.AttemptR\aattempt\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\bR\x06commit\x12\x14\n" +
@@ -5097,7 +5150,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x1aE\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
-	"\adecided\x18\x02 \x01(\v2\x10.realmfs.AttemptR\adecided\"?\n" +
+	"\adecided\x18\x02 \x03(\v2\x10.realmfs.AttemptR\adecided\"?\n" +
 	"\tMilestone\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"I\n" +
@@ -5160,7 +5213,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fTimelineSession\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12*\n" +
-	"\adecided\x18\x03 \x01(\v2\x10.realmfs.AttemptR\adecided\x12#\n" +
+	"\adecided\x18\x03 \x03(\v2\x10.realmfs.AttemptR\adecided\x12#\n" +
 	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\"\xda\x03\n" +
 	"\vTimelineDir\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
@@ -5260,15 +5313,17 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fstopped_restore\x18\x93\x01 \x01(\bR\x0estoppedRestore\x12\x15\n" +
 	"\x05reign\x18\x94\x01 \x01(\x06R\x05reign\x12\x17\n" +
 	"\x06joined\x18\xa2\x02 \x01(\x04R\x06joinedB\t\n" +
-	"\a_intact\"\x98\x02\n" +
-	"\fShardSession\x12\x16\n" +
+	"\a_intact\"\xd9\x02\n" +
+	"\fShardSession\x121\n" +
+	"\x05lanes\x18\xd6\x03 \x03(\v2\x1a.realmfs.ShardSession.LaneR\x05lanes\x12\x18\n" +
+	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
+	"\adecided\x18\x05 \x03(\v2\x10.realmfs.AttemptR\adecided\x12'\n" +
+	"\x06claims\x18\x06 \x01(\v2\x0f.realmfs.ClaimsR\x06claims\x12!\n" +
+	"\flocked_files\x18x \x01(\rR\vlockedFiles\x1a~\n" +
+	"\x04Lane\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\x120\n" +
-	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12\x18\n" +
-	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
-	"\adecided\x18\x05 \x01(\v2\x10.realmfs.AttemptR\adecided\x12'\n" +
-	"\x06claims\x18\x06 \x01(\v2\x0f.realmfs.ClaimsR\x06claims\x12!\n" +
-	"\flocked_files\x18x \x01(\rR\vlockedFiles\"\xc2\x06\n" +
+	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestoneJ\x04\b\x01\x10\x04\"\xc2\x06\n" +
 	"\fRecoveryStep\x12>\n" +
 	"\tset_aside\x18\xca\x02 \x01(\v2\x1e.realmfs.RecoveryStep.SetAsideH\x00R\bsetAside\x12:\n" +
 	"\astopped\x18\xcb\x02 \x01(\v2\x1d.realmfs.RecoveryStep.StoppedH\x00R\astopped\x12\x14\n" +
@@ -5379,7 +5434,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -5434,179 +5489,181 @@ var file_meta_proto_goTypes = []any{
 	(*ShardCommand_Delivered)(nil),         // 50: realmfs.ShardCommand.Delivered
 	(*ShardCommand_Void)(nil),              // 51: realmfs.ShardCommand.Void
 	(*ShardCommand_Delivered_Stretch)(nil), // 52: realmfs.ShardCommand.Delivered.Stretch
-	(*RecoveryStep_Begin)(nil),             // 53: realmfs.RecoveryStep.Begin
-	(*RecoveryStep_Stopped)(nil),           // 54: realmfs.RecoveryStep.Stopped
-	(*RecoveryStep_SetAside)(nil),          // 55: realmfs.RecoveryStep.SetAside
-	(*Snapshot)(nil),                       // 56: realmfs.Snapshot
-	(*Empty)(nil),                          // 57: realmfs.Empty
-	(*MapChange)(nil),                      // 58: realmfs.MapChange
-	(*Quota)(nil),                          // 59: realmfs.Quota
-	(*Restore)(nil),                        // 60: realmfs.Restore
-	(*RestoreTrace)(nil),                   // 61: realmfs.RestoreTrace
-	(*EditCounts)(nil),                     // 62: realmfs.EditCounts
-	(*Inode)(nil),                          // 63: realmfs.Inode
-	(*Changes)(nil),                        // 64: realmfs.Changes
-	(*Header)(nil),                         // 65: realmfs.Header
-	(*LogPoint)(nil),                       // 66: realmfs.LogPoint
-	(*Holder)(nil),                         // 67: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 68: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 69: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 70: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 71: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 72: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 73: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 74: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 75: realmfs.KeepRequest
-	(*Chore)(nil),                          // 76: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 77: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 78: realmfs.Cluster
-	(*Recovery)(nil),                       // 79: realmfs.Recovery
-	(*Session)(nil),                        // 80: realmfs.Session
-	(*Schedule)(nil),                       // 81: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 82: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 83: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 84: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 85: realmfs.LossRequest
-	(*Mark)(nil),                           // 86: realmfs.Mark
-	(*Outcome)(nil),                        // 87: realmfs.Outcome
+	(*ShardSession_Lane)(nil),              // 53: realmfs.ShardSession.Lane
+	(*RecoveryStep_Begin)(nil),             // 54: realmfs.RecoveryStep.Begin
+	(*RecoveryStep_Stopped)(nil),           // 55: realmfs.RecoveryStep.Stopped
+	(*RecoveryStep_SetAside)(nil),          // 56: realmfs.RecoveryStep.SetAside
+	(*Snapshot)(nil),                       // 57: realmfs.Snapshot
+	(*Empty)(nil),                          // 58: realmfs.Empty
+	(*MapChange)(nil),                      // 59: realmfs.MapChange
+	(*Quota)(nil),                          // 60: realmfs.Quota
+	(*Restore)(nil),                        // 61: realmfs.Restore
+	(*RestoreTrace)(nil),                   // 62: realmfs.RestoreTrace
+	(*EditCounts)(nil),                     // 63: realmfs.EditCounts
+	(*Inode)(nil),                          // 64: realmfs.Inode
+	(*Changes)(nil),                        // 65: realmfs.Changes
+	(*Header)(nil),                         // 66: realmfs.Header
+	(*LogPoint)(nil),                       // 67: realmfs.LogPoint
+	(*Holder)(nil),                         // 68: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 69: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 70: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 71: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 72: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 73: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 74: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 75: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 76: realmfs.KeepRequest
+	(*Chore)(nil),                          // 77: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 78: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 79: realmfs.Cluster
+	(*Recovery)(nil),                       // 80: realmfs.Recovery
+	(*Session)(nil),                        // 81: realmfs.Session
+	(*Schedule)(nil),                       // 82: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 83: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 84: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 85: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 86: realmfs.LossRequest
+	(*Mark)(nil),                           // 87: realmfs.Mark
 	(*Claims)(nil),                         // 88: realmfs.Claims
 	(*TreeEdit)(nil),                       // 89: realmfs.TreeEdit
 	(*Lock)(nil),                           // 90: realmfs.Lock
 	(*Entry)(nil),                          // 91: realmfs.Entry
-	(*Place)(nil),                          // 92: realmfs.Place
+	(*Outcome)(nil),                        // 92: realmfs.Outcome
+	(*Place)(nil),                          // 93: realmfs.Place
 }
 var file_meta_proto_depIdxs = []int32{
-	56,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
-	57,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
+	57,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	58,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
 	5,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	58,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	59,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	3,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	59,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	60,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
 	28,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
 	2,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
-	56,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	60,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	57,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	61,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
 	37,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	61,  // 11: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
-	62,  // 12: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
+	62,  // 11: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
+	63,  // 12: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
 	4,   // 13: realmfs.Decision.attempt:type_name -> realmfs.Attempt
 	37,  // 14: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	63,  // 15: realmfs.Decision.made:type_name -> realmfs.Inode
+	64,  // 15: realmfs.Decision.made:type_name -> realmfs.Inode
 	38,  // 16: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
 	39,  // 17: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
 	40,  // 18: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	64,  // 19: realmfs.Part.changes:type_name -> realmfs.Changes
+	65,  // 19: realmfs.Part.changes:type_name -> realmfs.Changes
 	4,   // 20: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	6,   // 21: realmfs.Prepared.part:type_name -> realmfs.Part
-	65,  // 22: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	66,  // 22: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	7,   // 23: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
 	41,  // 24: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	66,  // 25: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	66,  // 26: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	67,  // 25: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	67,  // 26: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
 	1,   // 27: realmfs.Events.events:type_name -> realmfs.Event
 	12,  // 28: realmfs.Events.seed:type_name -> realmfs.Seed
 	26,  // 29: realmfs.Events.era:type_name -> realmfs.EraStart
-	66,  // 30: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	67,  // 30: realmfs.Events.seen:type_name -> realmfs.LogPoint
 	41,  // 31: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
 	41,  // 32: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
 	37,  // 33: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	56,  // 34: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	57,  // 34: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
 	42,  // 35: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	58,  // 36: realmfs.Seed.map:type_name -> realmfs.MapChange
-	59,  // 37: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	65,  // 38: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	67,  // 39: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	68,  // 40: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	69,  // 41: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	70,  // 42: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	71,  // 43: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	59,  // 36: realmfs.Seed.map:type_name -> realmfs.MapChange
+	60,  // 37: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	66,  // 38: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	68,  // 39: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	69,  // 40: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	70,  // 41: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	71,  // 42: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	72,  // 43: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
 	5,   // 44: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	72,  // 45: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	73,  // 45: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
 	43,  // 46: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	73,  // 47: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	74,  // 48: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	75,  // 49: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	74,  // 47: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	75,  // 48: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	76,  // 49: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
 	16,  // 50: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	76,  // 51: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	77,  // 52: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	77,  // 51: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	78,  // 52: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
 	25,  // 53: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	78,  // 54: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	66,  // 55: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	79,  // 56: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	80,  // 57: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	79,  // 54: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	67,  // 55: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	80,  // 56: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	81,  // 57: realmfs.TimelineSession.session:type_name -> realmfs.Session
 	4,   // 58: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
 	44,  // 59: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
 	45,  // 60: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	61,  // 61: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	56,  // 62: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	62,  // 61: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	57,  // 62: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
 	13,  // 63: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	56,  // 64: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	57,  // 64: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
 	13,  // 65: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	81,  // 66: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	67,  // 67: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	82,  // 66: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	68,  // 67: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
 	11,  // 68: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	82,  // 69: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	83,  // 69: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
 	7,   // 70: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
 	47,  // 71: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
 	49,  // 72: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
 	50,  // 73: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	83,  // 74: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	66,  // 75: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	84,  // 76: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	84,  // 74: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	67,  // 75: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	85,  // 76: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
 	51,  // 77: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	85,  // 78: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	85,  // 79: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	86,  // 80: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	86,  // 78: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	86,  // 79: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	87,  // 80: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
 	41,  // 81: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	87,  // 82: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
-	13,  // 83: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
-	4,   // 84: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	88,  // 85: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	55,  // 86: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	54,  // 87: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	53,  // 88: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	27,  // 89: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	57,  // 90: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	60,  // 91: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	66,  // 92: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	66,  // 93: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	58,  // 94: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	59,  // 95: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	89,  // 96: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	56,  // 97: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	56,  // 98: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	28,  // 99: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	37,  // 100: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	6,   // 101: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	56,  // 102: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	63,  // 103: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	65,  // 104: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	58,  // 105: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	61,  // 106: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	65,  // 107: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 108: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	39,  // 109: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	63,  // 110: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	37,  // 111: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	56,  // 112: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	90,  // 113: realmfs.Locks.locks:type_name -> realmfs.Lock
-	63,  // 114: realmfs.Remains.inode:type_name -> realmfs.Inode
-	67,  // 115: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	91,  // 116: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	4,   // 117: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	58,  // 118: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	46,  // 119: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	48,  // 120: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	52,  // 121: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	58,  // 122: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	61,  // 123: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	92,  // 124: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	28,  // 125: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	126, // [126:126] is the sub-list for method output_type
-	126, // [126:126] is the sub-list for method input_type
-	126, // [126:126] is the sub-list for extension type_name
-	126, // [126:126] is the sub-list for extension extendee
-	0,   // [0:126] is the sub-list for field type_name
+	53,  // 82: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	4,   // 83: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	88,  // 84: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	56,  // 85: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	55,  // 86: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	54,  // 87: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	27,  // 88: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	58,  // 89: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	61,  // 90: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	67,  // 91: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	67,  // 92: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	59,  // 93: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	60,  // 94: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	89,  // 95: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	57,  // 96: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	57,  // 97: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	28,  // 98: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	37,  // 99: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	6,   // 100: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	57,  // 101: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	64,  // 102: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	66,  // 103: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	59,  // 104: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	62,  // 105: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	66,  // 106: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 107: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	39,  // 108: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	64,  // 109: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	37,  // 110: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	57,  // 111: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	90,  // 112: realmfs.Locks.locks:type_name -> realmfs.Lock
+	64,  // 113: realmfs.Remains.inode:type_name -> realmfs.Inode
+	68,  // 114: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	91,  // 115: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	4,   // 116: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	59,  // 117: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	46,  // 118: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	48,  // 119: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	52,  // 120: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	92,  // 121: realmfs.ShardSession.Lane.outcomes:type_name -> realmfs.Outcome
+	13,  // 122: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	59,  // 123: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	62,  // 124: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	93,  // 125: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	28,  // 126: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	127, // [127:127] is the sub-list for method output_type
+	127, // [127:127] is the sub-list for method input_type
+	127, // [127:127] is the sub-list for extension type_name
+	127, // [127:127] is the sub-list for extension extendee
+	0,   // [0:127] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -5696,7 +5753,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   55,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1763,8 +1763,8 @@ func (x *AttendReply) GetSpared() []uint64 {
 // (see wire.Home). That shard carries out as many as it can alone, at least
 // one, and drives the first across shards if it has to. The client offers the
 // rest again under a new number. Numbers rise through the session, and a repeat
-// gets the first answer, refusals included. A session has one commit in flight
-// to a shard at most, and one that is not `local` has no other beside it.
+// gets the first answer, refusals included. All this holds within a lane. A lane has
+// one commit in flight to a shard at most, and one that is not `local` has no other beside it.
 type CommitRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Header *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
@@ -1772,7 +1772,8 @@ type CommitRequest struct {
 	Steps  []*Step                `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
 	// Drive nothing across shards. If the first step needs that, the answer has
 	// no outcomes.
-	Local         bool `protobuf:"varint,4,opt,name=local,proto3" json:"local,omitempty"`
+	Local         bool   `protobuf:"varint,4,opt,name=local,proto3" json:"local,omitempty"`
+	Lane          uint32 `protobuf:"varint,470,opt,name=lane,proto3" json:"lane,omitempty"` // Below wire.Lanes. Commits in different lanes have no order.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1833,6 +1834,13 @@ func (x *CommitRequest) GetLocal() bool {
 		return x.Local
 	}
 	return false
+}
+
+func (x *CommitRequest) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
 }
 
 type CommitReply struct {
@@ -4726,12 +4734,13 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"NewContext\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12*\n" +
-	"\acontext\x18\x02 \x01(\v2\x10.realmfs.ContextR\acontext\"\x8b\x01\n" +
+	"\acontext\x18\x02 \x01(\v2\x10.realmfs.ContextR\acontext\"\xa0\x01\n" +
 	"\rCommitRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12#\n" +
 	"\x05steps\x18\x03 \x03(\v2\r.realmfs.StepR\x05steps\x12\x14\n" +
-	"\x05local\x18\x04 \x01(\bR\x05local\"\x94\x02\n" +
+	"\x05local\x18\x04 \x01(\bR\x05local\x12\x13\n" +
+	"\x04lane\x18\xd6\x03 \x01(\rR\x04lane\"\x94\x02\n" +
 	"\vCommitReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12,\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\x12\x18\n" +
