@@ -41,10 +41,11 @@ Each bug was first shown in the code of 34e1abb, except the last two, which are 
 | [The scrub started over at each restart](bug-leads-scrub-starts-over-at-each-restart.md) | The saved place, and its test. |
 | [The load cut sequences to 32 bits](bug-load-cuts-sequences.md) | The fix. |
 | [A launch stalled saves](bug-launch-stalls-saves.md) | The lines for readers, and their test. |
+| [Removing a tree was slow](bug-slow-removal-of-a-tree.md) | The lanes, with a guard that they lacked. |
 | [`fsck` filled a meta](bug-fsck-fills-a-meta.md) | The sums of hashes. |
 | The test of rot raced with the first scrub | [The change](test-changes.md#the-test-of-rot-raced-with-the-first-scrub). |
 
-Four more have files of their own: the rebuilt index that lacked patched versions, [the final reading](bug-slow-final-reading.md) of `torture`, [its removal of a tree](bug-slow-removal-of-a-tree.md), and [the failure in CI](bug-too-few-rollbacks.md).
+Three more have files of their own: the rebuilt index that lacked patched versions, [the final reading](bug-slow-final-reading.md) of `torture` and [the failure in CI](bug-too-few-rollbacks.md).
 
 ## What was left
 
@@ -55,4 +56,3 @@ Four more have files of their own: the rebuilt index that lacked patched version
 | Short terms for late holders of read leases, in place of a ban | The ban keeps what the documents promise, so this is speed. |
 | Fewer proxies for small reads, and slower routine reviews | They are tuning for hundreds of stores and thousands of mounts, which we could not measure again. |
 | `fsck` on followers | It is a large change that rests on the stored usage of quotas. It does not cure [the followers that `fsck` skips](bug-leads-fsck-skips-the-followers.md): that reproducer fails there too. |
-| Lanes | They change the protocol of every commit across shards, for speed. |

@@ -542,3 +542,8 @@ A second reader found these as strict or stricter, and `TestFullStoresKeepALastC
 The marked `TestWaitingReadsHoldUpNobodyElse` passed once [its bug](bug-security-reader-locks-everybody-out.md) was gone. It judged real time beside 6,000 calls, so it is replaced and not unmarked.
 `TestReadersWhoWaitForASnapshotHoldUpNobodyElse` has as many calls wait for the same snapshot, and allows an honest read 1 s where the save had 30 s. It calls the leader directly, so it leaves out the transport and the mount.
 It fails with the old order. A second reader finds it stricter about the cause, and certain where the old one could never fail CI. It does not cover the transport, so the original reproducer was run too.
+
+## Commits start beside one across shards
+
+Two cases of `TestPick` demanded that nothing be in flight beside a commit across shards, which was [the bug](bug-slow-removal-of-a-tree.md). Eight replace them: four for what may now start, and four for the writes that still may not be overtaken.
+`TestASaveDoesNotWaitForAnotherThreadsRenameAcrossShards` has lost its mark, and has the same calls and limits. No fault test or judge has changed.
