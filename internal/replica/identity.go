@@ -38,7 +38,7 @@ import (
 //	| version (4) | pb.MetaIdentity | CRC-32 of all before it (4) |
 const (
 	// Format is that version.
-	Format = 7
+	Format = 8
 
 	dataDir        = "raft"
 	identityFile   = "identity"

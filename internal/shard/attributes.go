@@ -106,13 +106,14 @@ func (u *update) setLock(session realm.Session, op *pb.SetLock) (*pb.Outcome, er
 		had, locked := slices.ContainsFunc(held, heldBy(session)), &u.sessions[session].LockedFiles
 		held = withLock(held, want)
 		switch has := slices.ContainsFunc(held, heldBy(session)); {
-		case len(held) > maxLocks, has && !had && int(*locked) >= u.maxHeld:
+		case len(held) > maxLocks, has && !had && !u.mayLockMore(session):
 			return nil, syscall.ENOLCK
 		case has && !had:
 			*locked++
 		case had && !has:
 			*locked--
 		}
+		u.lockers.Note(session, u.credentialOf(session), int(*locked))
 		u.putLocks(session, op.Ino, held)
 	}
 	return &pb.Outcome{}, nil

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/kv"
@@ -24,29 +25,29 @@ var (
 	errLocked = errors.New("an undecided operation is in the way")
 )
 
-// answer is what a shard remembers of a session's last commit.
+// answer is what a commit comes to. A session's last is remembered.
 type answer struct {
 	outcomes  []*pb.Outcome
 	milestone *pb.Milestone
 }
 
 // answered returns the answer to a commit, or nil if it has yet to be carried out.
-func (m *Machine) answered(id realm.Session, number uint64) (*answer, error) {
+func (m *Machine) answered(state pebble.Reader, id realm.Session, number uint64) (*answer, error) {
 	switch session := m.sessions[id]; {
 	case session == nil:
 		return nil, wire.Ended(id)
 	case number < session.Number:
 		return nil, wire.Malformed("commit %d comes after commit %d", number, session.Number)
 	case number == session.Number:
-		return &answer{session.Outcomes, session.Milestone}, nil
+		return &answer{m.remembered(state, id), session.Milestone}, nil
 	}
 	return nil, nil
 }
 
 // answeredAcross is answered for a commit that needs other shards. It fails if another
 // shard has spent the number, since the timeline would ignore every further attempt.
-func (m *Machine) answeredAcross(id realm.Session, number uint64) (*answer, error) {
-	done, err := m.answered(id, number)
+func (m *Machine) answeredAcross(state pebble.Reader, id realm.Session, number uint64) (*answer, error) {
+	done, err := m.answered(state, id, number)
 	if done == nil && err == nil && wire.CompareAttempts(m.sessions[id].Decided, wire.LastAttempt(number)) >= 0 {
 		err = wire.Malformed("commit %d, or a later one, has been decided for another shard", number)
 	}
@@ -56,7 +57,7 @@ func (m *Machine) answeredAcross(id realm.Session, number uint64) (*answer, erro
 // commit carries out the steps that need no other shard, up to the first that does.
 func (u *update) commit(request *pb.CommitRequest) any {
 	id := realm.Session(request.Header.Session)
-	if earlier, err := u.answered(id, request.Number); err != nil {
+	if earlier, err := u.answered(u.state, id, request.Number); err != nil {
 		return err
 	} else if earlier != nil {
 		return earlier
@@ -81,7 +82,8 @@ func (u *update) commit(request *pb.CommitRequest) any {
 		}
 	}
 	session := u.sessions[id]
-	session.Number, session.Outcomes, session.Milestone = request.Number, outcomes, nil
+	session.Number, session.Milestone = request.Number, nil
+	u.remember(id, outcomes, func(step int) bool { return request.Steps[step].GetMake() != nil })
 	u.putSession(id, session)
 	return &answer{outcomes: outcomes}
 }
@@ -123,7 +125,7 @@ func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error)
 	if err := u.checkRecalled(brokenByPart(u.Reader, part)); err != nil {
 		return nil, err
 	}
-	if step.GetMake().GetLease() && u.writing(session) >= u.maxHeld {
+	if step.GetMake().GetLease() && !u.mayWriteMore(session) {
 		return nil, syscall.ENFILE
 	}
 	if made := plan.Made; made != nil {
@@ -223,7 +225,8 @@ func (u *update) decided(decision *pb.Decision) {
 	}
 	final := decision.Commit || decision.Errno != 0
 	if final && realm.Shard(decision.Attempt.Home) == u.id && decision.Attempt.Number > session.Number {
-		session.Number, session.Outcomes = decision.Attempt.Number, []*pb.Outcome{outcome}
+		session.Number = decision.Attempt.Number
+		u.remember(id, []*pb.Outcome{outcome}, func(int) bool { return decision.Made != nil })
 		session.Milestone = &pb.Milestone{Position: u.totals.Position, Shards: decision.Shards}
 	}
 	u.putSession(id, session)

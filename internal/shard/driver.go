@@ -71,7 +71,7 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 			made := j == 0 && request.Steps[i].GetMake() != nil
 			if made || inode.Writer == request.Header.Session {
 				// This fails only if the commit is a late repeat, and its file is gone by now.
-				_ = l.guests.pin(request.Header, realm.Ino(inode.Ino), realm.Live)
+				_ = l.guests.pin(ctx, request.Header, realm.Ino(inode.Ino), realm.Live)
 			}
 		}
 	}
@@ -114,8 +114,8 @@ func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *an
 	}
 	defer leave()
 	view := &remoteView{router: l.router}
-	l.group.View(func(pebble.Reader) {
-		done, err = l.machine.answeredAcross(session, request.Number)
+	l.group.View(func(state pebble.Reader) {
+		done, err = l.machine.answeredAcross(state, session, request.Number)
 		view.position = l.machine.totals.Position
 	})
 	if done != nil || err != nil {
@@ -148,7 +148,7 @@ func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *an
 	if err != nil {
 		return nil, wire.Unavailable("deciding a commit across shards: %v", err)
 	}
-	l.group.View(func(pebble.Reader) { done, err = l.machine.answeredAcross(session, request.Number) })
+	l.group.View(func(state pebble.Reader) { done, err = l.machine.answeredAcross(state, session, request.Number) })
 	if done == nil && err == nil {
 		err = errLocked
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/share"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -34,6 +35,8 @@ type guests struct {
 	mu       sync.Mutex
 	sessions map[realm.Session]*guest
 	pinned   map[realm.Ino]int
+	pinShare share.Ledger
+	spills   map[uint64]*spill  // By credential.
 	doomed   map[realm.Ino]bool // Orphans whose removal has been proposed.
 	recalls  map[realm.Ino]*recall
 	unheard  int // Guests whose open files are not known.
@@ -44,6 +47,9 @@ type guests struct {
 }
 
 type guest struct {
+	id         realm.Session
+	credential uint64 // That pays for its pins. It is known once there are any.
+
 	pins    map[realm.Ino]uint64 // Each with its Header.pin.
 	floor   uint64               // Its highest UnpinBelow. Whatever is below that comes late.
 	unheard bool                 // It may have opened files under an earlier leader.
@@ -51,10 +57,11 @@ type guest struct {
 	sending bool                 // See pb.AttendRequest.
 
 	contexts map[realm.Ino]*pb.Context
-	flush    uint64 // Asked of it,
-	flushed  uint64 // and done.
-	news     bool   // Something has not been sent yet.
-	call     uint64 // Only its latest Attend is answered with news.
+	pushes   share.Peak // Of contexts.
+	flush    uint64     // Asked of it,
+	flushed  uint64     // and done.
+	news     bool       // Something has not been sent yet.
+	call     uint64     // Only its latest Attend is answered with news.
 	changed  chan struct{}
 }
 
@@ -69,6 +76,7 @@ type recall struct {
 func newGuests(m *Machine) *guests {
 	g := &guests{
 		sessions: map[realm.Session]*guest{}, pinned: map[realm.Ino]int{},
+		pinShare: share.Ledger{Own: ownPins, Common: commonPins}, spills: map[uint64]*spill{},
 		doomed: map[realm.Ino]bool{}, recalls: map[realm.Ino]*recall{},
 		unheard: len(m.sessions), voided: m.totals.Voided, pushed: make(chan struct{}, 1),
 		flushes: m.totals.Index << 20, // Above what any earlier leader asked for.
@@ -81,7 +89,7 @@ func newGuests(m *Machine) *guests {
 
 func (g *guests) guest(id realm.Session) *guest {
 	if g.sessions[id] == nil {
-		g.sessions[id] = &guest{pins: map[realm.Ino]uint64{}, contexts: map[realm.Ino]*pb.Context{}, changed: make(chan struct{})}
+		g.sessions[id] = &guest{id: id, pins: map[realm.Ino]uint64{}, contexts: map[realm.Ino]*pb.Context{}, changed: make(chan struct{})}
 	}
 	return g.sessions[id]
 }
@@ -116,7 +124,7 @@ func (g *guests) unheardOf() (ids []realm.Session) {
 }
 
 // pin keeps an inode for a session, if the header asks for that.
-func (g *guests) pin(header *pb.Header, ino realm.Ino, at realm.Position) error {
+func (g *guests) pin(ctx context.Context, header *pb.Header, ino realm.Ino, at realm.Position) error {
 	if header.Pin == 0 || header.Session == 0 || at != realm.Live {
 		return nil
 	}
@@ -126,7 +134,7 @@ func (g *guests) pin(header *pb.Header, ino realm.Ino, at realm.Position) error 
 		return wire.Refused(syscall.ESTALE)
 	}
 	if s := g.guest(realm.Session(header.Session)); header.Pin >= s.floor {
-		s.silent = 0
+		s.silent, s.credential = 0, wire.Caller(ctx).Serial
 		g.addPin(s, ino, header.Pin)
 	}
 	return nil
@@ -149,9 +157,35 @@ func (g *guests) splitPinned(id realm.Session, inos []uint64) (pinned, others []
 
 func (g *guests) addPin(s *guest, ino realm.Ino, pin uint64) {
 	earlier, had := s.pins[ino]
-	if s.pins[ino] = max(earlier, pin); !had {
+	switch {
+	case had:
+		s.pins[ino] = max(earlier, pin)
+	case g.pinShare.HasRoom(s.id, s.credential):
+		s.pins[ino] = pin
 		g.pinned[ino]++
+		g.recount(s)
+	default:
+		if g.spills[s.credential] == nil {
+			g.spills[s.credential] = &spill{}
+		}
+		g.spills[s.credential].add(s.id, ino, pin)
 	}
+}
+
+// recount follows each change to the number of a session's pins.
+func (g *guests) recount(s *guest) {
+	if g.pinShare.Note(s.id, s.credential, len(s.pins)) {
+		s.pins = share.Repacked(s.pins)
+	}
+}
+
+func (g *guests) isPinnedLocked(ino realm.Ino) bool {
+	for _, spilled := range g.spills {
+		if spilled.mayHave(ino) {
+			return true
+		}
+	}
+	return g.pinned[ino] > 0
 }
 
 func (g *guests) unpin(s *guest, ino realm.Ino) {
@@ -173,7 +207,7 @@ func (g *guests) heard(s *guest) {
 func (g *guests) condemn(ino realm.Ino, writer realm.Session) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.pinned[ino] > 0 {
+	if g.isPinnedLocked(ino) {
 		return false
 	}
 	if writer != 0 {
@@ -214,6 +248,7 @@ func (g *guests) push(id realm.Session, ino realm.Ino, context *pb.Context) {
 		g.untold = append(g.untold, s)
 	}
 	s.contexts[ino] = context
+	s.pushes.Shrunk(len(s.contexts))
 	select {
 	case g.pushed <- struct{}{}:
 	default:
@@ -263,6 +298,7 @@ func (g *guests) tellPushed(ctx context.Context) {
 }
 
 // leased returns the files whose leases a session has, and has been told of, unless they are void.
+// It leaves out those whose pins have spilled, so the session takes their leases again.
 func (g *guests) leased(m *Machine, id realm.Session) (files []uint64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -296,6 +332,7 @@ func (g *guests) attend(ctx context.Context, request *pb.AttendRequest, pinned f
 	if request.UnpinBelow < s.floor {
 		return &pb.AttendReply{}
 	}
+	s.credential = wire.Caller(ctx).Serial
 	g.report(s, request)
 	pinned()
 	s.call++
@@ -341,6 +378,8 @@ func (g *guests) report(s *guest, request *pb.AttendRequest) {
 			g.unpin(s, ino)
 		}
 	}
+	g.recount(s)
+	g.spills[s.credential].unpinBelow(s.id, request.UnpinBelow)
 }
 
 // wait gives up the lock until a guest has changed, or the context has ended.
@@ -377,25 +416,38 @@ func (g *guests) flush(ctx context.Context, ids []realm.Session) error {
 	return nil
 }
 
+func (g *guests) tendGuest(m *Machine, s *guest) {
+	ended := m.sessions[s.id] == nil
+	// Silence here proves nothing, since it is the timeline that fences. Only the end of a session ends its pins.
+	if s.silent++; ended {
+		g.heard(s) // Whatever it still sends, nobody waits for its report.
+	}
+	// A session that never attends would otherwise gather the contexts of all that it has ever written.
+	maps.DeleteFunc(s.contexts, func(ino realm.Ino, _ *pb.Context) bool { return m.leases[ino].session != s.id })
+	if s.pushes.Shrunk(len(s.contexts)) {
+		s.contexts = share.Repacked(s.contexts)
+	}
+	idle := s.silent > ticksIn(idleLimit) && !s.unheard && len(s.pins) == 0 && !g.spills[s.credential].hasPinsOf(s.id)
+	if idle || ended && s.silent > ticksIn(wire.LongPoll+time.Second) {
+		for ino := range s.pins {
+			g.unpin(s, ino)
+		}
+		g.recount(s)
+		g.spills[s.credential].unpinAll(s.id)
+		s.wake()
+		delete(g.sessions, s.id)
+	}
+}
+
 // tend counts a tick, and returns the sessions that have ignored a recall for too long.
 // An outage excuses all, and a missing store those that attend. Time on a slow link does not count.
 func (g *guests) tend(m *Machine, outage, degraded func() bool) (overdue []realm.Session) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for id, s := range g.sessions {
-		// Silence here proves nothing, since it is the timeline that fences. Only the end of a session ends its pins.
-		if s.silent++; m.sessions[id] == nil {
-			g.heard(s) // Whatever it still sends, nobody waits for its report.
-		}
-		idle := len(s.pins) == 0 && !s.unheard && s.silent > ticksIn(idleLimit)
-		if idle || m.sessions[id] == nil && s.silent > ticksIn(wire.LongPoll+time.Second) {
-			for ino := range s.pins {
-				g.unpin(s, ino)
-			}
-			s.wake()
-			delete(g.sessions, id)
-		}
+	for _, s := range g.sessions {
+		g.tendGuest(m, s)
 	}
+	maps.DeleteFunc(g.spills, func(_ uint64, spilled *spill) bool { return spilled.age() })
 	excused := len(g.recalls) > 0 && outage()
 	hindered := len(g.recalls) > 0 && degraded()
 	for ino, recall := range g.recalls {

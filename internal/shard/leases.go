@@ -66,7 +66,7 @@ func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.A
 		return nil, errLeased(ino)
 	}
 	l.permit(ctx, reply.Objects)
-	_ = l.guests.pin(request.Header, ino, realm.Live) // A leased file is not being reaped.
+	_ = l.guests.pin(ctx, request.Header, ino, realm.Live) // A leased file is not being reaped.
 	return reply, nil
 }
 
@@ -117,7 +117,7 @@ func (l *leader) pushContexts(state pebble.Reader, events []*pb.Event) {
 	holder := r.HoldersSince(realm.Position(events[0].Position - 1))
 	for ino, lease := range l.machine.leases {
 		var newest realm.Position
-		for _, parent := range lease.parents {
+		for _, parent := range lease.parentsOf(r, ino) {
 			newest = max(newest, holder(realm.Ino(parent)))
 		}
 		if newest != 0 {
@@ -129,9 +129,10 @@ func (l *leader) pushContexts(state pebble.Reader, events []*pb.Event) {
 func (l *leader) flush(ctx context.Context, request *pb.FlushRequest) (*pb.Empty, error) {
 	var writers []realm.Session
 	l.group.View(func(state pebble.Reader) {
-		below := l.machine.records.Read(state).Below(realm.Ino(request.Dir))
-		for _, lease := range l.machine.leases {
-			if below(lease.parents) {
+		r := l.machine.records.Read(state)
+		below := r.Below(realm.Ino(request.Dir))
+		for ino, lease := range l.machine.leases {
+			if below(lease.parentsOf(r, ino)) {
 				writers = append(writers, lease.session)
 			}
 		}

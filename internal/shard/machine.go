@@ -13,6 +13,8 @@
 //	r ...                      the records (see package records)
 //	c                          pb.ShardTotals
 //	s session                  pb.ShardSession, while the session lives
+//	y session                  pb.ShardAnswer: to its last commit
+//	Y session                  pb.Claims: the requests for leases that it stands by
 //	p session                  pb.Prepared: an undecided part, and its locks
 //	l ino                      empty: the file is leased
 //	w session ino              the number of the mark: the file is open for writing there
@@ -20,7 +22,7 @@
 //	K session ino              empty: the session has locks on the file
 //	x index ino                pb.Remains: an orphan since that Raft index
 //	u ino                      empty: the file has cuts to sweep
-//	e session                  empty: the session has ended, and has files to sweep
+//	e session                  its credential: the session has ended, and has files to sweep
 //	q store releases index     pb.Notices that the store has not yet confirmed
 //	j number                   pb.Restore: a rollback or a clone that is under way
 //	J number                   pb.RestoreTrace: one that has begun, or a directory that has left one
@@ -46,6 +48,7 @@ import (
 	"github.com/realmfs/realmfs/internal/replica"
 	"github.com/realmfs/realmfs/internal/shard/quota"
 	"github.com/realmfs/realmfs/internal/shard/records"
+	"github.com/realmfs/realmfs/internal/share"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -58,7 +61,7 @@ const trimBudget = 32
 type keys struct {
 	records, totals, sessions, prepared, leases, marks, locks, lockers, orphans, queues, cluster, restores kv.Key
 
-	secret, quotas, traces, cut, ended kv.Key
+	secret, quotas, traces, cut, ended, answers, claims kv.Key
 
 	reigns, dismissed, departed kv.Key
 }
@@ -68,7 +71,8 @@ type Machine struct {
 	id   realm.Shard
 	keys keys
 
-	maxHeld, dropsPerCommand, maxStepWeight int // Only tests change them from the constants.
+	maxHeld, dropsPerCommand, maxStepWeight int // Only tests change them from the constants,
+	ownFiles, commonFiles                   int // and these, before Load.
 
 	// The node's other shards read these two, to pace their trimming.
 	commits  atomic.Uint64 // Applied since the process started.
@@ -86,8 +90,10 @@ type Machine struct {
 	leases   map[realm.Ino]lease
 	leased   map[realm.Session]map[realm.Ino]bool // The same leases, by their holders.
 	marks    map[realm.Session]map[realm.Ino]uint64
-	cut      map[realm.Ino]bool // These two wait for the sweep.
-	ended    map[realm.Session]bool
+	cut      map[realm.Ino]bool       // These two wait for the sweep.
+	ended    map[realm.Session]uint64 // With the credential.
+	writers  share.Ledger             // Counts the leases and the marks.
+	lockers  share.Ledger             // Counts the files that have locks.
 	queues   map[queueID]queue
 	cluster  *placement.Map
 	restores map[uint64]*pb.Restore
@@ -99,12 +105,28 @@ type Machine struct {
 // writers without reading the disk.
 type lease struct {
 	session realm.Session
-	parents []uint64
+	parents []uint64 // Use parentsOf.
 	void    bool
+	linked  bool // It has more than maxCopiedParents, which are left out.
 }
 
+// maxCopiedParents keeps every lease small, since they are counted and not weighed.
+const maxCopiedParents = 4
+
 func leaseOf(inode *pb.Inode) lease {
-	return lease{realm.Session(inode.Writer), inode.Parents, inode.LeaseVoid}
+	copied := lease{session: realm.Session(inode.Writer), void: inode.LeaseVoid, linked: len(inode.Parents) > maxCopiedParents}
+	if !copied.linked {
+		copied.parents = slices.Clone(inode.Parents)
+	}
+	return copied
+}
+
+// parentsOf takes the file of which this is the lease.
+func (l lease) parentsOf(r records.Reader, ino realm.Ino) []uint64 {
+	if l.linked {
+		return r.Inode(ino, realm.Live).GetParents()
+	}
+	return l.parents
 }
 
 // NewMachine returns the state machine of a shard.
@@ -115,8 +137,8 @@ func NewMachine(id realm.Shard) *Machine {
 		locks: p.Byte('k'), lockers: p.Byte('K'), orphans: p.Byte('x'), queues: p.Byte('q'), cluster: p.Byte('m'),
 		restores: p.Byte('j'), marks: p.Byte('w'), secret: p.Byte('W'), quotas: p.Byte('Q'), traces: p.Byte('J'),
 		reigns: p.Byte('R'), dismissed: p.Byte('D'), departed: p.Byte('d'),
-		cut: p.Byte('u'), ended: p.Byte('e'),
-	}}
+		cut: p.Byte('u'), ended: p.Byte('e'), answers: p.Byte('y'), claims: p.Byte('Y'),
+	}, ownFiles: ownFiles, commonFiles: commonFiles}
 }
 
 // Load implements replica.Machine.
@@ -132,16 +154,16 @@ func (m *Machine) load(state pebble.Reader) {
 	}
 	m.publishEra()
 	m.publishPoint()
-	m.sessions = loadBySession[pb.ShardSession](state, m.keys.sessions)
-	m.prepared = loadBySession[pb.Prepared](state, m.keys.prepared)
+	m.loadSessions(state)
 	m.leases, m.leased = map[realm.Ino]lease{}, map[realm.Session]map[realm.Ino]bool{}
+	m.loadMarks(state)
+	m.prepared = loadBySession[pb.Prepared](state, m.keys.prepared)
 	for key := range kv.Under(state, m.keys.leases) {
 		inode := m.records.Read(state).Inode(realm.Ino(key.LastUint()), realm.Live)
 		m.noteLease(inode)
 	}
 	kv.Read(state, m.keys.secret, func(secret []byte) { m.secret = slices.Clone(secret) })
-	m.cut, m.ended = loadSet[realm.Ino](state, m.keys.cut), loadSet[realm.Session](state, m.keys.ended)
-	m.loadMarks(state)
+	m.cut = loadSet[realm.Ino](state, m.keys.cut)
 	m.loadQueues(state)
 	m.loadRestores(state)
 	m.loadQuotas(state)
@@ -276,7 +298,7 @@ func (u *update) advance(events []*pb.Event) {
 		case *pb.Event_Held:
 			u.AmendSnapshot(what.Held)
 		case *pb.Event_Opened:
-			u.putSession(realm.Session(event.Position), &pb.ShardSession{})
+			u.putSession(realm.Session(event.Position), &pb.ShardSession{Credential: what.Opened.GetCredential()})
 		case *pb.Event_Ended:
 			u.endSession(realm.Session(what.Ended))
 		case *pb.Event_Decision:
@@ -297,21 +319,9 @@ func (u *update) makeRoot(time int64) {
 	u.totals.Inodes++
 }
 
-func (u *update) putSession(id realm.Session, session *pb.ShardSession) {
-	u.sessions[id] = session
-	kv.Put(u.state, u.keys.sessions.Uint(uint64(id)), session)
-}
-
-func (u *update) endSession(id realm.Session) {
-	delete(u.sessions, id)
-	kv.Delete(u.state, u.keys.sessions.Uint(uint64(id)))
-	u.unprepare(id)
-	u.sweepSession(id, maxCommandWeight)
-}
-
 func (u *update) acquire(session realm.Session, ino realm.Ino, claim uint64) any {
 	inode := u.Inode(ino, realm.Live)
-	switch claims := u.sessions[session].GetClaims(); {
+	switch claims := kv.Get[pb.Claims](u.state, u.keys.claims.Uint(uint64(session))); {
 	case u.sessions[session] == nil:
 		return wire.Ended(session)
 	case claim < claims.GetNext() && !slices.Contains(claims.Pending, claim):
@@ -320,8 +330,8 @@ func (u *update) acquire(session realm.Session, ino realm.Ino, claim uint64) any
 		return wire.Refused(syscall.ESTALE)
 	case inode.Mode&syscall.S_IFMT != syscall.S_IFREG:
 		return wire.Refused(syscall.EINVAL)
-	case inode.Writer == 0 && u.writing(session) >= u.maxHeld && !slices.Contains(inode.OpenIn, uint64(session)):
-		return wire.Refused(syscall.ENFILE)
+	case inode.Writer == 0 && !u.mayWriteMore(session) && !slices.Contains(inode.OpenIn, uint64(session)):
+		return wire.Denied(syscall.ENFILE, "the session, or its credential, has too many files open for writing")
 	case inode.Writer == 0:
 		if err := u.checkRecalled(wire.LeasesOn(inode)); err != nil {
 			return err
@@ -349,6 +359,7 @@ func (m *Machine) noteLease(inode *pb.Inode) {
 		m.leased[session] = map[realm.Ino]bool{}
 	}
 	m.leases[ino], m.leased[session][ino] = leaseOf(inode), true
+	m.recount(session)
 }
 
 // putInode stores an inode and keeps the table of leases in step with it.
@@ -364,6 +375,7 @@ func (u *update) putInode(inode *pb.Inode) {
 	} else if wasLeased {
 		delete(u.leases, ino)
 		delete(u.leased[was.session], ino)
+		u.recount(was.session)
 		kv.Delete(u.state, u.keys.leases.Uint(inode.Ino))
 	}
 }

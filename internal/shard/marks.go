@@ -45,6 +45,7 @@ func (m *Machine) noteMark(session realm.Session, ino realm.Ino, number uint64) 
 		m.marks[session] = map[realm.Ino]uint64{}
 	}
 	m.marks[session][ino] = number
+	m.recount(session)
 }
 
 func (m *Machine) markKey(session realm.Session, ino realm.Ino) kv.Key {
@@ -76,6 +77,7 @@ func (u *update) dropMark(session realm.Session, ino realm.Ino, file *pb.Inode) 
 	if delete(u.marks[session], ino); len(u.marks[session]) == 0 {
 		delete(u.marks, session)
 	}
+	u.recount(session)
 	kv.Delete(u.state, u.markKey(session, ino))
 	if file != nil {
 		file.OpenIn, file.Superseded = without(file.OpenIn, uint64(session)), without(file.Superseded, uint64(session))

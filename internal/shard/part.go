@@ -132,7 +132,7 @@ func (u *update) carryOut(session realm.Session, part *pb.Part, made *pb.Inode) 
 		}
 		outcome.Inodes = firstThatFit(outcome.Inodes)
 		if changes.Claims != nil {
-			u.sessions[session].Claims = changes.Claims
+			kv.Put(u.state, u.keys.claims.Uint(uint64(session)), changes.Claims)
 		}
 		u.sessions[session].Settled = max(u.sessions[session].Settled, changes.Settled)
 	}

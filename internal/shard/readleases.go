@@ -202,7 +202,7 @@ func (l *leader) beginGrants(header *pb.Header, at realm.Position) grants {
 	if header.Leases == nil || at != realm.Live || m.sessions[session] == nil {
 		return grants{}
 	}
-	return grants{l, l.readLeases.Begin(session, header.Leases, m.totals.Index)}
+	return grants{l, l.readLeases.Begin(session, m.credentialOf(session), header.Leases, m.totals.Index)}
 }
 
 // grant must be called with the lease that covers each record in the answer. It refuses unless allowed.

@@ -219,7 +219,7 @@ func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *
 			count = wire.MaxBriefMap
 		}
 		reply.Objects = objects(r, reply.Inode, 0, count, at)
-		return l.guests.pin(request.Header, ino, at)
+		return l.guests.pin(ctx, request.Header, ino, at)
 	})
 	reply.Leases, reply.Crowded = g.answer.Finish(), reply.Crowded || g.answer.Crowded()
 	l.permit(ctx, reply.Objects)
@@ -251,7 +251,7 @@ func (l *leader) stat(ctx context.Context, request *pb.StatRequest) (reply *pb.S
 			reply.Listings = l.listingsFrom(s, g, at, ino, 0)
 		}
 		reply.Objects = objects(r, reply.Inode, request.FirstObject, request.Objects, at)
-		return l.guests.pin(request.Header, ino, at)
+		return l.guests.pin(ctx, request.Header, ino, at)
 	})
 	reply.Leases, reply.Crowded = g.answer.Finish(), reply.Crowded || g.answer.Crowded()
 	l.permit(ctx, reply.Objects)

@@ -39,5 +39,5 @@ func (l *leader) orphansAreGoing(state pebble.Reader, graced uint64) bool {
 func (g *guests) isPinned(ino realm.Ino) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.pinned[ino] > 0
+	return g.isPinnedLocked(ino)
 }

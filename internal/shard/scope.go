@@ -143,7 +143,7 @@ func (s scope) shown(inode *pb.Inode, at realm.Position) *pb.Inode {
 	return inode
 }
 
-// shownOutcomes leaves the outcomes themselves as they are, since the session's record has them too.
+// shownOutcomes leaves the outcomes themselves as they are, since the machine may still use their inodes.
 func (s scope) shownOutcomes(outcomes []*pb.Outcome) (shown []*pb.Outcome) {
 	if s.all() {
 		return outcomes

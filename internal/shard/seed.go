@@ -31,7 +31,7 @@ func (u *update) seed(page *pb.Seed) {
 		u.StoreSnapshot(snapshot)
 	}
 	for _, session := range page.Sessions {
-		kv.Put(u.state, u.keys.sessions.Uint(session.Id), &pb.ShardSession{Decided: session.Decided})
+		kv.Put(u.state, u.keys.sessions.Uint(session.Id), &pb.ShardSession{Decided: session.Decided, Credential: session.Credential})
 	}
 	for _, quota := range page.Quotas {
 		kv.Put(u.state, u.keys.quotas.Uint(quota.Dir), quota)

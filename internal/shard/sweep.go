@@ -117,13 +117,11 @@ func (u *update) dropHidden(file *pb.Inode) {
 // sweepSession frees the files of a session that has ended, until the command has
 // rewritten records of the given weight.
 func (u *update) sweepSession(id realm.Session, limit int) {
-	switch done := u.freeFiles(id, limit) && u.dropLocks(id, limit); {
-	case !done:
-		u.ended[id] = true
-		kv.Set(u.state, u.keys.ended.Uint(uint64(id)), nil)
-	case u.ended[id]:
+	if key := u.keys.ended.Uint(uint64(id)); u.freeFiles(id, limit) && u.dropLocks(id, limit) {
 		delete(u.ended, id)
-		kv.Delete(u.state, u.keys.ended.Uint(uint64(id)))
+		kv.Delete(u.state, key)
+	} else {
+		kv.PutUint(u.state, key, u.ended[id])
 	}
 }
 

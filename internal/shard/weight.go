@@ -203,7 +203,7 @@ func (l *leader) lighten(ctx context.Context, request *pb.CommitRequest) (err er
 			}
 			weight = s.weight
 			if !fits {
-				if earlier, _ := l.machine.answered(realm.Session(request.Header.Session), request.Number); earlier == nil {
+				if earlier, _ := l.machine.answered(state, realm.Session(request.Header.Session), request.Number); earlier == nil {
 					err = errTooHeavy
 				}
 				return
@@ -245,9 +245,4 @@ func (l *leader) lightEvents(events []*pb.Event) []*pb.Event {
 		}
 	})
 	return events
-}
-
-// writing returns how many files a session has open for writing here, at most.
-func (m *Machine) writing(session realm.Session) int {
-	return len(m.leased[session]) + len(m.marks[session])
 }

@@ -197,7 +197,7 @@ func (w *world) try(step *pb.Step) syscall.Errno {
 	}
 	a.decide(true)
 	w.advance()
-	return syscall.Errno(w.shards[wire.Home(step)].sessions[realm.Session(w.session)].Outcomes[0].Errno)
+	return syscall.Errno(w.shards[wire.Home(step)].remembered(w.db, realm.Session(w.session))[0].Errno)
 }
 
 func (w *world) do(step *pb.Step) {

@@ -13,6 +13,7 @@ import (
 	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/schedule"
+	"github.com/realmfs/realmfs/internal/share"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/latency"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -46,8 +47,8 @@ type leader struct {
 	advanced  chan struct{} // Closed and replaced when applied changes.
 	silent    map[realm.Session]time.Duration
 	stuck     map[realm.Session]*stuckClient
-	rollCalls map[uint32][]uint64 // By shard, sorted.
-	flushes   map[[2]uint64]time.Time
+	rollCalls map[uint32][]uint64     // By shard, sorted.
+	flushes   map[[2]uint64]flushWait // By session and ticket.
 	health    map[uint32]placement.Health
 	joined    bool // A store joined during this tick.
 	free      uint64
@@ -55,6 +56,8 @@ type leader struct {
 	spare     uint64 // See placement.Spare.
 	metas     roster.Health
 	saves     latency.History
+
+	stuckShare, flushShare share.Ledger // These count stuck and flushes. Guarded by mu.
 
 	reign     uint64
 	sightings map[uint32]sighting // Guarded by mu.
@@ -76,7 +79,8 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		Service: s, ctx: ctx, snapshotTerms: newSnapshotTerms(term),
 		silent: map[realm.Session]time.Duration{}, stuck: map[realm.Session]*stuckClient{}, rollCalls: map[uint32][]uint64{},
 		applied: map[uint32]uint64{}, advanced: make(chan struct{}), sightings: map[uint32]sighting{}, told: map[uint32]uint64{},
-		flushes: map[[2]uint64]time.Time{}, health: map[uint32]placement.Health{}, metas: roster.Health{},
+		stuckShare: share.Ledger{Common: maxSessions}, flushShare: share.Ledger{Own: ownFlushes, Common: commonFlushes},
+		flushes: map[[2]uint64]flushWait{}, health: map[uint32]placement.Health{}, metas: roster.Health{},
 	}
 	for l.beginReign() != nil || l.adoptRoster() != nil || l.adoptSecret() != nil || l.haltIfForced() != nil {
 		if wire.Sleep(ctx, tick) != nil {

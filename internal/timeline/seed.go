@@ -69,7 +69,8 @@ func sow(page *pb.Seed, key kv.Key, value []byte) bool {
 	case bytes.HasPrefix(key, snapshotKeys):
 		page.Snapshots = append(page.Snapshots, kv.Decode[pb.Snapshot](value))
 	case bytes.HasPrefix(key, sessionKeys):
-		page.Sessions = append(page.Sessions, &pb.Seed_Session{Id: key.LastUint(), Decided: kv.Decode[pb.TimelineSession](value).Decided})
+		session := kv.Decode[pb.TimelineSession](value)
+		page.Sessions = append(page.Sessions, &pb.Seed_Session{Id: key.LastUint(), Decided: session.Decided, Credential: session.Session.GetHolder().GetSerial()})
 	case bytes.HasPrefix(key, quotaKeys):
 		page.Quotas = append(page.Quotas, kv.Decode[pb.Quota](value))
 	case bytes.HasPrefix(key, mapKeys):

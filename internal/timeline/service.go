@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/replica"
@@ -24,6 +25,10 @@ const (
 	maxLabel = 1024
 	// maxFlush bounds how long a snapshot waits for writers.
 	maxFlush = time.Minute
+	// ownFlushes and commonFlushes are a credential's share of such waits (see package share).
+	// Each is remembered for up to twice maxFlush.
+	ownFlushes    = 16
+	commonFlushes = 1 << 18
 )
 
 // Config is what the timeline needs from its node.
@@ -178,28 +183,47 @@ func (l *leader) snapshotRequest(ctx context.Context, command *pb.TimelineComman
 	return &pb.SnapshotReply{Position: outcome.Milestone.Position, Snapshot: outcome.Snapshot}, nil
 }
 
-// flush gives the writers under a directory some time to commit. A long wait
-// outlasts one attempt at the call, so its deadline is kept by ticket.
+// flushWait is kept by ticket, since a long wait outlasts one attempt at the call.
+type flushWait struct {
+	deadline   time.Time
+	credential uint64
+}
+
+func (l *leader) flushDeadline(caller credential.Holder, request *pb.Ticket, wait time.Duration) (time.Time, error) {
+	id, ticket := realm.Session(request.GetSession()), [2]uint64{request.GetSession(), request.GetNumber()}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, begun := l.flushes[ticket]; !begun {
+		if !l.flushShare.HasRoom(id, caller.Serial) {
+			return time.Time{}, wire.Denied(syscall.EBUSY, "the credential %q has lately asked too often to wait for writers", caller.Name)
+		}
+		l.flushes[ticket] = flushWait{time.Now().Add(min(wait, maxFlush)), caller.Serial}
+		l.flushShare.Note(id, caller.Serial, l.flushShare.Held(id)+1)
+	}
+	return l.flushes[ticket].deadline, nil
+}
+
+// flush gives the writers under a directory some time to commit.
 func (l *leader) flush(ctx context.Context, request *pb.Ticket, top uint64, wait time.Duration) error {
 	if wait <= 0 {
 		return nil
 	}
-	ticket := [2]uint64{request.GetSession(), request.GetNumber()}
-	l.mu.Lock()
-	deadline, begun := l.flushes[ticket]
-	if !begun {
-		deadline = time.Now().Add(min(wait, maxFlush))
-		l.flushes[ticket] = deadline
-	}
-	l.mu.Unlock()
-
 	var dir *pb.TimelineDir
 	var position uint64
+	var ended bool
 	l.group.View(func(state pebble.Reader) {
+		ended = request.GetSession() <= l.machine.totals.Position && l.machine.sessions[realm.Session(request.GetSession())] == nil
 		if inside(state, wire.Caller(ctx), top) {
 			dir, position = readDir(state, top), l.machine.totals.Position
 		}
 	})
+	if ended {
+		return nil // The request can no longer begin anything, and its session has no share.
+	}
+	deadline, err := l.flushDeadline(wire.Caller(ctx), request, wait)
+	if err != nil {
+		return err
+	}
 	bounded, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	var calls sync.WaitGroup

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -39,7 +40,7 @@ func (u update) open(request *pb.OpenSessionRequest) any {
 	}
 	if !repeat {
 		id = realm.Session(u.next())
-		u.emit(&pb.Event{What: &pb.Event_Opened{Opened: &pb.Empty{}}})
+		u.emit(&pb.Event{What: &pb.Event_Opened{Opened: &pb.Opened{Credential: u.caller.GetSerial()}}})
 		u.nonces[request.Nonce], u.totals.Unused = id, false
 		u.putSession(&pb.TimelineSession{
 			Session: &pb.Session{Id: uint64(id), Client: request.Client, Opened: u.time, Holder: u.caller},
@@ -181,9 +182,7 @@ func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (r
 		case request.Stuck && l.machine.sessions[id] != nil:
 			// A live session stays listed as it was opened, and this does not keep it alive.
 		case request.Stuck:
-			reply.Reset_ = l.stuck[id] != nil && l.stuck[id].reset && l.stuck[id].resets == request.Resets
-			ended := &pb.Session{Id: request.Session, Client: shorten(request.Client, maxClientName), Holder: wire.EncodeHolder(wire.Caller(ctx))}
-			l.stuck[id] = &stuckClient{session: ended, holdUps: shortenHoldUps(request.HoldUps), reset: reply.Reset_, resets: request.Resets}
+			reply.Reset_, err = l.noteStuckLocked(wire.Caller(ctx), request)
 		case l.machine.sessions[id] == nil:
 			err = wire.Ended(id)
 		default:
@@ -192,6 +191,37 @@ func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (r
 		}
 	})
 	return reply, err
+}
+
+// noteStuckLocked lists a stuck client, and reports whether an operator has reset it. Nothing
+// else bounds the sessions that have ended, and a pass stays valid.
+func (l *leader) noteStuckLocked(caller credential.Holder, request *pb.HeartbeatRequest) (reset bool, err error) {
+	id := realm.Session(request.Session)
+	earlier := l.stuck[id]
+	if earlier == nil && !l.stuckShare.HasRoom(id, caller.Serial) {
+		return false, wire.Denied(syscall.EUSERS, "the credential %q has %d stuck clients already", caller.Name, l.stuckShare.Common)
+	}
+	reset = earlier != nil && earlier.reset && earlier.resets == request.Resets
+	ended := &pb.Session{Id: request.Session, Client: shorten(request.Client, maxClientName), Holder: wire.EncodeHolder(caller)}
+	l.stuck[id] = &stuckClient{session: ended, holdUps: shortenHoldUps(request.HoldUps), reset: reset, resets: request.Resets}
+	l.stuckShare.Note(id, caller.Serial, 1)
+	return reset, nil
+}
+
+// forgetOldLocked counts a tick against the stuck clients, and drops them and the deadlines of flushes once they are stale.
+func (l *leader) forgetOldLocked() {
+	for id, client := range l.stuck {
+		if client.silent += tick; client.silent > 5*wire.HeartbeatEvery {
+			delete(l.stuck, id)
+			l.stuckShare.Note(id, 0, 0)
+		}
+	}
+	for ticket, flush := range l.flushes {
+		if id := realm.Session(ticket[0]); time.Since(flush.deadline) > maxFlush {
+			delete(l.flushes, ticket)
+			l.flushShare.Note(id, flush.credential, l.flushShare.Held(id)-1)
+		}
+	}
 }
 
 // shortenHoldUps keeps the end of each line, which has the file's name and its trouble.
@@ -237,11 +267,7 @@ func (l *leader) fenceSilent() {
 				reasons[id] = "its credential was revoked"
 			}
 		}
-		maps.DeleteFunc(l.stuck, func(_ realm.Session, client *stuckClient) bool {
-			client.silent += tick
-			return client.silent > 5*wire.HeartbeatEvery
-		})
-		maps.DeleteFunc(l.flushes, func(_ [2]uint64, deadline time.Time) bool { return time.Since(deadline) > maxFlush })
+		l.forgetOldLocked()
 	})
 	var fences sync.WaitGroup
 	for id, reason := range reasons {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/share"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -41,6 +42,10 @@ const (
 	// maxPerHolder and maxHeld bound the leases of one session and of all. Each takes about 100 bytes.
 	maxPerHolder = 16 << 10
 	maxHeld      = 2 << 20
+	// ownLeases and commonLeases are a credential's share (see package share). A lease counts
+	// until its holder has acknowledged its recall, and has reported its open files since.
+	ownLeases    = 16
+	commonLeases = 1 << 20
 )
 
 // Table is safe for concurrent use.
@@ -52,8 +57,9 @@ type Table struct {
 	mu       sync.Mutex
 	serial   uint64 // Of the newest holder.
 	holders  map[realm.Session]*holder
-	granted  map[wire.ReadLease]map[realm.Session]*holder // Not recalled. It mirrors holder.leases.
-	held     int                                          // The pairs in granted.
+	shares   share.Ledger
+	granted  map[wire.ReadLease]*grantees // Not recalled. It mirrors holder.leases.
+	held     int                          // The pairs in granted.
 	changing map[wire.ReadLease]*activity
 	// unreported are recalls of leases under which files may be open.
 	unreported []*recall
@@ -62,12 +68,27 @@ type Table struct {
 	countedFrom time.Time
 }
 
+// grantees are the holders of one lease.
+type grantees struct {
+	holders map[realm.Session]*holder
+	peak    share.Peak
+}
+
+// all accepts nil.
+func (g *grantees) all() map[realm.Session]*holder {
+	if g == nil {
+		return nil
+	}
+	return g.holders
+}
+
 // holder is what the table knows of a session. A session that gets a new one must empty its cache.
 type holder struct {
-	session realm.Session
-	serial  uint64
-	termEnd time.Time                 // Zero once it has left.
-	leases  map[wire.ReadLease]uint64 // Each with the tick of the latest request that it was granted to.
+	session    realm.Session
+	credential uint64
+	serial     uint64
+	termEnd    time.Time                 // Zero once it has left.
+	leases     map[wire.ReadLease]uint64 // Each with the tick of the latest request that it was granted to.
 	// recalls are those not yet acknowledged. Their numbers are consecutive and end at latest.
 	recalls  []*recall
 	latest   uint64
@@ -82,6 +103,16 @@ type holder struct {
 
 // hasLeft reports whether the session has said that it has nothing open, and has had no term since.
 func (h *holder) hasLeft() bool { return h.termEnd.IsZero() }
+
+// owed returns how many recalls are kept for the session, at most.
+func (h *holder) owed() int { return max(len(h.recalls), int(h.latest-h.reported)) }
+
+// recountLocked follows a grant, an acknowledgement or a report. A recall leaves the count as it is.
+func (t *Table) recountLocked(h *holder) {
+	if t.shares.Note(h.session, h.credential, len(h.leases)+h.owed()) {
+		h.leases, h.recalls = share.Repacked(h.leases), append([]*recall(nil), h.recalls...)
+	}
+}
 
 type recall struct {
 	holder *holder
@@ -114,8 +145,8 @@ type activity struct {
 // New returns the table of a leader that has just been elected in a Raft term.
 func New(term uint64) *Table {
 	t := &Table{
-		term: term, holders: map[realm.Session]*holder{},
-		granted: map[wire.ReadLease]map[realm.Session]*holder{}, changing: map[wire.ReadLease]*activity{},
+		term: term, holders: map[realm.Session]*holder{}, shares: share.Ledger{Own: ownLeases, Common: commonLeases},
+		granted: map[wire.ReadLease]*grantees{}, changing: map[wire.ReadLease]*activity{},
 	}
 	if term > 1 {
 		t.openAt = time.Now().Add(wire.LeaseTerm)
@@ -137,13 +168,13 @@ type Answer struct {
 
 // Begin starts a session's new term. No later leader may have made its table before
 // the request came, and the caller must not have read any record yet. Begin returns nil if the session is banned.
-func (t *Table) Begin(session realm.Session, claim *pb.LeaseClaim, index uint64) *Answer {
+func (t *Table) Begin(session realm.Session, credential uint64, claim *pb.LeaseClaim, index uint64) *Answer {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	h, now := t.holders[session], time.Now()
 	if h == nil {
 		t.serial++
-		h = &holder{session: session, serial: t.serial, leases: map[wire.ReadLease]uint64{}}
+		h = &holder{session: session, credential: credential, serial: t.serial, leases: map[wire.ReadLease]uint64{}}
 		t.holders[session] = h
 	}
 	t.acknowledgeLocked(h, claim)
@@ -203,17 +234,20 @@ func (a *Answer) add(lease wire.ReadLease) bool {
 		return false
 	}
 	if _, has := h.leases[lease]; !has {
-		if len(h.leases) >= maxPerHolder || len(h.recalls) >= maxPerHolder || t.held >= maxHeld {
+		if len(h.leases) >= maxPerHolder || h.owed() >= maxPerHolder || t.held >= maxHeld || !t.shares.HasRoom(h.session, h.credential) {
 			return false
 		}
 		if t.granted[lease] == nil {
-			t.granted[lease] = map[realm.Session]*holder{}
+			t.granted[lease] = &grantees{holders: map[realm.Session]*holder{}}
 		}
-		t.granted[lease][h.session] = h
+		g := t.granted[lease]
+		g.holders[h.session] = h
+		g.peak.Shrunk(len(g.holders))
 		t.held++
 		a.crowded = t.drawsCrowdLocked(lease) || a.crowded
 	}
 	h.leases[lease] = max(h.leases[lease], a.tick)
+	t.recountLocked(h)
 	a.granted = append(a.granted, lease)
 	return true
 }
@@ -325,6 +359,7 @@ func (t *Table) acknowledgeLocked(h *holder, claim *pb.LeaseClaim) {
 		h.recalls[0].settle()
 		h.recalls[0], h.recalls = nil, h.recalls[1:]
 	}
+	t.recountLocked(h)
 }
 
 // Reported notes that the files that a session had open when it made a claim are pinned now.
@@ -343,6 +378,7 @@ func (t *Table) Reported(session realm.Session, claim *pb.LeaseClaim, leaving bo
 			r.settle()
 		}
 	}
+	t.recountLocked(h)
 }
 
 // Change is a command on its way to the log. Until it ends, its leases are granted to nobody.
@@ -381,7 +417,7 @@ func (t *Table) Recall(who Changer, leases []wire.ReadLease, index uint64) *Chan
 	defer t.mu.Unlock()
 	change, now := &Change{table: t, session: who.Session, leases: leases}, time.Now()
 	for _, lease := range leases {
-		for _, h := range t.granted[lease] {
+		for _, h := range t.granted[lease].all() {
 			grantedAt := h.leases[lease]
 			r := t.recallLocked(h, lease, index, now)
 			// A late repeat of the request must not pass off a newer grant as surrendered.
@@ -426,9 +462,11 @@ func (t *Table) recallLocked(h *holder, lease wire.ReadLease, index uint64, now 
 
 func (t *Table) revokeLocked(h *holder, lease wire.ReadLease) {
 	delete(h.leases, lease)
-	delete(t.granted[lease], h.session)
-	if len(t.granted[lease]) == 0 {
+	g := t.granted[lease]
+	if delete(g.holders, h.session); len(g.holders) == 0 {
 		delete(t.granted, lease)
+	} else if g.peak.Shrunk(len(g.holders)) {
+		g.holders = share.Repacked(g.holders)
 	}
 	t.held--
 }
@@ -554,7 +592,7 @@ func (t *Table) dropReportedLocked() {
 }
 
 // Sweep forgets the changes that are long over, and the sessions that have ended. If the table
-// is nearly full, it also forgets those that have left, which will then empty their caches.
+// or their credential's share is nearly full, it also forgets those that have left, which will then empty their caches.
 func (t *Table) Sweep(ended func(realm.Session) bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -568,17 +606,20 @@ func (t *Table) Sweep(ended func(realm.Session) bool) {
 	for session, h := range t.holders {
 		// A session that has ended may not know it, and so may still use its term.
 		gone := ended(session) && now.After(h.termEnd)
-		if !gone && (t.held < maxHeld*7/8 || !h.hasLeft()) {
+		crowded := t.held >= maxHeld*7/8 || t.shares.Drawn(h.credential) >= t.shares.Common*7/8
+		if !gone && (!crowded || !h.hasLeft()) {
 			continue
 		}
 		for lease := range h.leases {
 			t.revokeLocked(h, lease)
 		}
 		delete(t.holders, session)
+		t.shares.Note(session, 0, 0)
 		if gone {
 			h.reported = h.latest // Its open files have lost their pins with it.
 		}
 	}
+	t.dropReportedLocked()
 }
 
 // Held returns how many leases are granted.

@@ -39,7 +39,7 @@ func (b *bench) claim() *pb.LeaseClaim {
 
 // read returns how many of the leases the reader is granted.
 func (b *bench) read(leases ...wire.ReadLease) int {
-	answer := b.table.Begin(reader, b.claim(), 0)
+	answer := b.table.Begin(reader, 0, b.claim(), 0)
 	for _, lease := range leases {
 		answer.Grant(lease, allowed)
 	}
@@ -121,7 +121,7 @@ func TestNothingIsGrantedDuringAChangeOrSoonAfter(t *testing.T) {
 
 func TestAnAnswerThatARecallOvertakesGrantsNothing(t *testing.T) {
 	onBench(t, func(b *bench) {
-		answer := b.table.Begin(reader, b.claim(), 0)
+		answer := b.table.Begin(reader, 0, b.claim(), 0)
 		answer.Grant(shot, allowed)
 		b.recall(shot)
 		want(b, "grants", len(answer.Finish().Granted), 0)
@@ -132,7 +132,7 @@ func TestAnAnswerThatARecallOvertakesGrantsNothing(t *testing.T) {
 func TestASlowAnswerDoesNotGrantWhatItHasRefused(t *testing.T) {
 	onBench(t, func(b *bench) {
 		change := b.recall(shot)
-		answer := b.table.Begin(reader, b.claim(), 0)
+		answer := b.table.Begin(reader, 0, b.claim(), 0)
 		answer.Grant(shot, allowed)
 		change.End()
 		time.Sleep(quietTime)
@@ -240,7 +240,7 @@ func TestOnePauseGetsAHolderNoBan(t *testing.T) {
 func TestALeaseThatGainsManyHoldersAtOnceTellsOfACrowd(t *testing.T) {
 	onBench(t, func(b *bench) {
 		crowded := func(session int, lease wire.ReadLease) bool {
-			answer := b.table.Begin(realm.Session(session), &pb.LeaseClaim{Tick: 1}, 0)
+			answer := b.table.Begin(realm.Session(session), 0, &pb.LeaseClaim{Tick: 1}, 0)
 			answer.Grant(lease, allowed)
 			return answer.Crowded()
 		}

@@ -73,7 +73,7 @@ func (x SurveyRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SurveyRequest_Kind.Descriptor instead.
 func (SurveyRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30, 0}
+	return file_meta_proto_rawDescGZIP(), []int{32, 0}
 }
 
 // Event is one entry of the timeline, which every shard applies in order.
@@ -168,7 +168,7 @@ func (x *Event) GetDeleted() uint64 {
 	return 0
 }
 
-func (x *Event) GetOpened() *Empty {
+func (x *Event) GetOpened() *Opened {
 	if x != nil {
 		if x, ok := x.What.(*Event_Opened); ok {
 			return x.Opened
@@ -262,7 +262,7 @@ type Event_Deleted struct {
 }
 
 type Event_Opened struct {
-	Opened *Empty `protobuf:"bytes,5,opt,name=opened,proto3,oneof"` // The session's id is the position.
+	Opened *Opened `protobuf:"bytes,5,opt,name=opened,proto3,oneof"`
 }
 
 type Event_Ended struct {
@@ -319,6 +319,51 @@ func (*Event_Recovered) isEvent_What() {}
 
 func (*Event_Held) isEvent_What() {}
 
+// Opened begins a session, whose id is the event's position.
+type Opened struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Credential    uint64                 `protobuf:"fixed64,1,opt,name=credential,proto3" json:"credential,omitempty"` // The serial of the one that pays for what it holds. 0 without TLS.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Opened) Reset() {
+	*x = Opened{}
+	mi := &file_meta_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Opened) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Opened) ProtoMessage() {}
+
+func (x *Opened) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Opened.ProtoReflect.Descriptor instead.
+func (*Opened) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Opened) GetCredential() uint64 {
+	if x != nil {
+		return x.Credential
+	}
+	return 0
+}
+
 // Recovered says that the groups agree again, so the shards serve.
 type Recovered struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -330,7 +375,7 @@ type Recovered struct {
 
 func (x *Recovered) Reset() {
 	*x = Recovered{}
-	mi := &file_meta_proto_msgTypes[1]
+	mi := &file_meta_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +387,7 @@ func (x *Recovered) String() string {
 func (*Recovered) ProtoMessage() {}
 
 func (x *Recovered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[1]
+	mi := &file_meta_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +400,7 @@ func (x *Recovered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovered.ProtoReflect.Descriptor instead.
 func (*Recovered) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{1}
+	return file_meta_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Recovered) GetTried() []uint64 {
@@ -385,7 +430,7 @@ type Restoring struct {
 
 func (x *Restoring) Reset() {
 	*x = Restoring{}
-	mi := &file_meta_proto_msgTypes[2]
+	mi := &file_meta_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +442,7 @@ func (x *Restoring) String() string {
 func (*Restoring) ProtoMessage() {}
 
 func (x *Restoring) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[2]
+	mi := &file_meta_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +455,7 @@ func (x *Restoring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoring.ProtoReflect.Descriptor instead.
 func (*Restoring) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{2}
+	return file_meta_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Restoring) GetRestore() *Restore {
@@ -458,7 +503,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_meta_proto_msgTypes[3]
+	mi := &file_meta_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +515,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[3]
+	mi := &file_meta_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +528,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{3}
+	return file_meta_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Attempt) GetSession() uint64 {
@@ -545,7 +590,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_meta_proto_msgTypes[4]
+	mi := &file_meta_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +602,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[4]
+	mi := &file_meta_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +615,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{4}
+	return file_meta_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Decision) GetAttempt() *Attempt {
@@ -657,7 +702,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +714,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +727,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{5}
+	return file_meta_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Part) GetTime() int64 {
@@ -724,7 +769,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +781,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +794,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{6}
+	return file_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Prepared) GetAttempt() *Attempt {
@@ -784,7 +829,7 @@ type PrepareRequest struct {
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +841,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +854,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{7}
+	return file_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PrepareRequest) GetHeader() *Header {
@@ -845,7 +890,7 @@ type PrepareReply struct {
 
 func (x *PrepareReply) Reset() {
 	*x = PrepareReply{}
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +902,7 @@ func (x *PrepareReply) String() string {
 func (*PrepareReply) ProtoMessage() {}
 
 func (x *PrepareReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +915,7 @@ func (x *PrepareReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareReply.ProtoReflect.Descriptor instead.
 func (*PrepareReply) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{8}
+	return file_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PrepareReply) GetPosition() uint64 {
@@ -918,7 +963,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +975,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +988,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9}
+	return file_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FollowRequest) GetShard() uint32 {
@@ -1016,7 +1061,7 @@ type Events struct {
 
 func (x *Events) Reset() {
 	*x = Events{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1073,7 @@ func (x *Events) String() string {
 func (*Events) ProtoMessage() {}
 
 func (x *Events) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1086,7 @@ func (x *Events) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Events.ProtoReflect.Descriptor instead.
 func (*Events) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Events) GetEvents() []*Event {
@@ -1104,7 +1149,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1161,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1174,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Seed) GetFrom() *Seed_Mark {
@@ -1199,7 +1244,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1256,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1269,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Milestone) GetPosition() uint64 {
@@ -1252,7 +1297,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1309,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1322,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FlushRequest) GetHeader() *Header {
@@ -1327,7 +1372,7 @@ type TimelineCommand struct {
 
 func (x *TimelineCommand) Reset() {
 	*x = TimelineCommand{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1384,7 @@ func (x *TimelineCommand) String() string {
 func (*TimelineCommand) ProtoMessage() {}
 
 func (x *TimelineCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1397,7 @@ func (x *TimelineCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineCommand.ProtoReflect.Descriptor instead.
 func (*TimelineCommand) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TimelineCommand) GetTime() int64 {
@@ -1692,7 +1737,7 @@ type ShardSighting struct {
 
 func (x *ShardSighting) Reset() {
 	*x = ShardSighting{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1749,7 @@ func (x *ShardSighting) String() string {
 func (*ShardSighting) ProtoMessage() {}
 
 func (x *ShardSighting) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1762,7 @@ func (x *ShardSighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSighting.ProtoReflect.Descriptor instead.
 func (*ShardSighting) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardSighting) GetShard() uint32 {
@@ -1768,7 +1813,7 @@ type TimelineTotals struct {
 
 func (x *TimelineTotals) Reset() {
 	*x = TimelineTotals{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1825,7 @@ func (x *TimelineTotals) String() string {
 func (*TimelineTotals) ProtoMessage() {}
 
 func (x *TimelineTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1838,7 @@ func (x *TimelineTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineTotals.ProtoReflect.Descriptor instead.
 func (*TimelineTotals) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TimelineTotals) GetPosition() uint64 {
@@ -1941,7 +1986,7 @@ type TimelineSession struct {
 
 func (x *TimelineSession) Reset() {
 	*x = TimelineSession{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +1998,7 @@ func (x *TimelineSession) String() string {
 func (*TimelineSession) ProtoMessage() {}
 
 func (x *TimelineSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2011,7 @@ func (x *TimelineSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineSession.ProtoReflect.Descriptor instead.
 func (*TimelineSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TimelineSession) GetSession() *Session {
@@ -2014,7 +2059,7 @@ type TimelineDir struct {
 
 func (x *TimelineDir) Reset() {
 	*x = TimelineDir{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2071,7 @@ func (x *TimelineDir) String() string {
 func (*TimelineDir) ProtoMessage() {}
 
 func (x *TimelineDir) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2084,7 @@ func (x *TimelineDir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir.ProtoReflect.Descriptor instead.
 func (*TimelineDir) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TimelineDir) GetParent() uint64 {
@@ -2105,7 +2150,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2162,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2175,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Receipt) GetSession() uint64 {
@@ -2181,7 +2226,7 @@ type SnapshotOutcome struct {
 
 func (x *SnapshotOutcome) Reset() {
 	*x = SnapshotOutcome{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2238,7 @@ func (x *SnapshotOutcome) String() string {
 func (*SnapshotOutcome) ProtoMessage() {}
 
 func (x *SnapshotOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2251,7 @@ func (x *SnapshotOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOutcome.ProtoReflect.Descriptor instead.
 func (*SnapshotOutcome) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotOutcome) GetErrno() uint32 {
@@ -2269,7 +2314,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2326,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2339,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardCommand) GetLimits() *Holder {
@@ -2628,7 +2673,7 @@ type ShardTotals struct {
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2640,7 +2685,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2698,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardTotals) GetPosition() uint64 {
@@ -2805,20 +2850,19 @@ func (x *ShardTotals) GetJoined() uint64 {
 
 type ShardSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`      // Of the last commit that this shard answered,
-	Outcomes      []*Outcome             `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`   // with these outcomes,
-	Milestone     *Milestone             `protobuf:"bytes,3,opt,name=milestone,proto3" json:"milestone,omitempty"` // to be given once this is reached.
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`      // Of the last commit that this shard answered.
+	Milestone     *Milestone             `protobuf:"bytes,3,opt,name=milestone,proto3" json:"milestone,omitempty"` // Its ShardAnswer is to be given once this is reached.
 	Settled       uint64                 `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
 	Decided       *Attempt               `protobuf:"bytes,5,opt,name=decided,proto3" json:"decided,omitempty"`
-	Claims        *Claims                `protobuf:"bytes,6,opt,name=claims,proto3" json:"claims,omitempty"`
 	LockedFiles   uint32                 `protobuf:"varint,120,opt,name=locked_files,json=lockedFiles,proto3" json:"locked_files,omitempty"` // How many it has locks on.
+	Credential    uint64                 `protobuf:"fixed64,410,opt,name=credential,proto3" json:"credential,omitempty"`                     // As in Opened.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardSession) Reset() {
 	*x = ShardSession{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +2874,7 @@ func (x *ShardSession) String() string {
 func (*ShardSession) ProtoMessage() {}
 
 func (x *ShardSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +2887,7 @@ func (x *ShardSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSession.ProtoReflect.Descriptor instead.
 func (*ShardSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardSession) GetNumber() uint64 {
@@ -2851,13 +2895,6 @@ func (x *ShardSession) GetNumber() uint64 {
 		return x.Number
 	}
 	return 0
-}
-
-func (x *ShardSession) GetOutcomes() []*Outcome {
-	if x != nil {
-		return x.Outcomes
-	}
-	return nil
 }
 
 func (x *ShardSession) GetMilestone() *Milestone {
@@ -2881,18 +2918,63 @@ func (x *ShardSession) GetDecided() *Attempt {
 	return nil
 }
 
-func (x *ShardSession) GetClaims() *Claims {
-	if x != nil {
-		return x.Claims
-	}
-	return nil
-}
-
 func (x *ShardSession) GetLockedFiles() uint32 {
 	if x != nil {
 		return x.LockedFiles
 	}
 	return 0
+}
+
+func (x *ShardSession) GetCredential() uint64 {
+	if x != nil {
+		return x.Credential
+	}
+	return 0
+}
+
+// ShardAnswer is what a repeat of a session's last commit gets.
+type ShardAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Outcomes      []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardAnswer) Reset() {
+	*x = ShardAnswer{}
+	mi := &file_meta_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardAnswer) ProtoMessage() {}
+
+func (x *ShardAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardAnswer.ProtoReflect.Descriptor instead.
+func (*ShardAnswer) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ShardAnswer) GetOutcomes() []*Outcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
 }
 
 // RecoveryStep is a command of the timeline. See timeline/recovery.go.
@@ -2918,7 +3000,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +3012,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +3025,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecoveryStep) GetWhat() isRecoveryStep_What {
@@ -3137,7 +3219,7 @@ type EraStart struct {
 
 func (x *EraStart) Reset() {
 	*x = EraStart{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3149,7 +3231,7 @@ func (x *EraStart) String() string {
 func (*EraStart) ProtoMessage() {}
 
 func (x *EraStart) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3162,7 +3244,7 @@ func (x *EraStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraStart.ProtoReflect.Descriptor instead.
 func (*EraStart) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EraStart) GetEra() uint64 {
@@ -3222,7 +3304,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3234,7 +3316,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3247,7 +3329,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Mend) GetTree() []*TreeEdit {
@@ -3307,7 +3389,7 @@ type ShardMend struct {
 
 func (x *ShardMend) Reset() {
 	*x = ShardMend{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3319,7 +3401,7 @@ func (x *ShardMend) String() string {
 func (*ShardMend) ProtoMessage() {}
 
 func (x *ShardMend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3332,7 +3414,7 @@ func (x *ShardMend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMend.ProtoReflect.Descriptor instead.
 func (*ShardMend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShardMend) GetShard() uint32 {
@@ -3387,7 +3469,7 @@ type StandingRequest struct {
 
 func (x *StandingRequest) Reset() {
 	*x = StandingRequest{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3399,7 +3481,7 @@ func (x *StandingRequest) String() string {
 func (*StandingRequest) ProtoMessage() {}
 
 func (x *StandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,7 +3494,7 @@ func (x *StandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingRequest.ProtoReflect.Descriptor instead.
 func (*StandingRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StandingRequest) GetHeader() *Header {
@@ -3451,7 +3533,7 @@ type ShardStanding struct {
 
 func (x *ShardStanding) Reset() {
 	*x = ShardStanding{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3463,7 +3545,7 @@ func (x *ShardStanding) String() string {
 func (*ShardStanding) ProtoMessage() {}
 
 func (x *ShardStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3476,7 +3558,7 @@ func (x *ShardStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStanding.ProtoReflect.Descriptor instead.
 func (*ShardStanding) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShardStanding) GetPosition() uint64 {
@@ -3561,7 +3643,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3573,7 +3655,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3586,7 +3668,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SurveyRequest) GetHeader() *Header {
@@ -3623,7 +3705,7 @@ type SurveyReply struct {
 
 func (x *SurveyReply) Reset() {
 	*x = SurveyReply{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3635,7 +3717,7 @@ func (x *SurveyReply) String() string {
 func (*SurveyReply) ProtoMessage() {}
 
 func (x *SurveyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3648,7 +3730,7 @@ func (x *SurveyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyReply.ProtoReflect.Descriptor instead.
 func (*SurveyReply) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SurveyReply) GetEntries() []*Part_EntryEdit {
@@ -3698,7 +3780,7 @@ type TreeLink struct {
 
 func (x *TreeLink) Reset() {
 	*x = TreeLink{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3710,7 +3792,7 @@ func (x *TreeLink) String() string {
 func (*TreeLink) ProtoMessage() {}
 
 func (x *TreeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +3805,7 @@ func (x *TreeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeLink.ProtoReflect.Descriptor instead.
 func (*TreeLink) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TreeLink) GetParent() uint64 {
@@ -3756,7 +3838,7 @@ type Locks struct {
 
 func (x *Locks) Reset() {
 	*x = Locks{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3768,7 +3850,7 @@ func (x *Locks) String() string {
 func (*Locks) ProtoMessage() {}
 
 func (x *Locks) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3781,7 +3863,7 @@ func (x *Locks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locks.ProtoReflect.Descriptor instead.
 func (*Locks) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Locks) GetLocks() []*Lock {
@@ -3802,7 +3884,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3814,7 +3896,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3827,7 +3909,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Remains) GetInode() *Inode {
@@ -3857,7 +3939,7 @@ type Relayed struct {
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3869,7 +3951,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3882,7 +3964,7 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Relayed) GetAddress() string {
@@ -3924,7 +4006,7 @@ type Decision_Move struct {
 
 func (x *Decision_Move) Reset() {
 	*x = Decision_Move{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3936,7 +4018,7 @@ func (x *Decision_Move) String() string {
 func (*Decision_Move) ProtoMessage() {}
 
 func (x *Decision_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3949,7 +4031,7 @@ func (x *Decision_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision_Move.ProtoReflect.Descriptor instead.
 func (*Decision_Move) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{4, 0}
+	return file_meta_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *Decision_Move) GetDir() uint64 {
@@ -3983,7 +4065,7 @@ type Decision_Reach struct {
 
 func (x *Decision_Reach) Reset() {
 	*x = Decision_Reach{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3995,7 +4077,7 @@ func (x *Decision_Reach) String() string {
 func (*Decision_Reach) ProtoMessage() {}
 
 func (x *Decision_Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4008,7 +4090,7 @@ func (x *Decision_Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision_Reach.ProtoReflect.Descriptor instead.
 func (*Decision_Reach) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{4, 1}
+	return file_meta_proto_rawDescGZIP(), []int{5, 1}
 }
 
 func (x *Decision_Reach) GetDir() uint64 {
@@ -4036,7 +4118,7 @@ type Part_EntryEdit struct {
 
 func (x *Part_EntryEdit) Reset() {
 	*x = Part_EntryEdit{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4048,7 +4130,7 @@ func (x *Part_EntryEdit) String() string {
 func (*Part_EntryEdit) ProtoMessage() {}
 
 func (x *Part_EntryEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4061,7 +4143,7 @@ func (x *Part_EntryEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part_EntryEdit.ProtoReflect.Descriptor instead.
 func (*Part_EntryEdit) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{5, 0}
+	return file_meta_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *Part_EntryEdit) GetDir() uint64 {
@@ -4097,7 +4179,7 @@ type Part_LinkEdit struct {
 
 func (x *Part_LinkEdit) Reset() {
 	*x = Part_LinkEdit{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4109,7 +4191,7 @@ func (x *Part_LinkEdit) String() string {
 func (*Part_LinkEdit) ProtoMessage() {}
 
 func (x *Part_LinkEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4122,7 +4204,7 @@ func (x *Part_LinkEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part_LinkEdit.ProtoReflect.Descriptor instead.
 func (*Part_LinkEdit) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{5, 1}
+	return file_meta_proto_rawDescGZIP(), []int{6, 1}
 }
 
 func (x *Part_LinkEdit) GetIno() uint64 {
@@ -4163,7 +4245,7 @@ type Seed_Mark struct {
 
 func (x *Seed_Mark) Reset() {
 	*x = Seed_Mark{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4175,7 +4257,7 @@ func (x *Seed_Mark) String() string {
 func (*Seed_Mark) ProtoMessage() {}
 
 func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4188,7 +4270,7 @@ func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed_Mark.ProtoReflect.Descriptor instead.
 func (*Seed_Mark) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11, 0}
+	return file_meta_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Seed_Mark) GetPosition() uint64 {
@@ -4209,13 +4291,14 @@ type Seed_Session struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Decided       *Attempt               `protobuf:"bytes,2,opt,name=decided,proto3" json:"decided,omitempty"`
+	Credential    uint64                 `protobuf:"fixed64,410,opt,name=credential,proto3" json:"credential,omitempty"` // As in Opened.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Seed_Session) Reset() {
 	*x = Seed_Session{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4227,7 +4310,7 @@ func (x *Seed_Session) String() string {
 func (*Seed_Session) ProtoMessage() {}
 
 func (x *Seed_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4240,7 +4323,7 @@ func (x *Seed_Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed_Session.ProtoReflect.Descriptor instead.
 func (*Seed_Session) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11, 1}
+	return file_meta_proto_rawDescGZIP(), []int{12, 1}
 }
 
 func (x *Seed_Session) GetId() uint64 {
@@ -4257,6 +4340,13 @@ func (x *Seed_Session) GetDecided() *Attempt {
 	return nil
 }
 
+func (x *Seed_Session) GetCredential() uint64 {
+	if x != nil {
+		return x.Credential
+	}
+	return 0
+}
+
 type TimelineCommand_Replan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Base          uint64                 `protobuf:"varint,1,opt,name=base,proto3" json:"base,omitempty"` // Ignored unless the map is still at this position.
@@ -4267,7 +4357,7 @@ type TimelineCommand_Replan struct {
 
 func (x *TimelineCommand_Replan) Reset() {
 	*x = TimelineCommand_Replan{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4279,7 +4369,7 @@ func (x *TimelineCommand_Replan) String() string {
 func (*TimelineCommand_Replan) ProtoMessage() {}
 
 func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4292,7 +4382,7 @@ func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineCommand_Replan.ProtoReflect.Descriptor instead.
 func (*TimelineCommand_Replan) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14, 0}
+	return file_meta_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *TimelineCommand_Replan) GetBase() uint64 {
@@ -4321,7 +4411,7 @@ type TimelineDir_Branches struct {
 
 func (x *TimelineDir_Branches) Reset() {
 	*x = TimelineDir_Branches{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4333,7 +4423,7 @@ func (x *TimelineDir_Branches) String() string {
 func (*TimelineDir_Branches) ProtoMessage() {}
 
 func (x *TimelineDir_Branches) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4346,7 +4436,7 @@ func (x *TimelineDir_Branches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir_Branches.ProtoReflect.Descriptor instead.
 func (*TimelineDir_Branches) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18, 0}
+	return file_meta_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *TimelineDir_Branches) GetHeight() uint32 {
@@ -4374,7 +4464,7 @@ type TimelineDir_Move struct {
 
 func (x *TimelineDir_Move) Reset() {
 	*x = TimelineDir_Move{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4386,7 +4476,7 @@ func (x *TimelineDir_Move) String() string {
 func (*TimelineDir_Move) ProtoMessage() {}
 
 func (x *TimelineDir_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4399,7 +4489,7 @@ func (x *TimelineDir_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir_Move.ProtoReflect.Descriptor instead.
 func (*TimelineDir_Move) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18, 1}
+	return file_meta_proto_rawDescGZIP(), []int{19, 1}
 }
 
 func (x *TimelineDir_Move) GetPosition() uint64 {
@@ -4427,7 +4517,7 @@ type TimelineDir_Move_Stay struct {
 
 func (x *TimelineDir_Move_Stay) Reset() {
 	*x = TimelineDir_Move_Stay{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4439,7 +4529,7 @@ func (x *TimelineDir_Move_Stay) String() string {
 func (*TimelineDir_Move_Stay) ProtoMessage() {}
 
 func (x *TimelineDir_Move_Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4452,7 +4542,7 @@ func (x *TimelineDir_Move_Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir_Move_Stay.ProtoReflect.Descriptor instead.
 func (*TimelineDir_Move_Stay) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18, 1, 0}
+	return file_meta_proto_rawDescGZIP(), []int{19, 1, 0}
 }
 
 func (x *TimelineDir_Move_Stay) GetWithin() uint64 {
@@ -4481,7 +4571,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4493,7 +4583,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4506,7 +4596,7 @@ func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Acquire.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Acquire) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21, 0}
+	return file_meta_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *ShardCommand_Acquire) GetSession() uint64 {
@@ -4547,7 +4637,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4559,7 +4649,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4572,7 +4662,7 @@ func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Orphan.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Orphan) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21, 1}
+	return file_meta_proto_rawDescGZIP(), []int{22, 1}
 }
 
 func (x *ShardCommand_Orphan) GetSince() uint64 {
@@ -4598,7 +4688,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4610,7 +4700,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4623,7 +4713,7 @@ func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Reap.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Reap) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21, 2}
+	return file_meta_proto_rawDescGZIP(), []int{22, 2}
 }
 
 func (x *ShardCommand_Reap) GetOrphans() []*ShardCommand_Orphan {
@@ -4642,7 +4732,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4654,7 +4744,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4667,7 +4757,7 @@ func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Delivered.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Delivered) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21, 3}
+	return file_meta_proto_rawDescGZIP(), []int{22, 3}
 }
 
 func (x *ShardCommand_Delivered) GetStretches() []*ShardCommand_Delivered_Stretch {
@@ -4687,7 +4777,7 @@ type ShardCommand_Void struct {
 
 func (x *ShardCommand_Void) Reset() {
 	*x = ShardCommand_Void{}
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4699,7 +4789,7 @@ func (x *ShardCommand_Void) String() string {
 func (*ShardCommand_Void) ProtoMessage() {}
 
 func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4712,7 +4802,7 @@ func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Void.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Void) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21, 4}
+	return file_meta_proto_rawDescGZIP(), []int{22, 4}
 }
 
 func (x *ShardCommand_Void) GetRestore() uint64 {
@@ -4741,7 +4831,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4753,7 +4843,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4766,7 +4856,7 @@ func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Delivered_Stretch.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Delivered_Stretch) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21, 3, 0}
+	return file_meta_proto_rawDescGZIP(), []int{22, 3, 0}
 }
 
 func (x *ShardCommand_Delivered_Stretch) GetStore() uint32 {
@@ -4810,7 +4900,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4822,7 +4912,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4835,7 +4925,7 @@ func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_Begin.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_Begin) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24, 0}
+	return file_meta_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *RecoveryStep_Begin) GetEra() uint64 {
@@ -4883,7 +4973,7 @@ type RecoveryStep_Stopped struct {
 
 func (x *RecoveryStep_Stopped) Reset() {
 	*x = RecoveryStep_Stopped{}
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4895,7 +4985,7 @@ func (x *RecoveryStep_Stopped) String() string {
 func (*RecoveryStep_Stopped) ProtoMessage() {}
 
 func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4908,7 +4998,7 @@ func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_Stopped.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_Stopped) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24, 1}
+	return file_meta_proto_rawDescGZIP(), []int{26, 1}
 }
 
 func (x *RecoveryStep_Stopped) GetTraces() []*RestoreTrace {
@@ -4931,7 +5021,7 @@ type RecoveryStep_SetAside struct {
 
 func (x *RecoveryStep_SetAside) Reset() {
 	*x = RecoveryStep_SetAside{}
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4943,7 +5033,7 @@ func (x *RecoveryStep_SetAside) String() string {
 func (*RecoveryStep_SetAside) ProtoMessage() {}
 
 func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4956,7 +5046,7 @@ func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_SetAside.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_SetAside) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24, 2}
+	return file_meta_proto_rawDescGZIP(), []int{26, 2}
 }
 
 func (x *RecoveryStep_SetAside) GetRestore() uint64 {
@@ -4992,13 +5082,13 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\arealmfs\x1a\rkeeping.proto\x1a\vquota.proto\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\x8a\x04\n" +
+	"meta.proto\x12\arealmfs\x1a\rkeeping.proto\x1a\vquota.proto\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\x8b\x04\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12-\n" +
 	"\acreated\x18\x03 \x01(\v2\x11.realmfs.SnapshotH\x00R\acreated\x12\x1a\n" +
-	"\adeleted\x18\x04 \x01(\x04H\x00R\adeleted\x12(\n" +
-	"\x06opened\x18\x05 \x01(\v2\x0e.realmfs.EmptyH\x00R\x06opened\x12\x16\n" +
+	"\adeleted\x18\x04 \x01(\x04H\x00R\adeleted\x12)\n" +
+	"\x06opened\x18\x05 \x01(\v2\x0f.realmfs.OpenedH\x00R\x06opened\x12\x16\n" +
 	"\x05ended\x18\x06 \x01(\x04H\x00R\x05ended\x12/\n" +
 	"\bdecision\x18\a \x01(\v2\x11.realmfs.DecisionH\x00R\bdecision\x12&\n" +
 	"\x03map\x18\b \x01(\v2\x12.realmfs.MapChangeH\x00R\x03map\x122\n" +
@@ -5007,7 +5097,11 @@ const file_meta_proto_rawDesc = "" +
 	"\x04mend\x18\x8c\x01 \x01(\v2\x12.realmfs.ShardMendH\x00R\x04mend\x123\n" +
 	"\trecovered\x18\x8d\x01 \x01(\v2\x12.realmfs.RecoveredH\x00R\trecovered\x12'\n" +
 	"\x04held\x182 \x01(\v2\x11.realmfs.SnapshotH\x00R\x04heldB\x06\n" +
-	"\x04what\"6\n" +
+	"\x04what\"(\n" +
+	"\x06Opened\x12\x1e\n" +
+	"\n" +
+	"credential\x18\x01 \x01(\x06R\n" +
+	"credential\"6\n" +
 	"\tRecovered\x12\x14\n" +
 	"\x05tried\x18\x01 \x03(\x04R\x05tried\x12\x13\n" +
 	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\xc7\x01\n" +
@@ -5082,7 +5176,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06secret\x18F \x01(\fR\x06secret\x12$\n" +
 	"\x03era\x18\x8c\x01 \x01(\v2\x11.realmfs.EraStartR\x03era\x12\x1b\n" +
 	"\bdiverged\x18\x8d\x01 \x01(\bR\bdiverged\x12&\n" +
-	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xc0\x03\n" +
+	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xe1\x03\n" +
 	"\x04Seed\x12&\n" +
 	"\x04from\x18\x01 \x01(\v2\x12.realmfs.Seed.MarkR\x04from\x12\"\n" +
 	"\x02to\x18\x02 \x01(\v2\x12.realmfs.Seed.MarkR\x02to\x12*\n" +
@@ -5094,10 +5188,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x1a4\n" +
 	"\x04Mark\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\x1aE\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x1af\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
-	"\adecided\x18\x02 \x01(\v2\x10.realmfs.AttemptR\adecided\"?\n" +
+	"\adecided\x18\x02 \x01(\v2\x10.realmfs.AttemptR\adecided\x12\x1f\n" +
+	"\n" +
+	"credential\x18\x9a\x03 \x01(\x06R\n" +
+	"credential\"?\n" +
 	"\tMilestone\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"I\n" +
@@ -5260,15 +5357,18 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fstopped_restore\x18\x93\x01 \x01(\bR\x0estoppedRestore\x12\x15\n" +
 	"\x05reign\x18\x94\x01 \x01(\x06R\x05reign\x12\x17\n" +
 	"\x06joined\x18\xa2\x02 \x01(\x04R\x06joinedB\t\n" +
-	"\a_intact\"\x98\x02\n" +
+	"\a_intact\"\xee\x01\n" +
 	"\fShardSession\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
-	"\boutcomes\x18\x02 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\x120\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
-	"\adecided\x18\x05 \x01(\v2\x10.realmfs.AttemptR\adecided\x12'\n" +
-	"\x06claims\x18\x06 \x01(\v2\x0f.realmfs.ClaimsR\x06claims\x12!\n" +
-	"\flocked_files\x18x \x01(\rR\vlockedFiles\"\xc2\x06\n" +
+	"\adecided\x18\x05 \x01(\v2\x10.realmfs.AttemptR\adecided\x12!\n" +
+	"\flocked_files\x18x \x01(\rR\vlockedFiles\x12\x1f\n" +
+	"\n" +
+	"credential\x18\x9a\x03 \x01(\x06R\n" +
+	"credentialJ\x04\b\x02\x10\x03J\x04\b\x06\x10\a\";\n" +
+	"\vShardAnswer\x12,\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\"\xc2\x06\n" +
 	"\fRecoveryStep\x12>\n" +
 	"\tset_aside\x18\xca\x02 \x01(\v2\x1e.realmfs.RecoveryStep.SetAsideH\x00R\bsetAside\x12:\n" +
 	"\astopped\x18\xcb\x02 \x01(\v2\x1d.realmfs.RecoveryStep.StoppedH\x00R\astopped\x12\x14\n" +
@@ -5379,234 +5479,234 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
-	(*Recovered)(nil),                      // 2: realmfs.Recovered
-	(*Restoring)(nil),                      // 3: realmfs.Restoring
-	(*Attempt)(nil),                        // 4: realmfs.Attempt
-	(*Decision)(nil),                       // 5: realmfs.Decision
-	(*Part)(nil),                           // 6: realmfs.Part
-	(*Prepared)(nil),                       // 7: realmfs.Prepared
-	(*PrepareRequest)(nil),                 // 8: realmfs.PrepareRequest
-	(*PrepareReply)(nil),                   // 9: realmfs.PrepareReply
-	(*FollowRequest)(nil),                  // 10: realmfs.FollowRequest
-	(*Events)(nil),                         // 11: realmfs.Events
-	(*Seed)(nil),                           // 12: realmfs.Seed
-	(*Milestone)(nil),                      // 13: realmfs.Milestone
-	(*FlushRequest)(nil),                   // 14: realmfs.FlushRequest
-	(*TimelineCommand)(nil),                // 15: realmfs.TimelineCommand
-	(*ShardSighting)(nil),                  // 16: realmfs.ShardSighting
-	(*TimelineTotals)(nil),                 // 17: realmfs.TimelineTotals
-	(*TimelineSession)(nil),                // 18: realmfs.TimelineSession
-	(*TimelineDir)(nil),                    // 19: realmfs.TimelineDir
-	(*Receipt)(nil),                        // 20: realmfs.Receipt
-	(*SnapshotOutcome)(nil),                // 21: realmfs.SnapshotOutcome
-	(*ShardCommand)(nil),                   // 22: realmfs.ShardCommand
-	(*ShardTotals)(nil),                    // 23: realmfs.ShardTotals
-	(*ShardSession)(nil),                   // 24: realmfs.ShardSession
-	(*RecoveryStep)(nil),                   // 25: realmfs.RecoveryStep
-	(*EraStart)(nil),                       // 26: realmfs.EraStart
-	(*Mend)(nil),                           // 27: realmfs.Mend
-	(*ShardMend)(nil),                      // 28: realmfs.ShardMend
-	(*StandingRequest)(nil),                // 29: realmfs.StandingRequest
-	(*ShardStanding)(nil),                  // 30: realmfs.ShardStanding
-	(*SurveyRequest)(nil),                  // 31: realmfs.SurveyRequest
-	(*SurveyReply)(nil),                    // 32: realmfs.SurveyReply
-	(*TreeLink)(nil),                       // 33: realmfs.TreeLink
-	(*Locks)(nil),                          // 34: realmfs.Locks
-	(*Remains)(nil),                        // 35: realmfs.Remains
-	(*Relayed)(nil),                        // 36: realmfs.Relayed
-	(*Decision_Move)(nil),                  // 37: realmfs.Decision.Move
-	(*Decision_Reach)(nil),                 // 38: realmfs.Decision.Reach
-	(*Part_EntryEdit)(nil),                 // 39: realmfs.Part.EntryEdit
-	(*Part_LinkEdit)(nil),                  // 40: realmfs.Part.LinkEdit
-	(*Seed_Mark)(nil),                      // 41: realmfs.Seed.Mark
-	(*Seed_Session)(nil),                   // 42: realmfs.Seed.Session
-	(*TimelineCommand_Replan)(nil),         // 43: realmfs.TimelineCommand.Replan
-	(*TimelineDir_Branches)(nil),           // 44: realmfs.TimelineDir.Branches
-	(*TimelineDir_Move)(nil),               // 45: realmfs.TimelineDir.Move
-	(*TimelineDir_Move_Stay)(nil),          // 46: realmfs.TimelineDir.Move.Stay
-	(*ShardCommand_Acquire)(nil),           // 47: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 48: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 49: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 50: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Void)(nil),              // 51: realmfs.ShardCommand.Void
-	(*ShardCommand_Delivered_Stretch)(nil), // 52: realmfs.ShardCommand.Delivered.Stretch
-	(*RecoveryStep_Begin)(nil),             // 53: realmfs.RecoveryStep.Begin
-	(*RecoveryStep_Stopped)(nil),           // 54: realmfs.RecoveryStep.Stopped
-	(*RecoveryStep_SetAside)(nil),          // 55: realmfs.RecoveryStep.SetAside
-	(*Snapshot)(nil),                       // 56: realmfs.Snapshot
-	(*Empty)(nil),                          // 57: realmfs.Empty
-	(*MapChange)(nil),                      // 58: realmfs.MapChange
-	(*Quota)(nil),                          // 59: realmfs.Quota
-	(*Restore)(nil),                        // 60: realmfs.Restore
-	(*RestoreTrace)(nil),                   // 61: realmfs.RestoreTrace
-	(*EditCounts)(nil),                     // 62: realmfs.EditCounts
-	(*Inode)(nil),                          // 63: realmfs.Inode
-	(*Changes)(nil),                        // 64: realmfs.Changes
-	(*Header)(nil),                         // 65: realmfs.Header
-	(*LogPoint)(nil),                       // 66: realmfs.LogPoint
-	(*Holder)(nil),                         // 67: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 68: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 69: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 70: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 71: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 72: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 73: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 74: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 75: realmfs.KeepRequest
-	(*Chore)(nil),                          // 76: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 77: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 78: realmfs.Cluster
-	(*Recovery)(nil),                       // 79: realmfs.Recovery
-	(*Session)(nil),                        // 80: realmfs.Session
-	(*Schedule)(nil),                       // 81: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 82: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 83: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 84: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 85: realmfs.LossRequest
-	(*Mark)(nil),                           // 86: realmfs.Mark
-	(*Outcome)(nil),                        // 87: realmfs.Outcome
-	(*Claims)(nil),                         // 88: realmfs.Claims
-	(*TreeEdit)(nil),                       // 89: realmfs.TreeEdit
-	(*Lock)(nil),                           // 90: realmfs.Lock
-	(*Entry)(nil),                          // 91: realmfs.Entry
-	(*Place)(nil),                          // 92: realmfs.Place
+	(*Opened)(nil),                         // 2: realmfs.Opened
+	(*Recovered)(nil),                      // 3: realmfs.Recovered
+	(*Restoring)(nil),                      // 4: realmfs.Restoring
+	(*Attempt)(nil),                        // 5: realmfs.Attempt
+	(*Decision)(nil),                       // 6: realmfs.Decision
+	(*Part)(nil),                           // 7: realmfs.Part
+	(*Prepared)(nil),                       // 8: realmfs.Prepared
+	(*PrepareRequest)(nil),                 // 9: realmfs.PrepareRequest
+	(*PrepareReply)(nil),                   // 10: realmfs.PrepareReply
+	(*FollowRequest)(nil),                  // 11: realmfs.FollowRequest
+	(*Events)(nil),                         // 12: realmfs.Events
+	(*Seed)(nil),                           // 13: realmfs.Seed
+	(*Milestone)(nil),                      // 14: realmfs.Milestone
+	(*FlushRequest)(nil),                   // 15: realmfs.FlushRequest
+	(*TimelineCommand)(nil),                // 16: realmfs.TimelineCommand
+	(*ShardSighting)(nil),                  // 17: realmfs.ShardSighting
+	(*TimelineTotals)(nil),                 // 18: realmfs.TimelineTotals
+	(*TimelineSession)(nil),                // 19: realmfs.TimelineSession
+	(*TimelineDir)(nil),                    // 20: realmfs.TimelineDir
+	(*Receipt)(nil),                        // 21: realmfs.Receipt
+	(*SnapshotOutcome)(nil),                // 22: realmfs.SnapshotOutcome
+	(*ShardCommand)(nil),                   // 23: realmfs.ShardCommand
+	(*ShardTotals)(nil),                    // 24: realmfs.ShardTotals
+	(*ShardSession)(nil),                   // 25: realmfs.ShardSession
+	(*ShardAnswer)(nil),                    // 26: realmfs.ShardAnswer
+	(*RecoveryStep)(nil),                   // 27: realmfs.RecoveryStep
+	(*EraStart)(nil),                       // 28: realmfs.EraStart
+	(*Mend)(nil),                           // 29: realmfs.Mend
+	(*ShardMend)(nil),                      // 30: realmfs.ShardMend
+	(*StandingRequest)(nil),                // 31: realmfs.StandingRequest
+	(*ShardStanding)(nil),                  // 32: realmfs.ShardStanding
+	(*SurveyRequest)(nil),                  // 33: realmfs.SurveyRequest
+	(*SurveyReply)(nil),                    // 34: realmfs.SurveyReply
+	(*TreeLink)(nil),                       // 35: realmfs.TreeLink
+	(*Locks)(nil),                          // 36: realmfs.Locks
+	(*Remains)(nil),                        // 37: realmfs.Remains
+	(*Relayed)(nil),                        // 38: realmfs.Relayed
+	(*Decision_Move)(nil),                  // 39: realmfs.Decision.Move
+	(*Decision_Reach)(nil),                 // 40: realmfs.Decision.Reach
+	(*Part_EntryEdit)(nil),                 // 41: realmfs.Part.EntryEdit
+	(*Part_LinkEdit)(nil),                  // 42: realmfs.Part.LinkEdit
+	(*Seed_Mark)(nil),                      // 43: realmfs.Seed.Mark
+	(*Seed_Session)(nil),                   // 44: realmfs.Seed.Session
+	(*TimelineCommand_Replan)(nil),         // 45: realmfs.TimelineCommand.Replan
+	(*TimelineDir_Branches)(nil),           // 46: realmfs.TimelineDir.Branches
+	(*TimelineDir_Move)(nil),               // 47: realmfs.TimelineDir.Move
+	(*TimelineDir_Move_Stay)(nil),          // 48: realmfs.TimelineDir.Move.Stay
+	(*ShardCommand_Acquire)(nil),           // 49: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 50: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 51: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 52: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Void)(nil),              // 53: realmfs.ShardCommand.Void
+	(*ShardCommand_Delivered_Stretch)(nil), // 54: realmfs.ShardCommand.Delivered.Stretch
+	(*RecoveryStep_Begin)(nil),             // 55: realmfs.RecoveryStep.Begin
+	(*RecoveryStep_Stopped)(nil),           // 56: realmfs.RecoveryStep.Stopped
+	(*RecoveryStep_SetAside)(nil),          // 57: realmfs.RecoveryStep.SetAside
+	(*Snapshot)(nil),                       // 58: realmfs.Snapshot
+	(*MapChange)(nil),                      // 59: realmfs.MapChange
+	(*Quota)(nil),                          // 60: realmfs.Quota
+	(*Restore)(nil),                        // 61: realmfs.Restore
+	(*RestoreTrace)(nil),                   // 62: realmfs.RestoreTrace
+	(*EditCounts)(nil),                     // 63: realmfs.EditCounts
+	(*Inode)(nil),                          // 64: realmfs.Inode
+	(*Changes)(nil),                        // 65: realmfs.Changes
+	(*Header)(nil),                         // 66: realmfs.Header
+	(*LogPoint)(nil),                       // 67: realmfs.LogPoint
+	(*Holder)(nil),                         // 68: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 69: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 70: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 71: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 72: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 73: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 74: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 75: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 76: realmfs.KeepRequest
+	(*Chore)(nil),                          // 77: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 78: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 79: realmfs.Cluster
+	(*Recovery)(nil),                       // 80: realmfs.Recovery
+	(*Session)(nil),                        // 81: realmfs.Session
+	(*Schedule)(nil),                       // 82: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 83: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 84: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 85: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 86: realmfs.LossRequest
+	(*Mark)(nil),                           // 87: realmfs.Mark
+	(*Outcome)(nil),                        // 88: realmfs.Outcome
+	(*Empty)(nil),                          // 89: realmfs.Empty
+	(*TreeEdit)(nil),                       // 90: realmfs.TreeEdit
+	(*Lock)(nil),                           // 91: realmfs.Lock
+	(*Entry)(nil),                          // 92: realmfs.Entry
+	(*Place)(nil),                          // 93: realmfs.Place
 }
 var file_meta_proto_depIdxs = []int32{
-	56,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
-	57,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
-	5,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	58,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
-	3,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	59,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
-	28,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
-	2,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
-	56,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	60,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
-	37,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	61,  // 11: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
-	62,  // 12: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
-	4,   // 13: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	37,  // 14: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	63,  // 15: realmfs.Decision.made:type_name -> realmfs.Inode
-	38,  // 16: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	39,  // 17: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	40,  // 18: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	64,  // 19: realmfs.Part.changes:type_name -> realmfs.Changes
-	4,   // 20: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
-	6,   // 21: realmfs.Prepared.part:type_name -> realmfs.Part
-	65,  // 22: realmfs.PrepareRequest.header:type_name -> realmfs.Header
-	7,   // 23: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	41,  // 24: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	66,  // 25: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	66,  // 26: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	58,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	2,   // 1: realmfs.Event.opened:type_name -> realmfs.Opened
+	6,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
+	59,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	4,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
+	60,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	30,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
+	3,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
+	58,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	61,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	39,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	62,  // 11: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
+	63,  // 12: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
+	5,   // 13: realmfs.Decision.attempt:type_name -> realmfs.Attempt
+	39,  // 14: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	64,  // 15: realmfs.Decision.made:type_name -> realmfs.Inode
+	40,  // 16: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	41,  // 17: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	42,  // 18: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	65,  // 19: realmfs.Part.changes:type_name -> realmfs.Changes
+	5,   // 20: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
+	7,   // 21: realmfs.Prepared.part:type_name -> realmfs.Part
+	66,  // 22: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	8,   // 23: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
+	43,  // 24: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	67,  // 25: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	67,  // 26: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
 	1,   // 27: realmfs.Events.events:type_name -> realmfs.Event
-	12,  // 28: realmfs.Events.seed:type_name -> realmfs.Seed
-	26,  // 29: realmfs.Events.era:type_name -> realmfs.EraStart
-	66,  // 30: realmfs.Events.seen:type_name -> realmfs.LogPoint
-	41,  // 31: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	41,  // 32: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	37,  // 33: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	56,  // 34: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	42,  // 35: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	58,  // 36: realmfs.Seed.map:type_name -> realmfs.MapChange
-	59,  // 37: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	65,  // 38: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	67,  // 39: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	68,  // 40: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	69,  // 41: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	70,  // 42: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	71,  // 43: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
-	5,   // 44: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	72,  // 45: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	43,  // 46: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	73,  // 47: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	74,  // 48: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	75,  // 49: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	16,  // 50: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	76,  // 51: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	77,  // 52: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	25,  // 53: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	78,  // 54: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	66,  // 55: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	79,  // 56: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	80,  // 57: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	4,   // 58: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	44,  // 59: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	45,  // 60: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	61,  // 61: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	56,  // 62: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
-	13,  // 63: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	56,  // 64: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	13,  // 65: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	81,  // 66: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	67,  // 67: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	11,  // 68: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	82,  // 69: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	7,   // 70: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	47,  // 71: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	49,  // 72: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	50,  // 73: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	83,  // 74: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	66,  // 75: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	84,  // 76: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	51,  // 77: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	85,  // 78: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	85,  // 79: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	86,  // 80: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	41,  // 81: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	87,  // 82: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
-	13,  // 83: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
-	4,   // 84: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	88,  // 85: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	55,  // 86: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	54,  // 87: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	53,  // 88: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	27,  // 89: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	57,  // 90: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	60,  // 91: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	66,  // 92: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	66,  // 93: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	58,  // 94: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	59,  // 95: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	89,  // 96: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	56,  // 97: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	56,  // 98: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	28,  // 99: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	37,  // 100: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	6,   // 101: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	56,  // 102: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	63,  // 103: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	65,  // 104: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	58,  // 105: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	61,  // 106: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	65,  // 107: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 108: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	39,  // 109: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	63,  // 110: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	37,  // 111: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	56,  // 112: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	90,  // 113: realmfs.Locks.locks:type_name -> realmfs.Lock
-	63,  // 114: realmfs.Remains.inode:type_name -> realmfs.Inode
-	67,  // 115: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	91,  // 116: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	4,   // 117: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	58,  // 118: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	46,  // 119: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	48,  // 120: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	52,  // 121: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	58,  // 122: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	61,  // 123: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	92,  // 124: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	28,  // 125: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	126, // [126:126] is the sub-list for method output_type
-	126, // [126:126] is the sub-list for method input_type
-	126, // [126:126] is the sub-list for extension type_name
-	126, // [126:126] is the sub-list for extension extendee
-	0,   // [0:126] is the sub-list for field type_name
+	13,  // 28: realmfs.Events.seed:type_name -> realmfs.Seed
+	28,  // 29: realmfs.Events.era:type_name -> realmfs.EraStart
+	67,  // 30: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	43,  // 31: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	43,  // 32: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	39,  // 33: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	58,  // 34: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	44,  // 35: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	59,  // 36: realmfs.Seed.map:type_name -> realmfs.MapChange
+	60,  // 37: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	66,  // 38: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	68,  // 39: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	69,  // 40: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	70,  // 41: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	71,  // 42: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	72,  // 43: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	6,   // 44: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
+	73,  // 45: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	45,  // 46: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	74,  // 47: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	75,  // 48: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	76,  // 49: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	17,  // 50: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
+	77,  // 51: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	78,  // 52: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	27,  // 53: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	79,  // 54: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	67,  // 55: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	80,  // 56: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	81,  // 57: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	5,   // 58: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	46,  // 59: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	47,  // 60: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	62,  // 61: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	58,  // 62: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	14,  // 63: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
+	58,  // 64: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	14,  // 65: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	82,  // 66: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	68,  // 67: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	12,  // 68: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	83,  // 69: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	8,   // 70: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	49,  // 71: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	51,  // 72: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	52,  // 73: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	84,  // 74: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	67,  // 75: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	85,  // 76: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	53,  // 77: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	86,  // 78: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	86,  // 79: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	87,  // 80: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	43,  // 81: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	14,  // 82: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
+	5,   // 83: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	88,  // 84: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	57,  // 85: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	56,  // 86: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	55,  // 87: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	29,  // 88: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	89,  // 89: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	61,  // 90: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	67,  // 91: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	67,  // 92: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	59,  // 93: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	60,  // 94: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	90,  // 95: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	58,  // 96: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	58,  // 97: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	30,  // 98: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	39,  // 99: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 100: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	58,  // 101: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	64,  // 102: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	66,  // 103: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	59,  // 104: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	62,  // 105: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	66,  // 106: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 107: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	41,  // 108: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	64,  // 109: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	39,  // 110: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	58,  // 111: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	91,  // 112: realmfs.Locks.locks:type_name -> realmfs.Lock
+	64,  // 113: realmfs.Remains.inode:type_name -> realmfs.Inode
+	68,  // 114: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	92,  // 115: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	5,   // 116: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	59,  // 117: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	48,  // 118: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	50,  // 119: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	54,  // 120: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	59,  // 121: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	62,  // 122: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	93,  // 123: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	30,  // 124: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	125, // [125:125] is the sub-list for method output_type
+	125, // [125:125] is the sub-list for method input_type
+	125, // [125:125] is the sub-list for extension type_name
+	125, // [125:125] is the sub-list for extension extendee
+	0,   // [0:125] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -5633,7 +5733,7 @@ func file_meta_proto_init() {
 		(*Event_Recovered)(nil),
 		(*Event_Held)(nil),
 	}
-	file_meta_proto_msgTypes[14].OneofWrappers = []any{
+	file_meta_proto_msgTypes[15].OneofWrappers = []any{
 		(*TimelineCommand_Open)(nil),
 		(*TimelineCommand_End)(nil),
 		(*TimelineCommand_Create)(nil),
@@ -5655,7 +5755,7 @@ func file_meta_proto_init() {
 		(*TimelineCommand_DiscardRestore)(nil),
 		(*TimelineCommand_Roster)(nil),
 	}
-	file_meta_proto_msgTypes[21].OneofWrappers = []any{
+	file_meta_proto_msgTypes[22].OneofWrappers = []any{
 		(*ShardCommand_Advance)(nil),
 		(*ShardCommand_Commit)(nil),
 		(*ShardCommand_Prepare)(nil),
@@ -5675,8 +5775,8 @@ func file_meta_proto_init() {
 		(*ShardCommand_SweepFile)(nil),
 		(*ShardCommand_SweepSession)(nil),
 	}
-	file_meta_proto_msgTypes[22].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[24].OneofWrappers = []any{
+	file_meta_proto_msgTypes[23].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[26].OneofWrappers = []any{
 		(*RecoveryStep_SetAside_)(nil),
 		(*RecoveryStep_Stopped_)(nil),
 		(*RecoveryStep_Halt)(nil),
@@ -5689,14 +5789,14 @@ func file_meta_proto_init() {
 		(*RecoveryStep_Witness)(nil),
 		(*RecoveryStep_Untold)(nil),
 	}
-	file_meta_proto_msgTypes[29].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   55,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2132,6 +2132,7 @@ type Outcome struct {
 	Errno uint32                 `protobuf:"varint,1,opt,name=errno,proto3" json:"errno,omitempty"`
 	// The new state of the inodes of the answering shard that the step changed,
 	// directories included. For Make, the new inode is always here, and first.
+	// Others may be left out of a large answer, and more of them out of its repeat.
 	Inodes   []*Inode `protobuf:"bytes,2,rep,name=inodes,proto3" json:"inodes,omitempty"`
 	Conflict *Lock    `protobuf:"bytes,4,opt,name=conflict,proto3" json:"conflict,omitempty"` // With EAGAIN from SetLock.
 	// The files of a Changes, on any shard, whose lease was void. Their changes were

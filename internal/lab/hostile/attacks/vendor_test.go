@@ -1,4 +1,4 @@
-//go:build knownbugs
+//go:build heavy || knownbugs
 
 // Package attacks has only tests. In them a hostile client attacks real processes,
 // for what a simulation cannot show: their memory, their sockets and their queues.
