@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/kv"
@@ -24,29 +25,29 @@ var (
 	errLocked = errors.New("an undecided operation is in the way")
 )
 
-// answer is what a shard remembers of the last commit in a lane.
+// answer is what a commit comes to. The last in each lane is remembered.
 type answer struct {
 	outcomes  []*pb.Outcome
 	milestone *pb.Milestone
 }
 
 // answered returns the answer to a commit, or nil if it has yet to be carried out.
-func (m *Machine) answered(id laneID, number uint64) (*answer, error) {
+func (m *Machine) answered(state pebble.Reader, id laneID, number uint64) (*answer, error) {
 	switch lane := m.lane(id); {
 	case m.sessions[id.session] == nil:
 		return nil, wire.Ended(id.session)
 	case number < lane.GetNumber():
 		return nil, wire.Malformed("commit %d comes after commit %d", number, lane.Number)
 	case number == lane.GetNumber():
-		return &answer{lane.GetOutcomes(), lane.GetMilestone()}, nil
+		return &answer{m.remembered(state, id), lane.GetMilestone()}, nil
 	}
 	return nil, nil
 }
 
 // answeredAcross is answered for a commit that needs other shards. It fails if another
 // shard has spent the number, since the timeline would ignore every further attempt.
-func (m *Machine) answeredAcross(id laneID, number uint64) (*answer, error) {
-	done, err := m.answered(id, number)
+func (m *Machine) answeredAcross(state pebble.Reader, id laneID, number uint64) (*answer, error) {
+	done, err := m.answered(state, id, number)
 	if done == nil && err == nil && wire.IsDecided(m.sessions[id.session].Decided, wire.LastAttempt(id.number, number)) {
 		err = wire.Malformed("commit %d, or a later one, has been decided for another shard", number)
 	}
@@ -56,7 +57,7 @@ func (m *Machine) answeredAcross(id laneID, number uint64) (*answer, error) {
 // commit carries out the steps that need no other shard, up to the first that does.
 func (u *update) commit(request *pb.CommitRequest) any {
 	id := realm.Session(request.Header.Session)
-	if earlier, err := u.answered(laneOfCommit(request), request.Number); err != nil {
+	if earlier, err := u.answered(u.state, laneOfCommit(request), request.Number); err != nil {
 		return err
 	} else if earlier != nil {
 		return earlier
@@ -81,7 +82,8 @@ func (u *update) commit(request *pb.CommitRequest) any {
 		}
 	}
 	session, lane := u.sessions[id], u.editLane(laneOfCommit(request))
-	lane.Number, lane.Outcomes, lane.Milestone = request.Number, outcomes, nil
+	lane.Number, lane.Milestone = request.Number, nil
+	u.remember(laneOfCommit(request), outcomes, func(step int) bool { return request.Steps[step].GetMake() != nil })
 	u.putSession(id, session)
 	return &answer{outcomes: outcomes}
 }
@@ -123,7 +125,7 @@ func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error)
 	if err := u.checkRecalled(brokenByPart(u.Reader, part)); err != nil {
 		return nil, err
 	}
-	if step.GetMake().GetLease() && u.writing(session) >= u.maxHeld {
+	if step.GetMake().GetLease() && !u.mayWriteMore(session) {
 		return nil, syscall.ENFILE
 	}
 	if made := plan.Made; made != nil {
@@ -186,7 +188,7 @@ func (u *update) prepare(prepared *pb.Prepared) any {
 		reply.Errno = uint32(errno)
 	} else if reply.Retry = err != nil; !reply.Retry {
 		u.prepared[laneOf(attempt)] = prepared
-		kv.Put(u.state, u.preparedKey(laneOf(attempt)), prepared)
+		kv.Put(u.state, laneOf(attempt).under(u.keys.prepared), prepared)
 	}
 	return reply
 }
@@ -194,7 +196,7 @@ func (u *update) prepare(prepared *pb.Prepared) any {
 func (u *update) unprepare(id laneID) {
 	if u.prepared[id] != nil {
 		delete(u.prepared, id)
-		kv.Delete(u.state, u.preparedKey(id))
+		kv.Delete(u.state, id.under(u.keys.prepared))
 	}
 }
 
@@ -224,7 +226,8 @@ func (u *update) decided(decision *pb.Decision) {
 	final := decision.Commit || decision.Errno != 0
 	if final && realm.Shard(decision.Attempt.Home) == u.id && decision.Attempt.Number > u.lane(laneOf(decision.Attempt)).GetNumber() {
 		lane := u.editLane(laneOf(decision.Attempt))
-		lane.Number, lane.Outcomes = decision.Attempt.Number, []*pb.Outcome{outcome}
+		lane.Number = decision.Attempt.Number
+		u.remember(laneOf(decision.Attempt), []*pb.Outcome{outcome}, func(int) bool { return decision.Made != nil })
 		lane.Milestone = &pb.Milestone{Position: u.totals.Position, Shards: decision.Shards}
 	}
 	u.putSession(id, session)

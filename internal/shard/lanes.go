@@ -42,8 +42,8 @@ func (u *update) editLane(id laneID) *pb.ShardSession_Lane {
 	return session.Lanes[id.number]
 }
 
-func (m *Machine) preparedKey(id laneID) kv.Key {
-	return m.keys.prepared.Uint(uint64(id.session)).Uint(uint64(id.number))
+func (id laneID) under(prefix kv.Key) kv.Key {
+	return prefix.Uint(uint64(id.session)).Uint(uint64(id.number))
 }
 
 func (m *Machine) loadPrepared(state pebble.Reader) {

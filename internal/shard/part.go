@@ -134,7 +134,8 @@ func (u *update) carryOut(session realm.Session, part *pb.Part, made *pb.Inode) 
 		}
 		outcome.Inodes = firstThatFit(outcome.Inodes)
 		if changes.Claims != nil {
-			u.sessions[session].Claims = bothClaims(u.sessions[session].Claims, changes.Claims)
+			key := u.keys.claims.Uint(uint64(session))
+			kv.Put(u.state, key, bothClaims(kv.Get[pb.Claims](u.state, key), changes.Claims))
 		}
 		u.sessions[session].Settled = max(u.sessions[session].Settled, changes.Settled)
 	}
