@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
@@ -49,5 +50,21 @@ func TestHugeInodesChangeAsUsualThoughEveryFirstAnswerIsLost(t *testing.T) {
 		w.holds(w.b, "d/sub/g", []byte("new"))
 		w.holds(w.b, "d/g", []byte("newer"))
 		w.tidy()
+	})
+}
+
+// A shard's copy of a lease names only the first few directories of its file.
+func TestASnapshotFlushesAFileThatIsInsideByItsLastLink(t *testing.T) {
+	run(t, func(w *world) {
+		w.save(w.a, "f", []byte("one"))
+		var dir client.Node
+		for i := range 8 {
+			w.mkdir(w.a, fmt.Sprint(i))
+			dir = w.stat(w.a, fmt.Sprint(i)).Node
+			w.ok(second(w.a.Link(w.ctx, w.stat(w.a, "f").Node, client.Place{Dir: dir, Name: "f"})))
+		}
+		w.write(w.open(w.a, "f", os.O_RDWR), 0, []byte("two"))
+		w.ok(second(w.b.CreateSnapshot(w.ctx, dir, "s", client.SnapshotOptions{Flush: time.Minute})))
+		w.holds(w.b, "7/.snap/s/f", []byte("two"))
 	})
 }

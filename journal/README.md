@@ -214,9 +214,9 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | Security | State |
 |---|---|
 | [A user without any credential kills every meta node and store by opening connections](bug-security-stranger-stops-the-servers.md) | Fixed |
-| [65 KiB of commits take 870 MiB on every meta node, and a render node may send twenty times as much](bug-security-sessions-fill-every-meta.md) | Open |
+| [65 KiB of commits take 870 MiB on every meta node, and a render node may send twenty times as much](bug-security-sessions-fill-every-meta.md) | Fixed |
 | [1 MiB of small writes takes 3.5 GiB of a store's memory](bug-security-small-writes-fill-a-store.md) | Open |
-| [A read-only client fills a shard leader's memory with pins](bug-security-pins-fill-a-leader.md) | Open |
+| [A read-only client fills a shard leader's memory with pins](bug-security-pins-fill-a-leader.md) | Fixed |
 | [Replies that a client does not read stay in a server's memory, outside its budget](bug-security-unread-replies-escape-the-budget.md) | Open |
 | [A call that goes by way of another meta node is not charged for its memory](bug-security-relay-escapes-the-budget.md) | Open |
 | [A read-only client that repeats call numbers takes a server's memory outside every budget](bug-leads-repeated-call-numbers-leak.md) | Fixed |

@@ -1,6 +1,6 @@
 # 65 KiB of commits take 870 MiB on every meta node, and a render node may send twenty times as much
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Crash (out of memory on all replicas at once), security.
 
@@ -12,9 +12,26 @@
 
 **Cause** A shard remembers each session's last answer, with whole inodes, in the replicated session record (internal/shard/commit.go:84, machine.go:283). Nine empty SetAttr steps on a file with 126 KiB of extended attributes make that 1.1 MiB. It stays until the session's next commit or its end, and is loaded again at a restart. Budgets count only calls in progress. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Remember only what a repeat cannot work out again: the errno, the new inode's number, the conflict and the overtaken files. Fill in the inodes when answering. Or keep the answer on disk only, and read it for a repeat.
-Lowering `maxOutcomeBytes` is not enough, since one inode can be 400 KiB. All that a session holds (answers, claims, pins, read leases and their recalls, write leases) needs a bound for each credential. See security-pins-fill-a-leader.
+**Fix** A session's record in memory now has a fixed size. Its last answer and its claims are records of their own, which are on disk only, and are read for a repeat or for a request for a lease.
+The remembered answer keeps 64 KiB of inodes, and those that the commit made. The client does without the rest, as it does without those of other shards. Filling in the inodes when answering was rejected:
+they may have gone, or left the caller's subtrees, and they would not be the state that the step made.
 
-**Test** `TestSessionsHoldNoMoreThanABudget` in `internal/lab/hostile/attacks/sessions_test.go`. It is expected to fail.
+The rest of the class is counted by `internal/share`. Each session has a few things of its own, and beyond those draws on a stock of its credential, so a greedy machine cannot leave its fellows with nothing.
+The event that opens a session names its credential, and the count is worked out from the replicated state, so all replicas refuse alike.
 
-**Known issue** A hostile client that may write can fill every meta's memory through its sessions. Revoke its credential.
+- Write leases and marks (ENFILE), and files with locks (ENOLCK). The files of an ended session count until they are swept. A file that has its mark can always be leased again.
+- A lease kept a copy of all its file's links, up to 250 KiB. It now keeps four directories. A flush reads the inodes that have more, one at a time. Reading them for each snapshot's push would have let a client stall the shard, so that goes by the four.
+- A session that never attended gathered the contexts of every file that it had written. They now go with the lease.
+- Go's maps never shrink, so sessions could have filled and emptied theirs in turn. Each is copied when it has halved.
+- The timeline's reports of stuck clients (EUSERS) and deadlines of flushes (EBUSY).
+- [Pins and read leases](bug-security-pins-fill-a-leader.md).
+
+docs/security.md has the table. A server knows no machine behind a session, so one machine can still take its credential's sessions and common stock.
+
+**Test** `TestSessionsHoldNoMoreThanABudget` in `internal/lab/hostile/attacks` (heavy): each meta now holds 2 MiB more, where it held 870. The original reproducer passes unchanged.
+`internal/shard/sessions_test.go` and `internal/timeline/sessions_test.go` have the bounds, with small limits and restarts. `client/repeats_test.go` has the real client with shortened answers, and the flush.
+
+**Cost** Wire 6 and meta disk 8. A commit writes one more small record, and two if it gives up a lease. A request for a lease reads one more. The effect on the main job was not measured.
+A file with links in more than four directories may miss a pushed context, which costs a correction. A credential's 16,384 sessions can still keep 1 GiB of answers on a shard's disk, besides copies of the inodes that they made last.
+
+**Attack** Not yet.

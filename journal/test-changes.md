@@ -542,3 +542,7 @@ A second reader found these as strict or stricter, and `TestFullStoresKeepALastC
 The marked `TestWaitingReadsHoldUpNobodyElse` passed once [its bug](bug-security-reader-locks-everybody-out.md) was gone. It judged real time beside 6,000 calls, so it is replaced and not unmarked.
 `TestReadersWhoWaitForASnapshotHoldUpNobodyElse` has as many calls wait for the same snapshot, and allows an honest read 1 s where the save had 30 s. It calls the leader directly, so it leaves out the transport and the mount.
 It fails with the old order. A second reader finds it stricter about the cause, and certain where the old one could never fail CI. It does not cover the transport, so the original reproducer was run too.
+
+## Two seeded bugs follow the read leases' share
+
+`earlier-recalls-are-forgotten.patch` and `recalls-pile-up.patch` have other context, since [read leases have a share](bug-security-pins-fill-a-leader.md). The bugs that they plant, and the tests that must catch them, are the same.

@@ -397,6 +397,8 @@ func (g *guests) wait(ctx context.Context, s *guest) (ended bool) {
 
 // flush has sessions commit their logs, and waits for those that attend.
 func (g *guests) flush(ctx context.Context, ids []realm.Session) error {
+	slices.Sort(ids)
+	ids = slices.Compact(ids)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.flushes++

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -108,7 +109,8 @@ func hasSnapshot(events []*pb.Event) bool {
 }
 
 // pushContexts tells the writers in a realm of its new snapshot. Nothing waits
-// for them to hear: a write with a late context only costs a correction.
+// for them to hear: a write with a late context only costs a correction. That is also
+// what a file gets that is in the realm by a link which its lease leaves out.
 func (l *leader) pushContexts(state pebble.Reader, events []*pb.Event) {
 	if !hasSnapshot(events) {
 		return
@@ -117,7 +119,7 @@ func (l *leader) pushContexts(state pebble.Reader, events []*pb.Event) {
 	holder := r.HoldersSince(realm.Position(events[0].Position - 1))
 	for ino, lease := range l.machine.leases {
 		var newest realm.Position
-		for _, parent := range lease.parentsOf(r, ino) {
+		for _, parent := range lease.parents {
 			newest = max(newest, holder(realm.Ino(parent)))
 		}
 		if newest != 0 {
@@ -128,20 +130,41 @@ func (l *leader) pushContexts(state pebble.Reader, events []*pb.Event) {
 
 func (l *leader) flush(ctx context.Context, request *pb.FlushRequest) (*pb.Empty, error) {
 	var writers []realm.Session
+	var doubtful []realm.Ino
 	l.group.View(func(state pebble.Reader) {
-		r := l.machine.records.Read(state)
-		below := r.Below(realm.Ino(request.Dir))
+		below := l.machine.records.Read(state).Below(realm.Ino(request.Dir))
 		for ino, lease := range l.machine.leases {
-			if below(lease.parentsOf(r, ino)) {
+			if below(lease.parents) {
 				writers = append(writers, lease.session)
+			} else if lease.partial {
+				doubtful = append(doubtful, ino)
 			}
 		}
 	})
-	slices.Sort(writers)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(l.ctx, cancel)()
-	return &pb.Empty{}, l.guests.flush(ctx, slices.Compact(writers))
+	// The search may be long, and the writers that are known should not lose their time to it.
+	known := make(chan error, 1)
+	go func() { known <- l.guests.flush(ctx, writers) }()
+	err := l.guests.flush(ctx, l.writersBelow(ctx, realm.Ino(request.Dir), doubtful))
+	return &pb.Empty{}, cmp.Or(<-known, err, ctx.Err())
+}
+
+// writersBelow reads some files, and returns the holders of those that have a link below a directory.
+func (l *leader) writersBelow(ctx context.Context, dir realm.Ino, files []realm.Ino) (writers []realm.Session) {
+	for _, ino := range files {
+		if ctx.Err() != nil {
+			break
+		}
+		l.group.View(func(state pebble.Reader) { // Commits get their turn in between.
+			r := l.machine.records.Read(state)
+			if file := r.Inode(ino, realm.Live); file.GetWriter() != 0 && r.Below(dir)(file.Parents) {
+				writers = append(writers, realm.Session(file.Writer))
+			}
+		})
+	}
+	return writers
 }
 
 // tendGuests fences the sessions that have ignored a recall (R14), unless it is

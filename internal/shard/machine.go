@@ -105,28 +105,26 @@ type Machine struct {
 // writers without reading the disk.
 type lease struct {
 	session realm.Session
-	parents []uint64 // Use parentsOf.
+	parents []uint64 // Its directories, or only the first maxCopiedParents of them,
+	partial bool     // if this is set.
 	void    bool
-	linked  bool // It has more than maxCopiedParents, which are left out.
 }
 
 // maxCopiedParents keeps every lease small, since they are counted and not weighed.
 const maxCopiedParents = 4
 
 func leaseOf(inode *pb.Inode) lease {
-	copied := lease{session: realm.Session(inode.Writer), void: inode.LeaseVoid, linked: len(inode.Parents) > maxCopiedParents}
-	if !copied.linked {
-		copied.parents = slices.Clone(inode.Parents)
+	copied := lease{session: realm.Session(inode.Writer), void: inode.LeaseVoid}
+	for _, parent := range inode.Parents {
+		if slices.Contains(copied.parents, parent) {
+			continue
+		}
+		if copied.partial = len(copied.parents) == maxCopiedParents; copied.partial {
+			break
+		}
+		copied.parents = append(copied.parents, parent)
 	}
 	return copied
-}
-
-// parentsOf takes the file of which this is the lease.
-func (l lease) parentsOf(r records.Reader, ino realm.Ino) []uint64 {
-	if l.linked {
-		return r.Inode(ino, realm.Live).GetParents()
-	}
-	return l.parents
 }
 
 // NewMachine returns the state machine of a shard.

@@ -166,14 +166,10 @@ func TestClaimsOutlastARestartAndGoWithTheSession(t *testing.T) {
 }
 
 func TestALeaseKeepsNoCopyOfManyLinks(t *testing.T) {
-	w := newWorld(t)
-	w.writing("f")
-	ino := w.ino("f")
-	for links := 2; links < 3*maxCopiedParents; links++ {
-		w.do(&pb.Step{Op: &pb.Step_Link{Link: &pb.Link{Ino: uint64(ino), Place: w.place(fmt.Sprint(links))}}})
-		held := w.shards[1].leases[ino]
-		if got := held.parentsOf(w.read(ino), ino); len(got) != links || len(held.parents) > maxCopiedParents {
-			t.Fatalf("with %d links, the lease has a copy of %d, and finds %d", links, len(held.parents), len(got))
-		}
+	if few := leaseOf(&pb.Inode{Parents: []uint64{1, 2, 1, 3, 4, 4}}); few.partial || !slices.Equal(few.parents, []uint64{1, 2, 3, 4}) {
+		t.Errorf("a file in four directories has the lease %+v", few)
+	}
+	if many := leaseOf(&pb.Inode{Parents: []uint64{1, 2, 3, 4, 5, 1}}); !many.partial || cap(many.parents) > maxCopiedParents {
+		t.Errorf("a file in five has %+v", many)
 	}
 }
