@@ -24,8 +24,9 @@ The barrier now comes before the wait, so that no turn is spent on a round trip.
 
 Snapshots were not timed, and the run on separate machines was not repeated. The renewals of read leases, 25,000 a second there, are as many as before.
 
-Clients that each read a *different* inode are still all let in. One line for them would also hold a save's own lookup, which the leader cannot tell from theirs, so we did not build it.
-We tried to show the stall with 3,000 directories in one parent. The slowest save took 0.21 s, and 1.7 s before the fix, in one run each. But those clients also share the parent, so the run does not settle it.
+Clients that each read a *different* inode are still all let in, and that does stall saves. 300 clients without leases, with ten threads each, listed 3,000 directories for 6 s. The servers shared two cores, and answered 8,000 reads a second.
+The median save of another client took 1.1 and 1.2 s, in two runs. We built one more line, 16 wide, for all readers whom nobody waits behind. The median was then 1.6 and 1.2 s, and a quarter fewer reads were answered, so we took it out again.
+A save begins with lookups, and each of those waits for the whole line. The leader cannot tell them from the launch's. Letting recent writers go first would not do: a render node saves once in many minutes, and one that starts a task has often just saved.
 
 **Test** `TestALaunchKeepsFewReadersAheadOfACommit` in `internal/shard` counts the readers who hold the state at once. `TestAReaderInLineIsNotAnsweredByADeposedLeader` and `TestALaunchRunsFewReadsAtOnceAndOthersGoPastIt` are beside it.
 `TestALaunchOverManyDirectoriesKeepsFewReadersAheadOfACommit` shows what is left, and is expected to fail.

@@ -1,20 +1,28 @@
 # Removing a small tree from a busy mount can take more than 5 s
 
-**State** Open.
+**State** Fixed.
 
 **Seen** On 11 machines the load's removal of a tree took 5.0 to 6.1 s, nine times. The judge allows 5 s for all of its calls together. The median `unlink` took 108 ms. No answer was wrong.
 
-**Cause** While a commit across shards is in flight, its mount sends no other (`oplog.Pick`), because the servers keep one number, one answer and one undecided attempt for each session.
+**Cause** While a commit across shards was in flight, its mount sent no other (`oplog.Pick`), because the servers kept one number, one answer and one undecided attempt for each session.
 [The refused work](refused-work.md) measured that such commits took half of a busy mount's time.
 
-**Fix** None yet. That work gave each session four lanes (its `journal/lanes.md`), and the longest removal fell from 5.3 to 3.1 s. We did not take that for now. It changes how shards and the timeline
-make sure that a commit happens once, and their formats, and it lets answers about one inode arrive in either order. That should not land together with this round's changes to fences and recoveries.
-Nor is it a whole cure: later runs of that work, with heavier loads, still broke the limit, one of them on eight cores of its own.
+**Fix** The lanes of that work. The shards and the timeline keep those three for each of a session's five lanes. Local commits share lane 0, and a commit across shards has one of the others to itself.
+Within a lane, a commit happens once for the same reasons as before. Only changes whose callers still wait can be overtaken, so a marker still follows its frames (R12). A fence ends all lanes at one event.
 
-**Test** `TestASaveDoesNotWaitForAnotherThreadsRenameAcrossShards` in `client`. It is expected to fail.
+Three things had rested on a session's commits coming one at a time.
 
-**Cost** None known.
+- **Prepared writes rely on their leases and on their versions being unsettled.** The refused work missed that. A hostile client could release and remove a file in one lane, and have it reaped before the decision in another.
+  So while a session's writes are prepared on a shard, its other writes and releases wait there (`check` in `shard/part.go`).
+- A release says which requests for leases its session stands by. Two can now be applied in either order, so the shard keeps what both allow.
+- Two answers about one inode can arrive in either order. A client does not take an answer's records as fresh if another lane has been answered meanwhile.
 
-**Known issue** A `mkdir`, `rmdir` or rename that involves two shards holds up the other changes of its mount for as long as it takes, so removing a tree from a busy mount is slow. Remove large trees through an idle mount.
+Writes that cross shards still hold up all that was issued after them, as P2 demands, and a fifth change across shards waits for a lane.
+The refused work measured the longest removal at 5.3 s before and 3.1 s after. We did not repeat that on separate machines. A removal is many calls, so an overloaded machine can still take it past 5 s, as it did in later runs of that work.
+
+**Test** `client/crossing_test.go` and `internal/shard/lanes_test.go`. `TestASaveDoesNotWaitForAnotherThreadsRenameAcrossShards` failed before the fix.
+`TestAnotherLaneCannotGiveUpWhatPreparedWritesRelyOn` and `TestALateAnswerDoesNotHideAChangeInAnotherLane` each failed with its guard taken out. The others check repeats, late prepares, a restart, a fence and markers.
+
+**Cost** Wire 6 and meta disk 8. Older data is refused and left as it is. A session can have five remembered answers and five prepared parts on a shard, where it had one.
 
 **Attack**
