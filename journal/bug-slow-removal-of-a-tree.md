@@ -18,7 +18,8 @@ Three things had rested on a session's commits coming one at a time.
 - Two answers about one inode can arrive in either order. A client does not take an answer's records as fresh if another lane has been answered meanwhile.
 
 Writes that cross shards still hold up all that was issued after them, as P2 demands, and a fifth change across shards waits for a lane.
-The refused work measured the longest removal at 5.3 s before and 3.1 s after. We did not repeat that on separate machines. A removal is many calls, so an overloaded machine can still take it past 5 s, as it did in later runs of that work.
+The refused work measured the longest removal at 5.3 s before and 3.1 s after. We did not repeat that on separate machines. On one machine, in one run each of `torture load --crowds` with 90 removals,
+the longest took 0.75 s before and 0.49 s after, and the median stayed at 0.19 s. A removal is many calls, so an overloaded machine can still take it past 5 s, as it did in later runs of that work.
 
 **Test** `client/crossing_test.go` and `internal/shard/lanes_test.go`. `TestASaveDoesNotWaitForAnotherThreadsRenameAcrossShards` failed before the fix.
 `TestAnotherLaneCannotGiveUpWhatPreparedWritesRelyOn` and `TestALateAnswerDoesNotHideAChangeInAnotherLane` each failed with its guard taken out. The others check repeats, late prepares, a restart, a fence and markers.
