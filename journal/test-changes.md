@@ -550,3 +550,7 @@ Two cases of `TestPick` demanded that nothing be in flight beside a commit acros
 ## Two seeded bugs follow the read leases' share
 
 `earlier-recalls-are-forgotten.patch` and `recalls-pile-up.patch` have other context, since [read leases have a share](bug-security-pins-fill-a-leader.md). The bugs that they plant, and the tests that must catch them, are the same.
+## Attacks on a store have lost their marks
+
+`TestWritesThatAreFlattenedStayWithinTheBudget` and `TestRepairGoesOnBesideMadeUpBases` now have the build tag `heavy`, with the same loads and limits. The second fails, where it skipped, if the drain fails.
+`TestAClientCannotReserveAllTheRoom` is unchanged but for its mark.
