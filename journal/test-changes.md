@@ -550,6 +550,10 @@ Two cases of `TestPick` demanded that nothing be in flight beside a commit acros
 ## Two seeded bugs follow the read leases' share
 
 `earlier-recalls-are-forgotten.patch` and `recalls-pile-up.patch` have other context, since [read leases have a share](bug-security-pins-fill-a-leader.md). The bugs that they plant, and the tests that must catch them, are the same.
+## Three attacks on the budget lose their marks
+
+The tests of unread replies, relayed calls and a shared credential in `internal/lab/hostile/attacks` are unchanged, but for their marks and their build tag, which is now `heavy`.
+The calls of `admit` in `budget_test.go` have one more argument, and demand the same.
 ## Attacks on a store have lost their marks
 
 `TestWritesThatAreFlattenedStayWithinTheBudget` and `TestRepairGoesOnBesideMadeUpBases` now have the build tag `heavy`, with the same loads and limits. The second fails, where it skipped, if the drain fails.
