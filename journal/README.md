@@ -191,7 +191,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A drain never ended if its spare had once been given a dead meta's seat, and lost it](bug-raft-former-heir-never-copies-again.md) | Fixed |
 | [Two dead metas of a crew of five were never replaced, though two spares had their seats](bug-raft-two-heirs-wait-for-each-other.md) | Fixed |
 | [A rollback of one name could freeze a whole tree above it, and void its writers' leases](bug-rollback-of-a-name-freezes-a-tree.md) | Fixed |
-| [Removing a small tree from a busy mount can take more than 5 s](bug-slow-removal-of-a-tree.md) | Open |
+| [Removing a small tree from a busy mount can take more than 5 s](bug-slow-removal-of-a-tree.md) | Fixed |
 | [A store that died while it was full kept a cluster of three full, whatever was deleted](bug-store-died-full-keeps-the-cluster-full.md) | Fixed |
 | [While a file is lost, stores that have crashed do not free the space of deleted files](bug-store-lost-file-holds-space-after-a-crash.md) | Fixed |
 | [One version that a peer never delivered held up all of a store's repair](bug-store-slow-peer-holds-up-repair.md) | Fixed |
@@ -214,9 +214,9 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | Security | State |
 |---|---|
 | [A user without any credential kills every meta node and store by opening connections](bug-security-stranger-stops-the-servers.md) | Fixed |
-| [65 KiB of commits take 870 MiB on every meta node, and a render node may send twenty times as much](bug-security-sessions-fill-every-meta.md) | Open |
+| [65 KiB of commits take 870 MiB on every meta node, and a render node may send twenty times as much](bug-security-sessions-fill-every-meta.md) | Fixed |
 | [1 MiB of small writes takes 3.5 GiB of a store's memory](bug-security-small-writes-fill-a-store.md) | Fixed |
-| [A read-only client fills a shard leader's memory with pins](bug-security-pins-fill-a-leader.md) | Open |
+| [A read-only client fills a shard leader's memory with pins](bug-security-pins-fill-a-leader.md) | Fixed |
 | [Replies that a client does not read stay in a server's memory, outside its budget](bug-security-unread-replies-escape-the-budget.md) | Fixed |
 | [A call that goes by way of another meta node is not charged for its memory](bug-security-relay-escapes-the-budget.md) | Fixed |
 | [A read-only client that repeats call numbers takes a server's memory outside every budget](bug-leads-repeated-call-numbers-leak.md) | Fixed |
