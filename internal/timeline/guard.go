@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"syscall"
 
@@ -54,6 +55,26 @@ func (l *leader) guardTicket(ctx context.Context, request any) error {
 	return l.guardSession(ctx, ticket.GetSession(), ticket.GetPass())
 }
 
+// askerOf returns the serial of a caller's credential if that is limited to subtrees, and otherwise 0.
+func askerOf(ctx context.Context) uint64 {
+	if caller := wire.Caller(ctx); len(caller.Subtrees) > 0 {
+		return caller.Serial
+	}
+	return 0
+}
+
+// isFullFor reports whether a table that the whole cluster shares has no place for an asker.
+// A limited credential never has more places than it leaves free.
+func isFullFor[T interface{ GetAsker() uint64 }](asker uint64, table iter.Seq[T], places int) bool {
+	own, free := 0, places
+	for entry := range table {
+		if free--; asker != 0 && entry.GetAsker() == asker {
+			own++
+		}
+	}
+	return own >= free
+}
+
 // asked returns what a client may say of a new snapshot. A hold, or a schedule's
 // mark, which would make that schedule's own snapshots expire early, it may not.
 func asked(snapshot *pb.Snapshot) *pb.Snapshot {
@@ -69,6 +90,21 @@ func inside(state pebble.Reader, holder credential.Holder, dir uint64) bool {
 		if slices.Contains(holder.Subtrees, realm.Ino(dir)) {
 			return true
 		}
+	}
+	return false
+}
+
+// insideSince reports whether a directory has been in one of a holder's subtrees ever since a position.
+func insideSince(state pebble.Reader, holder credential.Holder, ino, position uint64) bool {
+	if len(holder.Subtrees) == 0 {
+		return true
+	}
+	for way := []*pb.TimelineDir_Move(nil); ino != 0; {
+		if slices.Contains(holder.Subtrees, realm.Ino(ino)) && arrivalBy(way, ino) <= position {
+			return true
+		}
+		dir := readDir(state, ino)
+		way, ino = append(way, dir.GetMoved()), dir.GetParent()
 	}
 	return false
 }
