@@ -20,8 +20,8 @@ The same kind of line now serves reads, proxies' fetches and lookups of an unkno
 **Test** `TestOneCredentialHasOnlySoManyVersionsInMemory` and `TestASmallWritePaysForTheVersionThatItMakesAStoreMove` in `internal/store/turns_test.go`, and `TestAStoreChecksAWritersPassBeforeItAsksAnybody`
 in `internal/lab/hostile`. They fail without the fix. `TestWritesThatAreFlattenedStayWithinTheBudget` is now a heavy test. In the original reproducer all 1,800 writes succeed, and the store's peak is 234 MiB.
 
-**Cost** A write that is flattened or repeated looks at the index twice, and counts as its whole object against the client's share of time. Beyond 32 at once it waits. This was not measured. No format has changed.
+**Cost** A write that is flattened or repeated looks at the index twice, and counts as its whole object against the client's share of time. Beyond 32 at once it waits. No format has changed.
 
 **Attack** A second reader found nothing, by reading. A heavy write or a read holds its turn only for the store's own disk, so turns cannot wait for each other between stores, and a credential that holds none is served in order.
 A repeat is still verified and compared, and a damaged copy is still written anew. A proxy that fails only sends its reader to the group.
-`TestFetchesFromASlowPeerHoldUpNoOtherCredential` and `TestOneCredentialAsksAboutOneUnknownShardAtATime` flood the lines that had no test. The cost for an honest writer of scattered patches was not measured.
+`TestFetchesFromASlowPeerHoldUpNoOtherCredential` and `TestOneCredentialAsksAboutOneUnknownShardAtATime` flood the lines that had no test. On real processes, beside another saver, an honest client scattered 70 bytes over each of 200 objects. It lost nothing, and took 2 to 4 s where it had taken 1 to 2 (three passes each, on a busy machine).
