@@ -24,6 +24,10 @@ import (
 // that it lacks (see witness.go), or once the timeline has no event that follows the shard's
 // last. From then, or from when it enters a new era, until the event that ends the recovery,
 // it answers only the timeline.
+//
+// A shard may be lost again before it hears that event, while the others have heard it and take
+// saves. Unless that relapse has cost it some of the recovery's work, it counts as having come
+// afterwards. The next recovery would otherwise do that work again, over those saves.
 
 // surveyStride is how many records one page of a survey looks at.
 const surveyStride = 4096
@@ -97,8 +101,8 @@ func (u *update) hasWholePart(job *pb.Restore, edits *pb.EditCounts) bool {
 		return count > 0 // Without any, the shard may have gone back to long before the clone.
 	}
 	// A rollback has no edits for what is right already, so the shard must still have the tree that it began with.
-	// One that is not lost has it, though during a recovery's repeat Intact still tells of the loss before.
-	return !u.totals.Lost || job.Undo.Sequence <= u.totals.GetIntact()
+	// During a recovery's repeat, Intact still tells of the loss before.
+	return !u.totals.Lost || job.Undo.Sequence <= max(u.totals.GetIntact(), u.totals.Relapse)
 }
 
 // trace takes a restore's new stage, before the shard's own record of it changes. One that
@@ -118,7 +122,9 @@ func (u *update) trace(job *pb.Restore, edits *pb.EditCounts) {
 		kv.Delete(u.state, key)
 	case over:
 		trace.Ended, trace.Whole = u.totals.Position, u.hasWholePart(job, edits)
-		kv.Put(u.state, key, trace)
+		if kv.Put(u.state, key, trace); !trace.Whole {
+			u.totals.Relapse = 0
+		}
 	default:
 		kv.Put(u.state, key, trace)
 	}
@@ -154,6 +160,9 @@ func (u *update) markLost() {
 	if u.totals.Intact == nil {
 		u.totals.Intact = new(u.totals.Position)
 	}
+	if u.totals.Mending && !u.totals.Lost {
+		u.totals.Relapse = u.totals.Position
+	}
 	u.totals.Lost = true
 	u.totals.StoppedRestore = u.totals.StoppedRestore || len(u.restores) > 0
 	u.publishEra()
@@ -169,7 +178,7 @@ func (u *update) enterEra(start *pb.EraStart) {
 	fresh := u.totals.Position == 0
 	u.totals.Position, u.totals.EventTime, u.Now = start.Era, 0, realm.Position(start.Era)
 	u.totals.Era, u.totals.Serial = start.Era, max(u.totals.Serial, start.Era)
-	u.totals.Lost, u.totals.Mending = false, true
+	u.totals.Lost, u.totals.Mending, u.totals.Relapse = false, true, 0
 	u.publishEra()
 	if fresh && u.id == realm.Root.Shard() {
 		u.makeRoot(start.Time)
@@ -200,7 +209,10 @@ func (u *update) enterEra(start *pb.EraStart) {
 // mend applies an event. A shard that is lost skips it, since it was planned for other
 // records, and the next recovery will plan again.
 func (u *update) mend(mend *pb.ShardMend, time int64) {
-	if realm.Shard(mend.Shard) != u.id || u.totals.Lost {
+	if realm.Shard(mend.Shard) != u.id {
+		return
+	} else if u.totals.Lost {
+		u.totals.Relapse = 0
 		return
 	}
 	for _, sequence := range mend.Deleted {
@@ -236,12 +248,12 @@ func (u *update) hasInodesOf(part *pb.Part) bool {
 		!slices.ContainsFunc(part.Links, func(edit *pb.Part_LinkEdit) bool { return lacks(edit.Ino) })
 }
 
-// recovered applies the event that ends a recovery. A shard that has been lost again
-// since it entered the era waits for the next. The traces of restores that have ended stay,
+// recovered applies the event that ends a recovery. A shard that has been lost again,
+// and has missed some of it, waits for the next. The traces of restores that have ended stay,
 // since another shard may yet go back to before them. That of a torn rollback gives way to
 // its repeat's: some shard will always lack it, so it would look torn to the next recovery.
 func (u *update) recovered(event *pb.Recovered) {
-	if u.totals.Lost {
+	if u.totals.Lost && u.totals.Relapse == 0 {
 		return
 	}
 	for _, number := range event.Tried {
@@ -250,7 +262,12 @@ func (u *update) recovered(event *pb.Recovered) {
 	if event.More {
 		return
 	}
-	u.totals.Mending, u.totals.Intact, u.totals.StoppedRestore = false, nil, false
+	if u.totals.Lost {
+		u.totals.Intact = new(u.totals.Relapse)
+	} else {
+		u.totals.Intact, u.totals.StoppedRestore = nil, false
+	}
+	u.totals.Mending, u.totals.Relapse = false, 0
 	for key, value := range kv.Under(u.state, u.keys.traces) {
 		if kv.Decode[pb.RestoreTrace](value).Ended == 0 {
 			kv.Delete(u.state, key)

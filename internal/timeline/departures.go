@@ -79,11 +79,26 @@ func departedHalfDone(trace *pb.RestoreTrace, job *pb.Restore, standings []*pb.S
 		return true
 	}
 	// All have lost this rollback. If they went back by different amounts, some may still have an earlier one.
+	// So may one that went back into the middle of that.
 	intact := map[uint64]bool{}
 	for i, shard := range standings {
 		if slices.Contains(trace.Shards, uint32(i+1)) {
+			if wentBackIntoARollback(shard) {
+				return true
+			}
 			intact[shard.GetIntact()] = true
 		}
 	}
 	return len(intact) > 1
+}
+
+// wentBackIntoARollback reports whether a shard may have some of its part of any rollback, and not all.
+// Nothing says which rollbacks a directory was in before the latest, so each one counts.
+func wentBackIntoARollback(shard *pb.ShardStanding) bool {
+	return slices.ContainsFunc(shard.Traces, func(trace *pb.RestoreTrace) bool {
+		if trace.Clone || len(trace.Job) == 0 || hasAllOf(shard, trace.Number) {
+			return false
+		}
+		return isIntactAt(shard, kv.Decode[pb.Restore](trace.Job).Undo.Sequence)
+	})
 }

@@ -419,6 +419,16 @@ func (l *leader) mendGroups(standings []*pb.ShardStanding) error {
 	if found, err := l.setHalfDoneAside(standings); found || err != nil {
 		return err // The next comparison has the copies of the tree follow the new names.
 	}
+	return l.finishRecovery()
+}
+
+// finishRecovery waits until every shard has applied its mends. One that failed without them
+// would be judged by the loss before, and the next recovery would undo what is saved from now on.
+func (l *leader) finishRecovery() error {
+	standings, err := l.standings(restorer{l}.Position())
+	if err != nil || slices.ContainsFunc(standings, (*pb.ShardStanding).GetLost) {
+		return err
+	}
 	recovery, err := l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_Finish{Finish: &pb.Empty{}}})
 	if err != nil {
 		return err

@@ -115,3 +115,35 @@ func TestARecoverySetsAsideWhatWasMovedOutOfAnEarlierHalfDoneRollback(t *testing
 		expectSetAside(ctx, c, must, "/final")
 	})
 }
+
+// The shot lies on one crew, which goes back into the middle of the first of two rollbacks. Only the second is traced.
+func TestARecoverySetsAsideWhatWasMovedOutOfARollbackThatItsOnlyCrewWentBackInto(t *testing.T) {
+	for name, midway := range map[string]bool{"into the first": true, "control: to before both": false} {
+		t.Run(name, func(t *testing.T) {
+			onThreeCrews(t, 2, func(ctx context.Context, c *Cluster, must func(error), render *client.Client) {
+				fs := render.FS()
+				must(errors.Join(fs.MkdirAll(ctx, "/show/shot", 0o755), frames(ctx, fs, "/show/shot/", 3)))
+				good, err1 := render.CreateSnapshot(ctx, client.Root, "good", client.SnapshotOptions{})
+				show, err2 := fs.Resolve(ctx, "/show")
+				shot, err3 := fs.Resolve(ctx, "/show/shot")
+				must(errors.Join(err1, err2, err3, fs.WriteFile(ctx, "/show/shot/0", []byte("bad")), fs.WriteFile(ctx, "/show/shot/1", []byte("bad"))))
+				rollBack := func() error {
+					_, err := render.Rollback(ctx, client.Place{Dir: show}, good, client.RestoreOptions{})
+					return err
+				}
+				crew := int(realm.Ino(shot.Ino).Shard()) % 3
+				old := c.backUp(crew)
+				if torn := backUpMidway(c, must, crew, rollBack); midway {
+					old = torn
+				}
+				must(errors.Join(rollBack(), fs.Rename(ctx, "/show/shot", "/final", 0), old.restore(ctx)))
+				if midway {
+					expectSetAside(ctx, c, must, "/final")
+					return
+				}
+				_, err := c.awaitRecovery(ctx)
+				must(errors.Join(err, holds(ctx, c.Connect("viewer").FS(), "/final/0", "bad")))
+			})
+		})
+	}
+}

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 // The second crew stops hearing of the timeline's events, at each step of a rollback in turn.
@@ -162,5 +162,113 @@ func TestARecoveryOnTheLatestDisksKeepsSavesThatFollowedARepeat(t *testing.T) {
 }
 
 func TestACrewThatMissedARecoverysEndDoesNotBringBackTheTornRollback(t *testing.T) {
-	known.RacyBug(t, "recovery-end-unheard-repeats-a-rollback", func(t *testing.T) { missTheRecoverysEnd(t, true, 1) })
+	for heard := range int32(3) {
+		t.Run(fmt.Sprint("heard=", heard), func(t *testing.T) { missTheRecoverysEnd(t, true, heard) })
+	}
+}
+
+// tearARollback returns a shot that has been rolled back, and disks of its take's crew from the middle of that.
+func tearARollback(ctx context.Context, c *Cluster, must func(error), render *client.Client) (shot *spreadShot, crew int, torn *backup) {
+	shot, err := newSpreadShot(ctx, render, "/shot")
+	must(err)
+	take, err := render.FS().Resolve(ctx, "/shot/take")
+	must(err)
+	crew = int(realm.Ino(take.Ino).Shard()) % 3
+	return shot, crew, backUpMidway(c, must, crew, func() error { return shot.rollBack(ctx, client.RestoreOptions{}) })
+}
+
+// backUpMidway copies a crew's disks while a rollback is switching, and some of their edits are still to come.
+func backUpMidway(c *Cluster, must func(error), crew int, rollBack func() error) *backup {
+	var edits atomic.Int32
+	c.Net.SetHook(func(call simnet.Call) simnet.Fate {
+		theirs := call.Request.Method == wire.Edits.ID && slices.Contains(Names(c.Metas[3*crew:][:3]), call.To)
+		return simnet.Fate{DropRequest: theirs && edits.Add(1) > 1} // The first makes the copies.
+	})
+	done := make(chan error, 1)
+	go func() { done <- rollBack() }()
+	time.Sleep(3 * time.Second)
+	torn := c.backUp(crew)
+	c.Net.SetHook(nil)
+	must(<-done)
+	return torn
+}
+
+// deafen lets a crew ask for the timeline's events only so many more times, once a call of some method has been made.
+func deafen(c *Cluster, crew []*Server, after uint16, heard int32) {
+	var begun atomic.Bool
+	var follows atomic.Int32
+	c.Net.SetHook(func(call simnet.Call) simnet.Fate {
+		begun.CompareAndSwap(false, call.Request.Method == after)
+		deaf := begun.Load() && call.Request.Method == wire.Follow.ID && slices.Contains(Names(crew), call.From)
+		return simnet.Fate{DropRequest: deaf && follows.Add(1) > heard}
+	})
+}
+
+// The crew's disks are copied at each step of the repeat in turn. It goes back to them after the recovery has ended.
+func TestACrewThatGoesBackIntoARepeatKeepsLaterSavesIfItHasAllOfIt(t *testing.T) {
+	for heard := range int32(3) {
+		t.Run(fmt.Sprint("heard=", heard), func(t *testing.T) {
+			onThreeCrews(t, 2, func(ctx context.Context, c *Cluster, must func(error), render *client.Client) {
+				shot, crew, torn := tearARollback(ctx, c, must, render)
+				deafen(c, torn.crew, wire.Edits.ID, heard)
+				must(torn.restore(ctx))
+				time.Sleep(10 * time.Second)
+				old := c.backUp(crew)
+				// Another shard hears of the repeat's end only once every edit is made.
+				other := realm.Ino(shot.dir.Ino).Shard()
+				standing, err := wire.Standing.Ask(ctx, c.Router, other, &pb.StandingRequest{Header: &pb.Header{Shard: uint32(other)}, TracesFrom: 2})
+				must(err)
+				hasAll := len(standing.Traces) == 1 && standing.Traces[0].Ended != 0
+				t.Log("has all:", hasAll)
+				c.Net.SetHook(nil)
+				_, err = c.awaitRecovery(ctx)
+				must(errors.Join(err, c.Connect("painter").FS().WriteFile(ctx, "/shot/later", []byte("later")), old.restore(ctx)))
+				_, err = c.awaitRecovery(ctx)
+				viewer := c.Connect("viewer").FS()
+				if must(errors.Join(err, shot.isGood(ctx, viewer))); hasAll {
+					must(holds(ctx, viewer, "/shot/later", "later"))
+				}
+			})
+		})
+	}
+}
+
+// The rollback cannot be repeated, so the shot is renamed. If the recovery ends though a crew has stopped
+// hearing of it, somebody gives the shot its name back. That crew then recovers on its latest disks.
+func TestACrewThatMissedARecoverysEndHasNothingSetAsideAgain(t *testing.T) {
+	for heard := range int32(6) {
+		t.Run(fmt.Sprint("heard=", heard), func(t *testing.T) {
+			onThreeCrews(t, 2, func(ctx context.Context, c *Cluster, must func(error), render *client.Client) {
+				shot, crew, torn := tearARollback(ctx, c, must, render)
+				must(render.FS().Rmdir(ctx, "/shot/.snap/"+shot.good.Name))
+				deafen(c, torn.crew, wire.Survey.ID, heard)
+				must(torn.restore(ctx))
+				time.Sleep(10 * time.Second)
+				limited, cancel := context.WithTimeout(ctx, 30*time.Second)
+				defer cancel()
+				renamed := false
+				if status, err := c.status(limited); err == nil && status.Recovery != nil && status.Recovery.Over {
+					// This takes effect, but its answer may wait for the deaf crew.
+					_ = c.Connect("painter").FS().Rename(limited, fmt.Sprint("/shot.half-done-", status.Recovery.Era), "/shot", 0)
+					looking, cancel := context.WithTimeout(ctx, 10*time.Second)
+					defer cancel()
+					_, err = c.Connect("editor").FS().Stat(looking, "/shot")
+					renamed = err == nil
+				}
+				t.Log("renamed:", renamed)
+
+				latest := c.backUp(crew)
+				for _, server := range latest.crew {
+					server.Stop()
+				}
+				c.Net.SetHook(nil)
+				must(latest.restore(ctx))
+				_, err := c.awaitRecovery(ctx)
+				must(err)
+				if _, err := c.Connect("viewer").FS().Stat(ctx, "/shot"); (err == nil) != renamed {
+					t.Errorf("the shot's name was given back: %v, and now it gives %v", renamed, err)
+				}
+			})
+		})
+	}
 }

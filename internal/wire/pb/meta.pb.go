@@ -2609,19 +2609,21 @@ type ShardTotals struct {
 	LateClones     uint64                 `protobuf:"varint,6,opt,name=late_clones,json=lateClones,proto3" json:"late_clones,omitempty"`
 	NeedlessClones uint64                 `protobuf:"varint,160,opt,name=needless_clones,json=needlessClones,proto3" json:"needless_clones,omitempty"`
 	ExpiredClones  uint64                 `protobuf:"varint,161,opt,name=expired_clones,json=expiredClones,proto3" json:"expired_clones,omitempty"`
-	Index          uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`                                           // In the Raft log, of the last command applied.
-	Voided         uint64                 `protobuf:"varint,40,opt,name=voided,proto3" json:"voided,omitempty"`                                        // It rises whenever a rollback voids a lease.
-	Seeded         *Seed_Mark             `protobuf:"bytes,20,opt,name=seeded,proto3" json:"seeded,omitempty"`                                         // While a new shard takes in its starting state.
-	Era            uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`                                             // See Recovery.
-	Forced         uint64                 `protobuf:"varint,141,opt,name=forced,proto3" json:"forced,omitempty"`                                       // The crew's Era.number, when a leader last looked.
-	EventTime      int64                  `protobuf:"varint,142,opt,name=event_time,json=eventTime,proto3" json:"event_time,omitempty"`                // Of the event at `position`, or 0.
-	Lost           bool                   `protobuf:"varint,143,opt,name=lost,proto3" json:"lost,omitempty"`                                           // As in ShardStanding.
-	Mending        bool                   `protobuf:"varint,144,opt,name=mending,proto3" json:"mending,omitempty"`                                     // It has entered the era, and the recovery is not over.
-	Intact         *uint64                `protobuf:"varint,145,opt,name=intact,proto3,oneof" json:"intact,omitempty"`                                 // As in ShardStanding.
-	LastRestore    uint64                 `protobuf:"varint,146,opt,name=last_restore,json=lastRestore,proto3" json:"last_restore,omitempty"`          // The highest number that it has heard of.
-	StoppedRestore bool                   `protobuf:"varint,147,opt,name=stopped_restore,json=stoppedRestore,proto3" json:"stopped_restore,omitempty"` // The recovery may have left half of a rollback or a clone here.
-	Reign          uint64                 `protobuf:"fixed64,148,opt,name=reign,proto3" json:"reign,omitempty"`                                        // As in LogPoint.
-	Joined         uint64                 `protobuf:"varint,290,opt,name=joined,proto3" json:"joined,omitempty"`                                       // The position of its starting state. It holds nothing of the snapshots up to that.
+	Index          uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`                            // In the Raft log, of the last command applied.
+	Voided         uint64                 `protobuf:"varint,40,opt,name=voided,proto3" json:"voided,omitempty"`                         // It rises whenever a rollback voids a lease.
+	Seeded         *Seed_Mark             `protobuf:"bytes,20,opt,name=seeded,proto3" json:"seeded,omitempty"`                          // While a new shard takes in its starting state.
+	Era            uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`                              // See Recovery.
+	Forced         uint64                 `protobuf:"varint,141,opt,name=forced,proto3" json:"forced,omitempty"`                        // The crew's Era.number, when a leader last looked.
+	EventTime      int64                  `protobuf:"varint,142,opt,name=event_time,json=eventTime,proto3" json:"event_time,omitempty"` // Of the event at `position`, or 0.
+	Lost           bool                   `protobuf:"varint,143,opt,name=lost,proto3" json:"lost,omitempty"`                            // As in ShardStanding.
+	Mending        bool                   `protobuf:"varint,144,opt,name=mending,proto3" json:"mending,omitempty"`                      // It has entered the era, and the recovery is not over.
+	Intact         *uint64                `protobuf:"varint,145,opt,name=intact,proto3,oneof" json:"intact,omitempty"`                  // As in ShardStanding.
+	// The position at which it was lost again while being mended. It is 0 once the shard has missed some of that recovery.
+	Relapse        uint64 `protobuf:"varint,470,opt,name=relapse,proto3" json:"relapse,omitempty"`
+	LastRestore    uint64 `protobuf:"varint,146,opt,name=last_restore,json=lastRestore,proto3" json:"last_restore,omitempty"`          // The highest number that it has heard of.
+	StoppedRestore bool   `protobuf:"varint,147,opt,name=stopped_restore,json=stoppedRestore,proto3" json:"stopped_restore,omitempty"` // The recovery may have left half of a rollback or a clone here.
+	Reign          uint64 `protobuf:"fixed64,148,opt,name=reign,proto3" json:"reign,omitempty"`                                        // As in LogPoint.
+	Joined         uint64 `protobuf:"varint,290,opt,name=joined,proto3" json:"joined,omitempty"`                                       // The position of its starting state. It holds nothing of the snapshots up to that.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2771,6 +2773,13 @@ func (x *ShardTotals) GetMending() bool {
 func (x *ShardTotals) GetIntact() uint64 {
 	if x != nil && x.Intact != nil {
 		return *x.Intact
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetRelapse() uint64 {
+	if x != nil {
+		return x.Relapse
 	}
 	return 0
 }
@@ -5235,7 +5244,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04Void\x12\x18\n" +
 	"\arestore\x18\x01 \x01(\x04R\arestore\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\x04R\x05filesB\x06\n" +
-	"\x04what\"\x8a\x05\n" +
+	"\x04what\"\xa5\x05\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
@@ -5255,7 +5264,8 @@ const file_meta_proto_rawDesc = "" +
 	"event_time\x18\x8e\x01 \x01(\x03R\teventTime\x12\x13\n" +
 	"\x04lost\x18\x8f\x01 \x01(\bR\x04lost\x12\x19\n" +
 	"\amending\x18\x90\x01 \x01(\bR\amending\x12\x1c\n" +
-	"\x06intact\x18\x91\x01 \x01(\x04H\x00R\x06intact\x88\x01\x01\x12\"\n" +
+	"\x06intact\x18\x91\x01 \x01(\x04H\x00R\x06intact\x88\x01\x01\x12\x19\n" +
+	"\arelapse\x18\xd6\x03 \x01(\x04R\arelapse\x12\"\n" +
 	"\flast_restore\x18\x92\x01 \x01(\x04R\vlastRestore\x12(\n" +
 	"\x0fstopped_restore\x18\x93\x01 \x01(\bR\x0estoppedRestore\x12\x15\n" +
 	"\x05reign\x18\x94\x01 \x01(\x06R\x05reign\x12\x17\n" +
