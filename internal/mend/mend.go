@@ -11,12 +11,13 @@
 //
 // The timeline's leader runs it while nothing else changes the shards. It keeps nothing:
 // after a crash the next leader looks at the groups again, and mends what is left. It
-// holds every directory in memory, and every link between two shards.
+// holds in memory only the part of the tree about which the groups disagree (see doubts.go).
 package mend
 
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/realmfs/realmfs/internal/realm"
@@ -31,7 +32,8 @@ const batch = 128
 type Timeline struct {
 	Era       uint64
 	Position  uint64
-	Dirs      map[uint64]*pb.TimelineDir
+	Dirs      iter.Seq2[uint64, *pb.TimelineDir]
+	Dir       func(ino uint64) *pb.TimelineDir // It returns nil for one that the timeline lacks.
 	Snapshots []*pb.Snapshot
 	Dismissed []uint64 // As in pb.EraStart.
 }
@@ -48,30 +50,30 @@ type Job struct {
 
 // Run returns once all changes are committed in the timeline.
 func (j *Job) Run(ctx context.Context) error {
-	found, held := newNamespace(), make([]map[uint64]*pb.Snapshot, len(j.Standings))
-	for shard := range j.shards {
-		held[shard-1] = map[uint64]*pb.Snapshot{}
-		for _, kind := range []pb.SurveyRequest_Kind{pb.SurveyRequest_ENTRIES, pb.SurveyRequest_INODES, pb.SurveyRequest_SNAPSHOTS} {
-			err := j.survey(ctx, shard, kind, func(page *pb.SurveyReply) {
-				found.add(page)
-				for _, snapshot := range page.Snapshots {
-					held[shard-1][snapshot.Sequence] = snapshot
-				}
-			})
-			if err != nil {
-				return err
-			}
-		}
+	doubts, err := j.findDoubts(ctx)
+	if err != nil {
+		return err
 	}
+	return j.mend(ctx, doubts)
+}
+
+func (j *Job) mend(ctx context.Context, doubts *tally) error {
+	found, err := j.gather(ctx, doubts)
+	if err != nil {
+		return err
+	}
+	j.addAncestors(found, doubts)
 	plan := found.plan(j.Timeline.Era)
-	if err := j.mendSnapshots(ctx, plan, held); err != nil {
+	stays := func(dir uint64) bool { return plan.placed[dir] || !doubts.inDoubt(dir) && j.Timeline.Dir(dir) != nil }
+	if err := j.mendSnapshots(ctx, stays); err != nil {
 		return err
 	}
-	if err := j.mendTimeline(ctx, plan); err != nil {
+	concerned := func(dir uint64) bool { return plan.placed[dir] || doubts.inDoubt(dir) }
+	if err := j.mendTimeline(ctx, plan, concerned); err != nil {
 		return err
 	}
 	for shard := range j.shards {
-		if err := j.mendTree(ctx, shard, plan); err != nil {
+		if err := j.mendTree(ctx, shard, plan, concerned); err != nil {
 			return err
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"testing/synctest"
 
 	"github.com/realmfs/realmfs/internal/kv"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -19,49 +18,74 @@ import (
 
 // The shard is sound, and makes up each page when it is asked, so only the job's memory grows.
 func TestARecoverysMemoryDoesNotGrowWithTheTree(t *testing.T) {
-	known.Bug(t, "recovery-holds-every-directory", func(t *testing.T) {
-		const few, many, room = 10_000, 50_000, 2 << 20
-		small, large := heldByAJob(t, few), heldByAJob(t, many)
-		if large-small > room {
-			t.Errorf("a recovery held %d bytes for %d directories, and %d for %d: %d more for each", small, few, large, many, (large-small)/(many-few))
-		}
-	})
+	const few, many, room = 10_000, 50_000, 2 << 20
+	small, large := heldByAJob(t, few), heldByAJob(t, many)
+	if large-small > room {
+		t.Errorf("a recovery held %d bytes for %d directories, and %d for %d: %d more for each", small, few, large, many, (large-small)/(many-few))
+	}
 }
 
 // heldByAJob returns the most memory that was in use as a listing of the shard ended.
 func heldByAJob(t *testing.T, dirs uint64) (most int) {
 	synctest.Test(t, func(t *testing.T) {
-		network := simnet.New(1)
-		defer network.Close()
-		before, shard := liveBytes(), wire.NewNode(network.Node("meta"))
-		wire.Survey.Handle(shard, func(_ context.Context, request *pb.SurveyRequest) (*pb.SurveyReply, error) {
+		before := liveBytes()
+		router := serveSurveys(t, 1, func(request *pb.SurveyRequest) *pb.SurveyReply {
 			page := soundPage(request, dirs)
 			if len(page.Resume) == 0 {
 				most = max(most, liveBytes()-before)
 			}
-			return page, nil
+			return page
 		})
-		stop, err := shard.Listen("meta")
-		if err != nil {
-			t.Skip(err)
-		}
-		defer stop()
-		cluster, _ := roster.Found([]string{"meta"}, 1, 0)
 		job := &Job{
-			Router:    wire.NewRouter(wire.NewNode(network.Node("leader")), []string{"meta"}, cluster),
-			Timeline:  Timeline{Era: dirs + 10, Dirs: map[uint64]*pb.TimelineDir{}},
+			Router:    router,
+			Timeline:  soundTimeline(dirs),
 			Standings: []*pb.ShardStanding{{}},
 			Commit:    func(_ context.Context, batch *pb.Mend) error { return fmt.Errorf("a sound tree is changed: %v", batch) },
 		}
-		for i := range dirs {
-			link := soundLink(i)
-			job.Timeline.Dirs[link.Dir] = &pb.TimelineDir{Parent: link.Parent, Name: link.Name, Shards: []uint32{1}}
-		}
 		if err := job.Run(t.Context()); err != nil {
-			t.Skip(err) // A failure would pass for the bug.
+			t.Fatal(err)
 		}
 	})
 	return most
+}
+
+// serveSurveys returns the way to some shards that answer nothing else.
+func serveSurveys(t *testing.T, shards int, survey func(*pb.SurveyRequest) *pb.SurveyReply) *wire.Router {
+	network := simnet.New(1)
+	t.Cleanup(network.Close)
+	meta := wire.NewNode(network.Node("meta"))
+	wire.Survey.Handle(meta, func(_ context.Context, request *pb.SurveyRequest) (*pb.SurveyReply, error) {
+		return survey(request), nil
+	})
+	stop, err := meta.Listen("meta")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(stop)
+	cluster, _ := roster.Found([]string{"meta"}, shards, 0)
+	return wire.NewRouter(wire.NewNode(network.Node("leader")), []string{"meta"}, cluster)
+}
+
+func soundTimeline(dirs uint64) Timeline {
+	record := func(i uint64) *pb.TimelineDir {
+		link := soundLink(i)
+		return &pb.TimelineDir{Parent: link.Parent, Name: link.Name, Shards: []uint32{1}}
+	}
+	return Timeline{
+		Era: dirs + 10,
+		Dirs: func(yield func(uint64, *pb.TimelineDir) bool) {
+			for i := uint64(0); i < dirs && yield(soundLink(i).Dir, record(i)); {
+				i++
+			}
+		},
+		Dir: func(ino uint64) *pb.TimelineDir {
+			if ino == root {
+				return &pb.TimelineDir{Shards: []uint32{1}}
+			}
+			first, second := soundLink(0).Dir, soundLink(1).Dir
+			return record((ino - first) / (second - first))
+		},
+	}
 }
 
 // soundLink returns the place of one directory in a tree that has ten in each.

@@ -17,7 +17,7 @@ const FoundPrefix = "lost+found."
 
 const root = uint64(realm.Root)
 
-// namespace is what the shards' surveys list.
+// namespace is the part of the shards' surveys that is in doubt, with the directories above it.
 type namespace struct {
 	entries map[uint64][]*pb.Entry // By directory.
 	inodes  map[uint64]*pb.Inode   // A parent of 0 stands for a link that is known to be sound.
@@ -27,19 +27,15 @@ func newNamespace() *namespace {
 	return &namespace{entries: map[uint64][]*pb.Entry{}, inodes: map[uint64]*pb.Inode{}}
 }
 
-func (n *namespace) add(page *pb.SurveyReply) {
-	for _, named := range page.Entries {
-		n.entries[named.Dir] = append(n.entries[named.Dir], named.Entry)
-	}
-	for _, inode := range page.Inodes {
-		n.inodes[inode.Ino] = inode
-	}
-}
-
 // reach says that a directory has a name for a file of some shard.
 type reach struct {
 	dir   uint64
 	shard realm.Shard
+}
+
+// isNews reports whether the timeline's record of the directory, which may be nil, lacks that shard.
+func isNews(r reach, dir *pb.TimelineDir) bool {
+	return realm.Ino(r.dir).Shard() != r.shard && !slices.Contains(dir.GetShards(), uint32(r.shard))
 }
 
 // plan is the namespace as it will be, and the edits that make it so. Any prefix of the
@@ -47,15 +43,13 @@ type reach struct {
 type plan struct {
 	*namespace
 	era     uint64
-	tree    []*pb.Decision_Move // Every directory but the root, each after its parent.
+	tree    []*pb.Decision_Move // Each of its directories but the root, each after its parent.
 	reaches []reach
 	edits   []*pb.Mend
 
 	placed  map[uint64]bool     // The root, and the directories in the tree.
 	matched map[uint64][]uint64 // By file, the parents for which a name has been found.
 }
-
-func (p *plan) hasDir(dir uint64) bool { return p.placed[dir] }
 
 func (n *namespace) plan(era uint64) *plan {
 	p := &plan{namespace: n, era: era, placed: map[uint64]bool{root: true}, matched: map[uint64][]uint64{}}
@@ -158,11 +152,15 @@ func (p *plan) mendLinks(file *pb.Inode) {
 	}
 }
 
+// foundIno is that of the era's first position, which no event has, so a second try finds the directory again.
+func foundIno(era uint64) uint64 {
+	return uint64(realm.DirIno(realm.Root.Shard(), realm.Position(era)))
+}
+
 // foundDir returns the directory for nameless inodes, and makes it if need be. Only root may
-// enter it, since their lost ancestors may have been all that kept others out. Its number is
-// that of the era's first position, which no event has, so a second try finds it again.
+// enter it, since their lost ancestors may have been all that kept others out.
 func (p *plan) foundDir() uint64 {
-	ino := uint64(realm.DirIno(realm.Root.Shard(), realm.Position(p.era)))
+	ino := foundIno(p.era)
 	if p.placed[ino] {
 		return ino
 	}

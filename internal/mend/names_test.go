@@ -47,15 +47,13 @@ func TestWhatBecomesOfNamesThatDisagree(t *testing.T) {
 			nil, map[uint64][]uint64{file: nil}, []string{"file leaves nothing for nothing"},
 		},
 	} {
-		page := &pb.SurveyReply{}
+		found := newNamespace()
 		for i, l := range test.names {
-			page.Entries = append(page.Entries, &pb.Part_EntryEdit{Dir: l.dir, Entry: &pb.Entry{Name: fmt.Append(nil, i), Ino: l.ino}})
+			found.entries[l.dir] = append(found.entries[l.dir], &pb.Entry{Name: fmt.Append(nil, i), Ino: l.ino})
 		}
 		for ino, parents := range test.parents {
-			page.Inodes = append(page.Inodes, &pb.Inode{Ino: ino, Parents: parents})
+			found.inodes[ino] = &pb.Inode{Ino: ino, Parents: parents}
 		}
-		found := newNamespace()
-		found.add(page)
 		var got []string
 		for _, batch := range found.plan(era).edits {
 			for _, part := range batch.Shard.Parts {

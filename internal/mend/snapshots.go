@@ -13,10 +13,14 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// mendSnapshots gives all groups the same snapshots. `held` has each shard's, by sequence.
-func (j *Job) mendSnapshots(ctx context.Context, plan *plan, held []map[uint64]*pb.Snapshot) error {
-	kept, remains, deleted := j.sortSnapshots(plan, held)
-	err := commitAll(ctx, j, deleted, func(some []*pb.Snapshot) *pb.Mend { return &pb.Mend{Deleted: some} })
+// mendSnapshots gives all groups the same snapshots. It is told which directories stay.
+func (j *Job) mendSnapshots(ctx context.Context, stays func(dir uint64) bool) error {
+	held, err := j.heldSnapshots(ctx)
+	if err != nil {
+		return err
+	}
+	kept, remains, deleted := j.sortSnapshots(stays, held)
+	err = commitAll(ctx, j, deleted, func(some []*pb.Snapshot) *pb.Mend { return &pb.Mend{Deleted: some} })
 	if err != nil {
 		return err
 	}
@@ -52,22 +56,39 @@ func (j *Job) mendSnapshots(ctx context.Context, plan *plan, held []map[uint64]*
 	return nil
 }
 
+// heldSnapshots returns each shard's, by sequence.
+func (j *Job) heldSnapshots(ctx context.Context) (held []map[uint64]*pb.Snapshot, _ error) {
+	for shard := range j.shards {
+		theirs := map[uint64]*pb.Snapshot{}
+		err := j.survey(ctx, shard, pb.SurveyRequest_SNAPSHOTS, func(page *pb.SurveyReply) {
+			for _, snapshot := range page.Snapshots {
+				theirs[snapshot.Sequence] = snapshot
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+		held = append(held, theirs)
+	}
+	return held, nil
+}
+
 // sortSnapshots decides what becomes of each snapshot. A rescue may have the only copy of saves
 // that were live until an earlier recovery, which may have been begun by mistake. So whatever is
 // left of one stays. It no longer shows what it did, and therefore gets a new name. Only if
 // some group knows that it was deleted on purpose does it go like any other.
-func (j *Job) sortSnapshots(plan *plan, held []map[uint64]*pb.Snapshot) (kept, remains, deleted []*pb.Snapshot) {
+func (j *Job) sortSnapshots(stays func(dir uint64) bool, held []map[uint64]*pb.Snapshot) (kept, remains, deleted []*pb.Snapshot) {
 	rescues := map[uint64]*pb.Snapshot{}
 	for _, snapshots := range held {
 		for sequence, snapshot := range snapshots {
-			if snapshot.Rescue && plan.hasDir(snapshot.Dir) && !slices.Contains(j.Timeline.Dismissed, sequence) {
+			if snapshot.Rescue && stays(snapshot.Dir) && !slices.Contains(j.Timeline.Dismissed, sequence) {
 				rescues[sequence] = snapshot
 			}
 		}
 	}
 	for _, snapshot := range j.Timeline.Snapshots {
 		switch {
-		case plan.hasDir(snapshot.Dir) && j.isWhole(snapshot, held):
+		case stays(snapshot.Dir) && j.isWhole(snapshot, held):
 			kept = append(kept, snapshot)
 			delete(rescues, snapshot.Sequence)
 		case rescues[snapshot.Sequence] == nil:

@@ -10,7 +10,7 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// differences returns the moves that turn one group's copy of the tree into the planned
+// differences returns the moves that turn the part concerned of one group's tree into the planned
 // one, and uses up the copy. Parents come before their children, so that no state in
 // between has a loop.
 func (p *plan) differences(tree map[uint64]*pb.Decision_Move) (moves []*pb.Decision_Move) {
@@ -26,10 +26,12 @@ func (p *plan) differences(tree map[uint64]*pb.Decision_Move) (moves []*pb.Decis
 	return moves
 }
 
-func (j *Job) mendTimeline(ctx context.Context, plan *plan) error {
+func (j *Job) mendTimeline(ctx context.Context, plan *plan, concerned func(dir uint64) bool) error {
 	tree := map[uint64]*pb.Decision_Move{}
 	for ino, dir := range j.Timeline.Dirs {
-		tree[ino] = &pb.Decision_Move{Dir: ino, Parent: dir.Parent, Name: dir.Name}
+		if concerned(ino) {
+			tree[ino] = &pb.Decision_Move{Dir: ino, Parent: dir.Parent, Name: dir.Name}
+		}
 	}
 	delete(tree, uint64(realm.Root))
 	var edits []*pb.TreeEdit
@@ -41,18 +43,20 @@ func (j *Job) mendTimeline(ctx context.Context, plan *plan) error {
 		edits = append(edits, edit)
 	}
 	for _, r := range plan.reaches {
-		if realm.Ino(r.dir).Shard() != r.shard && !slices.Contains(j.Timeline.Dirs[r.dir].GetShards(), uint32(r.shard)) {
+		if isNews(r, j.Timeline.Dir(r.dir)) {
 			edits = append(edits, &pb.TreeEdit{Kind: pb.TreeEdit_REACH, Dir: r.dir, Shard: uint32(r.shard)})
 		}
 	}
 	return commitAll(ctx, j, edits, func(some []*pb.TreeEdit) *pb.Mend { return &pb.Mend{Tree: some} })
 }
 
-func (j *Job) mendTree(ctx context.Context, shard realm.Shard, plan *plan) error {
+func (j *Job) mendTree(ctx context.Context, shard realm.Shard, plan *plan, concerned func(dir uint64) bool) error {
 	tree := map[uint64]*pb.Decision_Move{}
 	err := j.survey(ctx, shard, pb.SurveyRequest_TREE, func(page *pb.SurveyReply) {
 		for _, link := range page.Tree {
-			tree[link.Dir] = link
+			if concerned(link.Dir) {
+				tree[link.Dir] = link
+			}
 		}
 	})
 	if err != nil {

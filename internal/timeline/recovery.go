@@ -37,6 +37,9 @@ import (
 // The stage is in the replicated state, so a new leader carries on. Whatever else puts
 // a group back in time needs only to commit the first step before the group serves.
 
+// dirsInPage is how many directories a recovery reads from the timeline at once.
+const dirsInPage = 1024
+
 var errRecovering = wire.Unavailable("the cluster is recovering from a loss of metadata; 'realmfs status' says how that goes")
 
 // servedInRecovery lists what the shards, the meta nodes and an operator need meanwhile.
@@ -398,10 +401,7 @@ func (l *leader) mendGroups(standings []*pb.ShardStanding) error {
 	l.recoveryAwaits.Store(new("the comparison of the shards' directories"))
 	job := &mend.Job{Router: l.router, Standings: standings, Commit: l.commitMend}
 	l.group.View(func(state pebble.Reader) {
-		job.Timeline = mend.Timeline{Era: l.machine.era(), Position: l.machine.totals.Position, Dirs: map[uint64]*pb.TimelineDir{}}
-		for key, value := range kv.Under(state, dirKeys) {
-			job.Timeline.Dirs[key.LastUint()] = kv.Decode[pb.TimelineDir](value)
-		}
+		job.Timeline = mend.Timeline{Era: l.machine.era(), Position: l.machine.totals.Position, Dirs: l.allDirs, Dir: l.dir}
 		for _, value := range kv.Under(state, snapshotKeys) {
 			job.Timeline.Snapshots = append(job.Timeline.Snapshots, kv.Decode[pb.Snapshot](value))
 		}
@@ -439,6 +439,32 @@ func (l *leader) finishRecovery() error {
 	defer l.mu.Unlock()
 	clear(l.health) // No store could report meanwhile.
 	return nil
+}
+
+func (l *leader) dir(ino uint64) (dir *pb.TimelineDir) {
+	l.group.View(func(state pebble.Reader) { dir = readDir(state, ino) })
+	return dir
+}
+
+// allDirs reads a page at a time, so that a large tree does not hold up the group.
+func (l *leader) allDirs(yield func(uint64, *pb.TimelineDir) bool) {
+	for next, more := uint64(0), true; more; {
+		page := map[uint64]*pb.TimelineDir{}
+		l.group.View(func(state pebble.Reader) {
+			more = false
+			for key, value := range kv.Range(state, dirKeys.Uint(next), dirKeys.End()) {
+				if next, more = key.LastUint(), len(page) == dirsInPage; more {
+					break
+				}
+				page[next] = kv.Decode[pb.TimelineDir](value)
+			}
+		})
+		for ino, dir := range page {
+			if !yield(ino, dir) {
+				return
+			}
+		}
+	}
 }
 
 func (l *leader) commitMend(ctx context.Context, batch *pb.Mend) error {
