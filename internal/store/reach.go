@@ -17,7 +17,8 @@ import (
 // A store that can call out but cannot be called would fetch its groups' data, and serve it to nobody.
 // So it has the timeline's crew call it back. While most of them cannot, it does not join, or stops
 // reporting and counts as dead. The word of one meta is not enough: the fault may be that one's, or
-// it may share the store's machine.
+// it may share the store's machine. Clients may still be able to call it, though. So a store that has
+// been a member at that address takes part all the same, for as long as no write could go on without it.
 
 const (
 	callBackEvery = 10 * time.Second
@@ -64,10 +65,15 @@ func (s *store) checkReachable(ctx context.Context, address string, nonce uint64
 	return nil
 }
 
-func (s *store) awaitReachable(ctx context.Context, address string) error {
+// stayOut returns once this store can be called, or is needed. Its id is 0 if it has never joined.
+func (s *store) stayOut(ctx context.Context, id uint32, address string) error {
 	for tries := 0; ; tries++ {
 		err := s.checkReachable(ctx, address, s.nonce)
 		if err == nil {
+			return ctx.Err()
+		}
+		if s.isNeeded(ctx, id, address) {
+			s.log.Warn("taking part in the cluster, since no write could go on without this store", "fault", err)
 			return ctx.Err()
 		}
 		if tries%30 == 0 {
@@ -79,15 +85,37 @@ func (s *store) awaitReachable(ctx context.Context, address string) error {
 	}
 }
 
-// othersAreReachable reports whether writes could go on without this store. If not, its silence
-// gains nothing, and would stop them though the fault may be only on the way from the metas.
-func (s *store) othersAreReachable(ctx context.Context) bool {
-	found := 0
-	for _, other := range s.ledger.currentMap().Stores {
-		if other.Id != s.id && !other.Down && s.checkReachable(ctx, other.Address, anyStore) == nil {
-			if found++; found == placement.Quorum {
-				return true
+// isNeeded asks for the map, since a store that does not report hears of no change.
+func (s *store) isNeeded(ctx context.Context, id uint32, address string) bool {
+	if id == 0 {
+		return false
+	}
+	call, cancel := context.WithTimeout(ctx, 2*wire.LongPoll)
+	defer cancel()
+	status, err := wire.TimelineStatus.Ask(call, s.router, realm.Timeline, &pb.Empty{})
+	if err != nil {
+		return false
+	}
+	cluster := (&placement.Map{}).With(status.Map)
+	return cluster.Store(id).GetAddress() == address && !s.writesGoOnWithout(ctx, cluster, id)
+}
+
+// writesGoOnWithout reports whether some group has a quorum of other members that are up and can be called.
+func (s *store) writesGoOnWithout(ctx context.Context, cluster *placement.Map, id uint32) bool {
+	serving := map[uint32]bool{id: false}
+	for _, group := range cluster.Groups {
+		found := 0
+		for _, member := range group.Members {
+			if _, known := serving[member]; !known {
+				other := cluster.Store(member)
+				serving[member] = !other.Down && s.checkReachable(ctx, other.Address, anyStore) == nil
 			}
+			if serving[member] {
+				found++
+			}
+		}
+		if found >= placement.Quorum {
+			return true
 		}
 	}
 	return false
@@ -97,10 +125,13 @@ func (s *store) reachLoop(ctx context.Context, address string) {
 	for failures, pause := 0, callBackEvery; wire.Sleep(ctx, pause) == nil; {
 		if s.checkReachable(ctx, address, s.nonce) == nil {
 			failures, pause = 0, callBackEvery
-		} else if failures, pause = failures+1, wire.HeartbeatEvery; failures >= unreachableAfter && s.othersAreReachable(ctx) {
+			continue
+		}
+		failures, pause = failures+1, wire.HeartbeatEvery
+		if failures >= unreachableAfter && s.writesGoOnWithout(ctx, s.ledger.currentMap(), s.id) {
 			s.unreachable.Store(true)
-			if s.awaitReachable(ctx, address) == nil {
-				s.log.Info("this store can be called again")
+			if s.stayOut(ctx, s.id, address) == nil {
+				s.log.Info("reporting again")
 			}
 			s.unreachable.Store(false)
 			failures = 0

@@ -202,7 +202,7 @@ func discover(ctx context.Context, node *wire.Node, config Config, own stamp) (*
 }
 
 func (s *store) join(ctx context.Context, config Config, dir *directory) error {
-	if err := s.awaitReachable(ctx, config.Advertise); err != nil {
+	if err := s.stayOut(ctx, dir.stamp.Store, config.Advertise); err != nil {
 		return err
 	}
 	s.restores = dir.readNumber(restoresFile)

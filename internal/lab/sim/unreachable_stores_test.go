@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/store"
@@ -119,21 +118,38 @@ func TestWritesGoOnWhileTheMetasCanCallTooFewStores(t *testing.T) {
 
 func TestASilentStoreSpeaksAgainOnceItIsNeeded(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "stores-all-fall-silent", func(t *testing.T) {
-		inDepot(t, Options{Stores: 3}, func(d *depot) {
-			fs := d.Connect("render").FS()
-			d.setUp(d.awaitHealth(time.Minute))
-			d.Net.SetHook(func(call simnet.Call) simnet.Fate {
-				return simnet.Fate{DropRequest: slices.Contains(Names(d.Metas), call.From) && call.To == "store0"}
+	for name, restart := range map[string]bool{"while it runs": false, "after a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			inDepot(t, Options{Stores: 3}, func(d *depot) {
+				fs := d.Connect("render").FS()
+				d.setUp(d.awaitHealth(time.Minute))
+				d.Net.SetHook(func(call simnet.Call) simnet.Fate {
+					return simnet.Fate{DropRequest: slices.Contains(Names(d.Metas), call.From) && call.To == "store0"}
+				})
+				defer d.Net.SetHook(nil)
+				isSilent := func() bool {
+					return slices.ContainsFunc(d.clusterMap().Stores, func(s *pb.Store) bool { return s.Address == "store0:7200" && s.Down })
+				}
+				if time.Sleep(2 * time.Minute); restart {
+					d.Stores[0].Kill()
+					d.Stores[0].Start()
+					time.Sleep(time.Minute)
+				}
+				if !isSilent() {
+					t.Error("it speaks though it is not needed yet")
+				}
+				d.Stores[1].Kill()
+				ctx, cancel := context.WithTimeout(d.ctx, 2*time.Minute)
+				defer cancel()
+				if err := fs.WriteFile(ctx, "/frame", randomBytes(1, 1000)); err != nil {
+					t.Errorf("a write gives %v, with these stores: %v", err, d.clusterMap().Stores)
+				}
+				d.Stores[1].Start()
+				if time.Sleep(2 * time.Minute); !isSilent() {
+					t.Error("it speaks though it is no longer needed")
+				}
+				d.setUp(holds(d.ctx, d.Connect("viewer").FS(), "/frame", string(randomBytes(1, 1000))))
 			})
-			defer d.Net.SetHook(nil)
-			time.Sleep(2 * time.Minute)
-			d.Stores[1].Kill()
-			ctx, cancel := context.WithTimeout(d.ctx, 2*time.Minute)
-			defer cancel()
-			if err := fs.WriteFile(ctx, "/frame", randomBytes(1, 1000)); err != nil {
-				t.Errorf("a write gives %v, with these stores: %v", err, d.clusterMap().Stores)
-			}
 		})
-	})
+	}
 }
