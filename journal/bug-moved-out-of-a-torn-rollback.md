@@ -18,4 +18,4 @@ A recovery renames it `NAME.half-done-ERA` if its shards have some of the restor
 
 **Attack** A second reader broke it in three ways, which are fixed: [a second loss missed the directory](bug-second-loss-misses-what-was-moved-out.md), or [renamed one that was whole](bug-second-loss-takes-a-whole-rollback-for-torn.md),
 and [the traces grew without bound](bug-departures-fill-the-shards.md). By reading, the added event shifts nothing: it comes before the decision takes any position, and every shard fetches every event. A directory that the decision makes is skipped.
-An exchange has a test now. `TestRestores`, `TestModel` and `TestGrowth` passed on 300 new seeds each. Not tried: a single shard that goes back into the middle of an earlier rollback than the traced one.
+An exchange has a test now. `TestRestores`, `TestModel` and `TestGrowth` passed on 300 new seeds each. A third reader broke it with [a single shard that goes back into the middle of an earlier rollback](bug-moved-out-of-an-earlier-torn-rollback.md), which is fixed.

@@ -28,3 +28,8 @@ Have the services require their volumes, as with systemd's `RequiresMountsFor=`.
 
 **Attack** A second reader added the stores' objections. Sessions that are open when an objection comes go on. A third found that [one stray store could outnumber a cluster](bug-stray-store-stops-new-mounts.md).
 By the code, only who may act as a server can object, and that one can already send Raft's messages. The reproducer still says "right".
+
+**Verdict** Another reader agrees that no rule for the nodes can close the rest: each process that runs has the disk, the arguments and the messages of a first start. A wait before the first mount would only narrow it.
+But one fix is left, and it could lose no data: metas found a cluster only when an operator tells them to, once, and `up` does so only when it makes its directory. It has not been tried.
+Its price is that `realmfs meta` and the packaged service no longer form a cluster by being started, as docs/operations.md has them do, so every script that sets one up must change.
+A note of the cluster's id outside the data volume would need no such step, but covers no more than `RequiresMountsFor=` does, which the packaged services have.

@@ -33,3 +33,7 @@ as well, and every change would need it to be up. It was not built. Syncing `STO
 (`TestAStoreWithoutAnyStampIsNoWitness` in `internal/store/lastcopy_test.go`, which failed first). None began when metas were paused in turn under restarting stores
 (`TestChangesOfLeaderBeginNoRecovery`), nor in seeds of `TestGrowth`, which add shards and remove metas. Stores whose disks were too full to
 save `STORE.seen` still had the older points, which were enough.
+
+**Verdict** Another reader finds the argument above sound, and no safe fix left. Only the crew and the client ever knew of the confirmation, and both have forgotten it, so no design can notice the loss without a further durable witness of every commit.
+One more idea was weighed: after each start of a whole crew, stores keep all that is staged and not committed until an operator lets it go. The saves would still be missing without a word, and only their bytes would be kept.
+Every ordinary power cut would then hold space until somebody acts, and that somebody could not tell the two cases apart either.

@@ -37,3 +37,11 @@ silent for any time. No point from a client could halt a shard without its seal.
 
 A third reader read that attempt for ways to a false recovery, and found none. A point names the store that was told of it, so a new id or a copied disk changes nothing.
 A repeated `Join` is a command of its own, and its point is told like any other. A leader that proposes its reign again draws a new number, before it serves anybody.
+
+**Verdict** A fourth reader finds no safe fix left that closes the case, though none is proved impossible. The restored crew has the same reign, memory and random state, so only the commands themselves tell the two histories apart.
+
+- A digest for every command would close it, at 8 bytes or more each, for good, in every copy of the group. To keep only the recent ones narrows the case. To take an older point for a loss would halt a sound cluster whenever a store returns from a long repair.
+- To remember what each session was told, as the timeline does for stores, ends with the leader's memory. In the replicated state it would make a write of every read.
+- New reigns at intervals, or on a jump of the clock, leave the time in between, and would draw their numbers from the restored random state.
+
+The first trades a fault that needs a whole crew's memory put back for growth without bound in every cluster, and was not built.

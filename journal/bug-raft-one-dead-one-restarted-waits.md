@@ -33,3 +33,12 @@ In all these cases `force-recovery` loses nothing if the two disks are the lates
 
 **Attack** A second reader read the attempt against old and empty disks, runs in between, late, repeated and relayed polls, votes, new groups and moved seats, and it held in all of those. A forced recovery broke it.
 The two arguments about crashes hold as long as no disk and no clock is trusted. The first is a proof. The second shows a choice between two stops, and not that no other design exists.
+
+**Verdict** Another reader, who had no part in the attempt, finds no safe fix left in a crew of three, and tried two more designs on paper.
+
+- *B promises C, while both run, not to work with a returning A.* That is the second argument's design, and a forced recovery breaks it as it broke the attempt. C is cut off and keeps running, the operator forces B and A, and B later starts on a backup beside C.
+  C holds the promise and sees just what it sees after a plain restart of B. To let the promise lapse trusts C's clock through a pause, and holds up `force-recovery` for longer than a reboot takes.
+- *The stores arbitrate.* The crew would commit on all three members, unless a majority of some stores had recorded that one is out. That is another replication protocol: every change waits for the slowest meta, and the stores,
+  whose list is kept by the crew that they would rescue, become voters whose disks can be old too. It is five members by another name, and a crew of five exists.
+
+Whatever lets two members serve must tell their disks from copies, and nothing on those disks can. B12 allows a fault to cost time, and B13 forbids an old disk to vote, so the wait stays.

@@ -1,6 +1,6 @@
 # A crew that misses the end of a recovery has the next one repeat a rollback again
 
-**State** Partly fixed.
+**State** Fixed.
 
 **Kind** Lost data.
 
@@ -12,15 +12,18 @@ The failed crew is forced to recover again, on its latest disks. The rollback is
 **Cause** Only the event that ends a recovery clears a shard's `Intact`, and drops the traces of torn rollbacks. A shard that is lost again ignores that event (`recovered` in internal/shard/recovery.go). So the next recovery judges it by the first loss, in two ways.
 The repeat began after `Intact`, so it looked torn. And if the old disks were from the middle of the original rollback, the shard still has that trace, which the others have dropped.
 
-**Fix** For the first, a shard that is not lost when it hears a repeat's end takes its part for whole, whatever `Intact` says (`hasWholePart`).
-The second is open, and no fix has been built. The lost shard cannot simply drop the traces: it may have skipped the renaming of what is half done, and only they would bring that about again.
-We would try having the timeline pass over a rollback whose repeat is whole on every shard.
+**Fix** A shard that is not lost when it hears a repeat's end takes its part for whole, whatever `Intact` says (`hasWholePart`).
+One that is lost again while being mended notes the position of that *relapse*. It forgets it as soon as it skips a mend, or hears the end of a restore of which it lacks a part.
+If it still has it at the recovery's end, it has all of the recovery's work. It then drops the torn traces like any other shard, and `Intact` moves up to the relapse.
+The timeline now ends a recovery only once every shard has applied all its mends (`finishRecovery`), so a crew on its latest disks always has that work.
+To have the timeline pass over a rollback whose repeat is whole would not have done: what had been set aside would have been renamed again, and the first recovery's snapshot taken for lost.
 
-**Test** `TestARecoveryOnTheLatestDisksKeepsSavesThatFollowedARepeat` in `internal/lab/sim/unheard_end_test.go` fails without the fix.
-`TestACrewThatMissedARecoverysEndDoesNotBringBackTheTornRollback` beside it shows what is left, and is expected to fail.
+**Test** In `internal/lab/sim/unheard_end_test.go`: `TestARecoveryOnTheLatestDisksKeepsSavesThatFollowedARepeat` for the first half. `TestACrewThatMissedARecoverysEndDoesNotBringBackTheTornRollback`,
+`TestACrewThatGoesBackIntoARepeatKeepsLaterSavesIfItHasAllOfIt` and `TestACrewThatMissedARecoverysEndHasNothingSetAsideAgain` were each seen to fail without the second.
 
-**Cost** None.
+**Cost** One more number in a shard's totals; older state is read. One more round of calls before a recovery ends, so a crew that fails at that moment holds it up.
+A crew that goes back to disks from within a recovery, which lack some of its work, has that work done again, as after any loss.
 
-**Known issue** If a crew goes back to disks from the middle of a rollback, fails just as that recovery ends, and is forced to recover again, the rollback is repeated a second time. What was saved there in between is then only in the snapshot `before-recovery-ERA-N`, which `status` names.
-
-**Attack**
+**Attack** A second reader broke the first half. A crew on disks that had every edit of the repeat, but not its end, was lost when it heard that end, and was judged by the first loss. The relapse cures that too.
+By reading, the first half takes nothing torn for whole: a restore is resumed only if its undo snapshot is whole, and a loss that is noticed later would have put `Intact` after the end anyway.
+The same reader found that a directory which had been given its name back was set aside again, which is fixed too. The second half has not been attacked.

@@ -1,31 +1,29 @@
 # A recovery holds every directory in memory
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Hangs and crashes.
 
 **Breaks** O22.
 
 **Seen** The comparison of the shards held 10.5 MB for 10,000 directories and 49.9 MB for 50,000, which is 983 bytes for each. Ten million would take 10 GB on the timeline's leader, and the collector lets that double.
-We did not run a meta out of memory. If one dies so, the next leader begins the same work, and the cluster stays halted until one has enough.
+We did not run a meta out of memory. Had one died so, the next leader would have begun the same work.
 
-**Cause** `mend.Job` decides what can be reached by walking the whole tree from the root. It holds each directory five times: as the timeline has it, as an entry, as an inode, in its plan, and in one group's copy of the tree.
-It also holds the entry and the inode of each file that a clone or a rollback has made, or that has a name on another shard (`records.Survey`). Those were not measured.
+**Cause** `mend.Job` decided what can be reached by walking the whole tree from the root. It held each directory five times: as the timeline has it, as an entry, as an inode, in its plan, and in one group's copy of the tree.
+It also held the entry and the inode of each file that a clone or a rollback has made, or that has a name on another shard (`records.Survey`). Those were not measured.
 
-**Fix** None yet. We measured it and weighed these, but built none. [The refused work](refused-work.md) has no cure either.
+**Fix** The job holds only what is in doubt (`internal/mend/doubts.go`). In a first pass each name adds hashes of the records that should match it to a table of fixed size, and each record takes its own away.
+What is left marks the inodes about which the groups disagree, and a few others. A second pass keeps those, with all their names, and the timeline supplies the sound directories above them.
+The code that decides what becomes of names is unchanged, and runs on that part. A sound branch stays wherever its parent goes, so leaving it out changes nothing.
+The one difference is that a sound branch below a loop is no longer taken out of it when it has the lowest number.
 
-| Option | Why not |
-|---|---|
-| Smaller records in place of messages | It would save a factor of a few, and only move the limit. |
-| Keep only the directories about which the groups disagree | This is the cure that we would try. But the sound directories below a lost or looping one decide what gets a name in `lost+found`, and in which order moves are safe, so the walk must then ask the shards as it goes. |
-| Put the job's maps in a scratch database | It needs disk on a meta that has just lost some, and cleaning up after a crash. |
+Smaller records would only have moved the limit. A scratch database needs disk on a meta that has just lost some.
 
-Both of the last rewrite the code that decides which names a recovery removes, where a mistake loses files. Running out of memory loses none, since a job can be begun again at any point.
+**Test** `TestARecoverysMemoryDoesNotGrowWithTheTree` in `internal/mend`, which failed before. `TestAJobThatLeavesOutSoundBranchesMendsTheSame` damages random trees, and demands the very commands that a job with the whole tree in hand commits. It passed on 20,000 seeds.
+`TestPagesListEachDirectoryOnce` in `internal/timeline` covers the reading of its tree.
 
-**Test** `TestARecoverysMemoryDoesNotGrowWithTheTree` in `internal/mend`. It is expected to fail.
-
-**Cost** None.
-
-**Known issue** A recovery after a loss of metadata takes up to 2 KB of one meta's memory for each directory, and more for files that clones and rollbacks have made. Without that much it cannot finish. Give the timeline's metas enough.
+**Cost** 16 MiB for the table. Every record is read twice, and names and inodes a third time if a directory has lost its inode but not its names. That was not timed.
+Memory still grows with the loss, at about 1 KB for each inode in doubt and each directory above one, and with the number of snapshots.
+By calculation, one sound inode in a thousand is held too when 100,000 are in doubt, and every other one when a million are. A disagreement is missed by a chance of about one in 2^62, with a new seed for each job.
 
 **Attack**

@@ -1,6 +1,6 @@
 # All writes stop while the metas cannot call the stores, though clients can
 
-**State** Partly fixed.
+**State** Fixed.
 
 **Kind** Hangs and crashes.
 
@@ -10,13 +10,13 @@
 
 **Cause** Each store that the metas could not call fell silent and counted as dead, whether or not any was left to take its place.
 
-**Fix** A store falls silent only once the metas have called two other stores that are up, which is what a write needs.
+**Fix** A store falls silent only once the metas have called two other members of one group, which is what a write needs. While it is silent, or waits to join again, it asks the timeline for the map in each round.
+If no such group is left, it takes part until there is one again. A store that has never joined, or that has a new address, still waits until it can be called.
 
-**Test** `TestWritesGoOnWhileTheMetasCanCallTooFewStores` in `internal/lab/sim`, which was seen to fail without the fix. `TestASilentStoreSpeaksAgainOnceItIsNeeded` is expected to fail.
+**Test** `TestWritesGoOnWhileTheMetasCanCallTooFewStores` and `TestASilentStoreSpeaksAgainOnceItIsNeeded` in `internal/lab/sim`. Each was seen to fail without its part of the fix.
 
-**Cost** A store that starts during such a fault still waits for its end. Where two stores are left that the metas can call, they get all writes.
+**Cost** Where two stores of a group are left that the metas can call, they get all writes. When one of them dies, writes wait until the silent store has noticed and joined again.
+A silent store asks for the timeline's status every few seconds. A store that nobody at all can call also joins while it is needed, to no use.
 
-**Known issue** A store that the metas cannot call stays out of the cluster, even if others then die and writes stop without it. Open its port to the metas.
-
-**Attack** A second reader found that a store which has fallen silent stays so when one of the two others then dies, and all writes stop. To have it ask again in each round did not help, and was taken out:
-being taken for down has ended its incarnation, and it cannot join again until it can be called. Before it joins it has no map, so it cannot tell whether it is needed.
+**Attack** A second reader found that a store which had fallen silent stayed so when one of the two others then died. Being taken for down had ended its incarnation, and it had no map by which to tell that it was needed.
+That is fixed, and the fix has not been attacked.

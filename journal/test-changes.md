@@ -542,3 +542,10 @@ A second reader found these as strict or stricter, and `TestFullStoresKeepALastC
 The marked `TestWaitingReadsHoldUpNobodyElse` passed once [its bug](bug-security-reader-locks-everybody-out.md) was gone. It judged real time beside 6,000 calls, so it is replaced and not unmarked.
 `TestReadersWhoWaitForASnapshotHoldUpNobodyElse` has as many calls wait for the same snapshot, and allows an honest read 1 s where the save had 30 s. It calls the leader directly, so it leaves out the transport and the mount.
 It fails with the old order. A second reader finds it stricter about the cause, and certain where the old one could never fail CI. It does not cover the transport, so the original reproducer was run too.
+
+## A recovery's memory, and a silent store
+
+`TestARecoverysMemoryDoesNotGrowWithTheTree` has the same sizes and limit. Its timeline now makes up each directory when asked, as its shard did, since a job is no longer given a map of them all. An error now fails it, where it was skipped.
+`TestWhatBecomesOfNamesThatDisagree` fills its namespace directly, and demands the same.
+`TestASilentStoreSpeaksAgainOnceItIsNeeded` demands the same write in the same time. It also runs with a restart, reads the frame back, and demands silence before and after.
+`TestACrewThatMissedARecoverysEndDoesNotBringBackTheTornRollback` runs its old case and two more.

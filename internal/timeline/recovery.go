@@ -448,23 +448,27 @@ func (l *leader) dir(ino uint64) (dir *pb.TimelineDir) {
 
 // allDirs reads a page at a time, so that a large tree does not hold up the group.
 func (l *leader) allDirs(yield func(uint64, *pb.TimelineDir) bool) {
-	for next, more := uint64(0), true; more; {
-		page := map[uint64]*pb.TimelineDir{}
-		l.group.View(func(state pebble.Reader) {
-			more = false
-			for key, value := range kv.Range(state, dirKeys.Uint(next), dirKeys.End()) {
-				if next, more = key.LastUint(), len(page) == dirsInPage; more {
-					break
-				}
-				page[next] = kv.Decode[pb.TimelineDir](value)
-			}
-		})
+	for next := uint64(1); next != 0; {
+		var page map[uint64]*pb.TimelineDir
+		l.group.View(func(state pebble.Reader) { page, next = dirsFrom(state, next) })
 		for ino, dir := range page {
 			if !yield(ino, dir) {
 				return
 			}
 		}
 	}
+}
+
+// dirsFrom returns a page of directories, and the number at which the next begins, or 0.
+func dirsFrom(state pebble.Reader, first uint64) (page map[uint64]*pb.TimelineDir, next uint64) {
+	page = map[uint64]*pb.TimelineDir{}
+	for key, value := range kv.Range(state, dirKeys.Uint(first), dirKeys.End()) {
+		if len(page) == dirsInPage {
+			return page, key.LastUint()
+		}
+		page[key.LastUint()] = kv.Decode[pb.TimelineDir](value)
+	}
+	return page, 0
 }
 
 func (l *leader) commitMend(ctx context.Context, batch *pb.Mend) error {
