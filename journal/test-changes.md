@@ -549,3 +549,7 @@ It fails with the old order. A second reader finds it stricter about the cause, 
 `TestWhatBecomesOfNamesThatDisagree` fills its namespace directly, and demands the same.
 `TestASilentStoreSpeaksAgainOnceItIsNeeded` demands the same write in the same time. It also runs with a restart, reads the frame back, and demands silence before and after.
 `TestACrewThatMissedARecoverysEndDoesNotBringBackTheTornRollback` runs its old case and two more.
+## Attacks on a store have lost their marks
+
+`TestWritesThatAreFlattenedStayWithinTheBudget` and `TestRepairGoesOnBesideMadeUpBases` now have the build tag `heavy`, with the same loads and limits. The second fails, where it skipped, if the drain fails.
+`TestAClientCannotReserveAllTheRoom` is unchanged but for its mark.
