@@ -549,6 +549,10 @@ It fails with the old order. A second reader finds it stricter about the cause, 
 `TestWhatBecomesOfNamesThatDisagree` fills its namespace directly, and demands the same.
 `TestASilentStoreSpeaksAgainOnceItIsNeeded` demands the same write in the same time. It also runs with a restart, reads the frame back, and demands silence before and after.
 `TestACrewThatMissedARecoverysEndDoesNotBringBackTheTornRollback` runs its old case and two more.
+## Three attacks on the budget lose their marks
+
+The tests of unread replies, relayed calls and a shared credential in `internal/lab/hostile/attacks` are unchanged, but for their marks and their build tag, which is now `heavy`.
+The calls of `admit` in `budget_test.go` have one more argument, and demand the same.
 ## Attacks on a store have lost their marks
 
 `TestWritesThatAreFlattenedStayWithinTheBudget` and `TestRepairGoesOnBesideMadeUpBases` now have the build tag `heavy`, with the same loads and limits. The second fails, where it skipped, if the drain fails.
