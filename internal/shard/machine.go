@@ -13,9 +13,9 @@
 //	r ...                      the records (see package records)
 //	c                          pb.ShardTotals
 //	s session                  pb.ShardSession, while the session lives
-//	y session                  pb.ShardAnswer: to its last commit
+//	y session lane             pb.ShardAnswer: to the last commit in that lane
 //	Y session                  pb.Claims: the requests for leases that it stands by
-//	p session                  pb.Prepared: an undecided part, and its locks
+//	p session lane             pb.Prepared: an undecided part, and its locks
 //	l ino                      empty: the file is leased
 //	w session ino              the number of the mark: the file is open for writing there
 //	k ino                      pb.Locks
@@ -86,7 +86,7 @@ type Machine struct {
 	records  *records.Records
 	totals   *pb.ShardTotals
 	sessions map[realm.Session]*pb.ShardSession
-	prepared map[realm.Session]*pb.Prepared
+	prepared map[laneID]*pb.Prepared
 	leases   map[realm.Ino]lease
 	leased   map[realm.Session]map[realm.Ino]bool // The same leases, by their holders.
 	marks    map[realm.Session]map[realm.Ino]uint64
@@ -155,7 +155,7 @@ func (m *Machine) load(state pebble.Reader) {
 	m.loadSessions(state)
 	m.leases, m.leased = map[realm.Ino]lease{}, map[realm.Session]map[realm.Ino]bool{}
 	m.loadMarks(state)
-	m.prepared = loadBySession[pb.Prepared](state, m.keys.prepared)
+	m.loadPrepared(state)
 	for key := range kv.Under(state, m.keys.leases) {
 		inode := m.records.Read(state).Inode(realm.Ino(key.LastUint()), realm.Live)
 		m.noteLease(inode)
@@ -166,14 +166,6 @@ func (m *Machine) load(state pebble.Reader) {
 	m.loadRestores(state)
 	m.loadQuotas(state)
 	m.cluster = saved.Map(state, m.keys.cluster)
-}
-
-func loadBySession[M any](state pebble.Reader, prefix kv.Key) map[realm.Session]*M {
-	messages := map[realm.Session]*M{}
-	for key, value := range kv.Under(state, prefix) {
-		messages[realm.Session(key.LastUint())] = kv.Decode[M](value)
-	}
-	return messages
 }
 
 // update is one command being applied.
@@ -322,7 +314,7 @@ func (u *update) acquire(session realm.Session, ino realm.Ino, claim uint64) any
 	switch claims := kv.Get[pb.Claims](u.state, u.keys.claims.Uint(uint64(session))); {
 	case u.sessions[session] == nil:
 		return wire.Ended(session)
-	case claim < claims.GetNext() && !slices.Contains(claims.Pending, claim):
+	case !standsBy(claims, claim):
 		return wire.Malformed("request %d for a lease was answered long ago", claim)
 	case inode == nil:
 		return wire.Refused(syscall.ESTALE)

@@ -7,11 +7,12 @@ import (
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/share"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 // Every replica has a record of every session in memory, so that record has a fixed size. The
-// session's last answer and its claims are only on disk. Its leases, marks and locks are
+// session's last answers and its claims are only on disk. Its leases, marks and locks are
 // counted against its credential (see package share).
 
 const (
@@ -27,8 +28,10 @@ const (
 func (m *Machine) loadSessions(state pebble.Reader) {
 	m.writers = share.Ledger{Own: m.ownFiles, Common: m.commonFiles}
 	m.lockers = share.Ledger{Own: m.ownFiles, Common: m.commonFiles}
-	m.sessions = loadBySession[pb.ShardSession](state, m.keys.sessions)
-	for id, session := range m.sessions {
+	m.sessions = map[realm.Session]*pb.ShardSession{}
+	for key, value := range kv.Under(state, m.keys.sessions) {
+		id, session := realm.Session(key.LastUint()), kv.Decode[pb.ShardSession](value)
+		m.sessions[id] = session
 		m.lockers.Note(id, session.Credential, int(session.LockedFiles))
 	}
 	m.ended = map[realm.Session]uint64{}
@@ -45,11 +48,15 @@ func (u *update) putSession(id realm.Session, session *pb.ShardSession) {
 func (u *update) endSession(id realm.Session) {
 	u.ended[id] = u.credentialOf(id) // It pays for the session's files until they are swept.
 	delete(u.sessions, id)
-	for _, prefix := range []kv.Key{u.keys.sessions, u.keys.answers, u.keys.claims} {
+	for _, prefix := range []kv.Key{u.keys.sessions, u.keys.claims} {
 		kv.Delete(u.state, prefix.Uint(uint64(id)))
 	}
 	u.lockers.Note(id, 0, 0)
-	u.unprepare(id)
+	for number := range uint32(wire.Lanes) {
+		lane := laneID{id, number}
+		kv.Delete(u.state, lane.under(u.keys.answers))
+		u.unprepare(lane)
+	}
 	u.sweepSession(id, maxCommandWeight)
 }
 
@@ -92,7 +99,7 @@ func (m *Machine) recount(id realm.Session) {
 // remember keeps the outcomes of a session's commit for its repeats. A few bytes of a commit can
 // name huge inodes, so those are left out beyond a limit. The client then does without them, as it
 // does without those of other shards. It needs only the inode that a step has made.
-func (u *update) remember(id realm.Session, outcomes []*pb.Outcome, makes func(step int) bool) {
+func (u *update) remember(id laneID, outcomes []*pb.Outcome, makes func(step int) bool) {
 	kept, size := &pb.ShardAnswer{}, 0
 	for i, outcome := range outcomes {
 		brief := &pb.Outcome{Errno: outcome.Errno, Conflict: outcome.Conflict, Overtaken: outcome.Overtaken}
@@ -103,9 +110,9 @@ func (u *update) remember(id realm.Session, outcomes []*pb.Outcome, makes func(s
 		}
 		kept.Outcomes = append(kept.Outcomes, brief)
 	}
-	kv.Put(u.state, u.keys.answers.Uint(uint64(id)), kept)
+	kv.Put(u.state, id.under(u.keys.answers), kept)
 }
 
-func (m *Machine) remembered(state pebble.Reader, id realm.Session) []*pb.Outcome {
-	return kv.Get[pb.ShardAnswer](state, m.keys.answers.Uint(uint64(id))).GetOutcomes()
+func (m *Machine) remembered(state pebble.Reader, id laneID) []*pb.Outcome {
+	return kv.Get[pb.ShardAnswer](state, id.under(m.keys.answers)).GetOutcomes()
 }

@@ -152,6 +152,13 @@ func (l *leader) createSnapshot(ctx context.Context, request *pb.CreateSnapshotR
 }
 
 func (l *leader) deleteSnapshot(ctx context.Context, request *pb.DeleteSnapshotRequest) (*pb.SnapshotReply, error) {
+	// What is outside must neither lose its promises nor be waited for, which would show that it exists.
+	// The refusal still goes through the log, so that the ticket has one answer.
+	l.group.View(func(state pebble.Reader) {
+		if !inside(state, wire.Caller(ctx), request.Dir) {
+			request.Dir = 0
+		}
+	})
 	if request.Surrendered != 0 {
 		l.snapshotTerms.surrender(snapshotName{request.Dir, string(request.Name)}, request.Surrendered)
 		request.Surrendered = 0 // The log has no use for it.
@@ -242,6 +249,9 @@ func (l *leader) decide(ctx context.Context, decision *pb.Decision) (*pb.Milesto
 	makes := slices.ContainsFunc(decision.Moves, func(move *pb.Decision_Move) bool { return move.Dir == 0 })
 	if makes != (decision.Made != nil) || makes && (len(decision.Moves) != 1 || decision.Moves[0].Parent == 0) {
 		return nil, wire.Malformed("a new directory needs one move and an inode")
+	}
+	if err := wire.CheckLane(decision.Attempt.GetLane()); err != nil {
+		return nil, err
 	}
 	return propose[pb.Milestone](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Decide{Decide: decision}})
 }

@@ -486,7 +486,7 @@ func (x *Restoring) GetEdits() *EditCounts {
 	return nil
 }
 
-// Attempt names one try at one commit across shards. A session's attempts are
+// Attempt names one try at one commit across shards. A session's attempts in one lane are
 // ordered by number, home, term and try, and deciding one aborts all before it.
 // The client chooses the session and the number, and may send one number to many
 // shards. Only the other three fields make the name unique.
@@ -497,6 +497,7 @@ type Attempt struct {
 	Home          uint32                 `protobuf:"varint,120,opt,name=home,proto3" json:"home,omitempty"`   // The shard that drives it, and answers the client.
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`     // Of that shard's leader.
 	Try           uint64                 `protobuf:"varint,4,opt,name=try,proto3" json:"try,omitempty"`
+	Lane          uint32                 `protobuf:"varint,470,opt,name=lane,proto3" json:"lane,omitempty"` // See CommitRequest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +563,13 @@ func (x *Attempt) GetTerm() uint64 {
 func (x *Attempt) GetTry() uint64 {
 	if x != nil {
 		return x.Try
+	}
+	return 0
+}
+
+func (x *Attempt) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
 	}
 	return 0
 }
@@ -1978,7 +1986,7 @@ type TimelineSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
 	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Decided       *Attempt               `protobuf:"bytes,3,opt,name=decided,proto3" json:"decided,omitempty"`
+	Decided       []*Attempt             `protobuf:"bytes,3,rep,name=decided,proto3" json:"decided,omitempty"` // See wire.IsDecided.
 	OldestTicket  uint64                 `protobuf:"varint,4,opt,name=oldest_ticket,json=oldestTicket,proto3" json:"oldest_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2028,7 +2036,7 @@ func (x *TimelineSession) GetNonce() uint64 {
 	return 0
 }
 
-func (x *TimelineSession) GetDecided() *Attempt {
+func (x *TimelineSession) GetDecided() []*Attempt {
 	if x != nil {
 		return x.Decided
 	}
@@ -2850,10 +2858,9 @@ func (x *ShardTotals) GetJoined() uint64 {
 
 type ShardSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`      // Of the last commit that this shard answered.
-	Milestone     *Milestone             `protobuf:"bytes,3,opt,name=milestone,proto3" json:"milestone,omitempty"` // Its ShardAnswer is to be given once this is reached.
+	Lanes         []*ShardSession_Lane   `protobuf:"bytes,470,rep,name=lanes,proto3" json:"lanes,omitempty"` // Up to the highest that it has used here.
 	Settled       uint64                 `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
-	Decided       *Attempt               `protobuf:"bytes,5,opt,name=decided,proto3" json:"decided,omitempty"`
+	Decided       []*Attempt             `protobuf:"bytes,5,rep,name=decided,proto3" json:"decided,omitempty"`                               // See wire.IsDecided.
 	LockedFiles   uint32                 `protobuf:"varint,120,opt,name=locked_files,json=lockedFiles,proto3" json:"locked_files,omitempty"` // How many it has locks on.
 	Credential    uint64                 `protobuf:"fixed64,410,opt,name=credential,proto3" json:"credential,omitempty"`                     // As in Opened.
 	unknownFields protoimpl.UnknownFields
@@ -2890,16 +2897,9 @@ func (*ShardSession) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
-func (x *ShardSession) GetNumber() uint64 {
+func (x *ShardSession) GetLanes() []*ShardSession_Lane {
 	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *ShardSession) GetMilestone() *Milestone {
-	if x != nil {
-		return x.Milestone
+		return x.Lanes
 	}
 	return nil
 }
@@ -2911,7 +2911,7 @@ func (x *ShardSession) GetSettled() uint64 {
 	return 0
 }
 
-func (x *ShardSession) GetDecided() *Attempt {
+func (x *ShardSession) GetDecided() []*Attempt {
 	if x != nil {
 		return x.Decided
 	}
@@ -2932,7 +2932,7 @@ func (x *ShardSession) GetCredential() uint64 {
 	return 0
 }
 
-// ShardAnswer is what a repeat of a session's last commit gets.
+// ShardAnswer is what a repeat of the last commit in a lane gets.
 type ShardAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outcomes      []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
@@ -4298,7 +4298,7 @@ func (x *Seed_Mark) GetKey() []byte {
 type Seed_Session struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Decided       *Attempt               `protobuf:"bytes,2,opt,name=decided,proto3" json:"decided,omitempty"`
+	Decided       []*Attempt             `protobuf:"bytes,2,rep,name=decided,proto3" json:"decided,omitempty"`
 	Credential    uint64                 `protobuf:"fixed64,410,opt,name=credential,proto3" json:"credential,omitempty"` // As in Opened.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4341,7 +4341,7 @@ func (x *Seed_Session) GetId() uint64 {
 	return 0
 }
 
-func (x *Seed_Session) GetDecided() *Attempt {
+func (x *Seed_Session) GetDecided() []*Attempt {
 	if x != nil {
 		return x.Decided
 	}
@@ -4895,6 +4895,58 @@ func (x *ShardCommand_Delivered_Stretch) GetThrough() uint64 {
 	return 0
 }
 
+type ShardSession_Lane struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`      // Of the last commit that this shard answered.
+	Milestone     *Milestone             `protobuf:"bytes,2,opt,name=milestone,proto3" json:"milestone,omitempty"` // Its ShardAnswer is to be given once this is reached.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardSession_Lane) Reset() {
+	*x = ShardSession_Lane{}
+	mi := &file_meta_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardSession_Lane) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardSession_Lane) ProtoMessage() {}
+
+func (x *ShardSession_Lane) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardSession_Lane.ProtoReflect.Descriptor instead.
+func (*ShardSession_Lane) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{24, 0}
+}
+
+func (x *ShardSession_Lane) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ShardSession_Lane) GetMilestone() *Milestone {
+	if x != nil {
+		return x.Milestone
+	}
+	return nil
+}
+
 type RecoveryStep_Begin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
@@ -4908,7 +4960,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4920,7 +4972,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4981,7 +5033,7 @@ type RecoveryStep_Stopped struct {
 
 func (x *RecoveryStep_Stopped) Reset() {
 	*x = RecoveryStep_Stopped{}
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4993,7 +5045,7 @@ func (x *RecoveryStep_Stopped) String() string {
 func (*RecoveryStep_Stopped) ProtoMessage() {}
 
 func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5029,7 +5081,7 @@ type RecoveryStep_SetAside struct {
 
 func (x *RecoveryStep_SetAside) Reset() {
 	*x = RecoveryStep_SetAside{}
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5041,7 +5093,7 @@ func (x *RecoveryStep_SetAside) String() string {
 func (*RecoveryStep_SetAside) ProtoMessage() {}
 
 func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5117,13 +5169,14 @@ const file_meta_proto_rawDesc = "" +
 	"\arestore\x18\x01 \x01(\v2\x10.realmfs.RestoreR\arestore\x12,\n" +
 	"\x05moves\x18\x02 \x03(\v2\x16.realmfs.Decision.MoveR\x05moves\x124\n" +
 	"\tdeparture\x18\xca\x02 \x01(\v2\x15.realmfs.RestoreTraceR\tdeparture\x12*\n" +
-	"\x05edits\x18\xd4\x02 \x01(\v2\x13.realmfs.EditCountsR\x05edits\"u\n" +
+	"\x05edits\x18\xd4\x02 \x01(\v2\x13.realmfs.EditCountsR\x05edits\"\x8a\x01\n" +
 	"\aAttempt\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04home\x18x \x01(\rR\x04home\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x10\n" +
-	"\x03try\x18\x04 \x01(\x04R\x03try\"\xd9\x03\n" +
+	"\x03try\x18\x04 \x01(\x04R\x03try\x12\x13\n" +
+	"\x04lane\x18\xd6\x03 \x01(\rR\x04lane\"\xd9\x03\n" +
 	"\bDecision\x12*\n" +
 	"\aattempt\x18\x01 \x01(\v2\x10.realmfs.AttemptR\aattempt\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\bR\x06commit\x12\x14\n" +
@@ -5199,7 +5252,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x1af\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
-	"\adecided\x18\x02 \x01(\v2\x10.realmfs.AttemptR\adecided\x12\x1f\n" +
+	"\adecided\x18\x02 \x03(\v2\x10.realmfs.AttemptR\adecided\x12\x1f\n" +
 	"\n" +
 	"credential\x18\x9a\x03 \x01(\x06R\n" +
 	"credential\"?\n" +
@@ -5265,7 +5318,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fTimelineSession\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12*\n" +
-	"\adecided\x18\x03 \x01(\v2\x10.realmfs.AttemptR\adecided\x12#\n" +
+	"\adecided\x18\x03 \x03(\v2\x10.realmfs.AttemptR\adecided\x12#\n" +
 	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\"\xda\x03\n" +
 	"\vTimelineDir\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
@@ -5365,16 +5418,18 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fstopped_restore\x18\x93\x01 \x01(\bR\x0estoppedRestore\x12\x15\n" +
 	"\x05reign\x18\x94\x01 \x01(\x06R\x05reign\x12\x17\n" +
 	"\x06joined\x18\xa2\x02 \x01(\x04R\x06joinedB\t\n" +
-	"\a_intact\"\xee\x01\n" +
-	"\fShardSession\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\x120\n" +
-	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12\x18\n" +
+	"\a_intact\"\xa9\x02\n" +
+	"\fShardSession\x121\n" +
+	"\x05lanes\x18\xd6\x03 \x03(\v2\x1a.realmfs.ShardSession.LaneR\x05lanes\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
-	"\adecided\x18\x05 \x01(\v2\x10.realmfs.AttemptR\adecided\x12!\n" +
+	"\adecided\x18\x05 \x03(\v2\x10.realmfs.AttemptR\adecided\x12!\n" +
 	"\flocked_files\x18x \x01(\rR\vlockedFiles\x12\x1f\n" +
 	"\n" +
 	"credential\x18\x9a\x03 \x01(\x06R\n" +
-	"credentialJ\x04\b\x02\x10\x03J\x04\b\x06\x10\a\";\n" +
+	"credential\x1aP\n" +
+	"\x04Lane\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x120\n" +
+	"\tmilestone\x18\x02 \x01(\v2\x12.realmfs.MilestoneR\tmilestoneJ\x04\b\x01\x10\x04J\x04\b\x06\x10\a\";\n" +
 	"\vShardAnswer\x12,\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\"\xc2\x06\n" +
 	"\fRecoveryStep\x12>\n" +
@@ -5488,7 +5543,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -5545,177 +5600,179 @@ var file_meta_proto_goTypes = []any{
 	(*ShardCommand_Delivered)(nil),         // 52: realmfs.ShardCommand.Delivered
 	(*ShardCommand_Void)(nil),              // 53: realmfs.ShardCommand.Void
 	(*ShardCommand_Delivered_Stretch)(nil), // 54: realmfs.ShardCommand.Delivered.Stretch
-	(*RecoveryStep_Begin)(nil),             // 55: realmfs.RecoveryStep.Begin
-	(*RecoveryStep_Stopped)(nil),           // 56: realmfs.RecoveryStep.Stopped
-	(*RecoveryStep_SetAside)(nil),          // 57: realmfs.RecoveryStep.SetAside
-	(*Snapshot)(nil),                       // 58: realmfs.Snapshot
-	(*MapChange)(nil),                      // 59: realmfs.MapChange
-	(*Quota)(nil),                          // 60: realmfs.Quota
-	(*Restore)(nil),                        // 61: realmfs.Restore
-	(*RestoreTrace)(nil),                   // 62: realmfs.RestoreTrace
-	(*EditCounts)(nil),                     // 63: realmfs.EditCounts
-	(*Inode)(nil),                          // 64: realmfs.Inode
-	(*Changes)(nil),                        // 65: realmfs.Changes
-	(*Header)(nil),                         // 66: realmfs.Header
-	(*LogPoint)(nil),                       // 67: realmfs.LogPoint
-	(*Holder)(nil),                         // 68: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 69: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 70: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 71: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 72: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 73: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 74: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 75: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 76: realmfs.KeepRequest
-	(*Chore)(nil),                          // 77: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 78: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 79: realmfs.Cluster
-	(*Recovery)(nil),                       // 80: realmfs.Recovery
-	(*Session)(nil),                        // 81: realmfs.Session
-	(*Schedule)(nil),                       // 82: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 83: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 84: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 85: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 86: realmfs.LossRequest
-	(*Mark)(nil),                           // 87: realmfs.Mark
-	(*Outcome)(nil),                        // 88: realmfs.Outcome
-	(*Empty)(nil),                          // 89: realmfs.Empty
-	(*TreeEdit)(nil),                       // 90: realmfs.TreeEdit
-	(*Lock)(nil),                           // 91: realmfs.Lock
-	(*Entry)(nil),                          // 92: realmfs.Entry
-	(*Place)(nil),                          // 93: realmfs.Place
+	(*ShardSession_Lane)(nil),              // 55: realmfs.ShardSession.Lane
+	(*RecoveryStep_Begin)(nil),             // 56: realmfs.RecoveryStep.Begin
+	(*RecoveryStep_Stopped)(nil),           // 57: realmfs.RecoveryStep.Stopped
+	(*RecoveryStep_SetAside)(nil),          // 58: realmfs.RecoveryStep.SetAside
+	(*Snapshot)(nil),                       // 59: realmfs.Snapshot
+	(*MapChange)(nil),                      // 60: realmfs.MapChange
+	(*Quota)(nil),                          // 61: realmfs.Quota
+	(*Restore)(nil),                        // 62: realmfs.Restore
+	(*RestoreTrace)(nil),                   // 63: realmfs.RestoreTrace
+	(*EditCounts)(nil),                     // 64: realmfs.EditCounts
+	(*Inode)(nil),                          // 65: realmfs.Inode
+	(*Changes)(nil),                        // 66: realmfs.Changes
+	(*Header)(nil),                         // 67: realmfs.Header
+	(*LogPoint)(nil),                       // 68: realmfs.LogPoint
+	(*Holder)(nil),                         // 69: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 70: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 71: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 72: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 73: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 74: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 75: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 76: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 77: realmfs.KeepRequest
+	(*Chore)(nil),                          // 78: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 79: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 80: realmfs.Cluster
+	(*Recovery)(nil),                       // 81: realmfs.Recovery
+	(*Session)(nil),                        // 82: realmfs.Session
+	(*Schedule)(nil),                       // 83: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 84: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 85: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 86: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 87: realmfs.LossRequest
+	(*Mark)(nil),                           // 88: realmfs.Mark
+	(*Outcome)(nil),                        // 89: realmfs.Outcome
+	(*Empty)(nil),                          // 90: realmfs.Empty
+	(*TreeEdit)(nil),                       // 91: realmfs.TreeEdit
+	(*Lock)(nil),                           // 92: realmfs.Lock
+	(*Entry)(nil),                          // 93: realmfs.Entry
+	(*Place)(nil),                          // 94: realmfs.Place
 }
 var file_meta_proto_depIdxs = []int32{
-	58,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	59,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
 	2,   // 1: realmfs.Event.opened:type_name -> realmfs.Opened
 	6,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	59,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	60,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	4,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	60,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	61,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
 	30,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
 	3,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
-	58,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	61,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	59,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	62,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
 	39,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	62,  // 11: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
-	63,  // 12: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
+	63,  // 11: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
+	64,  // 12: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
 	5,   // 13: realmfs.Decision.attempt:type_name -> realmfs.Attempt
 	39,  // 14: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	64,  // 15: realmfs.Decision.made:type_name -> realmfs.Inode
+	65,  // 15: realmfs.Decision.made:type_name -> realmfs.Inode
 	40,  // 16: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
 	41,  // 17: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
 	42,  // 18: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	65,  // 19: realmfs.Part.changes:type_name -> realmfs.Changes
+	66,  // 19: realmfs.Part.changes:type_name -> realmfs.Changes
 	5,   // 20: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	7,   // 21: realmfs.Prepared.part:type_name -> realmfs.Part
-	66,  // 22: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	67,  // 22: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	8,   // 23: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
 	43,  // 24: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	67,  // 25: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	67,  // 26: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	68,  // 25: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	68,  // 26: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
 	1,   // 27: realmfs.Events.events:type_name -> realmfs.Event
 	13,  // 28: realmfs.Events.seed:type_name -> realmfs.Seed
 	28,  // 29: realmfs.Events.era:type_name -> realmfs.EraStart
-	67,  // 30: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	68,  // 30: realmfs.Events.seen:type_name -> realmfs.LogPoint
 	43,  // 31: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
 	43,  // 32: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
 	39,  // 33: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	58,  // 34: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	59,  // 34: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
 	44,  // 35: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	59,  // 36: realmfs.Seed.map:type_name -> realmfs.MapChange
-	60,  // 37: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	66,  // 38: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	68,  // 39: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	69,  // 40: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	70,  // 41: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	71,  // 42: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	72,  // 43: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	60,  // 36: realmfs.Seed.map:type_name -> realmfs.MapChange
+	61,  // 37: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	67,  // 38: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	69,  // 39: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	70,  // 40: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	71,  // 41: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	72,  // 42: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	73,  // 43: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
 	6,   // 44: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	73,  // 45: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	74,  // 45: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
 	45,  // 46: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	74,  // 47: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	75,  // 48: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	76,  // 49: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	75,  // 47: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	76,  // 48: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	77,  // 49: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
 	17,  // 50: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	77,  // 51: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	78,  // 52: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	78,  // 51: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	79,  // 52: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
 	27,  // 53: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	79,  // 54: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	67,  // 55: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	80,  // 56: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	81,  // 57: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	80,  // 54: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	68,  // 55: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	81,  // 56: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	82,  // 57: realmfs.TimelineSession.session:type_name -> realmfs.Session
 	5,   // 58: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
 	46,  // 59: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
 	47,  // 60: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	62,  // 61: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	58,  // 62: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	63,  // 61: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	59,  // 62: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
 	14,  // 63: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	58,  // 64: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	59,  // 64: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
 	14,  // 65: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	82,  // 66: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	68,  // 67: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	83,  // 66: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	69,  // 67: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
 	12,  // 68: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	83,  // 69: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	84,  // 69: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
 	8,   // 70: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
 	49,  // 71: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
 	51,  // 72: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
 	52,  // 73: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	84,  // 74: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	67,  // 75: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	85,  // 76: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	85,  // 74: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	68,  // 75: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	86,  // 76: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
 	53,  // 77: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	86,  // 78: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	86,  // 79: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	87,  // 80: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	87,  // 78: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	87,  // 79: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	88,  // 80: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
 	43,  // 81: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	14,  // 82: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
+	55,  // 82: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
 	5,   // 83: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	88,  // 84: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	57,  // 85: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	56,  // 86: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	55,  // 87: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	89,  // 84: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	58,  // 85: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	57,  // 86: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	56,  // 87: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
 	29,  // 88: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	89,  // 89: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	61,  // 90: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	67,  // 91: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	67,  // 92: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	59,  // 93: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	60,  // 94: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	90,  // 95: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	58,  // 96: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	58,  // 97: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	90,  // 89: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	62,  // 90: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	68,  // 91: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	68,  // 92: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	60,  // 93: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	61,  // 94: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	91,  // 95: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	59,  // 96: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	59,  // 97: realmfs.Mend.remains:type_name -> realmfs.Snapshot
 	30,  // 98: realmfs.Mend.shard:type_name -> realmfs.ShardMend
 	39,  // 99: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
 	7,   // 100: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	58,  // 101: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	64,  // 102: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	66,  // 103: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	59,  // 104: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	62,  // 105: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	66,  // 106: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	59,  // 101: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	65,  // 102: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	67,  // 103: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	60,  // 104: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	63,  // 105: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	67,  // 106: realmfs.SurveyRequest.header:type_name -> realmfs.Header
 	0,   // 107: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
 	41,  // 108: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	64,  // 109: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	65,  // 109: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
 	39,  // 110: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	58,  // 111: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	91,  // 112: realmfs.Locks.locks:type_name -> realmfs.Lock
-	64,  // 113: realmfs.Remains.inode:type_name -> realmfs.Inode
-	68,  // 114: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	92,  // 115: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	59,  // 111: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	92,  // 112: realmfs.Locks.locks:type_name -> realmfs.Lock
+	65,  // 113: realmfs.Remains.inode:type_name -> realmfs.Inode
+	69,  // 114: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	93,  // 115: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
 	5,   // 116: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	59,  // 117: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	60,  // 117: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
 	48,  // 118: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
 	50,  // 119: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
 	54,  // 120: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	59,  // 121: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	62,  // 122: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	93,  // 123: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	30,  // 124: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	125, // [125:125] is the sub-list for method output_type
-	125, // [125:125] is the sub-list for method input_type
-	125, // [125:125] is the sub-list for extension type_name
-	125, // [125:125] is the sub-list for extension extendee
-	0,   // [0:125] is the sub-list for field type_name
+	14,  // 121: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	60,  // 122: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	63,  // 123: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	94,  // 124: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	30,  // 125: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	126, // [126:126] is the sub-list for method output_type
+	126, // [126:126] is the sub-list for method input_type
+	126, // [126:126] is the sub-list for extension type_name
+	126, // [126:126] is the sub-list for extension extendee
+	0,   // [0:126] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -5805,7 +5862,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
