@@ -176,10 +176,9 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 		return fuse.Status(syscall.ESTALE)
 	}
 	_, resizes := in.GetSize()
-	if !resizes {
-		if err := r.awaitStores(); err != nil {
-			return r.status(err)
-		}
+	r.holdsUpStores = resizes
+	if err := r.awaitStores(); err != nil {
+		return r.status(err)
 	}
 	defer r.node.length.stir()()
 	attr, err := r.setAttr(in)

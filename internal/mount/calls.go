@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -8,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
@@ -137,4 +139,27 @@ func within[T any](limit time.Duration, look func() (T, bool)) (value T, found b
 	case <-time.After(limit):
 		return value, false
 	}
+}
+
+// unfinishedWrite is a write() of which the client expects another piece. That piece must
+// not wait for stores: the client would take the silence for the end, and commit half.
+type unfinishedWrite struct {
+	handle, end uint64
+	call        client.Call // It may be nil.
+	until       time.Time
+}
+
+// notePiece comes just before the answer to a piece that has been accepted.
+func (n *node) notePiece(in *fuse.WriteIn, piece client.Write) {
+	if !piece.More {
+		n.unfinished.Store(nil)
+		return
+	}
+	until := time.Now().Add(cmp.Or(piece.Patience, afterShortPiece))
+	n.unfinished.Store(&unfinishedWrite{in.Fh, in.Offset + uint64(len(piece.Data)), piece.Call, until})
+}
+
+func (w *unfinishedWrite) isContinuedBy(in *fuse.WriteIn) bool {
+	return w != nil && w.handle == in.Fh && w.end == in.Offset && time.Now().Before(w.until) &&
+		(w.call == nil || slices.Contains([]client.Progress{client.UnderWay, client.Hidden}, w.call.Progress()))
 }

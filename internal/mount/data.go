@@ -150,6 +150,7 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 	}
 	assumed, direct := span{in.Offset, in.Offset + uint64(len(data))}, in.WriteFlags&fuse.WRITE_LOCKOWNER != 0
 	defer r.node.length.endWrite(assumed.end)
+	defer r.node.notePiece(in, piece)
 	if direct && written.start < assumed.start && r.node.pages.mayHaveAny() {
 		r.dropAroundRefused(r.node.length.beginOvershoot(r.ctx, assumed, written))
 		outdated = slices.DeleteFunc(outdated, func(n *node) bool { return n == r.node })
@@ -218,6 +219,7 @@ func (r *request) beginDropping(all spans) <-chan struct{} {
 
 // finishCachedWrites is for the fsync with which the kernel ends a write() under O_SYNC.
 func (r *request) finishCachedWrites() {
+	r.node.unfinished.Store(nil)
 	for _, s := range r.node.pages.takeDue() {
 		r.forgetPages(r.node, s)
 	}

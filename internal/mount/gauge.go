@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -30,7 +31,12 @@ type secrets struct {
 	name   string   // The directory's.
 	path   string   // The same, from the root of this process.
 	byName sync.Map // Has a secret for each name.
+
+	preparing atomic.Bool
 }
+
+// prepareLimit bounds a read's wait for the top's lock, whose holder may be waiting for that read.
+const prepareLimit = 2 * time.Second
 
 // secret is what a lookup is to be answered with.
 type secret struct {
@@ -61,6 +67,34 @@ func (s *secrets) open(answer secret) (fd int, err error) {
 	}
 	_ = unix.Access(path, unix.F_OK) // It is refused, so the kernel forgets the name.
 	return fd, err
+}
+
+// pathOf is open for a node that is to keep its attributes. It returns -1 if the mount cannot reach itself.
+func (s *secrets) pathOf(n *node) (fd int) {
+	fd, err := s.open(secret{node: n})
+	if err != nil {
+		return -1
+	}
+	return fd
+}
+
+// prepareSecrets has the kernel learn their directory now, since a change that needs it later may have the top locked.
+func (f *fileSystem) prepareSecrets() {
+	if f.table.isKnown(f.secrets.dir) || f.secrets.preparing.Swap(true) {
+		return
+	}
+	f.kernel.Relieve()
+	within(prepareLimit, func() (error, bool) {
+		defer f.secrets.preparing.Store(false)
+		return unix.Access(f.secrets.path, unix.F_OK), true
+	})
+}
+
+// isKnown reports whether the kernel has the directory of secrets, which has one reference that is not the kernel's.
+func (t *table) isKnown(dir *node) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return dir.lookups > 1
 }
 
 // isSecret reports whether a lookup is for answerSecret.

@@ -50,6 +50,11 @@ func (r *request) open(in *fuse.OpenIn, out *fuse.OpenOut) error {
 		r.table.forgetFormerNames(s)
 		return errWalkAgain
 	}
+	if in.Flags&syscall.O_TRUNC != 0 {
+		if err := r.awaitStores(); err != nil {
+			return err
+		}
+	}
 	r.dropPrivilegesAtOpen(in.Mode)
 	file, err := r.client.OpenNode(r.ctx, r.node.id, client.OpenOptions{Flags: int(in.Flags) & openFlags})
 	if err != nil {

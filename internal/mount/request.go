@@ -21,6 +21,8 @@ type request struct {
 	life   *requestContext
 	caller caller
 	node   *node
+
+	holdsUpStores bool // The kernel cannot write the node's pages back until the answer (stores.go).
 }
 
 func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {

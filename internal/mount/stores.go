@@ -19,13 +19,17 @@ import (
 // The mount hears of a store to a mapping only when the kernel writes the page back. A change
 // that is issued after the store must not get into the log before it (P2). So the change first
 // has the kernel write back what its user has mapped. FUSE has no request for that which spares the
-// pages, so the mount opens the file itself, by way of procfs. Only root may.
+// pages, so the mount opens the file itself: by way of procfs if it is root's and sees who has the file
+// mapped, and otherwise by a secret name (gauge.go).
 //
-// Other users' mappings are left alone, or any user could hold up all the others. A truncation
-// and a cached write() cannot wait, since the kernel holds up write-backs until they are answered.
+// Other users' mappings are left alone, or any user could hold up all the others. A truncation or a
+// cached write() of a file that may itself be mapped cannot wait, since it holds up that file's write-backs.
 
 // leasePoll is how often a change that waits for stores looks whether they wait for another client.
 const leasePoll = 50 * time.Millisecond
+
+// searchLead is how long procfs is tried alone. It needs nothing of the mount, but any process can keep it waiting.
+const searchLead = 2 * time.Millisecond
 
 // followsStores reports whether an operation always waits for them.
 func followsStores(op uint32) bool {
@@ -40,7 +44,7 @@ func followsStores(op uint32) bool {
 
 // mappings has the files that may have stores of which only the kernel knows.
 type mappings struct {
-	device uint64   // The mount's, or 0 if it cannot open mappings.
+	device uint64   // The mount's, or 0 if it cannot open mappings in procfs.
 	own    sync.Map // Has a key for each of the mount's threads that is opening one.
 
 	mu    sync.Mutex
@@ -49,18 +53,21 @@ type mappings struct {
 
 // mapping is who may have a file mapped. mappings.mu guards that.
 type mapping struct {
-	users  map[uint32]uint32 // By process.
-	thread uint32            // The last to fill a page.
+	mappers map[mapper]bool
+	latest  fuse.Caller // The last to fill a page.
 
-	// Each of these has room for one. Both steps can block a thread, and Go ends a process that has 10,000.
-	searching, saving chan struct{}
-	link              string // The name in procfs that has last led to the file. It belongs to whoever is searching.
+	// Each of these has room for one. Every step can block a thread, and Go ends a process that has 10,000.
+	searching, asking, saving chan struct{}
+	link                      string // The name in procfs that has last led to the file. It belongs to whoever is searching.
 }
+
+// mapper has the process 0 if that is hidden.
+type mapper struct{ process, user uint32 }
 
 // deviceOf returns the device of a new mount, without asking it.
 func deviceOf(dir string) uint64 {
 	var stat unix.Statx_t
-	if os.Geteuid() != 0 || unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, 0, &stat) != nil {
+	if os.Geteuid() != 0 || !procfsIsOurs() || unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, 0, &stat) != nil {
 		return 0
 	}
 	return unix.Mkdev(stat.Dev_major, stat.Dev_minor)
@@ -68,20 +75,33 @@ func deviceOf(dir string) uint64 {
 
 // noteMapper follows a read of pages or a cached write, without which there are none to store to.
 func (r *request) noteMapper() {
-	all, thread := &r.mappings, r.caller.Pid
-	if all.device == 0 || !isVisible(thread) || !r.node.isMappable() {
-		return
+	if r.node.isMappable() && r.mappings.note(r.node, r.caller.Caller) {
+		r.prepareSecrets()
 	}
+}
+
+func (all *mappings) note(n *node, by fuse.Caller) (isNew bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	m := all.files[r.node]
-	if m == nil {
-		m = &mapping{users: map[uint32]uint32{}, searching: make(chan struct{}, 1), saving: make(chan struct{}, 1)}
-		all.files[r.node] = m
+	m := all.files[n]
+	if isNew = m == nil; isNew {
+		m = &mapping{mappers: map[mapper]bool{}, searching: make(chan struct{}, 1), asking: make(chan struct{}, 1), saving: make(chan struct{}, 1)}
+		all.files[n] = m
 	}
-	if m.thread != thread {
-		m.thread, m.users[processOf(thread)] = thread, r.caller.Uid
+	if isNew || m.latest != by {
+		m.latest, m.mappers[mapper{processOf(by.Pid), by.Uid}] = by, true
 	}
+	return isNew
+}
+
+// of returns nil for a file that cannot have stores.
+func (all *mappings) of(n *node) *mapping {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if m := all.files[n]; m != nil && n.isMappable() {
+		return m
+	}
+	return nil
 }
 
 // mappedBy returns the processes that may have each file mapped, if a user's or any for root.
@@ -95,17 +115,17 @@ func (f *fileSystem) mappedBy(user uint32) map[*node][]uint32 {
 	maps.DeleteFunc(all.files, func(n *node, _ *mapping) bool { return !n.isMappable() })
 	found := map[*node][]uint32{}
 	for n, m := range all.files {
-		users := maps.Clone(m.users)
+		mappers := maps.Clone(m.mappers)
 		n.pages.mu.Lock()
 		for _, how := range n.pages.handles { // These may use pages that another has read.
 			if how.mappable {
-				users[how.opener] = how.user
+				mappers[mapper{how.opener, how.user}] = true
 			}
 		}
 		n.pages.mu.Unlock()
-		for process, owner := range users {
-			if user == 0 || user == owner {
-				found[n] = append(found[n], process)
+		for one := range mappers {
+			if user == 0 || user == one.user {
+				found[n] = append(found[n], one.process)
 			}
 		}
 	}
@@ -125,18 +145,19 @@ func (r *request) awaitStores() error {
 // awaitStoresTo gives up on a file whose lease another client does not hand over. The request
 // may have a directory locked, and a paused client must not delay the snapshots of that (P5).
 func (r *request) awaitStoresTo(n *node, processes []uint32) {
-	all := &r.mappings
-	all.mu.Lock()
-	m := all.files[n]
-	all.mu.Unlock()
-	if m == nil || r.client.AwaitsOtherWriter(r.ctx, n.id) {
+	f, all := r.fileSystem, &r.mappings
+	m := all.of(n)
+	givesUp := func() bool {
+		return all.of(n) == nil || r.holdsUpStores && all.of(r.node) != nil || r.client.AwaitsOtherWriter(r.ctx, n.id)
+	}
+	if m == nil || givesUp() {
 		return
 	}
 	done, abandoned := make(chan struct{}), make(chan struct{})
 	defer close(abandoned)
 	go func() {
 		defer close(done)
-		if path, found := all.find(m, inodeNumber(n.id), processes); found {
+		if path, found := f.find(n, m, processes); found {
 			inTurn(m.saving, abandoned, func() { all.writeBack(path) })
 			unix.Close(path)
 		}
@@ -148,7 +169,7 @@ func (r *request) awaitStoresTo(n *node, processes []uint32) {
 		case <-r.ctx.Done():
 			return
 		case <-time.After(leasePoll):
-			if r.client.AwaitsOtherWriter(r.ctx, n.id) {
+			if givesUp() {
 				return
 			}
 		}
@@ -165,41 +186,59 @@ func inTurn(place, abandoned chan struct{}, do func()) {
 	}
 }
 
-// awaitStoresBefore is awaitStores for a piece of a direct write, unless an earlier piece has done that.
+// awaitStoresBefore is awaitStores for a piece of a write, unless an earlier piece has done that.
 func (r *request) awaitStoresBefore(in *fuse.WriteIn, piece client.Write) error {
-	if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 || len(r.mappedBy(r.caller.Uid)) == 0 {
+	if len(r.mappedBy(r.caller.Uid)) == 0 || r.node.unfinished.Load().isContinuedBy(in) {
 		return nil
 	}
 	if call, known := piece.Call.(*writeCall); known && call.bytes.Load() > uint64(in.Size) && call.Progress() == client.UnderWay {
 		return nil
 	}
+	r.holdsUpStores = in.WriteFlags&fuse.WRITE_LOCKOWNER == 0
 	return r.awaitStores()
 }
 
-// find returns an O_PATH descriptor of a file, if one of some processes has it mapped. A process
-// can keep its list of mappings locked, so it gives up after a while.
-func (all *mappings) find(m *mapping, ino uint64, processes []uint32) (path int, found bool) {
+// find returns an O_PATH descriptor of a file that some processes may have mapped. A process can keep
+// its list of mappings locked, and a secret name can wait for the top's lock, so it gives up after a while.
+func (f *fileSystem) find(n *node, m *mapping, processes []uint32) (path int, found bool) {
 	result, abandoned := make(chan int), make(chan struct{})
 	defer close(abandoned)
-	go inTurn(m.searching, abandoned, func() {
-		var path int
-		m.link, path = all.search(m.link, ino, processes)
-		select {
-		case result <- path:
-		case <-abandoned:
-			unix.Close(path)
-		}
-	})
-	select {
-	case path = <-result:
-		return path, path >= 0
-	case <-time.After(lookLimit):
-		return 0, false
+	try := func(place chan struct{}, open func() int) {
+		go inTurn(place, abandoned, func() {
+			path := open()
+			select {
+			case result <- path:
+			case <-abandoned:
+				unix.Close(path)
+			}
+		})
 	}
+	try(m.searching, func() (path int) {
+		m.link, path = f.mappings.search(m.link, inodeNumber(n.id), processes)
+		return path
+	})
+	ask := sync.OnceFunc(func() { try(m.asking, func() int { return f.secrets.pathOf(n) }) })
+	lead, limit := time.After(searchLead), time.After(lookLimit)
+	for failed := 0; failed < 2; ask() {
+		select {
+		case path = <-result:
+			if path >= 0 {
+				return path, true
+			}
+			failed++
+		case <-lead:
+		case <-limit:
+			return 0, false
+		}
+	}
+	return 0, false
 }
 
 // search tries the link that has worked before, and then all that name the file. It returns -1 if none does.
 func (all *mappings) search(latest string, ino uint64, processes []uint32) (link string, path int) {
+	if all.device == 0 {
+		return "", -1
+	}
 	if path = all.follow(latest, ino); path >= 0 {
 		return latest, path
 	}

@@ -47,8 +47,9 @@ type node struct {
 	adrift     bool               // The kernel may or may not have moved it.
 	restsUntil [courses]time.Time // Set when that has failed for such a caller.
 
-	length  length
-	writing atomic.Pointer[writeCall] // The latest.
+	length     length
+	writing    atomic.Pointer[writeCall] // The latest.
+	unfinished atomic.Pointer[unfinishedWrite]
 
 	// The kernel holds no attributes that are older than floor, and will accept none.
 	floorMu sync.Mutex

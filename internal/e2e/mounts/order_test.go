@@ -202,6 +202,7 @@ func testStoresToWrittenPages(t *testing.T, d dirs) {
 func testStoresPrecedeChanges(t *testing.T, d dirs) {
 	needProcfs(t)
 	file, log := open(t, d.a+"/frame", os.O_CREATE|os.O_RDWR), open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY)
+	journal := open(t, d.a+"/journal", os.O_CREATE|os.O_WRONLY|os.O_SYNC)
 	check(t, file.Truncate(4096))
 	memory, err := unix.Mmap(int(file.Fd()), 0, 4096, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	check(t, err)
@@ -213,6 +214,11 @@ func testStoresPrecedeChanges(t *testing.T, d dirs) {
 		func() error { return os.Chmod(d.a+"/published", 0o444) },
 		func() error { _, err := log.WriteString("done"); return errors.Join(err, log.Sync()) },
 		func() error { return os.Mkdir(d.a+"/.snap/own", 0o755) },
+		func() error { return errors.Join(log.Truncate(1), log.Sync()) },
+		func() error { return os.Truncate(d.a+"/log", 2) },
+		func() error { return os.WriteFile(d.a+"/log", nil, 0o644) },
+		func() error { _, err := journal.WriteString("done"); return err },
+		func() error { _, err := journal.WriteString("again"); return err },
 	} {
 		want := fmt.Sprint("pixels", i)
 		copy(memory, want)
