@@ -48,6 +48,7 @@ func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (in
 	n, err := r.readWithoutFalseZeros(file, buffer, offset)
 	if err == nil {
 		clear(buffer[n:]) // As the kernel will.
+		p.unpad(span{offset, offset + uint64(n)})
 		p.remember(extent{offset, buffer}, basis)
 	}
 	return n, err
@@ -159,11 +160,13 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 	for _, n := range outdated {
 		r.forgetPages(n, written)
 	}
-	r.dropUnlessLocked(doubtful)
+	r.dropUnlessLocked(doubtful, wakeLimit)
 	switch {
-	case direct && written.start > assumed.start:
+	case !direct:
+		r.dropPaddingBelow(assumed)
+	case written.start > assumed.start:
 		r.catchUp(r.node, client.Recent) // Or the offsets after all later appends would be too small as well.
-	case direct && written == assumed:
+	case written == assumed:
 		r.refreshBelow(written.start)
 	}
 	if in.Flags&syscall.O_DSYNC != 0 && r.node.pages.isDirect(in.Fh) { // This is pwritev2's RWF_DSYNC.
@@ -195,13 +198,13 @@ func (r *request) noteCachedWrite(in *fuse.WriteIn, data []byte, basis client.Ba
 
 // dropUnlessLocked drops pages during a cached write. The kernel keeps the last one locked until it has
 // the answer, if that lacked its other bytes. Nobody can have read such a page, so the write need not wait.
-func (r *request) dropUnlessLocked(all spans) {
+func (r *request) dropUnlessLocked(all spans, limit time.Duration) {
 	if len(all) == 0 {
 		return
 	}
 	select {
 	case <-r.beginDropping(all):
-	case <-time.After(wakeLimit):
+	case <-time.After(limit):
 	}
 }
 

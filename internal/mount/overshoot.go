@@ -30,12 +30,43 @@ func (r *request) refreshBelow(start uint64) {
 	}
 }
 
-// refreshBelowAllocation is refreshBelow during a fallocate, which keeps the kernel from taking a smaller size.
+// refreshBelowAllocation is refreshBelow during a fallocate.
+func (r *request) refreshBelowAllocation(end uint64) {
+	ctx, cancel := r.untilLowering()
+	defer cancel()
+	yielding := request{fileSystem: r.fileSystem, node: r.node, ctx: ctx}
+	yielding.refreshBelow(end)
+}
+
+// dropPaddingBelow is refreshBelow during a cached write, which may have its last page locked and so cannot drop all.
+func (r *request) dropPaddingBelow(copied span) {
+	p := r.node.pages
+	padded := p.unpad(span{0, copied.start})
+	if p.unpad(copied); len(padded) == 0 {
+		return
+	}
+	if attr, err := r.client.Stat(r.ctx, r.node.id, client.Recent); err == nil && p.mirror.Holds(attr) && !p.isRefreshing() {
+		return // The file has zeros there too.
+	}
+	// The write must end before its own last page can go, or one with stores. A long pause would be taken for that end.
+	if padded[len(padded)-1].end >= copied.end || r.table.mayHaveStores(r.node.id) {
+		p.dropAtFsync(padded)
+		r.dropUnlessLocked(padded, afterShortPiece/2)
+		return
+	}
+	ctx, cancel := r.untilLowering()
+	defer cancel()
+	select {
+	case <-r.beginDropping(padded):
+	case <-ctx.Done():
+	}
+}
+
+// untilLowering bounds a wait for pages during a call that keeps the kernel from taking a smaller size.
 // A read that needs one keeps its pages locked until then. So the wait ends if a read finds the size too
 // great. That also shows that the size has no need to rise, unless the file has been shortened again.
-func (r *request) refreshBelowAllocation(end uint64) {
+func (r *request) untilLowering() (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(r.ctx)
-	defer cancel()
 	l := &r.node.length
 	earlier := l.lowerings.Load()
 	go func() {
@@ -44,8 +75,7 @@ func (r *request) refreshBelowAllocation(end uint64) {
 			continue
 		}
 	}()
-	yielding := request{fileSystem: r.fileSystem, node: r.node, ctx: ctx}
-	yielding.refreshBelow(end)
+	return ctx, cancel
 }
 
 // beginOvershoot keeps pages from being filled short of what the kernel takes for the append's place,

@@ -94,6 +94,7 @@ type pages struct {
 	handles   map[uint64]access
 	mappable  int       // How many of the handles are so.
 	end       uint64    // The kernel has no page from here on.
+	padding   spans     // Where it may have zeros from a short read, which a greater size would uncover.
 	refreshes int       // How many are under way.
 	told      fuse.Attr // The attributes with the kernel's mtime.
 
@@ -209,6 +210,7 @@ func (p *pages) fill(s span) {
 	defer p.mu.Unlock()
 	p.end = max(p.end, s.end)
 	p.overwritten.remove(s)
+	p.padding.add(s) // Until the read is over.
 	if p.mappable == 0 {
 		return
 	}
@@ -218,6 +220,17 @@ func (p *pages) fill(s span) {
 	for page := range s.byPages {
 		p.lately[page.start] = true
 	}
+}
+
+// unpad notes bytes that are known to be the file's or are about to go, and returns the pages that had padding there.
+func (p *pages) unpad(s span) (padded spans) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, part := range spans(p.padding.gaps(s)).gaps(s) {
+		padded.add(part.wholePages())
+	}
+	p.padding.remove(s)
+	return padded
 }
 
 // steadyMtime keeps a new mtime out of an answer, by rule 4. One that comes with new

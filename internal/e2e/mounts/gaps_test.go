@@ -22,22 +22,38 @@ const unpolled = os.O_RDWR | os.O_SYNC
 func TestAWriteThatLengthensAFileShowsNoZerosForAnotherMountsBytes(t *testing.T) {
 	playAll(t,
 		scenario{"pwrite", func(t *testing.T, d dirs) {
-			testGrowthBeyondAnOldEnd(t, d, func(file *os.File) { writeAt(t, file, 3*page, "z") })
+			testGrowthBeyondAnOldEnd(t, d, 0, func(file *os.File) { writeAt(t, file, 3*page, "z") })
 		}},
 		scenario{"fallocate", func(t *testing.T, d dirs) {
-			testGrowthBeyondAnOldEnd(t, d, func(file *os.File) { check(t, unix.Fallocate(int(file.Fd()), 0, 0, 3*page)) })
+			testGrowthBeyondAnOldEnd(t, d, 0, func(file *os.File) { check(t, unix.Fallocate(int(file.Fd()), 0, 0, 3*page)) })
 		}},
+		scenario{"O_SYNC", func(t *testing.T, d dirs) {
+			testGrowthBeyondAnOldEnd(t, d, os.O_SYNC, func(file *os.File) { writeAt(t, file, 3*page, "z") })
+		}},
+		scenario{"O_SYNC in the same page", func(t *testing.T, d dirs) {
+			testGrowthBeyondAnOldEnd(t, d, os.O_SYNC, func(file *os.File) { writeAt(t, file, 100, "z") })
+		}},
+		scenario{"O_SYNC beside a store", testSynchronousGrowthBesideAStore},
 		scenario{"an append that a truncation has overtaken", testAppendBesideATruncation},
 	)
 }
 
-func testGrowthBeyondAnOldEnd(t *testing.T, d dirs, lengthen func(*os.File)) {
+func testGrowthBeyondAnOldEnd(t *testing.T, d dirs, flags int, lengthen func(*os.File)) {
 	write(t, d.a+"/log", "first ")
-	reader, writer := open(t, d.a+"/log", unpolled), open(t, d.a+"/log", os.O_WRONLY)
+	reader, writer := open(t, d.a+"/log", unpolled), open(t, d.a+"/log", os.O_WRONLY|flags)
 	wantSentToBegin(t, reader, "first ")
 	write(t, d.b+"/log", "first second")
 	lengthen(writer)
 	wantSentToBegin(t, reader, "first second")
+}
+
+func testSynchronousGrowthBesideAStore(t *testing.T, d dirs) {
+	write(t, d.a+"/log", "first ")
+	file, other := open(t, d.a+"/log", unpolled), open(t, d.b+"/log", os.O_WRONLY|os.O_SYNC)
+	mapShared(t, file, page)[0] = 'F'
+	writeAt(t, other, 6, "second")
+	writeAt(t, file, 3*page, "z")
+	wantSentToBegin(t, file, "First second")
 }
 
 // The kernel has chosen the append's place when it first touches its bytes.
