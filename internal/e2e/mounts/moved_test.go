@@ -18,6 +18,7 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
+	"github.com/realmfs/realmfs/internal/realm"
 )
 
 func TestDirectoriesThatAnotherMountHasMoved(t *testing.T) {
@@ -237,17 +238,84 @@ func TestFewShellsFollowDirectoriesAtOnce(t *testing.T) {
 	defer cluster.Resume(cover)
 	together(t, calls...)
 
-	pid, _ := cluster.Process(local.Node{Kind: local.Mount, Index: 1})
+	if shells := shellsOf(t, cluster); shells > 40 {
+		t.Fatalf("the mount runs %d shells", shells)
+	}
+}
+
+// shellsOf counts those of the second mount, with its guard.
+func shellsOf(t *testing.T, cluster *local.Cluster) (shells int) {
+	pid, _ := cluster.Process(secondMount)
 	lists, err := filepath.Glob(fmt.Sprint("/proc/", pid, "/task/*/children"))
 	check(t, err)
-	shells := 0
 	for _, list := range lists {
 		children, _ := os.ReadFile(list) // The thread may have ended.
 		shells += len(strings.Fields(string(children)))
 	}
-	if shells > 40 {
-		t.Fatalf("the mount runs %d shells", shells)
+	return shells
+}
+
+// The shell waits in a paused cover, which then leads it back to the mount. By then
+// the new parent is a link to a paused mount, from which the shell would not return.
+func TestNoShellFollowsALinkThatHasReplacedADirectory(t *testing.T) {
+	t.Parallel()
+	cluster, d := startAsRoot(t, 4)
+	shot, bound, idle := holdShot(t, d), labtest.Dir(t), shellsOf(t, cluster)
+	check(t, unix.Mount(d.b, bound, "", unix.MS_BIND, ""))
+	defer unix.Unmount(bound, unix.MNT_DETACH)
+	check(t, unix.Mount("", bound, "", unix.MS_PRIVATE, ""))
+	check(t, errors.Join(os.Mkdir(d.a+"/cover", 0o755), os.Symlink(bound+"/sq2", d.a+"/cover/sq2")))
+	strand(t, d, cluster.MountPath(2)+"/cover")
+	cover, trap := local.Node{Kind: local.Mount, Index: 2}, local.Node{Kind: local.Mount, Index: 3}
+	check(t, errors.Join(cluster.Pause(cover), cluster.Pause(trap)))
+	defer cluster.Resume(trap)
+	err := syscall.Stat(from(shot, "/../notes"), new(syscall.Stat_t))
+	swapErr := errors.Join(os.Rename(d.a+"/sq2", d.a+"/sq3"), os.Symlink(cluster.MountPath(3)+"/sq3", d.a+"/sq2"))
+	check(t, errors.Join(cluster.Resume(cover), swapErr))
+	wantErrno(t, err, syscall.ESTALE)
+	labtest.Eventually(t, 20*time.Second, func() error {
+		if shellsOf(t, cluster) > idle {
+			return errors.New("the shell has followed the link")
+		}
+		return nil
+	})
+}
+
+// The second crew has the top's shard, and the first has the other one and the timeline.
+func TestACallThatDoesNotClimbNeedsNoShardOfTheNewParent(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root's mount can look at its callers")
 	}
+	cluster := labtest.Start(t, local.Options{Metas: 6, Shards: 2, Stores: 3, Mounts: 2, Prepare: func(_ local.Node, cmd *exec.Cmd) {
+		cmd.Env = append(cmd.Environ(), client.ReadLeasesVariable+"=false")
+	}})
+	d, byShard := dirs{cluster.MountPath(0), cluster.MountPath(1)}, map[bool]string{}
+	for i := 0; len(byShard) < 2; i++ {
+		var stat syscall.Stat_t
+		name := fmt.Sprint("/", i)
+		check(t, errors.Join(os.Mkdir(d.a+name, 0o755), syscall.Stat(d.a+name, &stat)))
+		byShard[realm.Ino(stat.Ino).Shard() == realm.Ino(client.Root.Ino).Shard()] = name
+	}
+	shot := open(t, d.b+byShard[false], unix.O_PATH)
+	check(t, os.Rename(d.a+byShard[false], d.a+byShard[true]+"/shot"))
+	time.Sleep(client.MaxAge) // Now even a call that does not climb finds the move.
+	for _, meta := range cluster.Nodes(local.Meta)[3:] {
+		check(t, cluster.Pause(meta))
+		defer cluster.Resume(meta)
+	}
+	// On a slow machine the mount may fail to see a call's paths in time, and then that one waits.
+	ended, fd := make(chan error, 10), int(shot.Fd())
+	for range cap(ended) {
+		go func() { ended <- syscall.Fstat(fd, new(syscall.Stat_t)) }()
+		select {
+		case err := <-ended:
+			check(t, err)
+			return
+		case <-time.After(3 * time.Second):
+		}
+	}
+	t.Fatal("the calls wait for a shard that they do not need")
 }
 
 // The mount looks for paths wherever the first arguments point, and unused ones can hold anything.
