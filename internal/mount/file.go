@@ -74,6 +74,7 @@ func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Sta
 
 func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	if in.Fh == ownHandle {
+		f.mappings.noteOwnRelease(in.NodeId)
 		return
 	}
 	n := f.table.node(in.NodeId)

@@ -44,8 +44,9 @@ func followsStores(op uint32) bool {
 
 // mappings has the files that may have stores of which only the kernel knows.
 type mappings struct {
-	device uint64   // The mount's, or 0 if it cannot open mappings in procfs.
-	own    sync.Map // Has a key for each of the mount's threads that is opening one.
+	device   uint64   // The mount's, or 0 if it cannot open mappings in procfs.
+	own      sync.Map // Has a key for each of the mount's threads that is opening one.
+	releases sync.Map // Has a channel for the number of each node that such a thread has open.
 
 	mu    sync.Mutex
 	files map[*node]*mapping
@@ -144,6 +145,7 @@ func (r *request) awaitStores() error {
 
 // awaitStoresTo gives up on a file whose lease another client does not hand over. The request
 // may have a directory locked, and a paused client must not delay the snapshots of that (P5).
+// A request that holds up its own file's stores waits only while nobody can be waiting for those.
 func (r *request) awaitStoresTo(n *node, processes []uint32) {
 	f, all := r.fileSystem, &r.mappings
 	m := all.of(n)
@@ -158,7 +160,7 @@ func (r *request) awaitStoresTo(n *node, processes []uint32) {
 	go func() {
 		defer close(done)
 		if path, found := f.find(n, m, processes); found {
-			inTurn(m.saving, abandoned, func() { all.writeBack(path) })
+			inTurn(m.saving, abandoned, func() { f.writeBackAll(n, path) })
 			unix.Close(path)
 		}
 	}()
@@ -274,17 +276,42 @@ func (all *mappings) follow(link string, ino uint64) (path int) {
 	return path
 }
 
+// writeBackAll returns once a file's stores are in the log. Where the kernel does not wait for
+// that, the release shows that all the write-backs have come, since it queues behind them.
+func (f *fileSystem) writeBackAll(n *node, path int) {
+	released := make(chan struct{})
+	f.mappings.releases.Store(n.number, released)
+	defer f.mappings.releases.CompareAndDelete(n.number, released)
+	if !f.mappings.writeBack(path) || !f.kernel.CopiesWriteBacks() {
+		return
+	}
+	select {
+	case <-released:
+		f.kernel.AwaitWriteBacks(n.number)
+	case <-f.ctx.Done():
+	}
+}
+
+// noteOwnRelease follows writeBack's close.
+func (all *mappings) noteOwnRelease(node uint64) {
+	if released, awaited := all.releases.LoadAndDelete(node); awaited {
+		close(released.(chan struct{}))
+	}
+}
+
 // writeBack leaves it to the write-backs to report their errors.
-func (all *mappings) writeBack(path int) {
+func (all *mappings) writeBack(path int) (opened bool) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	thread := uint32(unix.Gettid())
 	all.own.Store(thread, true)
 	defer all.own.Delete(thread)
-	if fd, err := unix.Open(fmt.Sprint("/proc/self/fd/", path), unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
+	fd, err := unix.Open(fmt.Sprint("/proc/self/fd/", path), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err == nil {
 		_ = unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 		unix.Close(fd)
 	}
+	return err == nil
 }
 
 // ownHandle is that of the mount's own opens, which stand for no file of the client.

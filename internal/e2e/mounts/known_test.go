@@ -213,6 +213,25 @@ func TestAMountThatDiesWithItsGuardFreesItsCallers(t *testing.T) {
 	})
 }
 
+// The drop of a file's pages waits for their read, in a call that no signal ends.
+func TestAMountThatDiesWithItsGuardWhileItDropsPagesFreesItsCallers(t *testing.T) {
+	known.RacyBug(t, "mount-callers-hang-without-the-guard", func(t *testing.T) {
+		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+		pid, mine, theirs := killGuard(t, cluster), cluster.MountPath(1)+"/texture", cluster.MountPath(0)+"/texture"
+		write(t, theirs, random(3<<20))
+		file := open(t, mine, os.O_RDONLY)
+		defer func() { _ = unix.Unmount(cluster.MountPath(1), unix.MNT_FORCE) }()
+		eachStore(t, cluster, cluster.Pause)
+		defer eachStore(t, cluster, cluster.Resume)
+		check(t, errors.Join(unix.Fadvise(int(file.Fd()), 0, page, unix.FADV_WILLNEED), os.Truncate(theirs, 4<<20)))
+		var caller sync.WaitGroup
+		caller.Go(func() { _, _ = os.Stat(mine) })
+		time.Sleep(time.Second) // If it has not got far enough by then, the test only shows less.
+		err := syscall.Kill(pid, syscall.SIGKILL)
+		within(t, 5*time.Second, "a call to the dead mount", func() error { caller.Wait(); return err })
+	})
+}
+
 // killGuard is for the second mount, whose process id it returns.
 func killGuard(t *testing.T, cluster *local.Cluster) int {
 	pid, _ := cluster.Process(secondMount)

@@ -85,3 +85,20 @@ func TestChangesOfMappedFilesDoNotWaitForEachOther(t *testing.T) {
 	}
 	within(t, time.Minute, "the changes", func() error { together(t, tasks...); return nil })
 }
+
+// Before Linux 6.16 the kernel does not wait for the answers to its write-backs, and a change would overtake so many.
+func TestManyStoresPrecedeAChange(t *testing.T) {
+	playAll(t, scenario{"every other page", func(t *testing.T, d dirs) {
+		const pages = 1000
+		file := open(t, d.a+"/frame", os.O_CREATE|os.O_RDWR)
+		check(t, file.Truncate(2*pages*page))
+		memory := mapShared(t, file, 2*pages*page)
+		for i := range pages {
+			memory[2*i*page] = 'x'
+		}
+		check(t, os.Mkdir(d.a+"/.snap/done", 0o755))
+		if saved := strings.Count(read(t, d.b+"/.snap/done/frame"), "x"); saved != pages {
+			t.Errorf("the snapshot has %d of %d stores", saved, pages)
+		}
+	}})
+}

@@ -66,7 +66,9 @@ type Device struct {
 	dismiss  func() // It ends the guard.
 
 	mapsDirect atomic.Bool
+	copies     atomic.Bool // See CopiesWriteBacks.
 	lingering  lingering
+	writeBacks writeBacks
 
 	workers sync.WaitGroup
 	spare   atomic.Int32
@@ -137,13 +139,14 @@ func (d *Device) work(inbox *buffer) {
 			return
 		}
 		request, next := inbox.split(size)
-		brief := isBrief(request.bytes[:size])
+		brief, over := isBrief(request.bytes[:size]), d.noteWriteBack(request.bytes[:size])
 		if brief {
 			d.aside.Store(next)
 		} else {
 			d.passTurn(next)
 		}
 		d.answer(request.bytes[:size])
+		over()
 		request.free()
 		if inbox = nil; brief {
 			inbox = d.aside.Swap(nil)

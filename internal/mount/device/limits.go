@@ -15,13 +15,20 @@ import (
 // a writev's buffers are single pages that each straddle two.
 const MaxWrite = 127 << 12
 
+const minorOfLinux616 = 44 // Of the protocol's version.
+
 // negotiate notes what the kernel offers, and lets requests have more pages than go-fuse
 // would, which derives their number from MaxWrite.
 func (d *Device) negotiate(request, answer []byte) {
 	d.mapsDirect.Store(as[fuse.InitIn](request).Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0)
+	d.copies.Store(as[fuse.InitIn](request).Minor < minorOfLinux616)
 	as[fuse.InitOut](answer[outHeaderSize:]).MaxPages = uint16(MaxRequest / os.Getpagesize())
 }
 
 // MapsDirectHandles reports whether the kernel allows a shared mapping of a file that
 // was opened with FOPEN_DIRECT_IO, as Linux does from 6.6 on.
 func (d *Device) MapsDirectHandles() bool { return d.mapsDirect.Load() }
+
+// CopiesWriteBacks reports whether the kernel takes a page to be written once it has queued a copy,
+// as Linux does before 6.16. Then sync_file_range(2) does not wait for the answer.
+func (d *Device) CopiesWriteBacks() bool { return d.copies.Load() }
