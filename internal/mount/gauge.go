@@ -17,6 +17,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/control"
+	"github.com/realmfs/realmfs/internal/mount/device"
 )
 
 // FUSE has no message that tells or lowers the kernel's size of a file. But the mount can be its
@@ -59,15 +60,17 @@ func (s *secrets) open(answer secret) (fd int, err error) {
 	path := filepath.Join(s.path, name)
 	s.byName.Store(name, answer)
 	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-		fd, err = unix.Open(path, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+		fd, err = device.OpenPath(path)
 	}
 	if _, unasked := s.byName.LoadAndDelete(name); unasked && err == nil {
 		_ = unix.Close(fd) // Another file system lies over the mount, and has every name.
 		err = unix.ENOENT
 	}
-	_ = unix.Access(path, unix.F_OK) // It is refused, so the kernel forgets the name.
+	lookUp(path) // It is refused, so the kernel forgets the name.
 	return fd, err
 }
+
+func lookUp(path string) { device.Apart(func() { _ = unix.Access(path, unix.F_OK) }) }
 
 // pathOf is open for a node that is to keep its attributes. It returns -1 if the mount cannot reach itself.
 func (s *secrets) pathOf(n *node) (fd int) {
@@ -84,9 +87,10 @@ func (f *fileSystem) prepareSecrets() {
 		return
 	}
 	f.kernel.Relieve()
-	within(prepareLimit, func() (error, bool) {
+	within(prepareLimit, func() (struct{}, bool) {
 		defer f.secrets.preparing.Store(false)
-		return unix.Access(f.secrets.path, unix.F_OK), true
+		lookUp(f.secrets.path)
+		return struct{}{}, true
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/device"
 )
 
 // The mount hears of a store to a mapping only when the kernel writes the page back. A change
@@ -282,7 +282,9 @@ func (f *fileSystem) writeBackAll(n *node, path int) {
 	released := make(chan struct{})
 	f.mappings.releases.Store(n.number, released)
 	defer f.mappings.releases.CompareAndDelete(n.number, released)
-	if !f.mappings.writeBack(path) || !f.kernel.CopiesWriteBacks() {
+	var opened bool
+	device.Apart(func() { opened = f.mappings.writeBack(path) })
+	if !opened || !f.kernel.CopiesWriteBacks() {
 		return
 	}
 	select {
@@ -299,10 +301,8 @@ func (all *mappings) noteOwnRelease(node uint64) {
 	}
 }
 
-// writeBack leaves it to the write-backs to report their errors.
+// writeBack needs a thread to itself. It leaves it to the write-backs to report their errors.
 func (all *mappings) writeBack(path int) (opened bool) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	thread := uint32(unix.Gettid())
 	all.own.Store(thread, true)
 	defer all.own.Delete(thread)

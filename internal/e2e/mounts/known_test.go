@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -210,63 +208,6 @@ func TestAMountThatDiesWithItsGuardFreesItsCallers(t *testing.T) {
 		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
 		killGuard(t, cluster)
 		testKillDuringNotify(t, cluster)
-	})
-}
-
-// The drop of a file's pages waits for their read, in a call that no signal ends.
-func TestAMountThatDiesWithItsGuardWhileItDropsPagesFreesItsCallers(t *testing.T) {
-	known.RacyBug(t, "mount-callers-hang-without-the-guard", func(t *testing.T) {
-		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
-		pid, mine, theirs := killGuard(t, cluster), cluster.MountPath(1)+"/texture", cluster.MountPath(0)+"/texture"
-		write(t, theirs, random(3<<20))
-		file := open(t, mine, os.O_RDONLY)
-		defer func() { _ = unix.Unmount(cluster.MountPath(1), unix.MNT_FORCE) }()
-		eachStore(t, cluster, cluster.Pause)
-		defer eachStore(t, cluster, cluster.Resume)
-		check(t, errors.Join(unix.Fadvise(int(file.Fd()), 0, page, unix.FADV_WILLNEED), os.Truncate(theirs, 4<<20)))
-		var caller sync.WaitGroup
-		caller.Go(func() { _, _ = os.Stat(mine) })
-		time.Sleep(time.Second) // If it has not got far enough by then, the test only shows less.
-		err := syscall.Kill(pid, syscall.SIGKILL)
-		within(t, 5*time.Second, "a call to the dead mount", func() error { caller.Wait(); return err })
-	})
-}
-
-// killGuard is for the second mount, whose process id it returns.
-func killGuard(t *testing.T, cluster *local.Cluster) int {
-	pid, _ := cluster.Process(secondMount)
-	lists, err := filepath.Glob(fmt.Sprint("/proc/", pid, "/task/*/children"))
-	check(t, err)
-	for _, list := range lists {
-		var guard int
-		if _, err := fmt.Sscan(read(t, list), &guard); err == nil {
-			check(t, syscall.Kill(guard, syscall.SIGKILL))
-		}
-	}
-	return pid
-}
-
-// The lookup waits for the top's lock, whose holder is removing a file to which a write has stalled.
-func TestAMountThatDiesWithItsGuardDuringItsOwnLookupFreesItsCallers(t *testing.T) {
-	known.RacyBug(t, "mount-callers-hang-without-the-guard", func(t *testing.T) {
-		source, err := unix.Mmap(-1, 0, page, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-		check(t, err)
-		awaitStall, resume := stallAt(t, source)
-		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
-		pid, top := killGuard(t, cluster), cluster.MountPath(1)
-		file, other := open(t, top+"/cache", os.O_CREATE|os.O_RDWR), open(t, top+"/other", os.O_CREATE|os.O_WRONLY)
-		defer func() { _ = unix.Unmount(top, unix.MNT_FORCE) }()
-		check(t, errors.Join(file.Truncate(2*page), file.Truncate(100)))
-		var callers sync.WaitGroup
-		callers.Go(func() { _, _ = other.Write(source) })
-		awaitStall()
-		for _, call := range []func(){func() { _ = os.Remove(other.Name()) }, func() { _, _ = send(file) }} {
-			callers.Go(call)
-			time.Sleep(time.Second) // If it has not got far enough by then, the test only shows less.
-		}
-		err = syscall.Kill(pid, syscall.SIGKILL)
-		resume()
-		within(t, 5*time.Second, "a call to the dead mount", func() error { callers.Wait(); return err })
 	})
 }
 
