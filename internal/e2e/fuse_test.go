@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/exec"
 	"strings"
@@ -55,6 +56,53 @@ func TestUpAsAnOrdinaryUser(t *testing.T) {
 		grep -c $dir /proc/self/mounts || true`)
 	if want := "2\nold\nnew\napproved\n0\n"; err != nil || !strings.HasSuffix(output, want) {
 		t.Errorf("want two mounts, both versions, the approved frame and then no mount, %q; got %v:\n%s", want, err, output)
+	}
+}
+
+// lateRelease stores to a frame and makes a marker. Its mapping puts the frame's release off until the mount is paused.
+const lateRelease = `
+import ctypes, mmap, os, signal, subprocess, sys
+top, other, mount = sys.argv[1], sys.argv[2], int(sys.argv[3])
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+fd = os.open(top + "/cache.0001.vdb", os.O_CREAT | os.O_RDWR)
+os.write(fd, b"......")
+with mmap.mmap(fd, 6) as frame:
+    frame[:] = b"pixels"
+    os.mkdir(top + "/done")
+    os.mkdir(other + "/.snap/done")
+print(open(other + "/.snap/done/cache.0001.vdb").read(), flush=True)
+mapping = libc.mmap(None, 1, mmap.PROT_READ, mmap.MAP_PRIVATE, fd, ctypes.c_long(0))
+os.close(fd)
+os.kill(mount, signal.SIGSTOP)
+while any(open(f"/proc/{mount}/task/{t}/stat").read().split()[2] != "T" for t in os.listdir(f"/proc/{mount}/task")):
+    pass
+libc.munmap(ctypes.c_void_p(mapping), 1)
+failed = subprocess.call(["fusermount3", "-u", top])
+os.kill(mount, signal.SIGCONT)
+sys.exit(failed)
+`
+
+func TestAUsersMountKeepsTheOrderOfStoresAndFinishesAFileThatIsClosedLast(t *testing.T) {
+	t.Parallel()
+	labtest.NeedFUSE(t)
+	labtest.NeedTool(t, "fusermount3")
+	labtest.NeedTool(t, "/usr/bin/python3") // Root's own may be closed to others.
+	output, err := withOwnDevices(t, `
+		mknod -m 666 /dev/fuse c 10 229
+		$user unshare --user --mount --propagation unchanged true || exit 77
+		$user $realmfs up --detach --dir $dir/cluster --metas 1 --stores 3 >/dev/null
+		mount=$(cat cluster/run/mount.1.pid)
+		$user /usr/bin/python3 -c '`+lateRelease+`' $dir/cluster/mnt/1 $dir/cluster/mnt/0 $mount
+		while grep -qs '^State:.[^Z]' /proc/$mount/status; do sleep 0.1; done
+		$user mkdir cluster/mnt/0/.snap/after
+		$user $realmfs snapshot frames cluster/mnt/0 after || true
+		$user $realmfs down --dir $dir/cluster >/dev/null`)
+	if exit, failed := errors.AsType[*exec.ExitError](err); failed && exit.ExitCode() == 77 {
+		t.Skip("users can make no namespaces here")
+	}
+	if err != nil || !strings.Contains(output, "pixels\n") || strings.Contains(output, "being written") {
+		t.Errorf("want the pixels before the marker, and a finished file; got %v:\n%s", err, output)
 	}
 }
 

@@ -45,7 +45,10 @@ func (f *fileSystem) followGrowth() {
 		var round sync.WaitGroup
 		for n := range followed {
 			r := request{fileSystem: f, ctx: ctx}
-			round.Go(func() { r.catchUp(n, client.Latest) })
+			round.Go(func() {
+				r.catchUp(n, client.Latest)
+				r.pushOwner(n)
+			})
 		}
 		round.Wait()
 		cancel()

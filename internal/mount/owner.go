@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/device"
 )
 
 // enterFresh answers a lookup, and makes sure that the kernel goes on with no older attributes.
@@ -43,6 +44,29 @@ func (t *table) isIdleWithOtherOwner(n *node, attr client.Attr) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return n.hasOtherOwner(attr) && n.opens == 0
+}
+
+// pushOwner makes the kernel ask for an open file's attributes, if it has another owner by now.
+// Before fchmod it asks nothing, and would refuse the new owner by itself.
+func (r *request) pushOwner(n *node) {
+	attr, err := r.client.Stat(r.ctx, n.id, client.Recent)
+	if err != nil || !r.table.isOpenWithOtherOwner(n, attr) || n.pushing.Swap(true) {
+		return
+	}
+	secrets := r.secrets
+	go func() { // It can wait for the top's lock.
+		defer n.pushing.Store(false)
+		if path := secrets.pathOf(n); path >= 0 {
+			device.Apart(func() { _ = unix.Stat(fmt.Sprint("/proc/self/fd/", path), new(unix.Stat_t)) })
+			_ = unix.Close(path) // It is only a path.
+		}
+	}()
+}
+
+func (t *table) isOpenWithOtherOwner(n *node, attr client.Attr) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return n.hasOtherOwner(attr) && n.opens > 0
 }
 
 // setAttrIfAllowed has the shard check the owner again, if the kernel may have let the caller

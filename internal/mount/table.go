@@ -50,6 +50,7 @@ type node struct {
 	length     length
 	writing    atomic.Pointer[writeCall] // The latest.
 	unfinished atomic.Pointer[unfinishedWrite]
+	pushing    atomic.Bool // Its owner (owner.go).
 
 	// The kernel holds no attributes that are older than floor, and will accept none.
 	floorMu sync.Mutex

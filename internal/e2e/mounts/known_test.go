@@ -150,14 +150,14 @@ func TestWorkGoesOnInAContainersDirectoryThatCannotBeFollowed(t *testing.T) {
 	known.Bug(t, "mount-dotdot-acts-in-old-parent", func(t *testing.T) { check(t, err) })
 }
 
-func TestANewOwnerCanChmodThroughAnOldDescriptor(t *testing.T) {
+func TestANewOwnerCanChmodThroughAnOldDescriptorOfADirectory(t *testing.T) {
 	if os.Geteuid() != 0 {
 		labtest.Skip(t, "only root can act as several users")
 	}
 	known.Bug(t, "former-owner-can-chmod", func(t *testing.T) {
 		playAll(t, scenario{"fchmod", func(t *testing.T, d dirs) {
-			write(t, d.a+"/file", "")
-			fd := giveAway(t, d, "/file")
+			check(t, os.Mkdir(d.a+"/dir", 0o755))
+			fd := giveAway(t, d, "/dir")
 			time.Sleep(2 * time.Second) // This is longer than an open descriptor may lag.
 			var err error
 			inBriefThread(func() { err = errors.Join(syscall.Setfsuid(newOwner), syscall.Fchmod(fd, 0o600)) })

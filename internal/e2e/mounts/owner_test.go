@@ -5,6 +5,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -23,6 +24,21 @@ func TestWhatAnotherMountHasGivenAway(t *testing.T) {
 		scenario{"unless she has the capability", testCapableFormerOwner},
 		scenario{"which root needs too", testRootAsFormerOwner},
 	)
+}
+
+func TestANewOwnerCanChmodThroughAnOldDescriptor(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root can act as several users")
+	}
+	playAll(t, scenario{"fchmod", func(t *testing.T, d dirs) {
+		write(t, d.a+"/file", "")
+		fd := giveAway(t, d, "/file")
+		labtest.Eventually(t, 20*time.Second, func() (err error) {
+			inBriefThread(func() { err = errors.Join(unix.Setfsuid(newOwner), unix.Fchmod(fd, 0o600)) })
+			return err
+		})
+	}})
 }
 
 // giveAway returns a descriptor whose kernel still knows the former owner.

@@ -1,23 +1,32 @@
 package device
 
 import (
-	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
 	"sync"
+	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 // The kernel sends a file's release after close(2) has returned, and discards it if an unmount ends
 // the connection first. That looks the same here as umount -f under a writer. So while a release
-// matters, the device holds a reference to the file system that is no reference to a mount of it.
-// An unmount then succeeds as usual, but the connection lasts. Only root can have such a reference.
+// matters, the device holds a reference to the file system that is no reference to the mount that others see.
+// An unmount then succeeds as usual, but the connection lasts. Anybody but root needs a user namespace for that.
+
+// copyLasts lets a series of files share one copy of the mount, since making it takes a process.
+const copyLasts = time.Second
 
 // lingering counts the releases that are awaited.
 type lingering struct {
 	mu      sync.Mutex
 	awaited int
 	held    bool
-	fd      int // From fspick(2).
+	fd      int // From fspick(2), or the top of a copy.
 }
 
 // Linger keeps an unmount that is not forced from ending the connection, until the result is called.
@@ -27,12 +36,20 @@ func (d *Device) Linger() (over func()) {
 	l := &d.lingering
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.awaited++; !l.held {
-		fd, err := d.pick()
-		l.fd, l.held = fd, err == nil
+	l.awaited++
+	if os.Geteuid() != 0 {
+		if l.awaited == 1 { // After a refusal, not every open tries again.
+			l.holdLocked(d.copyTop())
+		}
+		return func() { time.AfterFunc(copyLasts, l.release) }
+	}
+	if !l.held {
+		l.holdLocked(d.pick())
 	}
 	return l.release
 }
+
+func (l *lingering) holdLocked(fd int, err error) { l.fd, l.held = fd, err == nil }
 
 // pick takes no other file system that has the directory by now, whose own unmount would then not end it.
 func (d *Device) pick() (int, error) {
@@ -41,10 +58,43 @@ func (d *Device) pick() (int, error) {
 		return 0, err
 	}
 	defer unix.Close(top)
-	if number, err := deviceNumber(top, ""); err != nil || number != d.number {
-		return 0, cmp.Or(err, error(unix.EXDEV))
+	if !d.isOwn(top) {
+		return 0, unix.EXDEV
 	}
 	return unix.Fspick(top, "", unix.FSPICK_CLOEXEC|unix.FSPICK_EMPTY_PATH)
+}
+
+// copyTop opens the top in a shell's new namespace. That ends with the shell, and only this mount's copy is left of it.
+func (d *Device) copyTop() (int, error) {
+	shell := exec.Command("/bin/sh", "-c", "read line")
+	shell.Dir, shell.Env = "/", []string{}
+	shell.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNS}
+	if _, err := shell.StdinPipe(); err != nil { // It ends the shell if this process dies.
+		return 0, err
+	}
+	if err := shell.Start(); err != nil {
+		return 0, err
+	}
+	defer func() { _, _ = shell.Process.Kill(), shell.Wait() }() // Its status says nothing.
+	if self, _ := os.Readlink("/proc/self"); self != strconv.Itoa(os.Getpid()) {
+		return 0, unix.ESRCH // In this procfs, the shell's number is another's.
+	}
+	root, err := unix.Open(fmt.Sprint("/proc/", shell.Process.Pid, "/root"), unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(root)
+	// Otherwise a symbolic link could lead back to the original, which would then be busy.
+	top, err := unix.Openat2(root, d.dir, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT})
+	if err == nil && !d.isOwn(top) {
+		return 0, errors.Join(unix.EXDEV, unix.Close(top))
+	}
+	return top, err
+}
+
+func (d *Device) isOwn(top int) bool {
+	number, err := deviceNumber(top, "")
+	return err == nil && number == d.number
 }
 
 func (l *lingering) release() {
