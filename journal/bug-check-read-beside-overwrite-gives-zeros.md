@@ -33,8 +33,16 @@ preempted just there, and the file grows meanwhile, it gives those out. Dropping
 before it copies. The only other ways are never to raise the size of an open file, which gives a mapping SIGBUS inside it, or to refuse every last page. `fuse_splice_read` uses the pages even for a direct handle.
 A patch that makes it copy instead has been posted, and would end all this for `sendfile`.
 
-**Left to try.** A thread that has an answer and makes no further request is still taken to have acted on it after 250 ms, and of the writes on the same mount only an append that a truncation has overtaken waits for a cut. The mount could void every ordinary
-answer that changes a size, and make each such change by its own lookup, whose end it sees. That was not built: the first such lookup needs a lock on the top, which the caller may hold.
+**The guess of 250 ms stays, and is no fix.** A thread that has an answer and makes no further request is taken to have acted on it after that long. Of the writes on the same mount, only an append that a truncation has overtaken waits for a cut.
+The guess stands in for three things that the kernel does not report:
+
+- *A caller has cleared the pages for a smaller size.* The mount can take that over: void every ordinary answer that changes the size of a file with pages, and lower it by its own lookup, whose end it sees. That was built and run
+  beside the present code, four times for 25 s each. With 12 readers beside saves, neither had zeros (11,080 and 12,716 readings). With an appender too, it had them in 2 of 330 readings against 2 of 2,870,
+  and made a third of the appends. Nor would it end the guess, since the kernel takes the size from a truncation's answer whatever has crossed. It was not kept.
+- *A writer has raised the size.* Waiting for proof [can deadlock](bug-mount-write-uncovers-false-zeros.md), since the writer may be waiting for the very page.
+- *A reader has looked at the size.* That is the race above, which also comes with a page that the kernel already has, and then with no request at all.
+
+Procfs cannot replace the clock. It says only "running" of a thread that is preempted in the kernel and of one that computes for an hour. So the guess narrows a race that a shorter hold-up, in a thread unknown to the mount, loses anyway.
 
 The mount answers `copy_file_range` itself (`copy.go`), which takes `cp` off the cache, unless the target is mapped, has `O_SYNC`, or [has bytes in the pages that the copy touches](bug-mount-copy-loses-mapped-stores.md).
 
@@ -44,7 +52,6 @@ The mount answers `copy_file_range` itself (`copy.go`), which takes `cp` off the
 **Cost** In a trial of direct reads alone, a warm render task went from 760 to 920 ms, a cached 4 KiB read from 1.5 to 75 µs, and large reads from 4.6 to 1.9 GB/s.
 Each `mmap` of a live file, and so each start of a program, drops that file's pages. The last page of a file that has shrunk takes a few lookups more, and a write to the file, or word of its growing
 again, can then wait 250 ms. A mount that cannot reach its own directory, as after `umount -l`, goes by an estimate of the kernel's size, and gives a last page regardless, so zeros and ESTALE are likelier there.
-A mount that is killed during its own lookup needs its guard, as it does during a notification.
 Direct reads also bring [one new bug](bug-mount-asynchronous-read-ends-early.md) and [widen another](bug-mount-read-into-mapping-lost.md). Both are far rarer than this one, which was worse.
 
 **Known issue** If a file changes its length while `sendfile` or `splice` copies it, and a thread is held up at just the wrong moment or the mount has been detached, the copy can get zeros up to the end of a page. So can a `read` before Linux 6.6, or of a file that is mapped for writing on that machine. Publish by renaming.
@@ -54,5 +61,5 @@ Crowds with `sendfile` still got up to 3,104 zeros in the middle of a file, in 5
 that a truncation had overtaken, did not lower that, and were taken out again.
 A third reader ran the crowd with plain reads of a file that was mapped for writing, which are cached. Six runs at a load above 180 had no zeros, which is too few to rule them out.
 All that was before the two rules above. A fourth reader found that [a write on the reader's own mount broke both](bug-mount-write-uncovers-false-zeros.md), and that the mount's own lookup
-[needs the guard on every kernel](bug-mount-callers-hang-without-the-guard.md). Crowds with `sendfile` beside saves and `mkdir`, `link` or writes in place had no zeros and no errors, on root's mount and on a user's.
-The tests of a shrunk file pass on Linux 6.1. By the code, a secret name gives nothing to one who could not trace the mount. The guess of 250 ms stays: removing it is not simple.
+[needed the guard on every kernel](bug-mount-callers-hang-without-the-guard.md). Crowds with `sendfile` beside saves and `mkdir`, `link` or writes in place had no zeros and no errors, on root's mount and on a user's.
+The tests of a shrunk file pass on Linux 6.1. By the code, a secret name gives nothing to one who could not trace the mount.

@@ -14,6 +14,9 @@ All other files that are open for reading take turns, four in each round. So non
 FUSE allows nothing but pushing. `fuse_direct_IO` returns 0 at or beyond the kernel's size before it makes any request, and the attributes' age plays no part. A size that is too great on purpose would give
 `sendfile` zeros. A cached handle does ask, but has [the zeros](bug-check-read-beside-overwrite-gives-zeros.md) that direct reads ended.
 
+Asking for every open file in every round was tried, and passes the marked test. But 500 files on one mount took the meta from 1.6% to 4.9% of a core, which is 33 µs for each call. For 4,000 mounts with 100 files each that is
+26 cores at the shards' leaders, spent on files that do not change. It was not kept, since stalled saves are worse than a late end. Read leases don't make it free: one covers a directory, and any change there ends it.
+
 **Left to try:** a shard could tell each mount which of its open files have grown, which would cost nothing while none does. That is a change of the protocol, and was not built.
 
 **Judgement:** direct reads stay. The old bug gave wrong bytes to ordinary reads. What is left of this one gives an old end, to few programs, and any `stat` of the file ends it.

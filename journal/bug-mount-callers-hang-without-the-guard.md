@@ -1,21 +1,27 @@
 # Callers can hang if a mount and its guard are killed together
 
-**State** Open.
+**State** Partly fixed.
 
 **Kind** Hangs and crashes.
 
 **Seen** On Linux 6.1, [before there was a guard](mappings.md#a-mount-that-dies-while-it-drops-pages). On 7.3 the same case frees its callers with the guard killed first, since a fatal signal ends the wait there. It was not run again on 6.1.
-On 7.3 too they hang if the mount is killed during [its own lookup](bug-check-read-beside-overwrite-gives-zeros.md). With the guard alive they were freed. A user's mount has no guard where fusectl is not mounted, and says so.
+On 7.3 too they hung if the mount is killed during [its own lookup](bug-check-read-beside-overwrite-gives-zeros.md). With the guard alive they were freed. A user's mount has no guard where fusectl is not mounted, and says so.
 
 **Cause** A thread that drops pages waits in the kernel for a request, and keeps the device open. Only the device's last close, or an abort, ends the connection.
 A thread that calls its own mount does the same, on any kernel (`gauge.go`, and by the code `stores.go`).
 
-**Fix** None. An abort needs a process that lives, and any number of guards can be killed together. Sending the notifications from another process, through a clone of the device, would not help: that clone keeps the connection
-too, and with it the requests that nobody has read. So the only cure is to drop no pages, and nothing else takes an old page out of a mapping. This is reasoned, and nothing was built.
+**Fix** The mount calls itself only from threads with tables of descriptors of their own (`internal/mount/device/apart.go`). Those have nothing but the standard three and the two of Go's poller, which the runtime uses on any thread.
+So a kill closes the device, and that frees the callers and the thread. It takes `close_range`, from Linux 5.9, and procfs. Without those, the calls need the guard as before.
 
-**Left to try:** the mount could call itself from a thread with a table of descriptors of its own, which lacks the device. That table would keep sockets and pipes open meanwhile. It was not built.
+For notifications no fix is possible. The thread is inside a write to the device, which keeps that open whatever table it has. An abort needs a process that lives, and any number of guards can be killed together.
+Sending them from another process, through a clone of the device, would not help: that clone keeps the connection too, and with it the requests that nobody has read. So the only cure is to drop no pages, and nothing else takes an old page out of a mapping.
+On 7.3 a trace showed such a thread in `invalidate_inode_pages2_range_killable`, and a kill freed it. By the code, raising a size and taking a name away still wait there for a lock, and no signal ends that.
 
-**Test** `TestAMountThatDiesWithItsGuardFreesItsCallers`. It is expected to fail on older kernels only (`scripts/old-kernel`).
-`TestAMountThatDiesWithItsGuardDuringItsOwnLookupFreesItsCallers` is expected to fail on all.
+**Test** `internal/e2e/mounts/guard_test.go` has the mount's own lookup and its own write-back. Both fail without the fix. `TestThreadsApartLackTheProcesssDescriptorsAndKeepTheRuntimes` runs the collector on such threads.
+`TestAMountThatDiesWithItsGuardFreesItsCallers` is expected to fail on older kernels only (`scripts/old-kernel`).
 
-**Known issue** Callers can, rarely, hang if a mount and its guard are killed at the same moment. `umount -f` frees them.
+**Cost** Each of the mount's calls to itself changes threads. It keeps as many such threads as it has ever needed at once.
+
+**Known issue** Callers can, rarely, hang if a mount and its guard are killed at the same moment, mostly on older kernels. `umount -f` frees them.
+
+**Attack** Not yet. A runtime that used another descriptor on an arbitrary thread would crash the mount.

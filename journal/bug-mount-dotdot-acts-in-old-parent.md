@@ -47,7 +47,8 @@ A mount that cannot see its callers may give ESTALE for any relative path in a m
 - An unused argument that pointed into a stalled mapping hung the call, since the mount read it as a path. It now waits 100 ms at most (`TestACallWaitsForNoMemoryThatItDoesNotUse`).
 - Any user could have root's mount keep any number of shells. There are now 32 at most (`TestFewShellsFollowDirectoriesAtOnce`).
 
-Two more were found by reading, and their fixes have no test. A symbolic link that replaced a directory on the way could lead the shell anywhere, and is now refused to it. A call without `..` could wait for the shards of its new ancestors, and now does for 2 s at most.
+Two more were found by reading. A symbolic link that replaced a directory on the way could lead the shell anywhere, and is now refused to it (`TestNoShellFollowsALinkThatHasReplacedADirectory`).
+A call without `..` could wait for the shards of its new ancestors, and now does for 2 s at most (`TestACallThatDoesNotClimbNeedsNoShardOfTheNewParent`). Each test fails without its fix.
 
 `cat`, `du`, `find`, `cp` and `rm -r` ran without an error in a shot that another mount kept moving: on a plain mount, through a bind mount and in a pid namespace, also beside three streams of renames. `rsync` failed, since it goes by `getcwd`.
 A user's mount, and one without `/bin/sh`, were not run. The alias can show to a `getcwd` in the moment before it is removed.

@@ -13,6 +13,10 @@
 The rest cannot be mended in a mount. If the kernel already knows that the inode has no name, as after this mount's own rename, it gives ENOENT without asking, as it does on a local disk. And linking whatever has the name now would
 skip the kernel's check of `fs.protected_hardlinks`, and take the wrong file for a caller who gave a descriptor, since the request does not say which she did.
 
+A loop of `link` beside a loop of `rename` gave ENOENT in 541 of 83,091 calls on ext4, and in 44 of 98,246 on tmpfs. That is `vfs_link` refusing an inode whose count is 0, before it calls any file system.
+A mount could hide that count from its own rename only by failing the rename. After another mount's, it could only by giving `fstat` a false count, since the kernel's check of permissions makes the same request.
+Giving the replaced file a name again would be a wrong answer of its own: others may have seen the new source while the link was still missing. So no fix is left.
+
 **Test** `TestALinkWhoseSourceIsReplacedFindsTheReplacement`, which fails without the fix. `TestALinkFindsASourceThatIsReplacedAllTheTime` is expected to fail.
 
 **Cost** A second try for a link whose source has really gone.

@@ -13,16 +13,28 @@ And an append raises the size to where the kernel had placed it, even if a trunc
 **Fix** `internal/mount/overshoot.go`. A direct write that leaves a gap, and a `fallocate`, first drop pages that are older than the file. During an append that has landed early, no page is filled short, and those
 that have been are dropped. The 250 ms count from the answer. Read-ahead that would wait for them is refused, since a trace on Linux 7.3 showed a writer that raised the size only once such a read had ended.
 
-The crowd then had zeros in 2 of 1,500 readings, both in the last page. Probably the writer was waiting for a read of that page alone, which cannot be refused. A cached write is as before: it keeps a page locked, so the drop could wait for ever.
-Neither has a fix that we know of, short of [the kernel's copying for `sendfile`](bug-check-read-beside-overwrite-gives-zeros.md).
+A cached write, as under `O_SYNC`, may keep its last page locked, so it cannot drop all. The mount notes which pages it has padded with zeros, and drops those below the write before it answers.
+If that is the write's own last page, or the file may have stores, the drop can need the write's end. Then the write waits 50 ms for it, and its closing `fsync` waits for the rest.
 
-**Test** `TestAWriteThatLengthensAFileShowsNoZerosForAnotherMountsBytes` in `internal/e2e/mounts/gaps_test.go`. Its three cases fail without the fix. `internal/mount/length_test.go` has the rule for appends.
+**What no fix can reach.** The crowd still has zeros in the last page, in 2 of 2,870 readings. After the answer, a direct write drops the pages that it thinks it has written, and only then raises the size.
+If a reader has locked one of those by then, the write waits for the read, and the read must be answered first: with zeros that the write is about to uncover, or with an error. The kernel repeats neither call.
+
+| Tried or weighed | Result |
+|---|---|
+| Refusing that read, like read-ahead | No zeros in 10,174 readings, which confirms the cause. But 1,929 of them failed, and a mapping would get SIGBUS. Not kept. |
+| Lowering the size only by the mount's own lookups | Zeros in 2 of 330 readings. See [the guess](bug-check-read-beside-overwrite-gives-zeros.md). |
+| Keeping the kernel from raising the size | It does for every count above 0, and takes the place from its own size before it asks. An error or a count of 0 fails the append. |
+| A node of their own for appenders | Not built. It would use up the one second try that an open has, and inotify watches one node, so `tail -f` would miss the same machine's appends. |
+
+So what is left ends only with [the kernel's copying for `sendfile`](bug-check-read-beside-overwrite-gives-zeros.md).
+
+**Test** `TestAWriteThatLengthensAFileShowsNoZerosForAnotherMountsBytes` in `internal/e2e/mounts/gaps_test.go`. Its cases fail without their parts of the fix, but for "O_SYNC in the same page", which an earlier rule covers. They pass on Linux 6.1 too. `internal/mount/length_test.go` has the rule for appends.
 The case "appends" of `TestCachedReadsOfShrinkingFiles` marks what is left.
 
 **Cost** Such a write waits for the drop, if another client has changed a file of which the kernel has pages. An append that a truncation has overtaken can wait 250 ms more.
 Beside constant saves and stats, that held an appender to five calls a second in one run. Waiting only for the mount's own cuts avoided it, but gave zeros in 4 of 780 readings, and was not kept.
 
-**Known issue** If one machine appends to a file that another is shortening, or writes beyond its end under `O_SYNC` (or `O_RDWR` before Linux 6.6) after another has lengthened it, `sendfile` and mappings there can show zeros in the old last page.
+**Known issue** If one machine appends to a file that another is shortening, `sendfile` and mappings there can show zeros in the last page. So can a read during a write under `O_SYNC` (or `O_RDWR` before Linux 6.6) beyond an end that another machine has moved, if that page takes over 50 ms to drop.
 
 **Attack** A second reader found two faults that came with this fix, and fixed both: [a `fallocate` and a read waited for each other](bug-mount-allocation-and-read-wait-for-each-other.md), and
 [a page whose read was put off could lose stores](bug-mount-page-read-during-an-append-loses-stores.md).
@@ -32,4 +44,4 @@ Each append puts back the old size, which each read then lowers again. No answer
 
 With no other mount, appends to a mapped file neither waited nor dropped other pages, also after `fsync`, `chmod`, `ftruncate`, `fallocate` and `msync`. A truncation by name drops all, as before.
 No refused read-ahead reached `sendfile` in 675 readings. By reading, every path clears `overshoot`, and a read that holds up the drop is soon among the refused.
-The new tests passed 60 times, and 20 with the race detector.
+The new tests passed 60 times, and 20 with the race detector. The part for cached writes has not been attacked.

@@ -542,3 +542,9 @@ A second reader found these as strict or stricter, and `TestFullStoresKeepALastC
 The marked `TestWaitingReadsHoldUpNobodyElse` passed once [its bug](bug-security-reader-locks-everybody-out.md) was gone. It judged real time beside 6,000 calls, so it is replaced and not unmarked.
 `TestReadersWhoWaitForASnapshotHoldUpNobodyElse` has as many calls wait for the same snapshot, and allows an honest read 1 s where the save had 30 s. It calls the leader directly, so it leaves out the transport and the mount.
 It fails with the old order. A second reader finds it stricter about the cause, and certain where the old one could never fail CI. It does not cover the transport, so the original reproducer was run too.
+
+## Marked tests of the mount follow what is left of their bugs
+
+`TestAMountThatDiesWithItsGuardDuringItsOwnLookupFreesItsCallers` has [lost its mark](bug-mount-callers-hang-without-the-guard.md). It allows 30 s where it had 5, since the hang is for ever, and first calls `fstat`, so that no notification is under way.
+`TestANewOwnerCanChmodThroughAnOldDescriptor` has [lost its mark](bug-former-owner-can-chmod.md) too, and tries for 20 s where it slept for 2. Both fail without their fixes. The marked test is now the same for a directory.
+The reproducer of [mapped stores](bug-mount-mapped-store-missing-before-done.md) maps its marker too, since the truncation of any other file is fixed and is now a case of an ordinary test.
