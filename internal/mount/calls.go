@@ -149,7 +149,7 @@ type unfinishedWrite struct {
 	until       time.Time
 }
 
-// notePiece comes just before the answer to a piece that has been accepted.
+// notePiece comes just before a piece's answer.
 func (n *node) notePiece(in *fuse.WriteIn, piece client.Write) {
 	if !piece.More {
 		n.unfinished.Store(nil)

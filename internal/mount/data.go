@@ -121,6 +121,7 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 	if r.node.length.arrive(in.Pid); piece.Append {
 		r.node.length.beginAppend()
 	}
+	defer r.node.notePiece(in, piece)
 	r.node.length.awaitReaders(r.ctx)
 	file, nodes := r.files.get(in.Fh), r.holdWriteBacks()
 	basis := file.Basis()
@@ -151,7 +152,6 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 	}
 	assumed, direct := span{in.Offset, in.Offset + uint64(len(data))}, in.WriteFlags&fuse.WRITE_LOCKOWNER != 0
 	defer r.node.length.endWrite(assumed.end)
-	defer r.node.notePiece(in, piece)
 	if direct && written.start < assumed.start && r.node.pages.mayHaveAny() {
 		r.dropAroundRefused(r.node.length.beginOvershoot(r.ctx, assumed, written))
 		outdated = slices.DeleteFunc(outdated, func(n *node) bool { return n == r.node })
