@@ -548,3 +548,11 @@ It fails with the old order. A second reader finds it stricter about the cause, 
 `TestAMountThatDiesWithItsGuardDuringItsOwnLookupFreesItsCallers` has [lost its mark](bug-mount-callers-hang-without-the-guard.md). It allows 30 s where it had 5, since the hang is for ever, and first calls `fstat`, so that no notification is under way.
 `TestANewOwnerCanChmodThroughAnOldDescriptor` has [lost its mark](bug-former-owner-can-chmod.md) too, and tries for 20 s where it slept for 2. Both fail without their fixes. The marked test is now the same for a directory.
 The reproducer of [mapped stores](bug-mount-mapped-store-missing-before-done.md) maps its marker too, since the truncation of any other file is fixed and is now a case of an ordinary test.
+## Three attacks on the budget lose their marks
+
+The tests of unread replies, relayed calls and a shared credential in `internal/lab/hostile/attacks` are unchanged, but for their marks and their build tag, which is now `heavy`.
+The calls of `admit` in `budget_test.go` have one more argument, and demand the same.
+## Attacks on a store have lost their marks
+
+`TestWritesThatAreFlattenedStayWithinTheBudget` and `TestRepairGoesOnBesideMadeUpBases` now have the build tag `heavy`, with the same loads and limits. The second fails, where it skipped, if the drain fails.
+`TestAClientCannotReserveAllTheRoom` is unchanged but for its mark.

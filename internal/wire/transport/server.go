@@ -85,6 +85,7 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 type caller struct {
 	*conn
 	ctx     context.Context // Ends with the connection.
+	end     func()          // Ends it.
 	account *account
 
 	mu    sync.Mutex
@@ -108,6 +109,8 @@ func (s *server) serve(socket net.Conn) {
 	defer account.close()
 	s.lobby.Leave(socket)
 	c := &caller{conn: conn, ctx: wire.WithCaller(ctx, holder), account: account, calls: map[uint64]context.CancelFunc{}}
+	c.end = func() { end(wire.ErrOverloaded) }
+	defer account.seat(c.end)()
 	defer c.close()
 	defer end(nil)
 
@@ -155,12 +158,12 @@ func (s *server) receive(c *caller, h header) error {
 	if !memo && h.kind != kindRequest {
 		return fmt.Errorf("%w: a frame of kind %d is no request", errProtocol, h.kind)
 	}
-	bill := c.account.admit(h)
+	bill := c.account.admit(h, c.end)
 	switch {
 	case bill == nil:
 		_, err := c.reader.Discard(h.message + h.bulk)
 		if !memo {
-			c.reply(c.ctx, h, wire.Failed(errOverloaded))
+			c.reply(c.ctx, h, wire.Failed(wire.ErrOverloaded))
 		}
 		return err
 	case memo:
@@ -197,14 +200,12 @@ func (s *server) receiveCall(c *caller, h header, bill *bill) error {
 		return err
 	}
 	s.start(func() {
-		reply := s.handler(ctx, request)
-		sent := bill.chargeReply(reply) // A caller that has given up pays too.
-		c.reply(ctx, h, sent)
+		// A caller that has given up pays too. No variable may keep a reply that was not paid for.
+		reply := bill.chargeReply(s.handler(ctx, request))
+		c.reply(ctx, h, reply)
 		c.finish(h.call)
 		wire.ReturnBuffer(bulk)
-		if reply.Pooled {
-			wire.ReturnBuffer(reply.Bulk)
-		}
+		recycle(reply)
 		bill.release()
 	})
 	return nil
