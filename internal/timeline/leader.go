@@ -10,9 +10,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/schedule"
+	"github.com/realmfs/realmfs/internal/share"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/latency"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -46,8 +48,8 @@ type leader struct {
 	advanced  chan struct{} // Closed and replaced when applied changes.
 	silent    map[realm.Session]time.Duration
 	stuck     map[realm.Session]*stuckClient
-	rollCalls map[uint32][]uint64 // By shard, sorted.
-	flushes   map[[2]uint64]time.Time
+	rollCalls map[uint32][]uint64     // By shard, sorted.
+	flushes   map[[2]uint64]flushWait // By session and ticket.
 	health    map[uint32]placement.Health
 	joined    bool // A store joined during this tick.
 	free      uint64
@@ -56,12 +58,15 @@ type leader struct {
 	metas     roster.Health
 	saves     latency.History
 
+	stuckShare, flushShare share.Ledger // These count stuck and flushes. Guarded by mu.
+
 	reign     uint64
 	sightings map[uint32]sighting // Guarded by mu.
 	told      map[uint32]uint64   // The last index of this reign that each store has got. Guarded by mu.
 
 	drivers       drivers
 	snapshotTerms *snapshotTerms
+	browsing      sync.Map       // From a credential's serial to its turns in browse.
 	expiries      sync.WaitGroup // Deletions by schedules that wait for promises to run out.
 
 	shardLost      atomic.Bool            // Some shard has said that it needs a recovery.
@@ -76,7 +81,8 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		Service: s, ctx: ctx, snapshotTerms: newSnapshotTerms(term),
 		silent: map[realm.Session]time.Duration{}, stuck: map[realm.Session]*stuckClient{}, rollCalls: map[uint32][]uint64{},
 		applied: map[uint32]uint64{}, advanced: make(chan struct{}), sightings: map[uint32]sighting{}, told: map[uint32]uint64{},
-		flushes: map[[2]uint64]time.Time{}, health: map[uint32]placement.Health{}, metas: roster.Health{},
+		stuckShare: share.Ledger{Common: maxSessions}, flushShare: share.Ledger{Own: ownFlushes, Common: commonFlushes},
+		flushes: map[[2]uint64]flushWait{}, health: map[uint32]placement.Health{}, metas: roster.Health{},
 	}
 	for l.beginReign() != nil || l.adoptRoster() != nil || l.adoptSecret() != nil || l.haltIfForced() != nil {
 		if wire.Sleep(ctx, tick) != nil {
@@ -127,13 +133,20 @@ func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, e
 	}
 	var status *pb.TimelineStatus
 	var cluster *placement.Map
-	l.group.View(func(state pebble.Reader) {
+	glance := func() {
 		m := l.machine
 		cluster = m.cluster
 		status = &pb.TimelineStatus{Position: m.totals.Position, Snapshots: m.totals.Snapshots, Sessions: uint64(len(m.sessions))}
-		status.Restores = l.describeRestores(state, wire.Caller(ctx))
-		m.describeRecovery(state, wire.Caller(ctx), status)
+	}
+	err := l.browseAfter(ctx, glance, func(state pebble.Reader) {
+		then := &Machine{totals: kv.Get[pb.TimelineTotals](state, totalsKey)}
+		then.loadRestores(state)
+		status.Restores = l.describeRestores(state, then.restores, wire.Caller(ctx))
+		then.describeRecovery(state, wire.Caller(ctx), status)
 	})
+	if err != nil {
+		return nil, err
+	}
 	if awaits := l.recoveryAwaits.Load(); awaits != nil {
 		status.RecoveryAwaits = *awaits
 	}
