@@ -59,6 +59,7 @@ type inode struct {
 	quotas     []uint64 // Those that limit its bytes, as of its lease or its last commit.
 	untold     bool     // Its last commit's answer had no room for those.
 	asking     bool     // For those.
+	endTurn    func()   // Set while its split write has a turn at those.
 	lease      lease
 	context    atomic.Pointer[pb.Context] // The newest heard of. Staging reads it without Client.mu.
 	changes    writelog.Changes           // Uncommitted, oldest first. Only while the lease is ours.

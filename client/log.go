@@ -33,11 +33,17 @@ func (h logHost) After(delay time.Duration, do func()) *time.Timer {
 
 func (h logHost) Progressed() { h.client.changed.raise() }
 
-func (h logHost) SplitWriteEnded(n writelog.Inode) {
+func (h logHost) SplitWriteEnded(written writelog.Inode) {
 	h.client.splitWrites.Store(int64(h.session.log.SplitWrites()))
-	if !h.session.ended {
-		h.client.reviewLocked(n.(*inode))
+	n := written.(*inode)
+	endTurn := n.endTurn
+	if n.endTurn = nil; h.session.ended {
+		return
 	}
+	if endTurn != nil {
+		endTurn()
+	}
+	h.client.reviewLocked(n)
 }
 
 // An inode is a writelog.Inode, and the only kind that the client gives to its log.

@@ -231,10 +231,10 @@ const (
 	maxTurnsWait = 30 * time.Second
 )
 
-// awaitTurnLocked keeps truncations that add more than maxUnasked from each taking the same room.
+// awaitTurnLocked keeps changes that add more than maxUnasked from each taking the same room.
 // They lock the directories of their quotas, which no program can do. The end of the turn follows
-// the truncation in the log, so whoever is next is told of the room that is left after it.
-func (f *File) awaitTurnLocked(ctx context.Context, size uint64) (end func(), err error) {
+// the change in the log, so whoever is next is told of the room that is left after it.
+func (f *File) awaitTurnLocked(ctx context.Context, size uint64, cannotWait func() bool) (end func(), err error) {
 	c, n := f.client, f.inode
 	var dirs []uint64
 	if size > maxUnasked {
@@ -244,7 +244,7 @@ func (f *File) awaitTurnLocked(ctx context.Context, size uint64) (end func(), er
 	}
 	deadline := time.Now().Add(maxTurnsWait)
 	for i := 0; i < len(dirs) && err == nil; i++ {
-		err = f.lockQuotaLocked(ctx, dirs[i], deadline)
+		err = f.lockQuotaLocked(ctx, dirs[i], func() bool { return cannotWait() || time.Now().After(deadline) })
 	}
 	return func() {
 		for i := 0; i < len(dirs) && !c.session.ended; i++ {
@@ -255,9 +255,31 @@ func (f *File) awaitTurnLocked(ctx context.Context, size uint64) (end func(), er
 	}, err
 }
 
+// placeInTurnLocked is placeWithRoomLocked, and also takes a turn for a write that needs one.
+func (f *File) placeInTurnLocked(ctx context.Context, w *Write) (s *session, footprint int64, endTurn func(), err error) {
+	c, n := f.client, f.inode
+	s, footprint, err = f.placeWithRoomLocked(ctx, w)
+	// The rest of a split write makes no hole, and a lock could be waiting for its end.
+	if err != nil || len(n.quotas) == 0 || w.sizeAfter(n.size()) <= n.size()+maxUnasked || s.log.InSplitWrite(f) {
+		return s, footprint, func() {}, err
+	}
+	resume := c.stepAsideLocked(w)
+	end, err := f.awaitTurnLocked(ctx, w.sizeAfter(n.size()), w.isPressing) // A snapshot may wait for that write-back (P5).
+	if resume(); err == nil {
+		s, footprint, err = f.placeWithRoomLocked(ctx, w)
+	}
+	return s, footprint, func() {
+		if c.session.log.InSplitWrite(f) {
+			n.endTurn = end // Now it could pass the write in the log.
+		} else {
+			end()
+		}
+	}, err
+}
+
 // lockQuotaLocked does without the lock if its holder seems to be paused, since an absent client
 // must hold up nobody (P5). So it does if the shard refuses, as for a directory above the client's subtrees.
-func (f *File) lockQuotaLocked(ctx context.Context, dir uint64, deadline time.Time) error {
+func (f *File) lockQuotaLocked(ctx context.Context, dir uint64, overdue func() bool) error {
 	c, holder, since := f.client, uint64(0), time.Now()
 	for backoff := (wire.Backoff{}); ; {
 		var conflict Lock
@@ -265,7 +287,7 @@ func (f *File) lockQuotaLocked(ctx context.Context, dir uint64, deadline time.Ti
 		op := lockOperation(dir, Lock{Kind: Exclusive, Owner: f.Node().Ino}, false, func(_ bool, found Lock) { answered, conflict = true, found })
 		if err := c.submitLocked(ctx, op, f.checkLocked); !answered {
 			return err
-		} else if !errors.Is(err, syscall.EAGAIN) || time.Now().After(deadline) {
+		} else if !errors.Is(err, syscall.EAGAIN) || overdue() {
 			return nil
 		}
 		if conflict.Owner != holder {

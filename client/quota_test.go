@@ -84,10 +84,55 @@ func TestSimultaneousHolesStayWithinAQuota(t *testing.T) {
 
 func TestSimultaneousWritesFarBeyondTheEndStayWithinAQuota(t *testing.T) {
 	const limit = 1024 * mib
+	growTogether(t, limit, func(w *world, f *client.File) error {
+		_, err := f.WriteAt(w.ctx, []byte("x"), limit-1)
+		return err
+	})
+}
+
+// unfinished is a write() that is seen to be under way, so that commits pass it.
+type unfinished struct{}
+
+func (unfinished) Progress() client.Progress { return client.UnderWay }
+
+func TestAWriteFarBeyondTheEndKeepsItsTurnAtAQuotaUntilItsLastPiece(t *testing.T) {
+	run(t, func(w *world) {
+		w.mkdir(w.a, "show")
+		w.limit("show", 1024*mib, 0)
+		f, g := w.open(w.a, "show/a", create), w.open(w.b, "show/b", create)
+		piece := client.Write{Data: noise(1, mib), Offset: 600 * mib, More: true, Call: unfinished{}}
+		w.ok(second(f.Write(w.ctx, piece)))
+		rival := background(func() error { return second(g.WriteAt(w.ctx, []byte("x"), 600*mib)) })
+		w.save(w.a, "beside", nil)
+		time.Sleep(time.Second)
+		piece.Offset, piece.More = 601*mib, false
+		w.ok(second(f.Write(w.ctx, piece)))
+		w.within(500*time.Millisecond, func() { w.fails(rival(), syscall.EDQUOT) })
+		w.uses("show", 602*mib, 2)
+		w.within(500*time.Millisecond, func() { w.ok(second(g.WriteAt(w.ctx, []byte("x"), 400*mib))) })
+	})
+}
+
+func TestAWriteThatAWriteBackWaitsForDoesWithoutItsTurnAtAQuota(t *testing.T) {
+	run(t, func(w *world) {
+		w.mkdir(w.a, "show")
+		w.limit("show", 1024*mib, 0)
+		f, g := w.open(w.a, "show/a", create), w.open(w.b, "show/b", create)
+		w.ok(second(f.Write(w.ctx, client.Write{Data: noise(1, mib), Offset: 100 * mib, More: true, Call: unfinished{}})))
+		pressed := client.Write{Data: []byte("x"), Offset: 100 * mib, HoldsUpWriteBack: func() bool { return true }}
+		w.within(500*time.Millisecond, func() { w.ok(second(g.Write(w.ctx, pressed))) })
+		w.ok(f.Close(w.ctx))
+	})
+}
+
+func TestAHoleOfAStalledClientCountsAgainstItsQuota(t *testing.T) {
 	known.Bug(t, "quota-overshot-through-holes", func(t *testing.T) {
-		growTogether(t, limit, func(w *world, f *client.File) error {
-			_, err := f.WriteAt(w.ctx, []byte("x"), limit-1)
-			return err
+		run(t, func(w *world) {
+			w.mkdir(w.a, "show")
+			w.limit("show", 1024*mib, 0)
+			f, g := w.open(w.a, "show/a", create), w.open(w.b, "show/b", create)
+			w.ok(second(f.Write(w.ctx, client.Write{Data: []byte("x"), Offset: 600 * mib, More: true, Call: unfinished{}})))
+			w.fails(second(g.WriteAt(w.ctx, []byte("x"), 600*mib)), syscall.EDQUOT)
 		})
 	})
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// A write enters the log only against room at the stores that is certain (R18). Nothing may overtake
-// it there, not even the deletion that would make room, so all waiting for room is done before.
+// A write enters the log only against room at the stores that is certain (R18). No change to the tree may
+// overtake it there, not even the deletion that would make room, so all waiting for room is done before.
 //
 // Room comes in two ways. Each heartbeat brings an allowance, which is the session's share of a part of
 // the stores' margins, and costs no call. Whoever needs more reserves it at the stores of one group.
@@ -107,11 +107,11 @@ func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, f
 		if s, err = f.placeLocked(ctx, w); err != nil {
 			return nil, 0, err
 		}
-		need := pb.ReserveRequest_NEW
+		need, begun := pb.ReserveRequest_NEW, !w.WriteBack && s.log.InSplitWrite(f)
 		wait.patience = roomPatience
-		if w.WriteBack {
+		if w.isPressing() {
 			need = pb.ReserveRequest_ACCEPTED // The program made its stores long ago.
-		} else if s.log.InSplitWrite(f) {
+		} else if begun {
 			need, wait.patience = pb.ReserveRequest_BEGUN, begunPatience
 		}
 		if footprint = w.footprint(n); w.WriteBack && n.fenced > 0 || c.coversLocked(s, need, footprint) {
@@ -123,7 +123,7 @@ func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, f
 		starved := func() bool {
 			waited := min(time.Since(began), 2*wire.LongPoll)
 			began = time.Now()
-			return need == pb.ReserveRequest_BEGUN && (wait.committed || c.stores.Full()) && s.log.Starve(f, waited)
+			return begun && (wait.committed || c.stores.Full()) && s.log.Starve(f, waited)
 		}
 		resume := c.stepAsideLocked(w)
 		err = c.seekRoomLocked(ctx, s, need, footprint, &wait)
@@ -132,7 +132,8 @@ func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, f
 			queued = s.credit.asking
 			err = c.seekRoomLocked(ctx, s, need, footprint, &wait)
 		}
-		if resume(); err != nil {
+		// A write-back that has come meanwhile overrules a refusal, since the write may have covered its stores.
+		if resume(); err != nil && (!errors.Is(err, syscall.ENOSPC) || !w.isPressing()) {
 			return nil, 0, err
 		}
 		if starved() {
@@ -258,4 +259,23 @@ func (c *Client) commitBrieflyLocked(ctx context.Context, s *session) error {
 		}
 	}
 	return interrupted(ctx)
+}
+
+// admitToMakeRoom is admitAfterLog for the deletion of a snapshot. No other snapshot shows that, so
+// it may pass writes that have lost their room, and it may be all that can give them some.
+func (c *Client) admitToMakeRoom(ctx context.Context) (*session, error) {
+	waiting, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	c.spawn(func() {
+		for wire.Sleep(waiting, commitPatience) == nil {
+			if c.stores.LacksRoom() {
+				giveUp()
+			}
+		}
+	})
+	s, err := c.admitAfterLog(waiting)
+	if errors.Is(err, syscall.EINTR) && ctx.Err() == nil {
+		return c.admitLocked(ctx)
+	}
+	return s, err
 }

@@ -2,8 +2,11 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"os"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -214,22 +217,109 @@ func TestAClientThatLeavesGivesItsRoomBack(t *testing.T) {
 }
 
 // The stores forget what a has reserved, and give it to b before a can tell them again.
-func TestDeletingWorksAfterTheStoresHaveForgottenAReservation(t *testing.T) {
+func TestDeletingWorksAfterTheStoresHaveRestartedUnderAReservation(t *testing.T) {
+	cramped(t, 3, 16*mib, func(w *world) {
+		w.save(w.a, "old", noise(1, 100))
+		f := w.open(w.a, "f", create)
+		for index := range 8 { // No object is full, so nothing is staged yet.
+			w.write(f, index*mib, noise(1, mib-1))
+		}
+		w.Net.Partition([]string{"a"}, sim.Names(w.Stores))
+		for _, store := range w.Stores {
+			store.Kill()
+			store.Start()
+		}
+		filled := background(func() error { return second(w.appendUntilFull(w.open(w.b, "filler", create), noise(9, 256<<10))) })
+		time.Sleep(25 * time.Second)
+		w.Net.Heal()
+		w.within(10*time.Second, func() { w.ok(w.a.FS().Unlink(w.ctx, "old")) })
+		w.ok(filled())
+	})
+}
+
+// On a mount that is a write under O_SYNC, whose bytes are in the kernel's pages.
+func TestAWriteThatHoldsUpAWriteBackGetsRoomAsThatWould(t *testing.T) {
+	cramped(t, 3, 64*mib, func(w *world) {
+		f := w.open(w.a, "f", create)
+		w.fill("filler")
+		time.Sleep(5 * time.Second)
+		var heldUp atomic.Bool
+		write := client.Write{Data: noise(1, 1000), HoldsUpWriteBack: heldUp.Load}
+		w.fails(second(f.Write(w.ctx, write)), syscall.ENOSPC)
+		intercept(w, wire.Prospect, func(*pb.ProspectRequest, simnet.Call) simnet.Fate {
+			heldUp.Store(true) // It comes as the write is about to be refused.
+			return simnet.Fate{}
+		})
+		w.ok(second(f.Write(w.ctx, write)))
+		w.ok(f.Close(w.ctx))
+		w.holds(w.b, "f", noise(1, 1000))
+	})
+}
+
+func TestAWriteThatHasBegunCostsNoFenceThoughItHoldsUpAWriteBack(t *testing.T) {
+	cramped(t, 3, 64*mib, func(w *world) {
+		f := w.open(w.a, "f", create)
+		var refuses atomic.Bool
+		w.stintRoom(func(*pb.ReserveRequest) bool { return refuses.Load() })
+		w.ok(w.piece(f, 0))
+		refuses.Store(true)
+		rival := background(func() error { return w.open(w.b, "f", os.O_WRONLY).AwaitOtherWriter(w.ctx) })
+		rest := client.Write{Data: noise(1, 4*mib), Offset: mib, More: true, HoldsUpWriteBack: func() bool { return true }}
+		w.within(15*time.Second, func() { w.fails(second(f.Write(w.ctx, rest)), syscall.ENOSPC) })
+		w.ok(errors.Join(rival(), f.Close(w.ctx)))
+		w.holds(w.b, "f", noise(1, mib))
+	})
+}
+
+// loseRoom has another program take the room of a write that client a has accepted. The result gives it back.
+func (w *world) loseRoom() (relent func()) {
+	f := w.open(w.a, "f", create)
+	w.write(f, 0, noise(2, 500_000))
+	w.Stores[0].Disk().SetCapacity(1)
+	w.Stores[1].Disk().SetCapacity(1)
+	time.Sleep(900 * time.Millisecond) // The stores notice before the write is sent.
+	return func() {
+		w.setCapacity(64 * mib)
+		w.ok(f.Close(w.ctx))
+		w.holds(w.b, "f", noise(2, 500_000))
+	}
+}
+
+func TestASnapshotCanBeDeletedBehindAWriteWithoutRoom(t *testing.T) {
+	cramped(t, 3, 64*mib, func(w *world) {
+		w.ok(second(w.a.CreateSnapshot(w.ctx, client.Root, "old", client.SnapshotOptions{})))
+		relent := w.loseRoom()
+		w.within(10*time.Second, func() { w.ok(w.a.DeleteSnapshot(w.ctx, client.Root, "old")) })
+		relent()
+	})
+}
+
+// The write may be a copy of something that only the snapshot has.
+func TestDeletingASnapshotWaitsForEarlierWritesThatHaveRoom(t *testing.T) {
+	cramped(t, 3, 64*mib, func(w *world) {
+		w.ok(second(w.a.CreateSnapshot(w.ctx, client.Root, "old", client.SnapshotOptions{})))
+		w.write(w.open(w.a, "f", create), 0, noise(2, 1000))
+		w.Net.Partition([]string{"a"}, sim.Names(w.Stores))
+		deleted := background(func() error { return w.a.DeleteSnapshot(w.ctx, client.Root, "old") })
+		time.Sleep(20 * time.Second)
+		if left, err := w.b.Snapshots(w.ctx, client.Root); len(left) != 1 {
+			t.Errorf("the deletion has passed the write (%v)", err)
+		}
+		w.Net.Heal()
+		w.ok(deleted())
+		w.holds(w.b, "f", noise(2, 1000))
+	})
+}
+
+func TestAFileCanBeDeletedBehindAWriteWithoutRoom(t *testing.T) {
 	known.Bug(t, "deleting-waits-behind-writes-without-room", func(t *testing.T) {
-		cramped(t, 3, 16*mib, func(w *world) {
+		cramped(t, 3, 64*mib, func(w *world) {
 			w.save(w.a, "old", noise(1, 100))
-			f := w.open(w.a, "f", create)
-			for index := range 8 { // No object is full, so nothing is staged yet.
-				w.write(f, index*mib, noise(1, mib-1))
-			}
-			w.Net.Partition([]string{"a"}, sim.Names(w.Stores))
-			for _, store := range w.Stores {
-				store.Kill()
-				store.Start()
-			}
-			w.fill("filler")
-			w.Net.Heal()
-			w.ok(w.a.FS().Unlink(w.ctx, "old"))
+			relent := w.loseRoom()
+			ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
+			defer cancel()
+			w.ok(w.a.FS().Unlink(ctx, "old"))
+			relent()
 		})
 	})
 }

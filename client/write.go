@@ -53,6 +53,9 @@ type Write struct {
 	// StepAside, if set, is called before each wait for room at the stores, and must not block. Its result is
 	// called after the wait. A write-back may take room that this write cannot, and must not be kept behind it.
 	StepAside func() (resume func())
+	// HoldsUpWriteBack is for a write that cannot step aside, and must not block. It says whether
+	// a write-back waits behind it. The write then gets room as that would.
+	HoldsUpWriteBack func() bool
 	// Caller names the calling thread, for Returned.
 	Caller uint64
 	// Relayed says that the kernel may throw an error away, and give its caller the count
@@ -76,6 +79,11 @@ func (w *Write) sizeAfter(size uint64) uint64 {
 		return size + uint64(len(w.Data))
 	}
 	return max(size, uint64(w.Offset)+uint64(len(w.Data)))
+}
+
+// isPressing reports whether stores through a mapping, which cannot be refused, wait for the write.
+func (w *Write) isPressing() bool {
+	return w.WriteBack || w.HoldsUpWriteBack != nil && w.HoldsUpWriteBack()
 }
 
 // WriteAt writes at an offset. The data is copied, and committed later.
@@ -147,7 +155,8 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	if err := f.yieldLocked(ctx, len(w.Data)); err != nil {
 		return 0, err
 	}
-	s, footprint, err := f.placeWithRoomLocked(ctx, &w)
+	s, footprint, endTurn, err := f.placeInTurnLocked(ctx, &w)
+	defer endTurn()
 	if offset = uint64(w.Offset); w.Append {
 		offset = n.size()
 	}
@@ -252,7 +261,7 @@ func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.session.log.EndSplitWritesTo(f.inode)
-	endTurn, err := f.awaitTurnLocked(ctx, size)
+	endTurn, err := f.awaitTurnLocked(ctx, size, func() bool { return false })
 	defer endTurn()
 	var s *session
 	if err == nil {

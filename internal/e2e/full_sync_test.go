@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"sync"
 	"testing"
 	"time"
@@ -19,8 +20,8 @@ import (
 
 const cachedWriteBytes = 256 << 10
 
-// duringCachedWrite calls act while a write under O_SYNC waits for room, for about 3 s. The
-// kernel has put its bytes into the pages of the file "mapped", one of which has been stored to.
+// duringCachedWrite calls act while a write under O_SYNC waits for room. The kernel
+// has put its bytes into the pages of the file "mapped", one of which has been stored to.
 func duringCachedWrite(t *testing.T, act func(mount string) error) (mount string) {
 	labtest.NeedFUSE(t)
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, StoreCapacity: 64 << 20})
@@ -37,7 +38,7 @@ func duringCachedWrite(t *testing.T, act func(mount string) error) (mount string
 	}
 
 	var running sync.WaitGroup
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	running.Go(func() { // While files are being deleted, room is said to be coming.
 		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
@@ -49,6 +50,7 @@ func duringCachedWrite(t *testing.T, act func(mount string) error) (mount string
 	running.Go(func() { _, _ = file.WriteAt(bytes.Repeat([]byte{'w'}, cachedWriteBytes), 0) })
 	time.Sleep(time.Second)
 	err = act(here)
+	cancel()
 	running.Wait()
 	check(t, errors.Join(err, unix.Munmap(memory)))
 	return here
@@ -64,16 +66,46 @@ func TestAWriteBackSavesNoPartOfAWriteThatWaitsForRoom(t *testing.T) {
 	}
 }
 
+// Behind the write it would take 90 s.
 func TestACachedWriteThatWaitsForRoomHoldsUpNoDeletion(t *testing.T) {
 	t.Parallel()
-	known.RacyBug(t, "check-full-cluster-holds-up-deleting", func(t *testing.T) {
-		duringCachedWrite(t, func(mount string) error {
-			began := time.Now()
-			err := os.Remove(mount + "/victim")
-			if took := time.Since(began); took > time.Second {
-				t.Errorf("the deletion took %v", took)
-			}
-			return err
-		})
+	duringCachedWrite(t, func(mount string) error {
+		began := time.Now()
+		err := os.Remove(mount + "/victim")
+		if took := time.Since(began); took > time.Minute {
+			t.Errorf("the deletion took %v", took)
+		}
+		return err
+	})
+}
+
+func TestACachedWriteWithoutRoomLosesNoStoreThatItCovers(t *testing.T) {
+	t.Parallel()
+	mount := duringCachedWrite(t, func(string) error { return nil })
+	saved, err := os.ReadFile(mount + "/mapped")
+	if check(t, err); saved[0] != 1 && !bytes.HasPrefix(saved, bytes.Repeat([]byte{'w'}, cachedWriteBytes)) {
+		t.Errorf("the file has neither the store nor the write, but %q", saved[:4])
+	}
+}
+
+func TestACachedWriteBeyondAQuotaLosesNoStoreThatItCovers(t *testing.T) {
+	t.Parallel()
+	known.RacyBug(t, "refused-write-loses-the-stores-it-covers", func(t *testing.T) {
+		labtest.NeedFUSE(t)
+		show := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1}).MountPath(0) + "/show"
+		check(t, os.Mkdir(show, 0o755))
+		check(t, exec.Command(labtest.Binary(t), "quota", "set", show, "--bytes", "4096").Run())
+		check(t, os.WriteFile(show+"/mapped", make([]byte, 4096), 0o644))
+		file, err := os.OpenFile(show+"/mapped", os.O_RDWR|os.O_SYNC, 0)
+		check(t, err)
+		memory, err := unix.Mmap(int(file.Fd()), 0, 4096, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		check(t, err)
+		memory[0] = 1
+		_, _ = file.WriteAt(bytes.Repeat([]byte{'w'}, 8192), 0)
+		check(t, errors.Join(unix.Munmap(memory), file.Close()))
+		saved, err := os.ReadFile(show + "/mapped")
+		if check(t, err); saved[0] == 0 {
+			t.Error("the file has neither the store nor the write")
+		}
 	})
 }

@@ -131,6 +131,10 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 			}
 			return func() { nodes, basis = r.holdWriteBacks(), file.Basis() }
 		}
+	} else {
+		piece.HoldsUpWriteBack = func() bool {
+			return slices.ContainsFunc(nodes, func(n *node) bool { return n.pages.heldUp.Load() > 0 })
+		}
 	}
 	at, err := file.Write(r.ctx, piece)
 	written := span{uint64(at), uint64(at) + uint64(len(data))}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -89,6 +90,8 @@ type pages struct {
 	// order is held exclusively by a write() and shared by write-backs, so that
 	// the file and `overwritten` change together.
 	order sync.RWMutex
+	// heldUp counts the write-backs that wait for order.
+	heldUp atomic.Int32
 
 	mu        sync.Mutex // It guards the rest, and nothing waits while holding it.
 	handles   map[uint64]access

@@ -198,7 +198,9 @@ func (r *request) writeBack(file *client.File, back extent) error {
 	r.kernel.Relieve() // The kernel finishes its write-back inside our answer.
 	r.ctx = r.fileSystem.ctx
 	p, all := r.node.pages, back.span()
+	p.heldUp.Add(1)
 	p.order.RLock()
+	p.heldUp.Add(-1)
 	defer p.order.RUnlock()
 	for page := range all.byPages {
 		if err := r.writeBackPage(file, back.part(page)); err != nil {

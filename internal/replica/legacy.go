@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"strconv"
@@ -150,6 +151,7 @@ func isSeatFile(name string) bool {
 	return fs.ValidPath(name) && slices.Contains(seatParts, part)
 }
 
+// answerPiece refuses only what is gone for good, since the heir then does without the whole legacy.
 func (h *Host) answerPiece(_ context.Context, request *pb.LegacyPieceRequest) (*pb.LegacyPiece, error) {
 	path := h.disk.path(legacyDir(request.Tenure), request.Name)
 	switch lasts := h.identity().Tenure == request.Tenure; {
@@ -164,12 +166,14 @@ func (h *Host) answerPiece(_ context.Context, request *pb.LegacyPieceRequest) (*
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, wire.Refused(syscall.ENOENT)
 	} else if err != nil {
-		return nil, wire.Denied(syscall.EIO, "%v", err)
+		return nil, err
 	}
 	defer file.Close()
 	data := make([]byte, request.Length)
-	if n, err := file.ReadAt(data, request.Offset); n < len(data) {
-		return nil, wire.Denied(syscall.EIO, "reading %s: %v", path, err)
+	if n, err := file.ReadAt(data, request.Offset); n < len(data) && errors.Is(err, io.EOF) {
+		return nil, wire.Denied(syscall.EIO, "%s is too short", path)
+	} else if n < len(data) {
+		return nil, fmt.Errorf("reading %s: %w", path, err)
 	}
 	if sum := sha256.Sum256(data); bytes.Equal(sum[:], request.Held) {
 		data = nil

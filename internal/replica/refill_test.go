@@ -123,8 +123,23 @@ func TestARefusedReadIsNoLossOfALegacy(t *testing.T) {
 			c.t.Errorf("the heir is not told to try again: %v", err)
 		}
 		patterns[a].Store(nil)
-		if legacy, err := askLegacy.Call(c.t.Context(), c.client, "A", request); legacy.GetIdentity() == nil {
-			c.t.Errorf("the legacy is gone: %v", err)
+		legacy, err := askLegacy.Call(c.t.Context(), c.client, "A", request)
+		if legacy.GetIdentity() == nil {
+			c.t.Fatalf("the legacy is gone: %v", err)
+		}
+
+		piece := &pb.LegacyPieceRequest{Run: legacy.Run, Tenure: request.Tenure, Name: markFile, Length: stampSize}
+		patterns[a].Store(new("former-*/" + markFile))
+		if _, err := askPiece.Call(c.t.Context(), c.client, "A", piece); !wire.Is(err, pb.Failure_UNAVAILABLE) {
+			c.t.Errorf("the heir is not told to ask for the piece again: %v", err)
+		}
+		patterns[a].Store(nil)
+		if _, err := askPiece.Call(c.t.Context(), c.client, "A", piece); err != nil {
+			c.t.Errorf("the piece is gone: %v", err)
+		}
+		piece.Length++
+		if _, err := askPiece.Call(c.t.Context(), c.client, "A", piece); !wire.Is(err, pb.Failure_REFUSED) {
+			c.t.Errorf("the heir is to wait for the end of a file that is too short: %v", err)
 		}
 	})
 }

@@ -45,6 +45,9 @@ func (s *store) reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.Re
 		extra, granted := s.engine.Reserve(request.Session, wanted, need, int64(min(request.Extra, wire.MaxReservation-request.Bytes)))
 		reply.Granted, reply.Extra = granted, uint64(extra)
 	}
+	if reply.Granted {
+		s.engine.AwaitRecord(ctx, request.Session)
+	}
 	return reply, nil
 }
 

@@ -56,7 +56,8 @@ type Pool struct {
 	forwardAbove  int
 	current       atomic.Pointer[view]
 	reads, writes wire.Flow
-	staging       wire.Line // It follows the calls of all writes.
+	staging       wire.Line    // It follows the calls of all writes.
+	roomless      atomic.Int64 // How many writes are in awaitRoom.
 
 	mu        sync.Mutex
 	suspects  map[uint32]time.Time // Until when.

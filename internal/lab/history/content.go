@@ -17,8 +17,6 @@ const (
 	callBits = 24
 	// MaxCalls is the most that one writer may make.
 	MaxCalls = 1<<callBits - 1
-	// requestCells is where the kernel splits a write from an aligned buffer.
-	requestCells = 1 << 20 / CellSize
 )
 
 // LogName is the file to which many writers append, in each of LogDirs. Readers

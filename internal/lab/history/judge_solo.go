@@ -56,7 +56,7 @@ func (j *judge) judgeSolo(events []*Event) error {
 		return err
 	}
 	for _, e := range events {
-		// A write that failed may have stopped anywhere, and the model knows only whole MiB.
+		// A write that failed with its mount may have stopped anywhere.
 		if !e.succeeded() || w.failedOutright(e.End.add(j.Skew)) {
 			continue
 		}

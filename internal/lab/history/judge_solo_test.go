@@ -64,7 +64,7 @@ var soloStories = []tale{
 	}},
 	{WholeWrites, "a snapshot holds a part of a large write", func(s *story, bad bool) {
 		s.soloFile("a.f", 1)
-		s.alone(Event{Kind: Write, Handle: 1, Length: 2 * requestCells})
+		s.alone(Event{Kind: Write, Handle: 1, Length: 2 * mebibyteCells})
 		s.onSolo(Event{Kind: Snapshot, Path: ".", Name: "s"})
 		s.onSolo(Event{Kind: Review, Path: ".", Name: "s", Entries: map[string]Entry{"a.f": tree("f=" + either(bad, "4<65536", "4<131072"))["f"]}})
 	}},

@@ -184,10 +184,20 @@ var stories = []tale{
 	}},
 	{"P2", "half a write", func(s *story, bad bool) {
 		s.open("a", 1)
-		if write := s.write("a", 1, 2*requestCells); !bad {
-			write.End = never
-		}
-		s.shot(fmt.Sprint("a.f1=2<", requestCells))
+		s.write("a", 1, 2*mebibyteCells)
+		s.shot("a.f1=2<" + either(bad, "65536", "131072"))
+	}},
+	{"P2", "a part of a write that never returned", func(s *story, bad bool) {
+		s.open("a", 1)
+		s.write("a", 1, 2*mebibyteCells).End = never
+		s.shot("a.f1=2<" + either(bad, "65536", "131072"))
+	}},
+	{"P2", "a short write that ends elsewhere than its count says", func(s *story, bad bool) {
+		s.fault(FullPrefix, 60, "store.0")
+		s.open("a", 1)
+		write := s.write("a", 1, 2*mebibyteCells)
+		write.Err, write.Taken = ShortWrite, 32512 // A mount takes 508 KiB at a time.
+		s.shot("a.f1=2<" + either(bad, "65536", "32512"))
 	}},
 	{"P2", "half a rename", func(s *story, bad bool) {
 		s.saved("a")
@@ -503,3 +513,5 @@ func TestRecordOfKilledProcess(t *testing.T) {
 		t.Fatalf("got %v, %v", events, err)
 	}
 }
+
+const mebibyteCells = 1 << 20 / CellSize

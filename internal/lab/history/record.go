@@ -111,6 +111,7 @@ type Event struct {
 	Handle int    `json:"handle,omitempty"`
 	Offset int    `json:"offset,omitempty"`
 	Length int    `json:"length,omitempty"`
+	Taken  int    `json:"taken,omitempty"` // The count that a ShortWrite returned, in cells.
 	Mode   uint32 `json:"mode,omitempty"`
 
 	Data    string           `json:"data,omitempty"`

@@ -13,7 +13,7 @@ import (
 type writer struct {
 	name string
 	// steps[k] leads to prefix k; steps[0] stands for the time before the first.
-	// Each call is a step, but a large write that failed is one for each request.
+	// Each call is a step, but a short write is two.
 	steps []*Event
 	model *model
 	// confirmed[k] is when the writer was told that prefix k is safe. It rises.
@@ -79,18 +79,15 @@ func newWriter(calls []*Event) (*writer, error) {
 	return w, nil
 }
 
-// parts splits a write that the kernel may have given up half way.
+// parts splits a write that returned a short count, just there. The rest may be
+// there too, since a mount that is killed may have taken more than it has said.
 func parts(call *Event) []*Event {
-	if call.Kind != Write || call.succeeded() {
+	if call.Kind != Write || call.Err != ShortWrite || call.Taken == 0 {
 		return []*Event{call}
 	}
-	var all []*Event
-	for done := 0; done < call.Length; done += requestCells {
-		part := *call
-		part.Length = min(call.Length, done+requestCells)
-		all = append(all, &part)
-	}
-	return all
+	part := *call
+	part.Length = call.Taken
+	return []*Event{&part, call}
 }
 
 // confirm relies on P2: what is safe makes all that came before it safe.

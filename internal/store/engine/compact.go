@@ -90,9 +90,12 @@ func (k *keeper) takeSpareBeyond(count int) (s spare, ok bool) {
 // Run checkpoints the index and returns space to the disk, until the context
 // ends (nil) or the engine fails.
 func (e *Engine) Run(ctx context.Context) error {
+	var recording sync.WaitGroup
+	defer recording.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(e.stopped, cancel)()
+	recording.Go(func() { e.recordReservations(ctx) })
 	e.keeper.checkpointed = time.Now()
 	for pause := tendEvery; wire.Sleep(ctx, pause) == nil; {
 		compacted, err := e.tend(ctx)

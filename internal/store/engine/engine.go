@@ -50,6 +50,8 @@ const (
 	indexDir    = "index"
 	ballastFile = "ballast"
 	slackFile   = "slack"
+	// reservedFile has the clients' reservations.
+	reservedFile = "reserved"
 	// rebuildingFile is there for as long as the index is not to be trusted.
 	rebuildingFile = "rebuilding"
 	// waryFile is there for as long as Engine.wary is set.
@@ -65,7 +67,7 @@ const IndexDir = indexDir
 
 // Files lists what an engine keeps in its directory.
 func Files() []string {
-	return append(DataFiles(), ballastFile, slackFile, rebuildingFile, waryFile, closedFile)
+	return append(DataFiles(), ballastFile, slackFile, reservedFile, reservedFile+".new", rebuildingFile, waryFile, closedFile)
 }
 
 // DataFiles lists those of the Files that hold anything.
@@ -84,14 +86,15 @@ type Config struct {
 
 // Engine is safe for concurrent use, up to Close.
 type Engine struct {
-	config  Config
-	db      *pebble.DB
-	log     appender
-	space   space
-	keeper  keeper
-	lacking lacking
-	stopped context.Context // Its cause is the first failure.
-	fail    context.CancelCauseFunc
+	config   Config
+	db       *pebble.DB
+	log      appender
+	space    space
+	recorded recorded
+	keeper   keeper
+	lacking  lacking
+	stopped  context.Context // Its cause is the first failure.
+	fail     context.CancelCauseFunc
 
 	indexDamaged atomic.Bool
 	wary         atomic.Bool   // See Reassure.
@@ -169,6 +172,7 @@ func open(ctx context.Context, config Config) (*Engine, error) {
 		e.fail(err)
 		return nil, errors.Join(err, e.Close())
 	}
+	e.recallReservations()
 	e.measureSpace()
 	return e, nil
 }

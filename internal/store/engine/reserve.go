@@ -25,7 +25,7 @@ const (
 	AcceptedWrite             // It cannot be refused any more.
 )
 
-// Reservation is room that is kept for a session's writes. It does not survive a restart.
+// Reservation is room that is kept for a session's writes. It survives a restart (recorded.go).
 type Reservation struct {
 	Number uint64 // Orders the session's requests.
 	Bytes  int64  // What its writes have yet to use.

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// objectCells is where files are cut into objects, and writes into requests.
+	// objectCells is where files are cut into objects.
 	objectCells = 1 << 20 / history.CellSize
 	maxCells    = 5 * objectCells / 2
 	// remainsStay is long enough for the session of a failed writer to end, so
@@ -43,7 +43,7 @@ type handle struct {
 }
 
 func newWriter(c *client, random *rand.Rand) *writer {
-	// The judge relies on the kernel splitting a write only at whole MiB.
+	// The buffer is aligned, so that the kernel splits a write into the same pieces each time.
 	const page = 64 << 10
 	buffer := make([]byte, maxCells*history.CellSize+page)
 	skip := page - int(uintptr(unsafe.Pointer(&buffer[0]))%page)
@@ -210,6 +210,7 @@ func (w *writer) send(e *history.Event, write func([]byte) (int, error)) {
 		return again(func() error {
 			n, err := write(data)
 			if err == nil && n < len(data) {
+				e.Taken = n / history.CellSize
 				return errors.New(history.ShortWrite)
 			}
 			return err
