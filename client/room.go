@@ -132,8 +132,7 @@ func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, f
 			queued = s.credit.asking
 			err = c.seekRoomLocked(ctx, s, need, footprint, &wait)
 		}
-		// A write-back that has come meanwhile overrules a refusal, since the write may have covered its stores.
-		if resume(); err != nil && (!errors.Is(err, syscall.ENOSPC) || !w.isPressing()) {
+		if resume(); err != nil {
 			return nil, 0, err
 		}
 		if starved() {

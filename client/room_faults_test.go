@@ -246,10 +246,7 @@ func TestAWriteThatHoldsUpAWriteBackGetsRoomAsThatWould(t *testing.T) {
 		var heldUp atomic.Bool
 		write := client.Write{Data: noise(1, 1000), HoldsUpWriteBack: heldUp.Load}
 		w.fails(second(f.Write(w.ctx, write)), syscall.ENOSPC)
-		intercept(w, wire.Prospect, func(*pb.ProspectRequest, simnet.Call) simnet.Fate {
-			heldUp.Store(true) // It comes as the write is about to be refused.
-			return simnet.Fate{}
-		})
+		heldUp.Store(true)
 		w.ok(second(f.Write(w.ctx, write)))
 		w.ok(f.Close(w.ctx))
 		w.holds(w.b, "f", noise(1, 1000))

@@ -56,6 +56,9 @@ type Write struct {
 	// HoldsUpWriteBack is for a write that cannot step aside, and must not block. It says whether
 	// a write-back waits behind it. The write then gets room as that would.
 	HoldsUpWriteBack func() bool
+	// Insist, if set, is asked before the write is refused for lack of room or by a quota. It is told
+	// how many of the bytes lie within the file. If it agrees, those alone are tried once more.
+	Insist func(within int) bool
 	// Caller names the calling thread, for Returned.
 	Caller uint64
 	// Relayed says that the kernel may throw an error away, and give its caller the count
@@ -157,6 +160,10 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	}
 	s, footprint, endTurn, err := f.placeInTurnLocked(ctx, &w)
 	defer endTurn()
+	if f.insistLocked(&w, err) {
+		s, footprint, err = f.placeWithRoomLocked(ctx, &w)
+		copies = nil
+	}
 	if offset = uint64(w.Offset); w.Append {
 		offset = n.size()
 	}
@@ -190,6 +197,24 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		s.log.CutIfLong()
 	}
 	return offset, err
+}
+
+// insistLocked calls Write.Insist after a refusal, without Client.mu, and cuts the write if that agrees.
+func (f *File) insistLocked(w *Write, err error) bool {
+	if w.Insist == nil || !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		return false
+	}
+	within := int(min(int64(len(w.Data)), int64(f.inode.size())-w.Offset))
+	if w.Append || within <= 0 {
+		return false
+	}
+	f.client.mu.Unlock()
+	defer f.client.mu.Lock()
+	if !w.Insist(within) {
+		return false
+	}
+	w.Data = w.Data[:within]
+	return true
 }
 
 // placeLocked prepares for a write, and settles whether it appends.

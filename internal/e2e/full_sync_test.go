@@ -68,7 +68,6 @@ func TestAWriteBackSavesNoPartOfAWriteThatWaitsForRoom(t *testing.T) {
 
 // Behind the write it would take 90 s.
 func TestACachedWriteThatWaitsForRoomHoldsUpNoDeletion(t *testing.T) {
-	t.Parallel()
 	duringCachedWrite(t, func(mount string) error {
 		began := time.Now()
 		err := os.Remove(mount + "/victim")
@@ -80,7 +79,6 @@ func TestACachedWriteThatWaitsForRoomHoldsUpNoDeletion(t *testing.T) {
 }
 
 func TestACachedWriteWithoutRoomLosesNoStoreThatItCovers(t *testing.T) {
-	t.Parallel()
 	mount := duringCachedWrite(t, func(string) error { return nil })
 	saved, err := os.ReadFile(mount + "/mapped")
 	if check(t, err); saved[0] != 1 && !bytes.HasPrefix(saved, bytes.Repeat([]byte{'w'}, cachedWriteBytes)) {
@@ -88,23 +86,66 @@ func TestACachedWriteWithoutRoomLosesNoStoreThatItCovers(t *testing.T) {
 	}
 }
 
+// mapForCachedWrites maps a new file, and stores to its first byte. finish returns what the file has in the end.
+func mapForCachedWrites(t *testing.T, name string, size int) (file *os.File, memory []byte, finish func() []byte) {
+	check(t, os.WriteFile(name, make([]byte, size), 0o644))
+	file, err := os.OpenFile(name, os.O_RDWR|os.O_SYNC, 0)
+	check(t, err)
+	memory, err = unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	check(t, err)
+	memory[0] = 1
+	return file, memory, func() []byte {
+		check(t, errors.Join(unix.Munmap(memory), file.Close()))
+		saved, err := os.ReadFile(name)
+		check(t, err)
+		return saved
+	}
+}
+
 func TestACachedWriteBeyondAQuotaLosesNoStoreThatItCovers(t *testing.T) {
+	labtest.NeedFUSE(t)
+	const size, from = 10_000, 100
+	show := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1}).MountPath(0) + "/show"
+	check(t, os.Mkdir(show, 0o755))
+	check(t, exec.Command(labtest.Binary(t), "quota", "set", show, "--bytes", fmt.Sprint(size)).Run())
+	file, memory, finish := mapForCachedWrites(t, show+"/mapped", size)
+	memory[from] = 2
+	count, err := unix.Pwrite(int(file.Fd()), bytes.Repeat([]byte{'w'}, 2*size), from)
+	want := make([]byte, size)
+	want[0], want[from] = 1, 2
+	if err == nil { // It is refused if the kernel has happened to write the page back.
+		copy(want[from:], bytes.Repeat([]byte{'w'}, size))
+	}
+	if err == nil && count != size-from || err != nil && !errors.Is(err, unix.EDQUOT) {
+		t.Errorf("the write gave %d and %v", count, err)
+	}
+	check(t, file.Sync())
+	if _, err := unix.Pwrite(int(file.Fd()), bytes.Repeat([]byte{'x'}, 2*size), from); !errors.Is(err, unix.EDQUOT) {
+		t.Errorf("a write that covers no store gave %v", err)
+	}
+	if saved := finish(); !bytes.Equal(saved, want) {
+		t.Errorf("after a count of %d the file has %d bytes, with %q at the write's start", count, len(saved), saved[from-2:from+2])
+	}
+}
+
+func TestACachedWriteThatIsKilledLosesNoStoreThatItCovers(t *testing.T) {
 	t.Parallel()
 	known.RacyBug(t, "refused-write-loses-the-stores-it-covers", func(t *testing.T) {
 		labtest.NeedFUSE(t)
-		show := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1}).MountPath(0) + "/show"
-		check(t, os.Mkdir(show, 0o755))
-		check(t, exec.Command(labtest.Binary(t), "quota", "set", show, "--bytes", "4096").Run())
-		check(t, os.WriteFile(show+"/mapped", make([]byte, 4096), 0o644))
-		file, err := os.OpenFile(show+"/mapped", os.O_RDWR|os.O_SYNC, 0)
-		check(t, err)
-		memory, err := unix.Mmap(int(file.Fd()), 0, 4096, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-		check(t, err)
-		memory[0] = 1
-		_, _ = file.WriteAt(bytes.Repeat([]byte{'w'}, 8192), 0)
-		check(t, errors.Join(unix.Munmap(memory), file.Close()))
-		saved, err := os.ReadFile(show + "/mapped")
-		if check(t, err); saved[0] == 0 {
+		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+		name, meta := cluster.MountPath(0)+"/mapped", local.Node{Kind: local.Meta}
+		file, memory, finish := mapForCachedWrites(t, name, 4096)
+		writer := exec.Command("sh", "-c", "read go; echo written")
+		writer.Stdout = file
+		start, err := writer.StdinPipe()
+		check(t, errors.Join(err, writer.Start())) // Its exec writes the mapping back.
+		memory[0] = 2
+		check(t, errors.Join(cluster.Pause(meta), start.Close())) // The write waits for its lease.
+		time.Sleep(time.Second)
+		check(t, writer.Process.Kill())
+		time.Sleep(2 * time.Second)
+		check(t, cluster.Resume(meta))
+		if _ = writer.Wait(); finish()[0] < 2 {
 			t.Error("the file has neither the store nor the write")
 		}
 	})

@@ -48,7 +48,7 @@ func (r *request) copyRange(source *client.File, in *fuse.CopyFileRangeIn) (copi
 			return copied, err
 		}
 		piece := &fuse.WriteIn{InHeader: in.InHeader, Fh: in.FhOut, Offset: in.OffOut + copied, Size: uint32(n), WriteFlags: fuse.WRITE_LOCKOWNER}
-		if err = r.write(piece, buffer[:n]); err == nil || copied == 0 { // No program gets a later piece's error.
+		if _, err = r.write(piece, buffer[:n]); err == nil || copied == 0 { // No program gets a later piece's error.
 			r.noteWrite(piece, err)
 		}
 		if err != nil {

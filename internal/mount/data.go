@@ -20,6 +20,9 @@ const (
 	afterShortPiece = 100 * time.Millisecond
 )
 
+// coverLimit ends the wait for a page that the write itself keeps locked. Such a page has no stores.
+const coverLimit = 2 * time.Second
+
 // minScattered is the shortest piece of a direct write that can have a successor. It has a
 // byte from each of the pages that a request can refer to.
 const minScattered = 256
@@ -60,10 +63,11 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		r.dropPrivileges()
 	}
 	var err error
+	taken := len(data)
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		err = r.writeBack(f.files.get(in.Fh), extent{in.Offset, data})
 	} else {
-		err = r.write(in, data)
+		taken, err = r.write(in, data)
 	}
 	if in.WriteFlags&fuse.WRITE_CACHE == 0 {
 		r.noteWrite(in, err)
@@ -75,7 +79,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 	if err != nil {
 		return 0, r.status(err)
 	}
-	return uint32(len(data)), fuse.OK
+	return uint32(taken), fuse.OK
 }
 
 // pieceOf describes a piece of a write() to the client.
@@ -112,10 +116,10 @@ func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
 
 // write takes a piece of a write(), and drops the pages that it outdates before it returns.
 // If the file is open as several nodes, each has pages of its own.
-func (r *request) write(in *fuse.WriteIn, data []byte) error {
+func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, _ error) {
 	piece := r.pieceOf(in, data)
 	if err := r.awaitStoresBefore(in, piece); err != nil {
-		return err
+		return 0, err
 	}
 	if r.node.length.arrive(in.Pid); piece.Append {
 		r.node.length.beginAppend()
@@ -132,8 +136,10 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 			return func() { nodes, basis = r.holdWriteBacks(), file.Basis() }
 		}
 	} else {
-		piece.HoldsUpWriteBack = func() bool {
-			return slices.ContainsFunc(nodes, func(n *node) bool { return n.pages.heldUp.Load() > 0 })
+		piece.HoldsUpWriteBack = func() bool { return holdUpWriteBack(nodes) }
+		piece.Insist = func(within int) (agrees bool) {
+			data, agrees = r.cutIfItCoversStores(nodes, extent{in.Offset, data}, within)
+			return agrees
 		}
 	}
 	at, err := file.Write(r.ctx, piece)
@@ -150,9 +156,14 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 		n.pages.order.Unlock()
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
-	assumed, direct := span{in.Offset, in.Offset + uint64(len(data))}, in.WriteFlags&fuse.WRITE_LOCKOWNER != 0
+	return len(data), r.finishWrite(in, span{in.Offset, in.Offset + uint64(len(data))}, written, outdated, doubtful)
+}
+
+// finishWrite brings the kernel's size and pages into line with where a piece went, and where the kernel assumes.
+func (r *request) finishWrite(in *fuse.WriteIn, assumed, written span, outdated []*node, doubtful spans) error {
+	direct := in.WriteFlags&fuse.WRITE_LOCKOWNER != 0
 	defer r.node.length.endWrite(assumed.end)
 	if direct && written.start < assumed.start && r.node.pages.mayHaveAny() {
 		r.dropAroundRefused(r.node.length.beginOvershoot(r.ctx, assumed, written))
@@ -170,9 +181,32 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 		r.refreshBelow(written.start)
 	}
 	if in.Flags&syscall.O_DSYNC != 0 && r.node.pages.isDirect(in.Fh) { // This is pwritev2's RWF_DSYNC.
-		return file.Sync(r.ctx)
+		return r.files.get(in.Fh).Sync(r.ctx)
 	}
 	return nil
+}
+
+// cutIfItCoversStores is for a cached write that is about to be refused. The kernel has copied it over any
+// stores that only the pages had, so these would be lost with it. It then goes on, as far as the file's end.
+// To find out, the pages are dropped now: the kernel first writes back those that have stores.
+func (r *request) cutIfItCoversStores(nodes []*node, copied extent, within int) (data []byte, covers bool) {
+	all, kept := copied.span(), span{copied.offset, copied.offset + uint64(within)}
+	known := r.node.pages.withOriginals(kept)
+	if len(known) == 0 {
+		return copied.data, false
+	}
+	dropped, limit := r.beginDropping(known), time.After(coverLimit)
+	for !holdUpWriteBack(nodes) {
+		select {
+		case <-time.After(time.Millisecond):
+			continue
+		case <-dropped:
+		case <-limit:
+		}
+		return copied.data, false
+	}
+	r.disown(span{kept.end, all.end})
+	return copied.part(kept).data, true
 }
 
 // noteCachedWrite follows a write whose bytes the kernel has put into its pages already. It may

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -153,6 +154,23 @@ func (r *request) holdWriteBacks() []*node {
 		}
 	}
 	return nodes
+}
+
+// holdUpWriteBack reports whether one waits for any of the nodes from holdWriteBacks.
+func holdUpWriteBack(nodes []*node) bool {
+	return slices.ContainsFunc(nodes, func(n *node) bool { return n.pages.heldUp.Load() > 0 })
+}
+
+// withOriginals returns the parts of a span that lie in pages which may have been stored to.
+func (p *pages) withOriginals(s span) (parts spans) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for part := range s.byPages {
+		if _, found := p.originals.byPage[part.wholePages().start]; found {
+			parts.add(part)
+		}
+	}
+	return parts
 }
 
 // overwrite notes bytes that have changed past the pages, and reports whether any page may have
