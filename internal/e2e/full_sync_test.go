@@ -120,7 +120,7 @@ func TestACachedWriteBeyondAQuotaLosesNoStoreThatItCovers(t *testing.T) {
 		t.Errorf("the write gave %d and %v", count, err)
 	}
 	check(t, file.Sync())
-	if _, err := unix.Pwrite(int(file.Fd()), bytes.Repeat([]byte{'x'}, 2*size), from); !errors.Is(err, unix.EDQUOT) {
+	if _, err := unix.Pwrite(int(file.Fd()), bytes.Repeat([]byte{'x'}, 2*size), 0); !errors.Is(err, unix.EDQUOT) {
 		t.Errorf("a write that covers no store gave %v", err)
 	}
 	if saved := finish(); !bytes.Equal(saved, want) {
