@@ -15,4 +15,5 @@ Behind 40 new writes that were being refused, 11 pieces took 16 s. If others wai
 
 **Cost** None measured.
 
-**Attack** None yet.
+**Attack** A third reader found no fault, by reading. A session that ends, an interruption and the limit on keeping others waiting each end the inner loop. A new write that asks while the locks are being taken again
+leaves the granted room alone. A write-back may use it, and the write then asks first again. The test fails without the loop (16 s). It was not tried on a real mount.

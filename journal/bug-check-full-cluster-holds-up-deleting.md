@@ -1,10 +1,8 @@
 # On a full cluster, one write to a mapped file held up every change of its mount, deletions included
 
-**State** Partly fixed.
+**State** Fixed.
 
 **Kind** Hangs and crashes.
-
-**Breaks** S25, Y9.
 
 **Seen** In the round `flood` (seed 940025, at 8b6b0cc). Writes waited for up to 111 s before they got ENOSPC, and the round took 198 s, where it took 16 and 40 s at fd6abf4. Twice all changes of a mount stood still, for 15 and 50 s:
 deletions, renames and snapshots. Each stall began and ended with one `pwrite` to a mapped file. The judge excuses delays on a full cluster, so it reported none of this. Nothing was lost.
@@ -16,14 +14,16 @@ The reproducer's deletion takes 30 s. It takes none without the `pwrite`, or at 
 **Fix** A write lets go of its file while it waits for room (`Write.StepAside`), and afterwards begins again as if its request had only just come. Write-backs pass it, and may take the stores' margins.
 The write itself still waits for up to 90 s while room is said to be coming, and its attempts come on top of that. That is by design.
 A cached write does not let go, since [that tore it](bug-write-back-saves-part-of-a-waiting-write.md). A write-back could leave out its bytes, but would then also leave out the earlier stores that they have covered.
+So once a write-back waits behind it, it asks for room as that write-back would, and may take the margins (`Write.HoldsUpWriteBack`). The rest of a write that has begun still gives up after keeping others waiting for 8 s, or it would cost a fence.
+If even the margins are gone, the write-back could not go on by itself either: that is [another bug](bug-deleting-waits-behind-writes-without-room.md).
 
 **Test** `TestAWriteThatWaitsForRoomHoldsUpNoDeletion` in `internal/e2e`, which fails without the fix. The first reproducer's deletion now takes no time.
-`TestACachedWriteThatWaitsForRoomHoldsUpNoDeletion` shows what is left, and is expected to fail.
+For cached writes there are `TestACachedWriteThatWaitsForRoomHoldsUpNoDeletion` beside it, and `TestAWriteThatHoldsUpAWriteBackGetsRoomAsThatWould` and `TestAWriteThatHasBegunCostsNoFenceThoughItHoldsUpAWriteBack`
+in `client/room_faults_test.go`. Each fails without its part.
 
-**Cost** None.
-
-**Known issue** On a full cluster, a write under `O_SYNC` (or `O_RDWR` before Linux 6.6) to a file with a writable mapping can hold up its user's and root's changes on that mount while it waits for room, for 90 s or more. Delete through another mount.
+**Cost** Each write-back that waits lets a piece of a cached write, of up to 508 KiB, into the margins.
 
 **Attack** A second reader found, and showed on a real mount, that [a write-back saved part of a cached write](bug-write-back-saves-part-of-a-waiting-write.md).
 The rest was only read. The nodes are locked again in the same order and without the client's lock, on every way out, and the basis is taken afresh.
 A truncation never needed these locks, and a write-back could already come between two pieces.
+The part for cached writes has had no second reader.

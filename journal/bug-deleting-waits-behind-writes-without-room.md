@@ -1,6 +1,6 @@
 # A mount whose accepted writes have lost their room cannot delete
 
-**State** Open.
+**State** Partly fixed.
 
 **Kind** Hangs and crashes.
 
@@ -11,15 +11,26 @@
 **Seen** By a second reader of [the fix of a full cluster](bug-mount-full-cluster-loses-accepted-writes.md), which admits it. A client had reserved 8 MiB. Its stores restarted while it could not reach them, and another client filled them.
 Its next `unlink` never returned. Nothing is lost, and other mounts can delete.
 
-**Cause** Nothing may overtake a write in the log (B3), and the write may not be given up (B14). Room is not certain if a store restarts, since reservations are kept in memory; if another program or repair takes the disk;
+**Cause** Nothing may overtake a write in the log (B3), and the write may not be given up (B14). Room was not certain if a store restarted, since reservations were kept in memory. Nor is it if another program or repair takes the disk;
 if many cut-off clients hold old allowances; or if an object is sent again uncharged, after a truncation, a restaging or a cut inside a long write. Stores through a mapping have no room until they are written back.
 
-**Fix** None was tried. Against another program, and for mappings, none is possible while B3 and B14 hold. A store could keep its reservations on disk, at the price of a sync for each.
+**Fix** A store keeps its reservations in the file `reserved`, and a grant waits until it is there (`internal/store/engine/recorded.go`). It waits for 250 ms at most, or a slow disk would stop all writing.
+So a store that crashes during a slower sync still forgets that grant, as does one whose file is damaged.
 
-**Test** `TestDeletingWorksAfterTheStoresHaveForgottenAReservation` in `client/room_faults_test.go` is expected to fail.
+The deletion of a snapshot shows in no other snapshot, so it now passes writes that the stores have refused for lack of room. It passes no others, since they may be copies of what only that snapshot has.
+It still waits for its user's mappings to be written back, as any change does.
 
-**Cost** None.
+The deletion of a file cannot pass a write to another file. Once it has returned, a snapshot must show it (B1), and so the earlier write too (B3). That write is only in the client's memory, and the snapshot may not wait for a client (B6).
+Nor can the file's room be freed ahead of its name, since a snapshot without the write must still have the file. So B1, B3 and B6 win over S25 wherever the room is really gone, and no store can keep another program from taking it.
+A deletion could pass the writes to its own file, if that lost its last name by it. That was not built: the file may be open, so its writes would stay in the log, ahead of the next deletion.
+Nor were the smaller uncertainties above removed, for which the margin is there.
 
-**Known issue** If a full cluster has no room for writes that a mount has accepted, as after another program has filled the disks or the stores have restarted, that mount's deletions wait too. Delete through another mount.
+**Test** `TestDeletingWorksAfterTheStoresHaveRestartedUnderAReservation` and `TestASnapshotCanBeDeletedBehindAWriteWithoutRoom` in `client/room_faults_test.go` fail without the fixes. There are also
+`TestDeletingASnapshotWaitsForEarlierWritesThatHaveRoom`, and `TestAReservationSurvivesAPowerCutUntilItEnds` in `internal/store/engine`. `TestAFileCanBeDeletedBehindAWriteWithoutRoom` is expected to fail.
+
+**Cost** A reservation that grows waits for two syncs at the stores, which grants share. That was not measured. A store rewrites the file once a second while its reservations change.
+One that was given back while its store was down keeps its room for 45 s after the start. A snapshot's deletion that passes writes does not confirm them.
+
+**Known issue** If a full cluster has no room for writes that a mount has accepted, as after another program has filled the disks, that mount cannot delete files until it has. Delete a snapshot, or delete through another mount.
 
 **Attack** None yet.

@@ -20,7 +20,7 @@ At first a write that had begun also waited for others' reservations. Each kept 
 Since a write now waits for garbage, a cluster fills to the brim, and 3 of 36 runs of `TestNearlyFullStores` then ended with a store over 5% from its share: repair had filled its margin, and
 groups moved only to stores that were not full. A full store that is over its share may now pass a group into half of another's room. With that, 80 seeds of 80 pass, and `TestAFullClusterRelievesAStoreWhoseMarginRepairHasFilled` in `internal/placement` fails without it.
 
-Room is not certain in these cases, of which none loses a write. Another program takes the disk. A store restarts, and has forgotten a reservation until the next heartbeat. Repair uses the margin. A truncation or a restaging sends
+Room is not certain in these cases, of which none loses a write. Another program takes the disk. Repair uses the margin. A truncation or a restaging sends
 an object again. Many cut-off clients hold allowances from a time with fewer sessions. If the margin and the slack do not cover that, the mount's later changes wait too, deletions included, since none may overtake
 a write (B3) and the write may not be lost (B14). Those two win over S25's "deleting still works", which then holds for the other mounts only.
 

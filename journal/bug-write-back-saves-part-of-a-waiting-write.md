@@ -14,6 +14,7 @@ By reading, a write-back can still come in the instant between the kernel's copy
 
 **Test** `TestAWriteBackSavesNoPartOfAWriteThatWaitsForRoom` in `internal/e2e`, which fails without the fix.
 
-**Cost** The delay of the other bug is back for cached writes.
+**Cost** The delay of the other bug was back for cached writes, until they were given room as the write-back would be.
 
-**Attack** None yet.
+**Attack** A third reader followed the write to its refusal, and showed on a real mount that [the stores which it had covered were then lost](bug-refused-write-loses-the-stores-it-covers.md). That is older than this fix.
+No other way was found for a write-back to pass a cached write: the write holds every node of its file. The instant before the request is taken up was not tried.

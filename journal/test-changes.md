@@ -542,3 +542,16 @@ A second reader found these as strict or stricter, and `TestFullStoresKeepALastC
 The marked `TestWaitingReadsHoldUpNobodyElse` passed once [its bug](bug-security-reader-locks-everybody-out.md) was gone. It judged real time beside 6,000 calls, so it is replaced and not unmarked.
 `TestReadersWhoWaitForASnapshotHoldUpNobodyElse` has as many calls wait for the same snapshot, and allows an honest read 1 s where the save had 30 s. It calls the leader directly, so it leaves out the transport and the mount.
 It fails with the old order. A second reader finds it stricter about the cause, and certain where the old one could never fail CI. It does not cover the transport, so the original reproducer was run too.
+
+## A short write ends where its count says
+
+The judge let a write that failed stop at any whole MiB. But a mount takes 508 KiB at a time, so a short count never ends there, and a full cluster may rightly give one. The judge excused that error, and then found
+no state of the writer with those bytes: a false breach of P2, which any run with the round `full` could meet. The load now records the count (`Event.Taken`). A short write may end exactly there, and no write at a whole MiB any more.
+As before, a write that failed may be absent or whole. The story "half a write" excused a MiB of a write that never returned; three stories now demand the above. No limit, timing, workload or seed has changed. This awaits a second reader.
+
+## Tests of a full cluster that have lost their marks
+
+- `TestDeletingWorksAfterTheStoresHaveForgottenAReservation` is now `TestDeletingWorksAfterTheStoresHaveRestartedUnderAReservation`. Its filler now waits for the reserved room, so it runs beside the test and gets 25 s,
+  within which the first client is not fenced. The deletion has a limit of 10 s, where it had none. It still fails without the fix.
+- `TestACachedWriteThatWaitsForRoomHoldsUpNoDeletion` allowed 1 s of a wait of 3 s. Room is now said to be coming until the deletion has returned, so the wait would be 90 s, and it allows 60 s, as the test of direct writes does.
+  `TestAWriteBackSavesNoPartOfAWriteThatWaitsForRoom` shares that set-up, and demands the same as before.

@@ -1,0 +1,18 @@
+# One failed read at a drained meta made its heir start empty
+
+**State** Fixed.
+
+**Kind** Others.
+
+**Seen** By reading `answerPiece`, and then in a test that failed one read of a legacy. No loss was shown.
+
+**Cause** Any error in opening or reading a piece was a final refusal, even one that passes, such as a lack of descriptors. The heir then did without the whole legacy, and without the timeline's word that the rest of the crew has all.
+So the [second copy that a drain is to keep](bug-raft-drain-drops-second-copy.md) was left unused.
+
+**Fix** Only a file that is missing or too short is refused. After any other error the heir asks again, as it does for the list of files.
+
+**Test** `TestARefusedReadIsNoLossOfALegacy` in `internal/replica/refill_test.go` now asks for pieces too, and fails without the fix.
+
+**Cost** With a lasting bad sector in the legacy, the crew has one member less for `--replace-after`, until the timeline lets the heir do without.
+
+**Attack** None yet.
