@@ -546,7 +546,8 @@ It fails with the old order. A second reader finds it stricter about the cause, 
 ## A short write ends where its count says
 
 The judge let a write that failed stop at any whole MiB. But a mount takes 508 KiB at a time, so a short count never ends there, and a full cluster may rightly give one. The judge excused that error, and then found
-no state of the writer with those bytes: a false breach of P2, which any run with the round `full` could meet. The load now records the count (`Event.Taken`). A short write may end exactly there, and no write at a whole MiB any more.
+no state of the writer with those bytes: a false breach of P2, which a run with the round `full` could meet by chance.
+That was shown with a made-up history only: one run of `full` and `flood` had 166 refusals and no short count. The load now records the count (`Event.Taken`). A short write may end exactly there, and no write at a whole MiB any more.
 As before, a write that failed may be absent or whole. The story "half a write" excused a MiB of a write that never returned; three stories now demand the above. No limit, timing, workload or seed has changed. This awaits a second reader.
 
 ## Tests of a full cluster that have lost their marks
@@ -555,3 +556,7 @@ As before, a write that failed may be absent or whole. The story "half a write" 
   within which the first client is not fenced. The deletion has a limit of 10 s, where it had none. It still fails without the fix.
 - `TestACachedWriteThatWaitsForRoomHoldsUpNoDeletion` allowed 1 s of a wait of 3 s. Room is now said to be coming until the deletion has returned, so the wait would be 90 s, and it allows 60 s, as the test of direct writes does.
   `TestAWriteBackSavesNoPartOfAWriteThatWaitsForRoom` shares that set-up, and demands the same as before.
+## Attacks on a store have lost their marks
+
+`TestWritesThatAreFlattenedStayWithinTheBudget` and `TestRepairGoesOnBesideMadeUpBases` now have the build tag `heavy`, with the same loads and limits. The second fails, where it skipped, if the drain fails.
+`TestAClientCannotReserveAllTheRoom` is unchanged but for its mark.

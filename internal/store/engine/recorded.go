@@ -14,12 +14,12 @@ import (
 )
 
 // Clients have accepted writes against their reservations, so a store that restarts must not give that
-// room to others. It keeps them in a file, which has a session and its bytes for each, and a checksum.
+// room to others. It keeps them in a file, which has the session, bytes and payer of each, and a checksum.
 
 const (
 	// recordPatience is how long a grant waits to be on disk. A slow disk must not stop all writing.
 	recordPatience = 250 * time.Millisecond
-	recordedSize   = 16
+	recordedSize   = 24
 )
 
 // recorded is what reservedFile holds.
@@ -27,32 +27,32 @@ type recorded struct {
 	outdated chan struct{} // It has room for one.
 
 	mu      sync.Mutex
-	bytes   map[uint64]int64 // By session, or nil while the file changes. The map is only ever replaced.
-	changed chan struct{}    // Closed when the file has changed.
+	all     map[uint64]Reservation // By session, or nil while the file changes. The map is only ever replaced.
+	changed chan struct{}          // Closed when the file has changed.
 }
 
-func (r *recorded) load() (bytes map[uint64]int64, changed <-chan struct{}) {
+func (r *recorded) load() (all map[uint64]Reservation, changed <-chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.bytes, r.changed
+	return r.all, r.changed
 }
 
 // beginChange returns what the file should hold. If that differs, no grant may rely on the file until store.
-func (r *recorded) beginChange(s *space) (bytes map[uint64]int64, differs bool) {
+func (r *recorded) beginChange(s *space) (all map[uint64]Reservation, differs bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	bytes = s.reservedBySession()
-	if differs = r.bytes == nil || !maps.Equal(r.bytes, bytes); differs {
-		r.bytes = nil
+	all = s.reservedBySession()
+	if differs = r.all == nil || !maps.Equal(r.all, all); differs {
+		r.all = nil
 	}
-	return bytes, differs
+	return all, differs
 }
 
-func (r *recorded) store(bytes map[uint64]int64) {
+func (r *recorded) store(all map[uint64]Reservation) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	close(r.changed)
-	r.bytes, r.changed = bytes, make(chan struct{})
+	r.all, r.changed = all, make(chan struct{})
 }
 
 func (s *space) reservedBy(session uint64) int64 {
@@ -61,16 +61,16 @@ func (s *space) reservedBy(session uint64) int64 {
 	return s.reservations[session].Bytes
 }
 
-func (s *space) reservedBySession() map[uint64]int64 {
+func (s *space) reservedBySession() map[uint64]Reservation {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	bytes := map[uint64]int64{}
+	all := map[uint64]Reservation{}
 	for session, r := range s.reservations {
 		if r.Bytes > 0 {
-			bytes[session] = r.Bytes
+			all[session] = Reservation{Bytes: r.Bytes, Payer: r.Payer}
 		}
 	}
-	return bytes
+	return all
 }
 
 // AwaitRecord returns once a session's reservation would survive a restart, unless the disk is slow. It needs Run.
@@ -78,8 +78,8 @@ func (e *Engine) AwaitRecord(ctx context.Context, session uint64) {
 	ctx, cancel := context.WithTimeout(ctx, recordPatience)
 	defer cancel()
 	for ctx.Err() == nil {
-		bytes, changed := e.recorded.load()
-		if bytes[session] >= e.space.reservedBy(session) {
+		all, changed := e.recorded.load()
+		if all[session].Bytes >= e.space.reservedBy(session) {
 			return
 		}
 		select {
@@ -102,18 +102,20 @@ func (e *Engine) recordReservations(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		bytes, differs := e.recorded.beginChange(&e.space)
+		all, differs := e.recorded.beginChange(&e.space)
 		if !differs {
 			continue
 		}
 		var data []byte
-		for _, session := range slices.Sorted(maps.Keys(bytes)) {
-			data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, session), uint64(bytes[session]))
+		for _, session := range slices.Sorted(maps.Keys(all)) {
+			for _, field := range []uint64{session, uint64(all[session].Bytes), uint64(all[session].Payer)} {
+				data = binary.BigEndian.AppendUint64(data, field)
+			}
 		}
 		data = binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
 		// A disk that is full or failing shows that in other ways.
 		if durable.WriteFile(e.config.FS, e.config.Dir, reservedFile, data) == nil {
-			e.recorded.store(bytes)
+			e.recorded.store(all)
 		}
 	}
 }
@@ -125,13 +127,15 @@ func (e *Engine) recallReservations() {
 		data, _ = io.ReadAll(file)
 		_ = file.Close()
 	}
-	bytes := map[uint64]int64{}
+	all := map[uint64]Reservation{}
 	if end := len(data) - crc32.Size; end%recordedSize == 0 && binary.BigEndian.Uint32(data[end:]) == crc32.Checksum(data[:end], castagnoli) {
 		for entry := range slices.Chunk(data[:end], recordedSize) {
-			session, size := binary.BigEndian.Uint64(entry), int64(binary.BigEndian.Uint64(entry[8:]))
-			bytes[session] = size
-			e.space.setReservation(session, Reservation{Bytes: size, renewed: time.Now()})
+			session := binary.BigEndian.Uint64(entry)
+			r := Reservation{Bytes: int64(binary.BigEndian.Uint64(entry[8:])), Payer: Payer(binary.BigEndian.Uint64(entry[16:]))}
+			all[session] = r
+			r.renewed = time.Now()
+			e.space.setReservation(session, r)
 		}
 	}
-	e.recorded = recorded{outdated: make(chan struct{}, 1), bytes: bytes, changed: make(chan struct{})}
+	e.recorded = recorded{outdated: make(chan struct{}, 1), all: all, changed: make(chan struct{})}
 }
