@@ -547,7 +547,7 @@ It fails with the old order. A second reader finds it stricter about the cause, 
 
 The judge let a write that failed stop at any whole MiB. But a mount takes 508 KiB at a time, so a short count never ends there, and a full cluster may rightly give one. The judge excused that error, and then found
 no state of the writer with those bytes: a false breach of P2, which a run with the round `full` could meet by chance.
-That was shown with a made-up history only: one run of `full` and `flood` had 166 refusals and no short count. The load now records the count (`Event.Taken`). A short write may end exactly there, and no write at a whole MiB any more.
+CI plays that round only if its first three leave between 8 and 10 s of its 40. The breach was shown with a made-up history only: one run of `full` and `flood` had 166 refusals and no short count. The load now records the count (`Event.Taken`). A short write may end exactly there, and no write at a whole MiB any more.
 As before, a write that failed may be absent or whole. The story "half a write" excused a MiB of a write that never returned; three stories now demand the above. No limit, timing, workload or seed has changed. This awaits a second reader.
 
 ## Tests of a full cluster that have lost their marks
