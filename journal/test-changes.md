@@ -556,6 +556,17 @@ As before, a write that failed may be absent or whole. The story "half a write" 
   within which the first client is not fenced. The deletion has a limit of 10 s, where it had none. It still fails without the fix.
 - `TestACachedWriteThatWaitsForRoomHoldsUpNoDeletion` allowed 1 s of a wait of 3 s. Room is now said to be coming until the deletion has returned, so the wait would be 90 s, and it allows 60 s, as the test of direct writes does.
   `TestAWriteBackSavesNoPartOfAWriteThatWaitsForRoom` shares that set-up, and demands the same as before.
+## Commits start beside one across shards
+
+Two cases of `TestPick` demanded that nothing be in flight beside a commit across shards, which was [the bug](bug-slow-removal-of-a-tree.md). Eight replace them: four for what may now start, and four for the writes that still may not be overtaken.
+`TestASaveDoesNotWaitForAnotherThreadsRenameAcrossShards` has lost its mark, and has the same calls and limits. No fault test or judge has changed.
+## Two seeded bugs follow the read leases' share
+
+`earlier-recalls-are-forgotten.patch` and `recalls-pile-up.patch` have other context, since [read leases have a share](bug-security-pins-fill-a-leader.md). The bugs that they plant, and the tests that must catch them, are the same.
+## Three attacks on the budget lose their marks
+
+The tests of unread replies, relayed calls and a shared credential in `internal/lab/hostile/attacks` are unchanged, but for their marks and their build tag, which is now `heavy`.
+The calls of `admit` in `budget_test.go` have one more argument, and demand the same.
 ## Attacks on a store have lost their marks
 
 `TestWritesThatAreFlattenedStayWithinTheBudget` and `TestRepairGoesOnBesideMadeUpBases` now have the build tag `heavy`, with the same loads and limits. The second fails, where it skipped, if the drain fails.
