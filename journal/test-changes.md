@@ -563,6 +563,12 @@ Two cases of `TestPick` demanded that nothing be in flight beside a commit acros
 ## Two seeded bugs follow the read leases' share
 
 `earlier-recalls-are-forgotten.patch` and `recalls-pile-up.patch` have other context, since [read leases have a share](bug-security-pins-fill-a-leader.md). The bugs that they plant, and the tests that must catch them, are the same.
+## A recovery's memory, and a silent store
+
+`TestARecoverysMemoryDoesNotGrowWithTheTree` has the same sizes and limit. Its timeline now makes up each directory when asked, as its shard did, since a job is no longer given a map of them all. An error now fails it, where it was skipped.
+`TestWhatBecomesOfNamesThatDisagree` fills its namespace directly, and demands the same.
+`TestASilentStoreSpeaksAgainOnceItIsNeeded` demands the same write in the same time. It also runs with a restart, reads the frame back, and demands silence before and after.
+`TestACrewThatMissedARecoverysEndDoesNotBringBackTheTornRollback` runs its old case and two more.
 ## Three attacks on the budget lose their marks
 
 The tests of unread replies, relayed calls and a shared credential in `internal/lab/hostile/attacks` are unchanged, but for their marks and their build tag, which is now `heavy`.

@@ -37,6 +37,9 @@ import (
 // The stage is in the replicated state, so a new leader carries on. Whatever else puts
 // a group back in time needs only to commit the first step before the group serves.
 
+// dirsInPage is how many directories a recovery reads from the timeline at once.
+const dirsInPage = 1024
+
 var errRecovering = wire.Unavailable("the cluster is recovering from a loss of metadata; 'realmfs status' says how that goes")
 
 // servedInRecovery lists what the shards, the meta nodes and an operator need meanwhile.
@@ -398,10 +401,7 @@ func (l *leader) mendGroups(standings []*pb.ShardStanding) error {
 	l.recoveryAwaits.Store(new("the comparison of the shards' directories"))
 	job := &mend.Job{Router: l.router, Standings: standings, Commit: l.commitMend}
 	l.group.View(func(state pebble.Reader) {
-		job.Timeline = mend.Timeline{Era: l.machine.era(), Position: l.machine.totals.Position, Dirs: map[uint64]*pb.TimelineDir{}}
-		for key, value := range kv.Under(state, dirKeys) {
-			job.Timeline.Dirs[key.LastUint()] = kv.Decode[pb.TimelineDir](value)
-		}
+		job.Timeline = mend.Timeline{Era: l.machine.era(), Position: l.machine.totals.Position, Dirs: l.allDirs, Dir: l.dir}
 		for _, value := range kv.Under(state, snapshotKeys) {
 			job.Timeline.Snapshots = append(job.Timeline.Snapshots, kv.Decode[pb.Snapshot](value))
 		}
@@ -419,6 +419,16 @@ func (l *leader) mendGroups(standings []*pb.ShardStanding) error {
 	if found, err := l.setHalfDoneAside(standings); found || err != nil {
 		return err // The next comparison has the copies of the tree follow the new names.
 	}
+	return l.finishRecovery()
+}
+
+// finishRecovery waits until every shard has applied its mends. One that failed without them
+// would be judged by the loss before, and the next recovery would undo what is saved from now on.
+func (l *leader) finishRecovery() error {
+	standings, err := l.standings(restorer{l}.Position())
+	if err != nil || slices.ContainsFunc(standings, (*pb.ShardStanding).GetLost) {
+		return err
+	}
 	recovery, err := l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_Finish{Finish: &pb.Empty{}}})
 	if err != nil {
 		return err
@@ -429,6 +439,36 @@ func (l *leader) mendGroups(standings []*pb.ShardStanding) error {
 	defer l.mu.Unlock()
 	clear(l.health) // No store could report meanwhile.
 	return nil
+}
+
+func (l *leader) dir(ino uint64) (dir *pb.TimelineDir) {
+	l.group.View(func(state pebble.Reader) { dir = readDir(state, ino) })
+	return dir
+}
+
+// allDirs reads a page at a time, so that a large tree does not hold up the group.
+func (l *leader) allDirs(yield func(uint64, *pb.TimelineDir) bool) {
+	for next := uint64(1); next != 0; {
+		var page map[uint64]*pb.TimelineDir
+		l.group.View(func(state pebble.Reader) { page, next = dirsFrom(state, next) })
+		for ino, dir := range page {
+			if !yield(ino, dir) {
+				return
+			}
+		}
+	}
+}
+
+// dirsFrom returns a page of directories, and the number at which the next begins, or 0.
+func dirsFrom(state pebble.Reader, first uint64) (page map[uint64]*pb.TimelineDir, next uint64) {
+	page = map[uint64]*pb.TimelineDir{}
+	for key, value := range kv.Range(state, dirKeys.Uint(first), dirKeys.End()) {
+		if len(page) == dirsInPage {
+			return page, key.LastUint()
+		}
+		page[key.LastUint()] = kv.Decode[pb.TimelineDir](value)
+	}
+	return page, 0
 }
 
 func (l *leader) commitMend(ctx context.Context, batch *pb.Mend) error {
