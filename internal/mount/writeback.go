@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -155,6 +156,23 @@ func (r *request) holdWriteBacks() []*node {
 	return nodes
 }
 
+// holdUpWriteBack reports whether one waits for any of the nodes from holdWriteBacks.
+func holdUpWriteBack(nodes []*node) bool {
+	return slices.ContainsFunc(nodes, func(n *node) bool { return n.pages.heldUp.Load() > 0 })
+}
+
+// withOriginals returns the parts of a span that lie in pages which may have been stored to.
+func (p *pages) withOriginals(s span) (parts spans) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for part := range s.byPages {
+		if _, found := p.originals.byPage[part.wholePages().start]; found {
+			parts.add(part)
+		}
+	}
+	return parts
+}
+
 // overwrite notes bytes that have changed past the pages, and reports whether any page may have
 // them. That page must be dropped, since until then stores to those bytes are not saved.
 func (p *pages) overwrite(s span) bool {
@@ -198,7 +216,9 @@ func (r *request) writeBack(file *client.File, back extent) error {
 	r.kernel.Relieve() // The kernel finishes its write-back inside our answer.
 	r.ctx = r.fileSystem.ctx
 	p, all := r.node.pages, back.span()
+	p.heldUp.Add(1)
 	p.order.RLock()
+	p.heldUp.Add(-1)
 	defer p.order.RUnlock()
 	for page := range all.byPages {
 		if err := r.writeBackPage(file, back.part(page)); err != nil {
