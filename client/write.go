@@ -53,6 +53,12 @@ type Write struct {
 	// StepAside, if set, is called before each wait for room at the stores, and must not block. Its result is
 	// called after the wait. A write-back may take room that this write cannot, and must not be kept behind it.
 	StepAside func() (resume func())
+	// HoldsUpWriteBack is for a write that cannot step aside, and must not block. It says whether
+	// a write-back waits behind it. The write then gets room as that would.
+	HoldsUpWriteBack func() bool
+	// Insist, if set, is asked before the write is refused for lack of room or by a quota. It is told
+	// how many of the bytes lie within the file. If it agrees, those alone are tried once more.
+	Insist func(within int) bool
 	// Caller names the calling thread, for Returned.
 	Caller uint64
 	// Relayed says that the kernel may throw an error away, and give its caller the count
@@ -76,6 +82,11 @@ func (w *Write) sizeAfter(size uint64) uint64 {
 		return size + uint64(len(w.Data))
 	}
 	return max(size, uint64(w.Offset)+uint64(len(w.Data)))
+}
+
+// isPressing reports whether stores through a mapping, which cannot be refused, wait for the write.
+func (w *Write) isPressing() bool {
+	return w.WriteBack || w.HoldsUpWriteBack != nil && w.HoldsUpWriteBack()
 }
 
 // WriteAt writes at an offset. The data is copied, and committed later.
@@ -147,7 +158,12 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	if err := f.yieldLocked(ctx, len(w.Data)); err != nil {
 		return 0, err
 	}
-	s, footprint, err := f.placeWithRoomLocked(ctx, &w)
+	s, footprint, endTurn, err := f.placeInTurnLocked(ctx, &w)
+	defer endTurn()
+	if f.insistLocked(&w, err) {
+		s, footprint, err = f.placeWithRoomLocked(ctx, &w)
+		copies = nil
+	}
 	if offset = uint64(w.Offset); w.Append {
 		offset = n.size()
 	}
@@ -181,6 +197,24 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		s.log.CutIfLong()
 	}
 	return offset, err
+}
+
+// insistLocked calls Write.Insist after a refusal, without Client.mu, and cuts the write if that agrees.
+func (f *File) insistLocked(w *Write, err error) bool {
+	if w.Insist == nil || !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		return false
+	}
+	within := int(min(int64(len(w.Data)), int64(f.inode.size())-w.Offset))
+	if w.Append || within <= 0 {
+		return false
+	}
+	f.client.mu.Unlock()
+	defer f.client.mu.Lock()
+	if !w.Insist(within) {
+		return false
+	}
+	w.Data = w.Data[:within]
+	return true
 }
 
 // placeLocked prepares for a write, and settles whether it appends.
@@ -252,7 +286,7 @@ func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.session.log.EndSplitWritesTo(f.inode)
-	endTurn, err := f.awaitTurnLocked(ctx, size)
+	endTurn, err := f.awaitTurnLocked(ctx, size, func() bool { return false })
 	defer endTurn()
 	var s *session
 	if err == nil {
