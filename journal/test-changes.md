@@ -581,4 +581,4 @@ The calls of `admit` in `budget_test.go` have one more argument, and demand the 
 ## Attacks on a store have lost their marks
 
 `TestWritesThatAreFlattenedStayWithinTheBudget` and `TestRepairGoesOnBesideMadeUpBases` now have the build tag `heavy`, with the same loads and limits. The second fails, where it skipped, if the drain fails.
-`TestAClientCannotReserveAllTheRoom` is unchanged but for its mark.
+`TestAClientCannotReserveAllTheRoom` is unchanged but for its mark. A second reader finds all three as strict as before.
