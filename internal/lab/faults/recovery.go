@@ -62,7 +62,7 @@ func (p *play) forcedRecovery() {
 		return // It waits for nobody, so it cannot be forced.
 	}
 	kept, abandoned := crew[:len(crew)/2+1], crew[len(crew)/2+1:]
-	defer p.begin("forced recovery of a crew", fmt.Sprint("it keeps ", kept), crew...)()
+	defer p.begin(history.ForcedRecovery, fmt.Sprint("it keeps ", kept), crew...)()
 	p.each(crew, p.Kill)
 	p.each(crew, p.disks.cutPower)
 	sleep(p.ctx, time.Duration(p.random.Int64N(int64(3*time.Second))))

@@ -163,7 +163,8 @@ func Run(ctx context.Context, config Config) (*history.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	report, err := history.Judge(events, history.Options{Roamers: config.Wide})
+	contained := local.Node{Kind: local.Mount, Index: containedMount}
+	report, err := history.Judge(events, history.Options{Roamers: config.Wide, Contained: contained.String()})
 	if err != nil {
 		return nil, err
 	}

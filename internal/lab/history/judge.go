@@ -19,6 +19,8 @@ type Options struct {
 	UnknownFaults bool
 	// Roamers holds the writers that go from mount to mount to the rules of each. See judge_roamers.go.
 	Roamers bool
+	// Contained names the mount, if any, that cannot see who calls it. See ContainedWrites.
+	Contained string
 }
 
 // The promises, beyond P1 to P5, that a violation can name.

@@ -78,6 +78,35 @@ var soloStories = []tale{
 
 func TestJudgeSoloAreas(t *testing.T) { tellTwice(t, soloStories) }
 
+func TestOnlyTheStartOfAContainersWriteCountsAsTheKnownBug(t *testing.T) {
+	for _, c := range []struct {
+		name, holds, promise string
+		elsewhere, confirmed bool
+	}{
+		{name: "its start", holds: "4<5 2<10", promise: ContainedWrites},
+		{name: "its start, beyond the old end", holds: "4<15", promise: ContainedWrites},
+		{name: "on another mount", holds: "4<15", promise: WholeWrites, elsewhere: true},
+		{name: "though it was confirmed", holds: "4<15", promise: WholeWrites, confirmed: true},
+		{name: "without what was there", holds: "4<5", promise: WholeWrites},
+		{name: "its end", holds: "2<5 4<20", promise: WholeWrites},
+		{name: "zeros", holds: "4<15 0<20", promise: WholeWrites},
+	} {
+		s := &story{calls: map[string]int{}}
+		s.soloFile("a.f", 1)
+		write := s.alone(Event{Kind: Write, Handle: 1, Length: 20})
+		if write.End += either(c.confirmed, 0, 10*second); c.confirmed {
+			s.alone(Event{Kind: Fsync, Handle: 1})
+		}
+		s.onSolo(Event{Kind: Snapshot, Path: ".", Name: "s"})
+		write.End = min(write.End, s.now)
+		s.onSolo(Event{Kind: Review, Path: ".", Name: "s", Entries: map[string]Entry{"a.f": tree("f=" + c.holds)["f"]}})
+		options := Options{Contained: either(c.elsewhere, "mount.9", write.Mount)}
+		if got := broken(t, s.events, options); !slices.Equal(got, []string{c.promise}) {
+			t.Errorf("%s: broken: %v, want %v", c.name, got, c.promise)
+		}
+	}
+}
+
 // roamed leaves writer c on mount.0, where it has made c.f2, after it made c.f1 on mount.1.
 func (s *story) roamed() {
 	s.open("c", 1)
