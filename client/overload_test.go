@@ -1,53 +1,40 @@
 package client_test
 
 import (
-	"context"
-	"os"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
-	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/sim"
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
-// crowded is a network on which servers have no room for one method.
-type crowded struct {
-	wire.Network
-	method *atomic.Uint32
-}
-
-func (c crowded) Call(ctx context.Context, address string, request wire.Request) (wire.Reply, error) {
-	if uint32(request.Method) == c.method.Load() {
-		return wire.Failed(wire.ErrOverloaded), nil
-	}
-	return c.Network.Call(ctx, address, request)
-}
-
-// Another machine with the same credential can be the cause, for as long as it likes.
-func TestAClientThatServersTurnAwayIsNotFencedByARecall(t *testing.T) {
-	for name, method := range map[string]uint16{"writes": wire.Write.ID, "commits": wire.Commit.ID} {
-		t.Run(name, func(t *testing.T) {
-			var refused atomic.Uint32
-			options := sim.Options{Configure: func(config *client.Config) {
-				if config.Name == "a" {
-					config.Network = crowded{config.Network, &refused}
-				}
-			}}
-			runWith(t, options, func(w *world) {
-				w.save(w.a, "frame", nil)
-				f, frame := w.open(w.a, "frame", os.O_RDWR), noise(1, mib)
-				w.write(f, 0, frame[:1])
-				refused.Store(uint32(method))
-				w.write(f, 0, frame)
-				time.AfterFunc(3*wire.FenceAfter, func() { refused.Store(0) })
-				other := w.open(w.b, "frame", os.O_RDWR)
-				w.write(other, mib, []byte("b"))
-				w.ok(other.Close(w.ctx))
-				w.ok(f.Close(w.ctx))
-				w.holds(w.b, "frame", append(frame, 'b'))
-			})
+// Every store takes five seconds over every call of client a, as if they were all overloaded.
+func TestAClientDoesNotDeepenAnOverloadOfManyStores(t *testing.T) {
+	const objects, delay = 4, 5 * time.Second
+	runWith(t, sim.Options{Shards: 1, Stores: 40}, func(w *world) {
+		var mu sync.Mutex
+		stores, writes := map[string]bool{}, 0
+		w.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			method := call.Request.Method
+			if call.From != "a" || method != wire.Write.ID && method != wire.Ping.ID && method != wire.StoreStatus.ID {
+				return simnet.Fate{}
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if stores[call.To] = true; method == wire.Write.ID {
+				writes++
+			}
+			return simnet.Fate{HoldReply: after(delay)}
 		})
-	}
+		frame := noise(1, objects*mib)
+		w.within(2*delay, func() { w.save(w.a, "frame", frame) })
+		w.holds(w.b, "frame", frame)
+		mu.Lock()
+		defer mu.Unlock()
+		// The first two writes that get stuck cannot tell an overload from a failure, and move.
+		w.atMost("stores that were called", uint64(len(stores)), 3*(objects+2))
+		w.atMost("writes that were sent", uint64(writes), 3*(objects+2))
+	})
 }
