@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -79,15 +80,20 @@ func (r *Router) passOn(ctx context.Context, call Request, inner *pb.Relayed) Re
 // serveRelayed is the second node's part.
 func (r *Router) serveRelayed(ctx context.Context, call Request, inner *pb.Relayed) Reply {
 	client := DecodeHolder(inner.Caller)
-	ctx, cancel := context.WithCancel(WithCaller(ctx, client))
-	defer cancel()
+	ctx, end := context.WithCancelCause(WithCaller(ctx, client))
+	defer end(nil)
 	request := Request{Method: uint16(inner.Method), Cluster: call.Cluster, Message: inner.Message, Meter: call.Meter}
 	if meter, ok := call.Meter.(RelayMeter); ok {
-		if err := meter.Transfer(client, inner.Origin, request, cancel); err != nil {
+		if err := meter.Transfer(client, inner.Origin, request, func() { end(ErrOverloaded) }); err != nil {
 			return Failed(err)
 		}
 	}
-	return r.Node.Serve(ctx, request)
+	reply := r.Node.Serve(ctx, request)
+	// A handler whose context ends counts on nobody hearing its answer. And the client must learn that the budget is to blame.
+	if errors.Is(context.Cause(ctx), ErrOverloaded) {
+		return Failed(ErrOverloaded)
+	}
+	return reply
 }
 
 // detour is a network on which calls, which have no bulk, go through one node.

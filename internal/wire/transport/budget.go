@@ -153,7 +153,7 @@ func (b *budget) open(holder credential.Holder, remote net.Addr) *account {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	a := b.account(holder, address)
-	if a.calls == clientCalls && !a.take(clientConnections, connectionMemory) {
+	if a.calls == clientCalls && !a.take(clientConnections, connectionMemory, arriving) {
 		return nil
 	}
 	a.connections++
@@ -175,7 +175,7 @@ func (a *account) close() {
 // account finds an account, or begins one. It needs mu held.
 func (b *budget) account(holder credential.Holder, address netip.Addr) *account {
 	b.sweep()
-	key := accountKey{holder.Serial, address}
+	key := accountKey{holder.Serial, address.Unmap()} // A listener for both kinds of address sees IPv4 in IPv6's form.
 	if b.shares[key.serial] == nil {
 		b.shares[key.serial] = &share{}
 	}
@@ -362,7 +362,7 @@ func (b *bill) add(cost wire.Cost) (wait time.Duration, err error) {
 	a := b.account
 	a.budget.mu.Lock()
 	defer a.budget.mu.Unlock()
-	if cost.Memory > 0 && !a.take(b.pool, cost.Memory) {
+	if cost.Memory > 0 && !a.take(b.pool, cost.Memory, underWay) {
 		return 0, wire.ErrOverloaded
 	}
 	b.held += cost.Memory

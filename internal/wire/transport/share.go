@@ -12,6 +12,7 @@ import "container/list"
 //     for it to let go would not do, since it decides itself how fast it sends and reads.
 //
 // An honest farm that wants more than its share is held at the first mark, and its calls end by themselves.
+// They may grow a little beyond it, since they need more memory before they can end.
 // A machine still gets a part for each address, since nothing tells it from as many machines.
 // Connections have a rule of their own: see seat.
 
@@ -37,13 +38,21 @@ type holding struct {
 // shared returns how much of an account's bytes the pool pays for.
 func (p pool) shared(bytes int) int { return max(bytes-ownMemory[p], 0) }
 
+// stage says whether memory is wanted for something new, or for a call that has been let in.
+type stage bool
+
+const (
+	arriving stage = false
+	underWay stage = true
+)
+
 // take reserves memory, and reports whether there was room. It needs budget.mu held.
-func (a *account) take(p pool, bytes int) bool {
+func (a *account) take(p pool, bytes int, when stage) bool {
 	held := a.held[p].bytes
 	if held+bytes > poolSizes[p].account {
 		return false
 	}
-	if more := p.shared(held+bytes) - p.shared(held); more > 0 && !a.findRoom(p, more) {
+	if more := p.shared(held+bytes) - p.shared(held); more > 0 && !a.findRoom(p, more, when) {
 		return false
 	}
 	a.add(p, bytes)
@@ -57,13 +66,16 @@ func (a *account) limit(p pool) (limit, first, second int) {
 }
 
 // findRoom never counts on what is leaving, so a share is not exceeded even for a moment.
-func (a *account) findRoom(p pool, bytes int) bool {
+func (a *account) findRoom(p pool, bytes int, when stage) bool {
 	if p < clientCalls {
 		return a.budget.used[p]+bytes <= poolSizes[p].total
 	}
 	s := a.share
 	wanted := s.held[p] + bytes
 	limit, first, second := a.limit(p)
+	if when == underWay { // Or new calls would take all the room that comes free, and none could be decoded or answered.
+		first = (first + second) / 2
+	}
 	if wanted <= first || p == clientConnections {
 		return wanted <= limit
 	}
@@ -155,7 +167,7 @@ type bill struct {
 
 // enter charges a new bill, and reports whether there was room. It needs budget.mu held.
 func (b *bill) enter() bool {
-	if !b.account.take(b.pool, b.held) {
+	if !b.account.take(b.pool, b.held, arriving) {
 		return false
 	}
 	b.place = b.account.held[b.pool].staying.PushBack(b)
