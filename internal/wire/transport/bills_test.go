@@ -8,9 +8,14 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -73,7 +78,7 @@ func TestTheAccountsAddUpWhateverHappensToTheBills(t *testing.T) {
 			}
 		case what < 7: // It may have been evicted.
 			_ = bills[k].Charge(t.Context(), wire.Cost{Memory: size})
-		default:
+		case bills[k].leaving > 0 || random.IntN(10) == 0:
 			bills[k].release()
 			bills = slices.Delete(bills, k, k+1)
 		}
@@ -157,4 +162,28 @@ func TestAStalledConnectionKeepsNoBufferForASmallFrame(t *testing.T) {
 	if each := (heap() - before) / connections; each > connectionMemory {
 		t.Errorf("each keeps %d bytes", each)
 	}
+}
+
+func TestManyAddressesShareTheTimeOfTheirCredential(t *testing.T) {
+	known.Bug(t, "security-one-machine-fences-its-credential", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			const addresses, processors, lasts = 200, 8, 5 * time.Second
+			var b budget
+			var work atomic.Int64
+			var flood sync.WaitGroup
+			_ = b.open(render(2), machine(0)).pace(t.Context(), header{method: wire.Commit.ID})
+			ctx, cancel := context.WithTimeout(t.Context(), lasts)
+			defer cancel()
+			for _, a := range newHog(&b, addresses).accounts {
+				flood.Go(func() {
+					for ctx.Err() == nil && a.pace(ctx, header{message: 1 << 20}) == nil {
+						work.Add(int64(messageByteWork << 20))
+					}
+				})
+			}
+			if flood.Wait(); time.Duration(work.Load()) > processors*lasts {
+				t.Errorf("beside another credential's save, it kept %d processors busy", time.Duration(work.Load())/lasts)
+			}
+		})
+	})
 }
