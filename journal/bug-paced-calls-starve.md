@@ -29,3 +29,7 @@ What is left follows from the budget: an address gets 5,000 small calls a second
 Reading found a way to a fence. A heartbeat has its own connection, but its probes for a new leader stood in the paced line, and ended with the heartbeat after 2 s. So with a longer line, and the timeline's leader paused or dead, it never found the next.
 Those probes now have a connection of their own (`TestAHeartbeatFindsTheNextLeaderPastTheLine`, which fails without that). It costs a client with TLS one more connection to each meta that it probes.
 At first they shared that of the heartbeats, [which they then held up](bug-heartbeat-waits-behind-a-paced-frame.md). A heartbeat that takes a detour goes with the probes. By reading, detours still form at a cut in one direction, since nothing is then acknowledged or heard on any connection.
+
+A later attempt let an address borrow up to a whole processor while few others of its credential were busy. It passes the marked test, but only moves the limit: four times the load waits as long again.
+It also fails three tests of what protects other clients' saves, and [half the price for file data](budgets.md#the-price) has already missed that target. It was not kept.
+A fairer order has nothing to gain: each connection has one frame waiting for the bucket, so the mounts on an address already take turns.

@@ -21,4 +21,7 @@ in `internal/lab/hostile/attacks` (build tag `heavy`) held 1,530 MiB before, and
 
 **Cost** `Relayed` has a new field. Calls that an older node passes on lack it, and share one account for each credential. Relayed calls are now paced at both nodes.
 
-**Attack**
+**Attack** A second reader found two flaws, and mended both. An evicted call's handler had its context ended, but its answer still went to the client. Handlers count on nobody hearing that,
+though none was found to give a wrong one. Nor did the client learn that the budget was to blame, so it did not ask for more time to answer a recall. It is now turned away (`TestAnEvictedRelayedCallIsTurnedAway`).
+And an IPv4 address had two accounts if only one of the nodes listened for IPv6 too (`TestAnAddressHasOneAccountInEitherForm`). Both tests are in `internal/wire/transport/bills_test.go`, and fail without their fix.
+`TestTheAccountsAddUpWhateverHappensToTheBills` mixes 40,000 admissions, transfers, charges and releases with evictions, and finds no leak. By reading, no handler charges memory after its call has ended.

@@ -17,8 +17,9 @@ A large request in the bulk lane no longer gets 256 KiB of reply for nothing. An
 The client still chooses the lane, but that only decides which of its two limits pays. Reserving the largest reply first would leave an address eight calls, so a reply is still built before it is charged.
 
 **Test** `TestAReplyThatTheBudgetHasNoRoomForIsLetGo` in `internal/wire/transport/share_test.go` finds 200 MiB kept without the fix. With real processes, `TestRepliesThatAreNotReadStayWithinTheBudget`
-in `internal/lab/hostile/attacks` (build tag `heavy`) held 1,550 MiB before, and 88 after. The original reproducer passes. The three smaller gaps have no test of their own.
+in `internal/lab/hostile/attacks` (build tag `heavy`) held 1,550 MiB before, and 88 after. The original reproducer passes. The three smaller gaps have `TestABillCoversTheBuffersOfItsRequestAndItsReply` and `TestAStalledConnectionKeepsNoBufferForASmallFrame` in `bills_test.go`.
 
 **Cost** File data whose size is not a power of two counts for up to twice its size.
 
-**Attack**
+**Attack** A second reader found no other reference to a refused reply, wrote the tests of the three smaller gaps, and saw them fail with each taken out.
+That a reply is charged only once it is built led to [another bug](bug-full-share-answers-nobody.md).
