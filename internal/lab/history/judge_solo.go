@@ -49,7 +49,16 @@ func (j *judge) judgeSolo(events []*Event) error {
 			calls = append(calls, e)
 		}
 	}
+	seen := map[string]bool{} // The snapshots that are known to have been taken.
 	for _, e := range events {
+		if e.Kind == Snapshot || e.Kind == Review {
+			seen[e.Name] = seen[e.Name] || e.succeeded()
+		}
+		// A request that failed need not have left a snapshot.
+		if (e.Kind == Review || e.Kind == Delete) && e.Err == "ENOENT" && requests[e.Name] != nil && !seen[e.Name] {
+			j.judgeDelay(e)
+			continue
+		}
 		j.judgeHeldOutcome(e)
 	}
 	if len(calls) == 0 {

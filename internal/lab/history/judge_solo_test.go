@@ -68,6 +68,17 @@ var soloStories = []tale{
 		s.onSolo(Event{Kind: Snapshot, Path: ".", Name: "s"})
 		s.onSolo(Event{Kind: Review, Path: ".", Name: "s", Entries: map[string]Entry{"a.f": tree("f=" + either(bad, "4<65536", "4<131072"))["f"]}})
 	}},
+	{"P3", "a snapshot is missing though its request succeeded", func(s *story, bad bool) {
+		s.fault(OperatorFence, 3, "mount.2")
+		s.onSolo(Event{Kind: Snapshot, Path: ".", Name: "s", Err: either(bad, "", "EIO")})
+		s.onSolo(Event{Kind: Review, Path: ".", Name: "s", Err: "ENOENT"})
+	}},
+	{Errors, "a snapshot whose request failed is read, and then missing", func(s *story, bad bool) {
+		s.fault(OperatorFence, 3, "mount.2")
+		s.onSolo(Event{Kind: Snapshot, Path: ".", Name: "s", Err: "EIO"})
+		s.onSolo(Event{Kind: Review, Path: ".", Name: "s", Err: either(bad, "", "ENOENT")})
+		s.onSolo(Event{Kind: Delete, Path: ".", Name: "s", Err: "ENOENT"})
+	}},
 	{Errors, "a full cluster loses what it had accepted", func(s *story, bad bool) {
 		s.fault(FullPrefix, 60, "store.0")
 		s.soloFile("a.f", 1)
