@@ -14,4 +14,4 @@
 
 **Cost** Nothing says which rollbacks a directory was in before the latest. So it is renamed needlessly if its shard lost that one, and went back into the middle of an unrelated one. Nothing is deleted.
 
-**Attack**
+**Attack** A second reader found [the same harm by two other routes](bug-moved-out-copy-is-half-made.md), which are fixed: the crew goes back into a clone, or into a rollback that is still making its copies.

@@ -26,4 +26,8 @@ A crew that goes back to disks from within a recovery, which lack some of its wo
 
 **Attack** A second reader broke the first half. A crew on disks that had every edit of the repeat, but not its end, was lost when it heard that end, and was judged by the first loss. The relapse cures that too.
 By reading, the first half takes nothing torn for whole: a restore is resumed only if its undo snapshot is whole, and a loss that is noticed later would have put `Intact` after the end anyway.
-The same reader found that a directory which had been given its name back was set aside again, which is fixed too. The second half has not been attacked.
+The same reader found that a directory which had been given its name back was set aside again, which is fixed too.
+A third reader attacked the second half, and did not break it. Disks were copied at four steps around the recovery's end, and the timeline's crew, the deaf one, both or all three went back to them. The shot was whole each time.
+If both go back to before the end, the rollback is repeated once more, though they had every edit. A later save on the third crew is then only in the `before-recovery-` snapshot that `status` names,
+as after any repeat (`TestASaveSurvivesATimelineThatGoesBackToBeforeARecoverysEnd`). By reading, the same holds for one crew on disks from before the end, once the timeline has forgotten the events that follow them.
+A crew that went back to each of twelve steps of a resumed clone had the clone set aside if it lacked edits, and kept whole if not. By reading, `finishRecovery` cannot stall on a lost shard: the next round halts and begins again.

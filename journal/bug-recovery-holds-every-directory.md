@@ -26,4 +26,7 @@ Smaller records would only have moved the limit. A scratch database needs disk o
 Memory still grows with the loss, at about 1 KB for each inode in doubt and each directory above one, and with the number of snapshots.
 By calculation, one sound inode in a thousand is held too when 100,000 are in doubt, and every other one when a million are. A disagreement is missed by a chance of about one in 2^62, with a new seed for each job.
 
-**Attack**
+**Attack** A second reader did not break it. In a throwaway test each of four groups stopped at another moment of one history of moves, hard links (also within one directory), removals and new directories.
+On 6,000 seeds, 124 of them with a loop of names, the job committed what one with the whole tree did. No snapshot of a living directory was deleted, and a second job with the whole tree found nothing left to mend.
+The same held with a table of 512 cells, in which many sound inodes are in doubt. `TestRecoveries`, whose clients also make clones, passed on 400 fresh seeds with each job's commands compared in that way.
+By reading: each pass over the timeline's directories ends before the job changes them, and the timeline admits nothing else that would. A loop always has a link that the timeline disputes. Types were never compared, and still are not.

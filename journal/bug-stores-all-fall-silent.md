@@ -19,4 +19,6 @@ If no such group is left, it takes part until there is one again. A store that h
 A silent store asks for the timeline's status every few seconds. A store that nobody at all can call also joins while it is needed, to no use.
 
 **Attack** A second reader found that a store which had fallen silent stayed so when one of the two others then died. Being taken for down had ended its incarnation, and it had no map by which to tell that it was needed.
-That is fixed, and the fix has not been attacked.
+That is fixed. A third reader found that this let [a copy of a store oust the original](bug-store-copy-ousts-the-original.md), which is fixed too.
+In twelve throwaway runs the metas' calls to random stores were dropped and let through again while others died, half of them with two stores in one failure domain. No write took over 8 s, and all were read back.
+By reading, a store that is full still counts as one with which writes go on, so a silent store does not speak for lack of room.

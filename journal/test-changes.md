@@ -236,7 +236,7 @@ is still open. The script runs with its old limit in the ordinary suite.
 ## A refreshed planted bug
 
 `p5-snapshot-waits-for-writers` follows the new signature of the timeline's `flush`. It still makes every snapshot wait the
-longest time for its writers, and the independent check caught it. The refresh itself has had no second reader.
+longest time for its writers, and the independent check caught it. A second reader compared the two patches, and agrees: both pass `maxFlush` whatever was asked, and the rounds and the promise are the same. That reader did not run it.
 
 ## A listing keeps all of a snapshot's sequence
 
@@ -263,7 +263,8 @@ The same reader found the test of rot as strict, since the second flip must be r
 
 `TestARollbackThatEndsBeforeItsUndoSnapshotSparesOneOfThatName` took the undo snapshot's name after the freeze, which is [no longer possible](bug-snap-stall-rollback-start.md). It now moves the target to reach
 the same two errors, with the same checks. Two new tests cover its old order. `r16-snapshot-holds-half` follows the changed line, and still lets snapshots
-through during a switch. These two changes have had no second reader.
+through during a switch. A second reader found both as strict. The test has the same two errors and the same four checks, and the patch still removes the delay and nothing else.
+That reader did not run the planted bug.
 
 ## Changes that came with the stricter rule for reports
 
@@ -550,12 +551,15 @@ Two cases of `TestPick` demanded that nothing be in flight beside a commit acros
 ## Two seeded bugs follow the read leases' share
 
 `earlier-recalls-are-forgotten.patch` and `recalls-pile-up.patch` have other context, since [read leases have a share](bug-security-pins-fill-a-leader.md). The bugs that they plant, and the tests that must catch them, are the same.
+
 ## A recovery's memory, and a silent store
 
 `TestARecoverysMemoryDoesNotGrowWithTheTree` has the same sizes and limit. Its timeline now makes up each directory when asked, as its shard did, since a job is no longer given a map of them all. An error now fails it, where it was skipped.
 `TestWhatBecomesOfNamesThatDisagree` fills its namespace directly, and demands the same.
 `TestASilentStoreSpeaksAgainOnceItIsNeeded` demands the same write in the same time. It also runs with a restart, reads the frame back, and demands silence before and after.
 `TestACrewThatMissedARecoverysEndDoesNotBringBackTheTornRollback` runs its old case and two more.
+A second reader compared all four with their old forms, and found them as strict. The memory test no longer counts a map of the timeline's directories, since there is none; no test measures `allDirs`, which by reading holds one page.
+
 ## Three attacks on the budget lose their marks
 
 The tests of unread replies, relayed calls and a shared credential in `internal/lab/hostile/attacks` are unchanged, but for their marks and their build tag, which is now `heavy`.

@@ -85,7 +85,8 @@ func (s *store) stayOut(ctx context.Context, id uint32, address string) error {
 	}
 }
 
-// isNeeded asks for the map, since a store that does not report hears of no change.
+// isNeeded asks for the map, since a store that does not report hears of no change. One at whose
+// address another store answers is never needed: no call would reach it, and it might oust that one.
 func (s *store) isNeeded(ctx context.Context, id uint32, address string) bool {
 	if id == 0 {
 		return false
@@ -97,7 +98,7 @@ func (s *store) isNeeded(ctx context.Context, id uint32, address string) bool {
 		return false
 	}
 	cluster := (&placement.Map{}).With(status.Map)
-	return cluster.Store(id).GetAddress() == address && !s.writesGoOnWithout(ctx, cluster, id)
+	return cluster.Store(id).GetAddress() == address && !s.writesGoOnWithout(ctx, cluster, id) && s.checkReachable(ctx, address, anyStore) != nil
 }
 
 // writesGoOnWithout reports whether some group has a quorum of other members that are up and can be called.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -79,11 +80,11 @@ func departedHalfDone(trace *pb.RestoreTrace, job *pb.Restore, standings []*pb.S
 		return true
 	}
 	// All have lost this rollback. If they went back by different amounts, some may still have an earlier one.
-	// So may one that went back into the middle of that.
+	// So may one that went back into the middle of that, or into the making of the directory itself.
 	intact := map[uint64]bool{}
 	for i, shard := range standings {
 		if slices.Contains(trace.Shards, uint32(i+1)) {
-			if wentBackIntoARollback(shard) {
+			if wentBackIntoARollback(shard) || lacksSomeOfCopy(shard, realm.Ino(trace.Top)) {
 				return true
 			}
 			intact[shard.GetIntact()] = true
@@ -100,5 +101,12 @@ func wentBackIntoARollback(shard *pb.ShardStanding) bool {
 			return false
 		}
 		return isIntactAt(shard, kv.Decode[pb.Restore](trace.Job).Undo.Sequence)
+	})
+}
+
+// lacksSomeOfCopy reports whether a directory was made by a clone or a rollback of which a shard may not have its whole part.
+func lacksSomeOfCopy(shard *pb.ShardStanding, dir realm.Ino) bool {
+	return slices.ContainsFunc(shard.Traces, func(trace *pb.RestoreTrace) bool {
+		return trace.DepartedFrom == 0 && dir.IsCopyOf(trace.Number) && !hasAllOf(shard, trace.Number)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -143,6 +144,42 @@ func TestARecoverySetsAsideWhatWasMovedOutOfARollbackThatItsOnlyCrewWentBackInto
 				}
 				_, err := c.awaitRecovery(ctx)
 				must(errors.Join(err, holds(ctx, c.Connect("viewer").FS(), "/final/0", "bad")))
+			})
+		})
+	}
+}
+
+// As above, but what the shot's only crew goes back into is the making of the shot, by a clone or by a rollback.
+func TestARecoverySetsAsideACopyThatWasMovedOutOfALaterRollback(t *testing.T) {
+	for _, clone := range []bool{true, false} {
+		t.Run(fmt.Sprint("clone=", clone), func(t *testing.T) {
+			onThreeCrews(t, 2, func(ctx context.Context, c *Cluster, must func(error), render *client.Client) {
+				fs := render.FS()
+				must(errors.Join(fs.MkdirAll(ctx, "/show/shot", 0o755), frames(ctx, fs, "/show/shot/", 100)))
+				first, err1 := render.CreateSnapshot(ctx, client.Root, "first", client.SnapshotOptions{})
+				show, err2 := fs.Resolve(ctx, "/show")
+				shot, err3 := fs.Resolve(ctx, "/show/shot")
+				must(errors.Join(err1, err2, err3, fs.Rename(ctx, "/show/shot", "/old", 0)))
+				top := "/show"
+				torn := backUpMidway(c, must, int(realm.Ino(shot.Ino).Shard())%3, func() error {
+					if clone {
+						top = "/copy"
+						return render.Clone(ctx, client.Place{Dir: show}, first, client.Place{Dir: client.Root, Name: "copy"}, client.RestoreOptions{})
+					}
+					_, err := render.Rollback(ctx, client.Place{Dir: show}, first, client.RestoreOptions{})
+					return err
+				})
+				second, err1 := render.CreateSnapshot(ctx, client.Root, "second", client.SnapshotOptions{})
+				dir, err2 := fs.Resolve(ctx, top)
+				_, err3 = render.Rollback(ctx, client.Place{Dir: dir}, second, client.RestoreOptions{})
+				must(errors.Join(err1, err2, err3, fs.Rename(ctx, top+"/shot", "/final", 0)))
+				// The timeline forgets its old events, so the crew does not hear that the names were switched.
+				for i := range 1100 {
+					must(fs.Mkdir(ctx, fmt.Sprint("/other0/", i), 0o755))
+				}
+				time.Sleep(5 * time.Second)
+				must(torn.restore(ctx))
+				expectSetAside(ctx, c, must, "/final")
 			})
 		})
 	}

@@ -272,3 +272,32 @@ func TestACrewThatMissedARecoverysEndHasNothingSetAsideAgain(t *testing.T) {
 		})
 	}
 }
+
+// The timeline's crew and the deaf one both go back to just before the recovery's end. No group
+// then knows that the deaf crew had all of its work, so the rollback may be repeated once more.
+func TestASaveSurvivesATimelineThatGoesBackToBeforeARecoverysEnd(t *testing.T) {
+	onThreeCrews(t, 2, func(ctx context.Context, c *Cluster, must func(error), render *client.Client) {
+		shot, crew, torn := tearARollback(ctx, c, must, render)
+		deafen(c, torn.crew, wire.Edits.ID, 0)
+		must(torn.restore(ctx))
+		time.Sleep(10 * time.Second)
+		timeline, deaf := c.backUp(0), c.backUp(crew)
+		c.Net.SetHook(nil)
+		_, err := c.awaitRecovery(ctx)
+		must(errors.Join(err, c.Connect("painter").FS().WriteFile(ctx, "/shot/later", []byte("later"))))
+		for _, server := range slices.Concat(timeline.crew, deaf.crew) {
+			server.Stop()
+		}
+		must(errors.Join(timeline.restore(ctx), deaf.restore(ctx)))
+		recovery, err := c.awaitRecovery(ctx)
+		viewer := c.Connect("viewer").FS()
+		must(errors.Join(err, shot.isGood(ctx, viewer)))
+		kept := holds(ctx, viewer, "/shot/later", "later") == nil
+		for _, job := range recovery.Stopped {
+			kept = kept || holds(ctx, viewer, "/shot/.snap/"+job.Undo+"/later", "later") == nil
+		}
+		if !kept {
+			t.Errorf("the save is neither in the shot nor in a snapshot that the recovery names: %+v", recovery.Stopped)
+		}
+	})
+}

@@ -153,3 +153,31 @@ func TestASilentStoreSpeaksAgainOnceItIsNeeded(t *testing.T) {
 		})
 	}
 }
+
+// A copy of a store's machine is started, with the same --advertise. The calls still go to the original.
+func TestAStoreIsNotNeededWhileAnotherAnswersAtItsAddress(t *testing.T) {
+	t.Parallel()
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		d.setUp(d.awaitHealth(time.Minute))
+		d.Stores[1].Kill()
+		incarnation := func() uint64 {
+			stores := d.clusterMap().Stores
+			return stores[slices.IndexFunc(stores, func(s *pb.Store) bool { return s.Address == "store0:7200" })].Incarnation
+		}
+		before, disk := incarnation(), d.Stores[0].Disk().Copy()
+		ctx, cancel := context.WithCancel(d.ctx)
+		var running sync.WaitGroup
+		defer running.Wait()
+		defer cancel()
+		running.Go(func() {
+			_ = store.Run(ctx, store.Config{
+				Network: d.Net.Node("copy"), FS: disk, Dir: "/data", Listen: "copy:7200", Advertise: "store0:7200",
+				Domain: "store0", Metas: Names(d.Metas), Log: slog.New(slog.DiscardHandler),
+			})
+		})
+		if time.Sleep(time.Minute); incarnation() != before {
+			t.Errorf("the copy has taken the original's place: incarnation %d has become %d", before, incarnation())
+		}
+		d.setUp(d.Connect("render").FS().WriteFile(d.ctx, "/frame", randomBytes(1, 1000)))
+	})
+}

@@ -1,0 +1,17 @@
+# A copy of a store ousted the original while another store was down
+
+**State** Fixed.
+
+**Kind** Hangs and crashes.
+
+**Seen** In the simulation with three stores, one of them dead. A copy of another's disk was started on a new machine with the same `--advertise`. The copy and the original then took the id from each other over and over, though only the original could be called.
+
+**Cause** [A store that cannot be called joins when it is needed](bug-stores-all-fall-silent.md). It did so even where the reason was that another store answers at its address.
+
+**Fix** Such a store is never needed (`isNeeded` in `internal/store/reach.go`).
+
+**Test** `TestAStoreIsNotNeededWhileAnotherAnswersAtItsAddress` in `internal/lab/sim`, which fails without the fix.
+
+**Cost** One more call back, of up to 3 s, before a silent store speaks again. A copy cannot be told from its original while the metas can call neither.
+
+**Attack** None yet.
