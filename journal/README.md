@@ -213,8 +213,8 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [Callers can hang if a mount and its guard are killed together](bug-mount-callers-hang-without-the-guard.md) | Partly fixed |
 | [A recovery holds every directory in memory](bug-recovery-holds-every-directory.md) | Fixed |
 | [On a cluster with plenty of room, a write that had to reserve some stalled, or got ENOSPC](bug-reserving-stalls-with-room-free.md) | Fixed |
-| [A copy of a store ousted the original while another store was down](bug-store-copy-ousts-the-original.md) | Fixed |
 | [Slow callers that come all at once turn each other out, and none gets in](bug-slow-crowd-never-gets-in.md) | Fixed |
+| [A copy of a store ousted the original while another store was down](bug-store-copy-ousts-the-original.md) | Fixed |
 | [All writes stop while the metas cannot call the stores, though clients can](bug-stores-all-fall-silent.md) | Fixed |
 | [A write waits for a store on a slow link, although other groups could take it](bug-write-waits-for-a-trickling-store.md) | Fixed |
 
