@@ -14,4 +14,4 @@
 
 **Cost** None.
 
-**Attack** None yet.
+**Attack** Read: every fence goes through that one line, and without TLS the caller is named "anyone". The test fails without the name. Nothing was found.

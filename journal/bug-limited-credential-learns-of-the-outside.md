@@ -13,12 +13,14 @@
 
 **Cause** Deeds were judged by where their directory is now, and a clone's source not at all. The files of stuck clients were not judged. A diff judged only its top directory. A deletion waited for readers before its rights were checked.
 
-**Fix** A deed has its position and a clone's source directory, and each is shown only if it has been inside ever since. A limited supervisor gets the files of its own credential's clients only. A diff judges each old inode.
+**Fix** A deed has its position and a clone's source directory, and each is shown only if it has been inside ever since (or, for the deed, [was then](bug-moving-a-directory-hides-its-deeds.md)). A limited supervisor gets the files of its own credential's clients only. A diff judges each old inode.
 A deletion outside is turned into one of no directory, which waits for nothing and is refused through the log as before.
 What was found and left is in docs/security.md, under small leaks.
 
 **Test** The four in `internal/lab/hostile/outside_past_test.go`. Each fails without the fix.
 
-**Cost** A limited supervisor no longer sees the earlier deeds of a directory that has moved between its subtrees, or more than 32 levels down in one, nor the source of a clone once that is removed. Older deeds have no position, so they hide every source. A limited diff climbs once more for each inode.
+**Cost** A limited supervisor no longer sees the source of a clone once that is removed, or has moved between its subtrees. Older deeds have no position, so they hide every source. A limited diff climbs once more for each inode.
 
-**Attack** None yet.
+**Attack** The audit's new rule [let anybody hide a deed](bug-moving-a-directory-hides-its-deeds.md) from a limited supervisor, which is fixed.
+In 40 random histories of moves, links and snapshots, 11,817 limited diffs had the same old inodes as unlimited ones. A rollback compares with the server's credential.
+Read: a deletion whose directory moves meanwhile, or that is repeated, still has one answer, which was true at some moment of the call.

@@ -19,4 +19,7 @@ test the new code, and don't compile without it. `TestALimitedClientsListOfSnaps
 
 **Cost** A frozen state for each of these calls, and for each poll of a restore. With TLS, the diffs of machines that share a credential go two pages at a time on each shard. Neither was timed.
 
-**Attack** None yet.
+**Attack** Read: a repeated Restore gets its ticket's answer before the name is looked at, and a name that was used again has another sequence. Schedules are keyed by id, so the order is the same.
+A node's listener waits for its handlers before the disk is closed. A list of snapshots that takes several Views skips none that lived throughout.
+A frozen state loses its keys if a deposed leader installs its successor's. TimelineStatus would then have crashed on missing totals, within a window of microseconds. That was mended without a test.
+Two more reads of this kind were found: [a listing in a snapshot](bug-listing-a-snapshot-stops-commits.md), and [Locate](bug-locate-holds-every-use.md).

@@ -14,4 +14,4 @@
 
 **Cost** New fields. An older command reads only the first page. Each page sorts all later sessions.
 
-**Attack** None yet.
+**Attack** Read: an id is either live or stuck, so no page ends between two lines of one id, and a line is bounded as it is received. Both callers read every page. The test fails if the list is not cut. Nothing was found.

@@ -17,4 +17,5 @@ Rights are still checked in the turn, since that takes the same View as the read
 
 **Cost** A limited credential alone runs 32 restores at once, and has 128 schedules. A read allocates a little more, which was not timed. Three may read one inode at once if they have different credentials.
 
-**Attack** None yet.
+**Attack** Read: a turn that comes as its caller gives up is passed on, one ended turn never makes room for two, and no caller leaves twice. The leader overwrites a client's `asker`, an aborted restore keeps its own,
+and a recovery's repeat has none. The tests fail with the shares taken out. Nothing was found. The users of one mount still share its places.

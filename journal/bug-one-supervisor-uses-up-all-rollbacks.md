@@ -1,6 +1,6 @@
 # A supervisor of one subtree can use up the numbers of rollbacks and clones
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Security.
 
@@ -8,13 +8,12 @@
 
 **Cause** The number of a restore is 24 bits of the numbers of the inodes that it makes, and is never used again.
 
-**Fix** None was built. Keeping the last numbers for credentials without limits would still let one vendor stop all other limited supervisors, and lowers a limit. A real fix gives a restore only as many inode numbers as it needs, which changes
-how every shard, and a recovery, tells whose copy an inode is.
+**Fix** The timeline counts the restores that each limited credential has begun, in its replicated state. One never takes more numbers than it leaves, so it gets at most half of what was left, and then ENOSPC.
+A supervisor without limits, who may destroy every snapshot anyway, can still use them all, and so can a user of its mount. So could about 24 limited credentials together. docs/security.md names the first.
+Ending that would take a restore that has only as many inode numbers as it needs, which changes how every shard, and a recovery, tells whose copy an inode is. That was not built.
 
-**Test** `TestALimitedSupervisorCannotUseUpTheNumbersOfRollbacks` in `internal/timeline` is expected to fail.
+**Test** `TestALimitedSupervisorCannotUseUpTheNumbersOfRollbacks` in `internal/timeline`, which fails without the fix. It has lost its mark, and now demands the exact shares.
 
-**Cost** None.
-
-**Known issue** A hostile supervisor who makes clones for many hours can use up the 14.7 million rollbacks and clones that a cluster has in its life. `realmfs audit` shows that; revoke the credential.
+**Cost** One limited credential can begin 7.3 million, and must then be replaced. One small record for each. Older data is read, and the counts begin at 0.
 
 **Attack** None yet.

@@ -558,3 +558,7 @@ The calls of `admit` in `budget_test.go` have one more argument, and demand the 
 
 `TestWritesThatAreFlattenedStayWithinTheBudget` and `TestRepairGoesOnBesideMadeUpBases` now have the build tag `heavy`, with the same loads and limits. The second fails, where it skipped, if the drain fails.
 `TestAClientCannotReserveAllTheRoom` is unchanged but for its mark.
+
+## The numbers of rollbacks are shared out
+
+`TestALimitedSupervisorCannotUseUpTheNumbersOfRollbacks` has lost its mark. It demanded that a credential without limits gets one clone after a limited one has taken all it can. It now demands exact shares, of two limited ones and that one.

@@ -227,6 +227,8 @@ func explainRestoreError(err error) error {
 		return fmt.Errorf("%w: a name may have %d bytes, and a directory may be %d levels deep", err, realm.MaxName, realm.MaxDepth)
 	case errors.Is(err, syscall.EMLINK):
 		return fmt.Errorf("a file would have more than %d links; remove some of those that it has elsewhere", realm.MaxLinks)
+	case errors.Is(err, syscall.ENOSPC):
+		return fmt.Errorf("%w: the cluster, or this credential, may have made as many rollbacks and clones as it ever can", err)
 	case errors.Is(err, syscall.EXDEV):
 		return errors.New("the destination is in another mount")
 	case errors.Is(err, syscall.EPERM):

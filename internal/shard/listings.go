@@ -92,11 +92,8 @@ func (ls *listings) add(dir realm.Ino) *pb.ListReply {
 		return nil
 	}
 	page := &pb.ListReply{Dir: inode}
-	for entry := range s.Entries(dir, nil, ls.at) {
-		if ls.entries+len(page.Entries) == inodesAtATime {
-			return nil
-		}
-		page.Entries = append(page.Entries, entry)
+	if s.List(dir, nil, ls.at, inodesAtATime-ls.entries, page) != nil || page.More {
+		return nil
 	}
 	ls.pages, ls.entries = append(ls.pages, page), ls.entries+len(page.Entries)
 	return page

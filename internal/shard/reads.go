@@ -269,6 +269,7 @@ func (l *leader) list(ctx context.Context, request *pb.ListRequest) (reply *pb.L
 	asksFor := func(name []byte) bool { return bytes.Compare(name, request.After) > 0 }
 	var g grants
 	var leased bool
+	var resume []byte
 	reply.Position, err = l.readInTurn(ctx, request.Dir, request.Snapshot, asksFor, func(r records.Reader) (err error) {
 		s := scopeOf(ctx, r)
 		if reply.Dir, err = s.stat(0, dir, at); err != nil {
@@ -276,23 +277,38 @@ func (l *leader) list(ctx context.Context, request *pb.ListRequest) (reply *pb.L
 		}
 		g = l.beginGrants(request.Header, at)
 		leased = g.dir(s, reply.Dir)
-		entries := r.Entries(dir, request.After, at)
-		if !s.hasDir(dir, at) {
-			entries = slices.Values(s.waysOn(dir, request.After))
-		}
-		for entry := range entries {
-			if reply.More = len(reply.Entries) == limit; reply.More {
-				break
-			}
-			reply.Entries = append(reply.Entries, entry)
+		if s.hasDir(dir, at) {
+			resume = r.List(dir, request.After, at, limit, reply)
+		} else {
+			ways := s.waysOn(dir, request.After)
+			reply.Entries, reply.More = ways[:min(len(ways), limit)], len(ways) > limit
 		}
 		return nil
 	})
+	if resume != nil {
+		err = l.listOn(ctx, request, resume, limit, reply)
+	}
 	if err == nil && (request.Inodes || leased) {
 		err = l.addInodes(ctx, request, g, reply)
 	}
 	reply.Leases = g.answer.Finish()
 	return reply, err
+}
+
+// listOn completes a page of a snapshot in further Views, between which commits get their turn.
+func (l *leader) listOn(ctx context.Context, request *pb.ListRequest, resume []byte, limit int, page *pb.ListReply) error {
+	leave, err := l.listers.enter(ctx, request.Dir)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	for resume != nil && err == nil {
+		_, err = l.view(request.Snapshot, func(r records.Reader) error {
+			resume = r.List(realm.Ino(request.Dir), resume, realm.Position(request.Snapshot), limit, page)
+			return cmp.Or(ctx.Err(), l.checkReign())
+		})
+	}
+	return err
 }
 
 // addInodes gives a page the inodes that live here, and shortens it if they are too large.

@@ -2,10 +2,13 @@ package timeline
 
 import (
 	"context"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -18,7 +21,9 @@ const (
 	maxDeeds = 20_000
 	// maxDeedPath is how much of the end of a path is recorded.
 	maxDeedPath = 1024
-	deedsPage   = 256
+	// maxWithin is how many of the directories on that path are.
+	maxWithin = 64
+	deedsPage = 256
 )
 
 // shelf keeps the deeds that are many, or that a render node can do, from pushing out the rest.
@@ -58,6 +63,10 @@ func (u update) record(deed *pb.Deed, ticket *pb.Ticket) uint64 {
 	if deed.Path == nil {
 		deed.Path = shortPath(u.state, deed.Dir, nil)
 	}
+	for ino := range u.upward(deed.Dir) {
+		deed.Within = append(deed.Within, ino)
+	}
+	deed.Within = deed.Within[max(0, len(deed.Within)-maxWithin):]
 	if ticket != nil {
 		deed.Credential = &pb.Holder{Name: u.caller.GetName(), Serial: u.caller.GetSerial(), Role: u.caller.GetRole()}
 		deed.User, deed.Client = ticket.User, u.sessionOf(ticket).GetClient()
@@ -112,6 +121,14 @@ func (u update) recordRefusal(job *pb.Restore, errno uint32) {
 	}
 }
 
+// wasDoneInside goes by where the directory was then. One that is moved in must not bring the names
+// of its past along, and whoever moves or removes one must not hide what was done in it.
+func wasDoneInside(state pebble.Reader, caller credential.Holder, deed *pb.Deed) bool {
+	isTop := func(dir uint64) bool { return slices.Contains(caller.Subtrees, realm.Ino(dir)) }
+	// An older deed has no list, and a subtree may begin below the end of one.
+	return slices.ContainsFunc(deed.Within, isTop) || insideSince(state, caller, deed.Dir, deed.Position)
+}
+
 func (l *leader) deeds(ctx context.Context, request *pb.DeedsRequest) (*pb.DeedsReply, error) {
 	if err := l.group.Barrier(ctx); err != nil {
 		return nil, err
@@ -124,11 +141,11 @@ func (l *leader) deeds(ctx context.Context, request *pb.DeedsRequest) (*pb.Deeds
 				reply.Next = key.LastUint()
 				return
 			}
-			// A deed has the names of its time, and a directory that is moved in does not bring that past along.
 			deed := kv.Decode[pb.Deed](value)
-			if !insideSince(state, caller, deed.Dir, deed.Position) {
+			if !wasDoneInside(state, caller, deed) {
 				continue
 			}
+			deed.Within = nil
 			if deed.Action == pb.Deed_CLONE && !insideSince(state, caller, deed.SourceDir, deed.Position) {
 				deed.Snapshot, deed.Source, deed.SourceDir = nil, nil, 0
 			}

@@ -20,6 +20,7 @@
 //	j store              the nonce of its last join
 //	m ...                the cluster map (see package saved)
 //	J number             pb.Restore: a rollback or a clone that is under way
+//	U serial             how many of those a credential that is limited to subtrees has ever begun
 //	o slot               pb.Receipt: how one of the latest of those ended
 //	H number             pb.RestoreTrace: one that the latest recovery has found, and may be half done
 //	S id                 pb.Schedule
@@ -59,6 +60,7 @@ var (
 	joinKeys     = prefix.Byte('j')
 	mapKeys      = prefix.Byte('m')
 	restoreKeys  = prefix.Byte('J')
+	begunKeys    = prefix.Byte('U')
 	receiptKeys  = prefix.Byte('o')
 	stoppedKeys  = prefix.Byte('H')
 	scheduleKeys = prefix.Byte('S')

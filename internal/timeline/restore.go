@@ -106,7 +106,7 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 		return refusal(syscall.ENOENT)
 	case job.Occupant != job.Target.Dir && u.under(job.Target.Dir, job.Occupant):
 		return refusal(syscall.ESTALE) // A name cannot lead to a directory above it, and the undo snapshot would wait for ever.
-	case u.totals.Restores >= realm.MaxRestores:
+	case !u.hasNumberFor(request.Asker):
 		return refusal(syscall.ENOSPC)
 	case u.era() != 0 && !u.recovering() && !kv.Any(u.state, joinKeys):
 		return refusal(syscall.EAGAIN) // A store may know of higher numbers: see realm.RestoresInEra.
@@ -128,7 +128,7 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 		}
 		undo.Sequence = 0
 	}
-	u.totals.Restores++
+	u.takeNumber(request.Asker)
 	u.totals.Frozen = u.next()
 	job.Number, job.Stage, job.Ticket, job.Time, job.Applied = u.totals.Restores, pb.Restore_BUILDING, request.Ticket, u.time, 0
 	job.Asker, job.Deed = request.Asker, u.recordRestore(job, from)
@@ -136,6 +136,19 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 	u.restores[job.Number] = job
 	kv.Put(u.state, restoreKeys.Uint(job.Number), job)
 	return &pb.SnapshotOutcome{} // Until answerRestore.
+}
+
+// hasNumberFor reports whether an asker may begin one more restore. No number is ever
+// used again, so a limited credential never takes more of them than it leaves.
+func (u update) hasNumberFor(asker uint64) bool {
+	return u.totals.Restores+kv.GetUint(u.state, begunKeys.Uint(asker)) < realm.MaxRestores
+}
+
+func (u update) takeNumber(asker uint64) {
+	u.totals.Restores++
+	if key := begunKeys.Uint(asker); asker != 0 {
+		kv.PutUint(u.state, key, kv.GetUint(u.state, key)+1)
+	}
 }
 
 // isPlannedUndo reports whether a rollback that is under way has chosen the same place and name.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/kv"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/schedule"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -94,14 +93,15 @@ func TestALimitedSupervisorLeavesRoomForOthersRollbacks(t *testing.T) {
 }
 
 func TestALimitedSupervisorCannotUseUpTheNumbersOfRollbacks(t *testing.T) {
-	known.Bug(t, "one-supervisor-uses-up-all-rollbacks", func(t *testing.T) {
-		u, clone := cloner(t)
-		u.totals.Restores = realm.MaxRestores - 100 // As if it had been at it for long.
-		for clone(1) == 0 {
+	u, clone := cloner(t)
+	u.totals.Restores = realm.MaxRestores - 100 // As if it had been at it for long.
+	for _, c := range []struct{ asker, want uint64 }{{1, 50}, {2, 25}, {1, 0}, {0, 25}} {
+		before := u.totals.Restores
+		for clone(c.asker) == 0 {
 			u.forgetRestore(u.restores[u.totals.Restores])
 		}
-		if errno := clone(0); errno != 0 {
-			t.Errorf("another credential's clone gets %v", errno)
+		if begun, errno := u.totals.Restores-before, clone(c.asker); begun != c.want || errno != syscall.ENOSPC {
+			t.Errorf("credential %d has begun %d clones, not %d, and then gets %v", c.asker, begun, c.want, errno)
 		}
-	})
+	}
 }

@@ -166,7 +166,7 @@ func traceAt(shard *pb.ShardStanding, number uint64) *pb.RestoreTrace {
 // describeRecovery gives the stopped restores the paths that the caller may see. If there are too
 // many, those for which the recovery has changed something come first.
 func (m *Machine) describeRecovery(state pebble.Reader, caller credential.Holder, status *pb.TimelineStatus) {
-	status.Recovery = m.totals.Recovery
+	status.Recovery = m.totals.GetRecovery() // A frozen state loses its keys if the leader's is installed.
 	traces := slices.DeleteFunc(stoppedTraces(state), func(trace *pb.RestoreTrace) bool { return trace.DepartedFrom != 0 && trace.SetAside == nil })
 	if len(traces) > maxDescribed {
 		isUntouched := func(trace *pb.RestoreTrace) bool { return !trace.Tried && trace.SetAside == nil }

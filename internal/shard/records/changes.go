@@ -196,13 +196,16 @@ func (r Reader) ChangedEntries(dir realm.Ino, from, to realm.Position, resume kv
 	seen := 0
 	if len(resume) == 0 || resume[0] != addedKeys {
 		start := idOf(dir).Bytes(resume[min(1, len(resume)):])
-		past := &pastCursor{Reader: r, kind: entryKind, at: from, cursor: kv.Open(r.state, r.oldKeys(entryKind, start), r.oldKeys(entryKind, idOf(dir)).End())}
+		past := r.openPast(entryKind, r.oldKeys(entryKind, start), r.oldKeys(entryKind, idOf(dir)).End(), from)
 		defer past.cursor.Close()
-		for past.settle(past.cursor.First()); past.id != nil; past.settle(past.cursor.SeekGE(r.oldKey(entryKind, past.id, realm.Forever))) {
+		for ; past.id != nil; past.next() {
 			if seen++; seen > pageEntries {
 				return pairs, kv.Key{byte(entryKind)}.Bytes(past.id[8:])
 			}
-			was := decode[pb.Entry](past.cursor.Value())
+			was := decode[pb.Entry](past.value)
+			if was == nil {
+				continue
+			}
 			was.Name = past.id[8:]
 			if now := r.Entry(dir, was.Name, to); now.GetIno() != was.Ino {
 				pairs = append(pairs, r.entryPair(was, now, to))

@@ -18,6 +18,9 @@ const (
 	givenUp uint64 = 1 << 63
 	// locateBytes is about how large a reply to Locate gets before it is cut short.
 	locateBytes = 1 << 20
+	// useBytes is about what a use takes besides its names, so no page has more than pageUses.
+	useBytes = 64
+	pageUses = locateBytes / useBytes
 )
 
 // VersionState reports whether some record names a version, and whether an operator has
@@ -66,17 +69,17 @@ func Locate(state pebble.Reader, prefix kv.Key, shard realm.Shard, request *pb.L
 			if kind(key[len(prefix)]) != objectKind {
 				_, _, life.Died = r.splitOld(key)
 			}
-			for _, use := range r.usesOf(realm.Ino(key.UintAt(len(keys))), object, life) {
-				// A page may end within an object, whose snapshots and links have no limit.
-				place := kv.Key(bytes.Clone(key)).Uint(use.Snapshot).Uint(use.Dir)
-				if bytes.Compare(place, request.After) <= 0 {
-					continue
-				}
+			// A page may end within an object, whose snapshots and links have no limit.
+			after := &pb.LocateReply_Use{}
+			if rest, within := bytes.CutPrefix(request.After, key); within && len(rest) == 16 {
+				after.Snapshot, after.Dir = kv.Key(rest).UintAt(0), kv.Key(rest).UintAt(8)
+			}
+			for _, use := range r.usesOf(realm.Ino(key.UintAt(len(keys))), object, life, after) {
 				use.DirPath = r.pathOfUse(use)
 				use.Offset, use.Length, use.GivenUp = object.Index*realm.ObjectSize, object.Length, lost
-				reply.Uses, size = append(reply.Uses, use), size+len(use.DirPath)+len(use.SnapshotName)+64
+				reply.Uses, size = append(reply.Uses, use), size+len(use.DirPath)+len(use.SnapshotName)+useBytes
 				if size >= locateBytes {
-					reply.Resume = place
+					reply.Resume = key.Uint(use.Snapshot).Uint(use.Dir)
 					return reply
 				}
 			}
@@ -85,14 +88,29 @@ func Locate(state pebble.Reader, prefix kv.Key, shard realm.Shard, request *pb.L
 	return reply
 }
 
-// usesOf returns the places at which a file shows during the life of one of its objects.
-// They come in the order of snapshot and directory, and have no paths yet.
-func (r Reader) usesOf(ino realm.Ino, object *pb.Object, life realm.Span) (uses []*pb.LocateReply_Use) {
+func byPlace(a, b *pb.LocateReply_Use) int {
+	return cmp.Or(cmp.Compare(a.Snapshot, b.Snapshot), cmp.Compare(a.Dir, b.Dir))
+}
+
+// usesOf returns the next places at which a file shows during the life of one of its objects: all of
+// them, or enough to fill a page. They come in the order of snapshot and directory, and have no paths yet.
+func (r Reader) usesOf(ino realm.Ino, object *pb.Object, life realm.Span, after *pb.LocateReply_Use) (uses []*pb.LocateReply_Use) {
+	wanted := life.Within(realm.Span{Born: realm.Position(max(after.Snapshot, 1) - 1), Died: realm.Forever})
+	add := func(snapshot *pb.Snapshot, dir realm.Ino) {
+		use := &pb.LocateReply_Use{Snapshot: snapshot.GetSequence(), SnapshotName: snapshot.GetName(), Dir: uint64(dir), Ino: uint64(ino)}
+		if byPlace(use, after) <= 0 {
+			return
+		}
+		if uses = append(uses, use); len(uses) == 2*pageUses {
+			slices.SortFunc(uses, byPlace)
+			uses = uses[:pageUses]
+			wanted.Died = min(wanted.Died, realm.Position(uses[pageUses-1].Snapshot))
+		}
+	}
 	inSnapshots := func(state value, span realm.Span) {
 		for _, dir := range dirsShowing(state, object) {
-			for _, sequence := range r.table.Holders(r, dir, span) {
-				snapshot := r.snapshots[sequence]
-				uses = append(uses, &pb.LocateReply_Use{Snapshot: snapshot.Sequence, SnapshotName: snapshot.Name, Dir: uint64(dir), Ino: uint64(ino)})
+			for _, sequence := range r.table.Holders(r, dir, span.Within(wanted)) {
+				add(r.snapshots[sequence], dir)
 			}
 		}
 	}
@@ -100,16 +118,14 @@ func (r Reader) usesOf(ino realm.Ino, object *pb.Object, life realm.Span) (uses 
 		inSnapshots(state, span)
 	}
 	if state := r.live(inodeKind, idOf(ino)); state != nil {
-		inSnapshots(state, life.Within(realm.Span{Born: state.born(), Died: realm.Forever}))
+		inSnapshots(state, realm.Span{Born: state.born(), Died: realm.Forever})
 		for _, dir := range dirsShowing(state, object) {
 			if life.Died == realm.Forever {
-				uses = append(uses, &pb.LocateReply_Use{Dir: uint64(dir), Ino: uint64(ino)})
+				add(nil, dir)
 			}
 		}
 	}
-	slices.SortFunc(uses, func(a, b *pb.LocateReply_Use) int {
-		return cmp.Or(cmp.Compare(a.Snapshot, b.Snapshot), cmp.Compare(a.Dir, b.Dir))
-	})
+	slices.SortFunc(uses, byPlace)
 	return uses
 }
 

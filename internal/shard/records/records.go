@@ -216,31 +216,40 @@ func (r Reader) older(k kind, id kv.Key, span realm.Span) iter.Seq2[value, realm
 	}
 }
 
-// scan yields the records with ids in [from, to), in order, as they were at a
-// snapshot or are now. Ids and values last until the next step.
+// scan yields the records with ids in [from, to), in order, as they were at a snapshot or are now.
+// The value is nil for one that the snapshot did not see, of which there may be any number.
+// Ids and values last until the next step.
 func (r Reader) scan(k kind, from, to kv.Key, at realm.Position) iter.Seq2[kv.Key, value] {
 	return func(yield func(kv.Key, value) bool) {
-		var past *pastCursor
+		past := &pastCursor{}
 		if at != realm.Live {
-			past = &pastCursor{Reader: r, kind: k, at: at, cursor: kv.Open(r.state, r.oldKeys(k, from), r.oldKeys(k, to))}
+			past = r.openPast(k, r.oldKeys(k, from), r.oldKeys(k, to), at)
 			defer past.cursor.Close()
-			past.settle(past.cursor.First())
 		}
 		// drain yields the old versions that come before an id.
 		drain := func(before kv.Key) bool {
-			for past != nil && past.id != nil && bytes.Compare(past.id, before) < 0 {
-				if !yield(past.id, past.cursor.Value()) {
+			for ; past.id != nil && bytes.Compare(past.id, before) < 0; past.next() {
+				if !yield(past.id, past.value) {
 					return false
 				}
-				past.settle(past.cursor.SeekGE(r.oldKey(k, past.id, realm.Forever)))
 			}
 			return true
 		}
 		for key, v := range kv.Range(r.state, r.liveKey(k, from), r.liveKey(k, to)) {
-			if at != realm.Live && value(v).born() >= at {
-				continue
+			id := key[len(r.prefix)+1:]
+			if !drain(id) {
+				return
 			}
-			if id := key[len(r.prefix)+1:]; !drain(id) || !yield(id, v) {
+			if at != realm.Live && value(v).born() >= at {
+				v = nil
+			}
+			if bytes.Equal(past.id, id) {
+				if v == nil {
+					continue // The next drain has it.
+				}
+				past.next()
+			}
+			if !yield(id, v) {
 				return
 			}
 		}
@@ -248,31 +257,39 @@ func (r Reader) scan(k kind, from, to kv.Key, at realm.Position) iter.Seq2[kv.Ke
 	}
 }
 
-// pastCursor rests on each old version that one snapshot saw.
+// pastCursor rests on each record that has old versions.
 type pastCursor struct {
 	Reader
 	kind   kind
 	at     realm.Position
 	cursor *kv.Cursor
 	id     kv.Key // Nil at the end.
+	value  value  // The old version that the snapshot saw, or nil.
 }
 
-// settle moves on to the next version that was current at the snapshot. It
-// seeks, since a record may have a version for each of thousands of snapshots.
+func (r Reader) openPast(k kind, from, to kv.Key, at realm.Position) *pastCursor {
+	c := &pastCursor{Reader: r, kind: k, at: at, cursor: kv.Open(r.state, from, to)}
+	c.settle(c.cursor.First())
+	return c
+}
+
+func (c *pastCursor) next() { c.settle(c.cursor.SeekGE(c.oldKey(c.kind, c.id, realm.Forever))) }
+
+// settle seeks, since a record may have a version for each of thousands of snapshots.
 func (c *pastCursor) settle(valid bool) {
-	for valid {
-		_, id, died := c.splitOld(c.cursor.Key())
-		switch {
-		case died < c.at:
-			valid = c.cursor.SeekGE(c.oldKey(c.kind, id, c.at))
-		case value(c.cursor.Value()).born() >= c.at:
-			valid = c.cursor.SeekGE(c.oldKey(c.kind, id, realm.Forever))
-		default:
-			c.id = bytes.Clone(id)
+	if c.id, c.value = nil, nil; !valid {
+		return
+	}
+	_, id, died := c.splitOld(c.cursor.Key())
+	if c.id = bytes.Clone(id); died < c.at {
+		if !c.cursor.SeekGE(c.oldKey(c.kind, c.id, c.at)) {
 			return
 		}
+		_, id, _ = c.splitOld(c.cursor.Key())
 	}
-	c.id = nil
+	if v := value(c.cursor.Value()); bytes.Equal(id, c.id) && v.born() < c.at {
+		c.value = v
+	}
 }
 
 // Inode returns an inode, or nil.
@@ -320,14 +337,50 @@ func (r Reader) Entry(dir realm.Ino, name []byte, at realm.Position) *pb.Entry {
 // Entries yields a directory's entries whose names come after the given one.
 func (r Reader) Entries(dir realm.Ino, after []byte, at realm.Position) iter.Seq[*pb.Entry] {
 	return func(yield func(*pb.Entry) bool) {
-		// No name has a zero byte, so adding a 1 also skips the old versions of `after`.
-		for id, v := range r.scan(entryKind, idOf(dir).Bytes(after).Byte(1), idOf(dir+1), at) {
-			entry := decode[pb.Entry](v)
-			if entry.Name = bytes.Clone(id[8:]); !yield(entry) {
+		for _, entry := range r.names(dir, after, at) {
+			if entry != nil && !yield(entry) {
 				return
 			}
 		}
 	}
+}
+
+// names is Entries, but also yields the names of other times, without an entry. A name lasts until the next step.
+func (r Reader) names(dir realm.Ino, after []byte, at realm.Position) iter.Seq2[[]byte, *pb.Entry] {
+	return func(yield func([]byte, *pb.Entry) bool) {
+		// No name has a zero byte, so adding a 1 also skips the old versions of `after`.
+		for id, v := range r.scan(entryKind, idOf(dir).Bytes(after).Byte(1), idOf(dir+1), at) {
+			entry := decode[pb.Entry](v)
+			if entry != nil {
+				entry.Name = bytes.Clone(id[8:])
+			}
+			if !yield(id[8:], entry) {
+				return
+			}
+		}
+	}
+}
+
+// passedAtATime is how many names of other times one call of List steps over.
+const passedAtATime = 512
+
+// List adds the entries after a name to a page, until that has so many. A directory may have had any
+// number of other names before and after a snapshot, so List may stop early, and return where to go on.
+func (r Reader) List(dir realm.Ino, after []byte, at realm.Position, limit int, page *pb.ListReply) (resume []byte) {
+	passed := 0
+	for name, entry := range r.names(dir, after, at) {
+		if entry == nil {
+			if passed++; passed == passedAtATime {
+				return bytes.Clone(name)
+			}
+			continue
+		}
+		if page.More = len(page.Entries) == limit; page.More {
+			break
+		}
+		page.Entries = append(page.Entries, entry)
+	}
+	return nil
 }
 
 // Hidden reports whether a truncation has removed an object from this state of its file,
@@ -351,7 +404,7 @@ func (r Reader) Objects(ino realm.Ino, first, end uint64, at realm.Position) ite
 			return
 		}
 		for _, v := range r.scan(objectKind, idOf(ino).Uint(first), idOf(ino).Uint(end), at) {
-			if !yield(decode[pb.Object](v)) {
+			if v != nil && !yield(decode[pb.Object](v)) {
 				return
 			}
 		}

@@ -864,9 +864,10 @@ type Deed struct {
 	Credential *Holder                `protobuf:"bytes,11,opt,name=credential,proto3" json:"credential,omitempty"` // Without its limits. Unset for the work of a schedule.
 	User       *uint32                `protobuf:"varint,12,opt,name=user,proto3,oneof" json:"user,omitempty"`
 	Client     string                 `protobuf:"bytes,13,opt,name=client,proto3" json:"client,omitempty"`
-	// These two tell what was inside a caller's subtrees then.
-	Position      uint64 `protobuf:"varint,14,opt,name=position,proto3" json:"position,omitempty"`
-	SourceDir     uint64 `protobuf:"varint,15,opt,name=source_dir,json=sourceDir,proto3" json:"source_dir,omitempty"`
+	// These tell what was inside a caller's subtrees then.
+	Position      uint64   `protobuf:"varint,14,opt,name=position,proto3" json:"position,omitempty"`
+	SourceDir     uint64   `protobuf:"varint,15,opt,name=source_dir,json=sourceDir,proto3" json:"source_dir,omitempty"`
+	Within        []uint64 `protobuf:"varint,16,rep,packed,name=within,proto3" json:"within,omitempty"` // The directory and those above it, or the topmost of them. Never in replies.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1004,6 +1005,13 @@ func (x *Deed) GetSourceDir() uint64 {
 		return x.SourceDir
 	}
 	return 0
+}
+
+func (x *Deed) GetWithin() []uint64 {
+	if x != nil {
+		return x.Within
+	}
+	return nil
 }
 
 type DeedsRequest struct {
@@ -1444,7 +1452,7 @@ const file_keeping_proto_rawDesc = "" +
 	"\x03end\x18\x01 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05saves\x18\x02 \x01(\x04R\x05saves\x12'\n" +
 	"\x0fp50_nanoseconds\x18\x03 \x01(\x03R\x0ep50Nanoseconds\x12'\n" +
-	"\x0fp99_nanoseconds\x18\x04 \x01(\x03R\x0ep99Nanoseconds\"\x9f\x04\n" +
+	"\x0fp99_nanoseconds\x18\x04 \x01(\x03R\x0ep99Nanoseconds\"\xb7\x04\n" +
 	"\x04Deed\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12,\n" +
@@ -1464,7 +1472,8 @@ const file_keeping_proto_rawDesc = "" +
 	"\x06client\x18\r \x01(\tR\x06client\x12\x1a\n" +
 	"\bposition\x18\x0e \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
-	"source_dir\x18\x0f \x01(\x04R\tsourceDir\"w\n" +
+	"source_dir\x18\x0f \x01(\x04R\tsourceDir\x12\x16\n" +
+	"\x06within\x18\x10 \x03(\x04R\x06within\"w\n" +
 	"\x06Action\x12\n" +
 	"\n" +
 	"\x06CREATE\x10\x00\x12\n" +

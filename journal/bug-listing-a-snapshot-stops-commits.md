@@ -1,0 +1,18 @@
+# Listing a directory in a snapshot holds up commits for all its names of other times
+
+**State** Fixed.
+
+**Kind** Hangs and crashes.
+
+**Seen** By reading, and then in the records alone. A directory was empty in a snapshot and had 500,000 frames afterwards. Listing it there took 0.18 s in one View, in which the shard applies nothing.
+So did a first lookup there, which brings small listings along. If the frames had all been rendered again since, each page took up to 29 ms. A diff stepped over old names in the same way.
+
+**Cause** A page was bounded by the names that it has, and not by those that it steps over. And old names were handed out only when a live one turned up that the snapshot also had.
+
+**Fix** The scan reports each name that it steps over. A View steps over 512, and a list goes on in the next. A lookup leaves such a listing out, and a diff counts those names against its page.
+
+**Test** `TestNoViewStepsOverAllThatASnapshotLacks` in `internal/shard`, which fails without the fix. `TestListsAndChangesShowJustWhatEachSnapshotSaw` in `internal/shard/records` checks the new scan against a model, with changes between the Views.
+
+**Cost** The call for the empty directory takes as long as before, or a little longer. The page of frames now takes 0.4 ms. A diff may need more pages. What Pebble has deleted and not yet compacted is still stepped over unseen.
+
+**Attack** None yet.
