@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/control"
+	"github.com/realmfs/realmfs/internal/mount/device"
 )
 
 // FUSE has no message that tells or lowers the kernel's size of a file. But the mount can be its
@@ -30,7 +32,12 @@ type secrets struct {
 	name   string   // The directory's.
 	path   string   // The same, from the root of this process.
 	byName sync.Map // Has a secret for each name.
+
+	preparing atomic.Bool
 }
+
+// prepareLimit bounds a read's wait for the top's lock, whose holder may be waiting for that read.
+const prepareLimit = 2 * time.Second
 
 // secret is what a lookup is to be answered with.
 type secret struct {
@@ -53,14 +60,45 @@ func (s *secrets) open(answer secret) (fd int, err error) {
 	path := filepath.Join(s.path, name)
 	s.byName.Store(name, answer)
 	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-		fd, err = unix.Open(path, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+		fd, err = device.OpenPath(path)
 	}
 	if _, unasked := s.byName.LoadAndDelete(name); unasked && err == nil {
 		_ = unix.Close(fd) // Another file system lies over the mount, and has every name.
 		err = unix.ENOENT
 	}
-	_ = unix.Access(path, unix.F_OK) // It is refused, so the kernel forgets the name.
+	lookUp(path) // It is refused, so the kernel forgets the name.
 	return fd, err
+}
+
+func lookUp(path string) { device.Apart(func() { _ = unix.Access(path, unix.F_OK) }) }
+
+// pathOf is open for a node that is to keep its attributes. It returns -1 if the mount cannot reach itself.
+func (s *secrets) pathOf(n *node) (fd int) {
+	fd, err := s.open(secret{node: n})
+	if err != nil {
+		return -1
+	}
+	return fd
+}
+
+// prepareSecrets has the kernel learn their directory now, since a change that needs it later may have the top locked.
+func (f *fileSystem) prepareSecrets() {
+	if f.table.isKnown(f.secrets.dir) || f.secrets.preparing.Swap(true) {
+		return
+	}
+	f.kernel.Relieve()
+	within(prepareLimit, func() (struct{}, bool) {
+		defer f.secrets.preparing.Store(false)
+		lookUp(f.secrets.path)
+		return struct{}{}, true
+	})
+}
+
+// isKnown reports whether the kernel has the directory of secrets, which has one reference that is not the kernel's.
+func (t *table) isKnown(dir *node) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return dir.lookups > 1
 }
 
 // isSecret reports whether a lookup is for answerSecret.
