@@ -548,6 +548,19 @@ It fails with the old order. A second reader finds it stricter about the cause, 
 `TestAMountThatDiesWithItsGuardDuringItsOwnLookupFreesItsCallers` has [lost its mark](bug-mount-callers-hang-without-the-guard.md). It allows 30 s where it had 5, since the hang is for ever, and first calls `fstat`, so that no notification is under way.
 `TestANewOwnerCanChmodThroughAnOldDescriptor` has [lost its mark](bug-former-owner-can-chmod.md) too, and tries for 20 s where it slept for 2. Both fail without their fixes. The marked test is now the same for a directory.
 The reproducer of [mapped stores](bug-mount-mapped-store-missing-before-done.md) maps its marker too, since the truncation of any other file is fixed and is now a case of an ordinary test.
+## A short write ends where its count says
+
+The judge let a write that failed stop at any whole MiB. But a mount takes 508 KiB at a time, so a short count never ends there, and a full cluster may rightly give one. The judge excused that error, and then found
+no state of the writer with those bytes: a false breach of P2, which a run with the round `full` could meet by chance.
+CI plays that round only if its first three leave between 8 and 10 s of its 40. The breach was shown with a made-up history only: one run of `full` and `flood` had 166 refusals and no short count. The load now records the count (`Event.Taken`). A short write may end exactly there, and no write at a whole MiB any more.
+As before, a write that failed may be absent or whole. The story "half a write" excused a MiB of a write that never returned; three stories now demand the above. No limit, timing, workload or seed has changed. This awaits a second reader.
+
+## Tests of a full cluster that have lost their marks
+
+- `TestDeletingWorksAfterTheStoresHaveForgottenAReservation` is now `TestDeletingWorksAfterTheStoresHaveRestartedUnderAReservation`. Its filler now waits for the reserved room, so it runs beside the test and gets 25 s,
+  within which the first client is not fenced. The deletion has a limit of 10 s, where it had none. It still fails without the fix.
+- `TestACachedWriteThatWaitsForRoomHoldsUpNoDeletion` allowed 1 s of a wait of 3 s. Room is now said to be coming until the deletion has returned, so the wait would be 90 s, and it allows 60 s, as the test of direct writes does.
+  `TestAWriteBackSavesNoPartOfAWriteThatWaitsForRoom` shares that set-up, and demands the same as before.
 ## Commits start beside one across shards
 
 Two cases of `TestPick` demanded that nothing be in flight beside a commit across shards, which was [the bug](bug-slow-removal-of-a-tree.md). Eight replace them: four for what may now start, and four for the writes that still may not be overtaken.
@@ -568,8 +581,13 @@ The calls of `admit` in `budget_test.go` have one more argument, and demand the 
 ## Attacks on a store have lost their marks
 
 `TestWritesThatAreFlattenedStayWithinTheBudget` and `TestRepairGoesOnBesideMadeUpBases` now have the build tag `heavy`, with the same loads and limits. The second fails, where it skipped, if the drain fails.
+`TestAClientCannotReserveAllTheRoom` is unchanged but for its mark. A second reader finds all three as strict as before.
 `TestAClientCannotReserveAllTheRoom` is unchanged but for its mark.
 
 ## The numbers of rollbacks are shared out
 
 `TestALimitedSupervisorCannotUseUpTheNumbersOfRollbacks` has lost its mark. It demanded that a credential without limits gets one clone after a limited one has taken all it can. It now demands exact shares, of two limited ones and that one.
+## A test of overloaded stores is back
+
+The change that shared out a credential's memory put a new test in `client/overload_test.go`, and so deleted `TestAClientDoesNotDeepenAnOverloadOfManyStores` by mistake. A second reader restored it unchanged, and moved
+the new one to `client/turnedaway_test.go`. That reader also agrees that the calls of `admit` in `budget_test.go`, and the three attacks on the budget, demand what they did.
