@@ -588,6 +588,9 @@ The calls of `admit` in `budget_test.go` have one more argument, and demand the 
 `TestAClientCannotReserveAllTheRoom` is unchanged but for its mark. A second reader finds all three as strict as before.
 `TestAClientCannotReserveAllTheRoom` is unchanged but for its mark.
 
+## The numbers of rollbacks are shared out
+
+`TestALimitedSupervisorCannotUseUpTheNumbersOfRollbacks` has lost its mark. It demanded that a credential without limits gets one clone after a limited one has taken all it can. It now demands exact shares, of two limited ones and that one.
 ## A test of overloaded stores is back
 
 The change that shared out a credential's memory put a new test in `client/overload_test.go`, and so deleted `TestAClientDoesNotDeepenAnOverloadOfManyStores` by mistake. A second reader restored it unchanged, and moved
