@@ -164,10 +164,15 @@ func (c *Client) learnLimits(s *session, commit *writelog.Commit, reply *pb.Comm
 		return
 	}
 	c.limited.Store(true)
-	for _, outcome := range reply.Outcomes {
+	for i, outcome := range reply.Outcomes {
 		for _, record := range outcome.Inodes {
 			if n := c.inodes[Node{Ino: record.Ino}]; n != nil {
 				n.untold = true // Unless it is among the limits.
+			}
+		}
+		for _, ch := range commit.Entries[i].Changes {
+			if n := ch.Inode.(*inode); outcome.Errno == 0 && n.node.shard() == commit.Shard {
+				n.untold = true // A large answer, or its repeat, may have left the file out.
 			}
 		}
 	}

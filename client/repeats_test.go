@@ -3,6 +3,7 @@ package client_test
 import (
 	"fmt"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,19 +13,23 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
+func (w *world) loseFirstAnswers() {
+	seen := map[string]bool{}
+	intercept(w, wire.Commit, func(request *pb.CommitRequest, _ simnet.Call) simnet.Fate {
+		commit := fmt.Sprint(request.Header.Session, request.Number)
+		first := !seen[commit]
+		seen[commit] = true
+		return simnet.Fate{DropReply: first}
+	})
+}
+
 // A shard does not remember huge inodes, so the answer to a repeat lacks them.
 func TestHugeInodesChangeAsUsualThoughEveryFirstAnswerIsLost(t *testing.T) {
 	run(t, func(w *world) {
 		w.mkdir(w.a, "d")
 		w.save(w.a, "d/f", []byte("one"))
 		dir, file := w.stat(w.a, "d").Node, w.stat(w.a, "d/f").Node
-		seen := map[string]bool{}
-		intercept(w, wire.Commit, func(request *pb.CommitRequest, _ simnet.Call) simnet.Fate {
-			commit := fmt.Sprint(request.Header.Session, request.Number)
-			first := !seen[commit]
-			seen[commit] = true
-			return simnet.Fate{DropReply: first}
-		})
+		w.loseFirstAnswers()
 		for _, node := range []client.Node{dir, file} {
 			w.ok(w.a.SetXattr(w.ctx, node, "user.a", make([]byte, 63<<10), 0))
 			w.ok(w.a.SetXattr(w.ctx, node, "user.b", make([]byte, 63<<10), 0))
@@ -50,6 +55,23 @@ func TestHugeInodesChangeAsUsualThoughEveryFirstAnswerIsLost(t *testing.T) {
 		w.holds(w.b, "d/sub/g", []byte("new"))
 		w.holds(w.b, "d/g", []byte("newer"))
 		w.tidy()
+	})
+}
+
+func TestAQuotaReachesAnOpenFileThatARepeatedAnswerLacks(t *testing.T) {
+	run(t, func(w *world) {
+		w.mkdir(w.a, "show")
+		f := w.open(w.a, "show/f", create)
+		for _, name := range []string{"user.a", "user.b"} {
+			w.ok(w.a.SetXattr(w.ctx, f.Node(), name, make([]byte, 63<<10), 0))
+		}
+		w.write(f, 0, noise(1, 10))
+		w.limit("show", 100, 0)
+		w.loseFirstAnswers()
+		w.ok(second(f.Append(w.ctx, noise(2, 10))))
+		w.ok(w.a.Sync(w.ctx))
+		w.fails(second(f.Append(w.ctx, noise(3, 100))), syscall.EDQUOT)
+		w.ok(second(f.Append(w.ctx, noise(4, 80))))
 	})
 }
 

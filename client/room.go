@@ -104,7 +104,7 @@ type roomWait struct {
 func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, footprint int64, err error) {
 	c, n := f.client, f.inode
 	for wait := (roomWait{}); ; {
-		if s, err = f.placeLocked(ctx, w); err != nil {
+		if s, err = f.placePatientlyLocked(ctx, w); err != nil {
 			return nil, 0, err
 		}
 		need := pb.ReserveRequest_NEW
@@ -137,6 +137,23 @@ func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, f
 		}
 		if starved() {
 			return nil, 0, syscall.ENOSPC
+		}
+	}
+}
+
+// placePatientlyLocked is placeLocked, but a write-back waits while the shard has no lease to spare. Its
+// stores were accepted long ago, and it may be other machines that have taken the credential's share.
+func (f *File) placePatientlyLocked(ctx context.Context, w *Write) (*session, error) {
+	for backoff := (wire.Backoff{}); ; {
+		s, err := f.placeLocked(ctx, w)
+		if !w.WriteBack || !errors.Is(err, syscall.ENFILE) {
+			return s, err
+		}
+		f.client.mu.Unlock()
+		_ = backoff.Wait(ctx)
+		f.client.mu.Lock()
+		if err := interrupted(ctx); err != nil {
+			return nil, err
 		}
 	}
 }

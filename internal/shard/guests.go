@@ -8,7 +8,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/shard/records"
 	"github.com/realmfs/realmfs/internal/share"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -47,13 +49,14 @@ type guests struct {
 }
 
 type guest struct {
-	id         realm.Session
-	credential uint64 // That pays for its pins. It is known once there are any.
+	id     realm.Session
+	caller credential.Holder // Who pays for its pins. It is known once there are any.
+	ended  bool              // As of the last tick.
 
 	pins    map[realm.Ino]uint64 // Each with its Header.pin.
 	floor   uint64               // Its highest UnpinBelow. Whatever is below that comes late.
 	unheard bool                 // It may have opened files under an earlier leader.
-	silent  int                  // Ticks since it last attended or pinned.
+	silent  int                  // Ticks since it last attended, or pinned before its end.
 	sending bool                 // See pb.AttendRequest.
 
 	contexts map[realm.Ino]*pb.Context
@@ -134,7 +137,11 @@ func (g *guests) pin(ctx context.Context, header *pb.Header, ino realm.Ino, at r
 		return wire.Refused(syscall.ESTALE)
 	}
 	if s := g.guest(realm.Session(header.Session)); header.Pin >= s.floor {
-		s.silent, s.credential = 0, wire.Caller(ctx).Serial
+		// A pass stays valid, and nothing bounds the sessions that have ended. So those must not be able to stay.
+		if !s.ended {
+			s.silent = 0
+		}
+		s.caller = wire.Caller(ctx)
 		g.addPin(s, ino, header.Pin)
 	}
 	return nil
@@ -160,28 +167,28 @@ func (g *guests) addPin(s *guest, ino realm.Ino, pin uint64) {
 	switch {
 	case had:
 		s.pins[ino] = max(earlier, pin)
-	case g.pinShare.HasRoom(s.id, s.credential):
+	case g.pinShare.HasRoom(s.id, s.caller.Serial):
 		s.pins[ino] = pin
 		g.pinned[ino]++
 		g.recount(s)
 	default:
-		if g.spills[s.credential] == nil {
-			g.spills[s.credential] = &spill{}
+		if g.spills[s.caller.Serial] == nil {
+			g.spills[s.caller.Serial] = &spill{subtrees: s.caller.Subtrees}
 		}
-		g.spills[s.credential].add(s.id, ino, pin)
+		g.spills[s.caller.Serial].add(s.id, ino, pin)
 	}
 }
 
 // recount follows each change to the number of a session's pins.
 func (g *guests) recount(s *guest) {
-	if g.pinShare.Note(s.id, s.credential, len(s.pins)) {
+	if g.pinShare.Note(s.id, s.caller.Serial, len(s.pins)) {
 		s.pins = share.Repacked(s.pins)
 	}
 }
 
-func (g *guests) isPinnedLocked(ino realm.Ino) bool {
+func (g *guests) isPinnedLocked(r records.Reader, ino realm.Ino) bool {
 	for _, spilled := range g.spills {
-		if spilled.mayHave(ino) {
+		if spilled.keeps(r, ino) {
 			return true
 		}
 	}
@@ -204,10 +211,10 @@ func (g *guests) heard(s *guest) {
 
 // condemn reports whether an orphan may go, and if so refuses further pins of it
 // until forget. A lease on one that nobody has open is recalled.
-func (g *guests) condemn(ino realm.Ino, writer realm.Session) bool {
+func (g *guests) condemn(r records.Reader, ino realm.Ino, writer realm.Session) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.isPinnedLocked(ino) {
+	if g.isPinnedLocked(r, ino) {
 		return false
 	}
 	if writer != 0 {
@@ -332,7 +339,7 @@ func (g *guests) attend(ctx context.Context, request *pb.AttendRequest, pinned f
 	if request.UnpinBelow < s.floor {
 		return &pb.AttendReply{}
 	}
-	s.credential = wire.Caller(ctx).Serial
+	s.caller = wire.Caller(ctx)
 	g.report(s, request)
 	pinned()
 	s.call++
@@ -379,7 +386,7 @@ func (g *guests) report(s *guest, request *pb.AttendRequest) {
 		}
 	}
 	g.recount(s)
-	g.spills[s.credential].unpinBelow(s.id, request.UnpinBelow)
+	g.spills[s.caller.Serial].unpinBelow(s.id, request.UnpinBelow)
 }
 
 // wait gives up the lock until a guest has changed, or the context has ended.
@@ -419,9 +426,9 @@ func (g *guests) flush(ctx context.Context, ids []realm.Session) error {
 }
 
 func (g *guests) tendGuest(m *Machine, s *guest) {
-	ended := m.sessions[s.id] == nil
+	s.ended = m.sessions[s.id] == nil
 	// Silence here proves nothing, since it is the timeline that fences. Only the end of a session ends its pins.
-	if s.silent++; ended {
+	if s.silent++; s.ended {
 		g.heard(s) // Whatever it still sends, nobody waits for its report.
 	}
 	// A session that never attends would otherwise gather the contexts of all that it has ever written.
@@ -429,13 +436,13 @@ func (g *guests) tendGuest(m *Machine, s *guest) {
 	if s.pushes.Shrunk(len(s.contexts)) {
 		s.contexts = share.Repacked(s.contexts)
 	}
-	idle := s.silent > ticksIn(idleLimit) && !s.unheard && len(s.pins) == 0 && !g.spills[s.credential].hasPinsOf(s.id)
-	if idle || ended && s.silent > ticksIn(wire.LongPoll+time.Second) {
+	idle := s.silent > ticksIn(idleLimit) && !s.unheard && len(s.pins) == 0 && !g.spills[s.caller.Serial].hasPinsOf(s.id)
+	if idle || s.ended && s.silent > ticksIn(wire.LongPoll+time.Second) {
 		for ino := range s.pins {
 			g.unpin(s, ino)
 		}
 		g.recount(s)
-		g.spills[s.credential].unpinAll(s.id)
+		g.spills[s.caller.Serial].unpinAll(s.id)
 		s.wake()
 		delete(g.sessions, s.id)
 	}

@@ -15,7 +15,7 @@ func TestLateRequestsPinNothing(t *testing.T) {
 	header := &pb.Header{Session: w.session, Pin: 3}
 	g.attend(t.Context(), &pb.AttendRequest{Header: header, UnpinBelow: 5, Leaving: true}, func() {})
 	g.attend(t.Context(), &pb.AttendRequest{Header: header, UnpinBelow: 4, Open: []uint64{uint64(ino)}, Leaving: true}, func() {})
-	if err := g.pin(t.Context(), header, ino, realm.Live); err != nil || !g.condemn(ino, 0) {
+	if err := g.pin(t.Context(), header, ino, realm.Live); err != nil || !g.condemn(w.read(ino), ino, 0) {
 		t.Errorf("a file that its client has closed is pinned: %v", err)
 	}
 }

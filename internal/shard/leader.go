@@ -194,12 +194,13 @@ func (l *leader) reap() {
 			if l.machine.totals.Orphans == 0 {
 				return
 			}
+			r := l.machine.records.Read(state)
 			for key := range kv.Range(state, from, to) {
 				if first {
 					// Stepping over those that have been removed would keep commits waiting.
 					l.firstOrphan, first = slices.Clone(key), false
 				}
-				if l.guests.condemn(realm.Ino(key.LastUint()), l.machine.leases[realm.Ino(key.LastUint())].session) {
+				if l.guests.condemn(r, realm.Ino(key.LastUint()), l.machine.leases[realm.Ino(key.LastUint())].session) {
 					doomed = append(doomed, &pb.ShardCommand_Orphan{Since: key.UintAt(len(keys)), Ino: key.LastUint()})
 				}
 				from = key.Next()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/shard/records"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -24,20 +25,20 @@ func (l *leader) releasing(_ context.Context, request *pb.ReleasingRequest) (*pb
 
 // orphansAreGoing leaves out those that are still open once their grace is over, which may stay for days.
 func (l *leader) orphansAreGoing(state pebble.Reader, graced uint64) bool {
-	keys, seen := l.machine.keys.orphans, 0
+	keys, r, seen := l.machine.keys.orphans, l.machine.records.Read(state), 0
 	if l.machine.totals.Orphans == 0 {
 		return false
 	}
 	for key := range kv.Under(state, keys) {
-		if seen++; seen > trimBudget || key.UintAt(len(keys)) > graced || !l.guests.isPinned(realm.Ino(key.LastUint())) {
+		if seen++; seen > trimBudget || key.UintAt(len(keys)) > graced || !l.guests.isPinned(r, realm.Ino(key.LastUint())) {
 			return true
 		}
 	}
 	return false
 }
 
-func (g *guests) isPinned(ino realm.Ino) bool {
+func (g *guests) isPinned(r records.Reader, ino realm.Ino) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.isPinnedLocked(ino)
+	return g.isPinnedLocked(r, ino)
 }

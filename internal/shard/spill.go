@@ -1,6 +1,10 @@
 package shard
 
-import "github.com/realmfs/realmfs/internal/realm"
+import (
+	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/shard/records"
+)
 
 // A pin can be neither refused nor dropped: a report names files that are open already. But
 // all that a pin does is to keep an orphan, so it is safe to keep too many for a while.
@@ -19,7 +23,10 @@ const (
 )
 
 // spill has the pins of one credential that are beyond its share. Nil has none.
-type spill struct{ newer, older *spillTable }
+type spill struct {
+	subtrees     []realm.Ino // The credential's.
+	newer, older *spillTable
+}
 
 type spillTable struct {
 	bits    []uint64
@@ -59,6 +66,16 @@ func (s *spill) mayHave(ino realm.Ino) bool {
 		}
 	}
 	return false
+}
+
+// keeps reports whether an orphan must stay. One that the credential could not name in a report
+// (see allowPins) need not, or a client could keep others' removed files by those that share their bits.
+func (s *spill) keeps(r records.Reader, ino realm.Ino) bool {
+	if !s.mayHave(ino) {
+		return false
+	}
+	orphan := r.Inode(ino, realm.Live)
+	return orphan.GetWriter() != 0 || scope{r, credential.Holder{Subtrees: s.subtrees}}.has(orphan, realm.Live)
 }
 
 func (s *spill) hasPinsOf(id realm.Session) bool {

@@ -3,7 +3,9 @@ package shard
 import (
 	"context"
 	"math/rand/v2"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -44,7 +46,7 @@ func (p *pinners) ticks(count int) {
 
 func (p *pinners) kept(files []uint64) (count int) {
 	for _, ino := range files {
-		if !p.condemn(realm.Ino(ino), 0) {
+		if !p.condemn(p.read(realm.Root), realm.Ino(ino), 0) {
 			count++
 		}
 		p.forget(realm.Ino(ino))
@@ -108,10 +110,75 @@ func TestSpilledPinsKeepAllThatExactOnesWould(t *testing.T) {
 			}
 		}
 		for ino := range model.pinned {
-			if !p.isPinned(ino) {
+			if !p.isPinned(p.read(ino), ino) {
 				t.Fatalf("step %d has lost the pin of inode %d", step, ino)
 			}
 		}
+	}
+}
+
+func TestASilentSessionKeepsItsFilesThoughAllOfItsPinsHaveSpilled(t *testing.T) {
+	p, files := newPinners(t, 1), someFiles(1, 10)
+	p.pinShare = share.Ledger{}
+	p.reports(p.ids[0], 1, files...)
+	p.ticks(2 * ticksIn(idleLimit))
+	if kept := p.kept(files); kept != len(files) {
+		t.Errorf("%d of %d open files are kept", kept, len(files))
+	}
+}
+
+func TestASpilledPinOutlastsAnEarlierOneThatComesLate(t *testing.T) {
+	p, files := newPinners(t, 1), someFiles(1, 2)
+	p.pinShare = share.Ledger{}
+	for i, pin := range []uint64{9, 3} {
+		_ = p.pin(p.ctx, &pb.Header{Session: uint64(p.ids[0]), Pin: pin}, realm.Ino(files[i]), realm.Live) // None is doomed.
+	}
+	p.reports(p.ids[0], 5)
+	if p.ticks(3); p.kept(files[:1]) != 1 {
+		t.Error("a report that was made before the file was opened has ended its pin")
+	}
+}
+
+func TestSpilledPinsKeepNoFileOutsideTheCredentialsSubtrees(t *testing.T) {
+	p := newPinners(t, 1)
+	p.pinShare = share.Ledger{}
+	// Both directories must be on the first shard, like the top one.
+	var dirs []string
+	for name := "d"; len(dirs) < 2; name += "d" {
+		if p.mkdir(name); p.ino(name).Shard() == 1 {
+			dirs = append(dirs, name)
+		}
+	}
+	var files []uint64
+	for _, dir := range dirs {
+		p.do(p.making(dir+"/f", syscall.S_IFREG))
+		files = append(files, uint64(p.ino(dir+"/f")))
+		p.shards[1].totals.Serial += spillBits - 1
+	}
+	p.ctx = wire.WithCaller(t.Context(), credential.Holder{Serial: 7, Subtrees: []realm.Ino{p.ino(dirs[0])}})
+	p.reports(p.ids[0], 1, files[0])
+	for _, dir := range dirs {
+		p.do(p.removing(dir + "/f"))
+	}
+	if !p.spills[7].mayHave(realm.Ino(files[1])) {
+		t.Fatal("the files do not share a bit")
+	}
+	if own, hidden := p.kept(files[:1]), p.kept(files[1:]); own != 1 || hidden != 0 {
+		t.Errorf("%d open files are kept, and %d that the credential never saw", own, hidden)
+	}
+}
+
+func TestASessionThatHasEndedCannotKeepItsPinsByMakingMore(t *testing.T) {
+	p, files := newPinners(t, 1), someFiles(1, 100)
+	p.reports(p.ids[0], 1, files[1:]...)
+	p.fence()
+	p.advance()
+	for range ticksIn(wire.LongPoll + 2*time.Second) {
+		_ = p.pin(p.ctx, &pb.Header{Session: uint64(p.ids[0]), Pin: 2}, realm.Ino(files[0]), realm.Live) // It is not doomed.
+		p.ticks(1)
+	}
+	if kept := p.kept(files[1:]); kept > 0 {
+		t.Errorf("%d files that the session had open are kept", kept)
 	}
 }
 
