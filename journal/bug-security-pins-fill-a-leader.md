@@ -27,4 +27,6 @@ Read leases have a share too. A lease counts until its recall has been acknowled
 After a rollback, a client takes again the write leases whose pins have spilled. A credential gets about half as many read leases on a shard as before.
 Filled by 16,384 sessions, with every file different, the tables alone took 151 MiB for 2,097,152 pins, 185 MiB for 1,048,576 write leases, and 353 MiB for 1,310,720 read leases, or 435 MiB once all were recalled (one run).
 
-**Attack** Not yet.
+**Attack** A second reader found that [spilled pins kept others' files, and that an ended session could keep its pins](bug-security-spilled-pins-keep-others-files.md). Both are fixed.
+Reading found no way to lose a pin by late reports, a new leader or another caller. The heavy test fails on the commit before the fix (789 MiB), and differs from the marked one only by its mark.
+Two ways to lose spilled pins could be planted without failing a test: forgetting a silent session that has no exact pin, and letting a late pin lower `highest`. Each now has its test.

@@ -34,4 +34,12 @@ docs/security.md has the table. A server knows no machine behind a session, so o
 **Cost** Wire 6 and meta disk 8. A commit writes one more small record, and two if it gives up a lease. A request for a lease reads one more. The effect on the main job was not measured.
 A file with links in more than four directories may miss a pushed context, which costs a correction. A credential's 16,384 sessions can still keep 1 GiB of answers on a shard's disk, besides copies of the inodes that they made last.
 
-**Attack** Not yet.
+**Attack** A second reader found two new bugs, both fixed: [a mapping's write-back was refused with ENFILE](bug-mapped-store-lost-when-leases-run-out.md), and [a repeat hid a new quota](bug-quota-missed-after-a-repeated-commit.md).
+The heavy test fails on the commit before the fix (850 to 872 MiB on each meta), and differs from the marked one only by its mark. With parts of the fix taken out one at a time, the small tests caught all but the credential in a new shard's seed, which no test covers.
+`TestHugeInodesChangeAsUsualThoughEveryFirstAnswerIsLost` shows that nothing broke, and passes even without the client's stand-in for a missing inode.
+
+By reading alone: a missing inode is doubted and fetched again, a mark is never refused, the ledgers come out the same after a restart, a seed, a new era and a half-done sweep, and a flush reaches every writer. Three small things are left:
+
+- A stuck client that gets EUSERS keeps its loss and tells its programs, but an operator can neither see nor reset it until there is room.
+- EBUSY for a flush does not go through the log. If a snapshot was made just before a change of leader, and the session's and the credential's waits are used up at the new one, its repeat gets EBUSY though the snapshot exists.
+- A session's own 16 waits are remembered for up to 2 min after its end, so only the rate of calls bounds those of sessions that come and go.
