@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -152,14 +150,14 @@ func TestWorkGoesOnInAContainersDirectoryThatCannotBeFollowed(t *testing.T) {
 	known.Bug(t, "mount-dotdot-acts-in-old-parent", func(t *testing.T) { check(t, err) })
 }
 
-func TestANewOwnerCanChmodThroughAnOldDescriptor(t *testing.T) {
+func TestANewOwnerCanChmodThroughAnOldDescriptorOfADirectory(t *testing.T) {
 	if os.Geteuid() != 0 {
 		labtest.Skip(t, "only root can act as several users")
 	}
 	known.Bug(t, "former-owner-can-chmod", func(t *testing.T) {
 		playAll(t, scenario{"fchmod", func(t *testing.T, d dirs) {
-			write(t, d.a+"/file", "")
-			fd := giveAway(t, d, "/file")
+			check(t, os.Mkdir(d.a+"/dir", 0o755))
+			fd := giveAway(t, d, "/dir")
 			time.Sleep(2 * time.Second) // This is longer than an open descriptor may lag.
 			var err error
 			inBriefThread(func() { err = errors.Join(syscall.Setfsuid(newOwner), syscall.Fchmod(fd, 0o600)) })
@@ -210,44 +208,6 @@ func TestAMountThatDiesWithItsGuardFreesItsCallers(t *testing.T) {
 		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
 		killGuard(t, cluster)
 		testKillDuringNotify(t, cluster)
-	})
-}
-
-// killGuard is for the second mount, whose process id it returns.
-func killGuard(t *testing.T, cluster *local.Cluster) int {
-	pid, _ := cluster.Process(secondMount)
-	lists, err := filepath.Glob(fmt.Sprint("/proc/", pid, "/task/*/children"))
-	check(t, err)
-	for _, list := range lists {
-		var guard int
-		if _, err := fmt.Sscan(read(t, list), &guard); err == nil {
-			check(t, syscall.Kill(guard, syscall.SIGKILL))
-		}
-	}
-	return pid
-}
-
-// The lookup waits for the top's lock, whose holder is removing a file to which a write has stalled.
-func TestAMountThatDiesWithItsGuardDuringItsOwnLookupFreesItsCallers(t *testing.T) {
-	known.RacyBug(t, "mount-callers-hang-without-the-guard", func(t *testing.T) {
-		source, err := unix.Mmap(-1, 0, page, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-		check(t, err)
-		awaitStall, resume := stallAt(t, source)
-		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
-		pid, top := killGuard(t, cluster), cluster.MountPath(1)
-		file, other := open(t, top+"/cache", os.O_CREATE|os.O_RDWR), open(t, top+"/other", os.O_CREATE|os.O_WRONLY)
-		defer func() { _ = unix.Unmount(top, unix.MNT_FORCE) }()
-		check(t, errors.Join(file.Truncate(2*page), file.Truncate(100)))
-		var callers sync.WaitGroup
-		callers.Go(func() { _, _ = other.Write(source) })
-		awaitStall()
-		for _, call := range []func(){func() { _ = os.Remove(other.Name()) }, func() { _, _ = send(file) }} {
-			callers.Go(call)
-			time.Sleep(time.Second) // If it has not got far enough by then, the test only shows less.
-		}
-		err = syscall.Kill(pid, syscall.SIGKILL)
-		resume()
-		within(t, 5*time.Second, "a call to the dead mount", func() error { callers.Wait(); return err })
 	})
 }
 
