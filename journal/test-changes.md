@@ -569,6 +569,7 @@ Two cases of `TestPick` demanded that nothing be in flight beside a commit acros
 ## Two seeded bugs follow the read leases' share
 
 `earlier-recalls-are-forgotten.patch` and `recalls-pile-up.patch` have other context, since [read leases have a share](bug-security-pins-fill-a-leader.md). The bugs that they plant, and the tests that must catch them, are the same.
+A second reader compared them: each still makes the same one change.
 
 ## A recovery's memory, and a silent store
 
@@ -588,6 +589,9 @@ The calls of `admit` in `budget_test.go` have one more argument, and demand the 
 `TestAClientCannotReserveAllTheRoom` is unchanged but for its mark. A second reader finds all three as strict as before.
 `TestAClientCannotReserveAllTheRoom` is unchanged but for its mark.
 
+## The numbers of rollbacks are shared out
+
+`TestALimitedSupervisorCannotUseUpTheNumbersOfRollbacks` has lost its mark. It demanded that a credential without limits gets one clone after a limited one has taken all it can. It now demands exact shares, of two limited ones and that one.
 ## A test of overloaded stores is back
 
 The change that shared out a credential's memory put a new test in `client/overload_test.go`, and so deleted `TestAClientDoesNotDeepenAnOverloadOfManyStores` by mistake. A second reader restored it unchanged, and moved
