@@ -3,7 +3,7 @@
 **State** Partly fixed. Calls no longer starve, but under the same overload they still wait for over 20 s.
 
 **Seen** With TLS, 30 busy mounts on one address, and short faults of metas and stores, 9,139 calls took 20 to 124 s. Nearly all read one small tree.
-A mount with an address of its own waited 1.8 s at most. No call failed, and no answer was wrong. It is run 15 in [reliability.md](../docs/reliability.md#results). The same run of 34e1abb had 8,138 such calls, of up to 111 s.
+A mount with an address of its own waited 1.8 s at most. No call failed, and no answer was wrong. It is run 15 in [an earlier check](campaigns.md#the-check-of-fd6abf4-to-6bbb8da). The same run of 34e1abb had 8,138 such calls, of up to 111 s.
 
 **Cause** A server paces a client by waiting before it reads the next frame, so the client's queue is its socket (`account.pace`). The router gives up a try after 5 s
 (`attemptLimit`), and sends it again. The cancellation joins the same queue, behind the request. So once the queue is worth more than 5 s, the server runs and charges for each

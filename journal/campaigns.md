@@ -313,3 +313,61 @@ Its faults pause, cut off, slow and kill nodes, and give servers old or empty di
 Runs 18 and 19, at b4aba56, are of a script that is not in this repository either. It repeats fixed cases on three mounts with TLS, while a meta and a store are killed or paused, and checks each answer at once.
 Beside the promises below, it maps one file on two mounts, and copies files that change. Run 18 (seed 930021, 12 faults) failed only because the script gave two of its directories one name.
 Run 19 (seed 930022, 44 faults, 2,331 cases) had that mended, and found nothing.
+
+## The check of fd6abf4 to 6bbb8da
+
+The checker wrote none of the product's code. Fixes were still landing, so the runs are of several commits, from **fd6abf4** to **6bbb8da**, and each row below names its own.
+**No run lost a confirmed write, or had a snapshot that lacked one or changed.** These went wrong:
+
+- **Snapshots held part of a `writev`** in runs 10, 13, 17, 30, 33 and 37, always one made through the mount in a container. That is [what is left of a known bug](bug-mount-write-cut-in-half.md).
+- **`..` from a moved directory gave ESTALE** while servers were faulted, in runs 10, 17 and 30. That is [a new bug](bug-check-dotdot-fails-during-an-outage.md), which came with a fix, and has since been fixed.
+- **On a full cluster, all changes of a mount stood still for 50 s** in run 25, and writes waited up to 111 s for ENOSPC. The judge excuses that. We don't: it is [a new bug](bug-check-full-cluster-holds-up-deleting.md), which came with two fixes. The standstill has since been fixed, except for cached writes.
+- **A forced recovery on current disks repeated a whole rollback** in run 20. That did no harm there, but it [could take later saves out of a shot](bug-check-recovery-on-latest-disks-undoes-saves.md), which is fixed now.
+  The run's three violations were [a mistake of the judge](test-changes.md#a-recoverys-snapshot-is-no-undo-snapshot).
+- **Removing a tree took 5 to 14 s** in runs 12 and 15, which each shared eight cores with another cluster. [Its cause](bug-slow-removal-of-a-tree.md) has since been removed.
+- **A forced recovery cancelled a rollback that had changed nothing**, with ECANCELED, in run 32. That is as [documented](../docs/operations.md#forcing-a-recovery), but the judge does not allow it, and was left so then.
+
+Of the 129 promises, 92 held, 34 were broken, and 3 were not checked.
+
+Every node was a process of its own. One or two runs at a time had eight cores of one busy machine, and shared its disk; runs 23, 24 and 39 and the scripts had crowded cores. Each was run once.
+A run's seed is 940000 plus its number. Lower numbers were trials: [of the new rules](../docs/reliability.md#showing-that-it-can-fail), and of the scripts.
+Nothing was run on separate machines, nor were the planted bugs or the POSIX suites. Nor were the rounds `stuck-drain`, `long-outage`, `full-newcomers` and `blackout` dealt.
+For half a minute of runs 27, 31, 34 and 35, a node that was restarted ran 1fdff40 by mistake.
+
+These are `realmfs torture`.
+
+| Run | Commit | Options | Faults | Snapshots | Violations |
+|--:|---|---|--:|--:|---|
+| 10 | fd6abf4 | `--duration 110s --wide --rounds flood,slow-links,storm`, which dealt only storms | 90 | 554 | 4: three `writev`, one `..` |
+| 12 | fd6abf4 | `--duration 105s --rounds hung-reads,bad-sector`, which dealt the second | 1 | 689 | 3: slow removals |
+| 13 | fd6abf4 | `--duration 105s --wide --rounds slow-links,flood` | 3 | 426 | 2: `writev` |
+| 15 | 47b3393 | `--duration 2m --tls --operator --crowds` | 57 | 461 | 3: slow removals |
+| 16 | 47b3393 | `--duration 2m --harsh --metas 4 --disk-cache` | 108 | 572 | 0 |
+| 17 | 8b6b0cc | `--duration 80s --wide --harsh --rounds wake,fences,grey,full` | 69 | 210 | 4: one `writev`, three `..` |
+| 19 | 8b6b0cc | `--duration 80s --harsh --tls --operator --metas 4 --rounds drain,meta-drain,rolling,new-shard` | 49 | 576 | 0 |
+| 20 | 8b6b0cc | `--duration 90s --metas 6 --rounds crew-outage,forced-recovery,one-crew` | 19 | 279 | 3: the judge's |
+| 21 | 8b6b0cc | `--duration 55s --rounds hung-reads` | 1 | 432 | 0 |
+| 25 | 8b6b0cc | `--duration 100s --wide --rounds flood,slow-links,full` | 2 | 1,582 | 0, but see above |
+| 26 | 8b6b0cc | `--duration 30s --rounds flood --store-disk 160`, interrupted to free the cores, so without a final reading | 1 | 422 | 0 |
+| 30 | ddc6a1a | `--duration 100s --wide --rounds slow-links,hung-reads,bad-sector`, which dealt the first two | 2 | 589 | 3: two `writev`, one `..` |
+| 27 | e654dfa | `--duration 95s --rounds hung-store,full-newcomers` | 1 | 682 | 0 |
+| 31 | e654dfa | `--duration 100s --rounds clients,long-storm,blackout` | 53 | 350 | 0 |
+| 32 | 1fdff40 | `--duration 60s --metas 6 --rounds crew-outage,forced-recovery` | 16 | 175 | 1: ECANCELED |
+| 33 | 1fdff40 | `--duration 60s --no-read-leases --wide --rounds storm,wake` | 33 | 248 | 3: `writev` |
+| 37 | 6bbb8da | `--duration 70s --wide --harsh --tls --operator --metas 4` | 37 | 802 | 4: `writev` |
+| 38 | 6bbb8da | `--duration 26s --rounds bad-sector` | 1 | 283 | 0 |
+
+These are of a second, black-box recorder that is not in this repository. It judges reads under leases, descriptors that stay open, large frames and writes, extended attributes and symbolic links.
+Its faults pause, cut off, slow and kill nodes, and give servers old or empty disks.
+
+| Run | Commit | Load, and special faults | Faults | Snapshots | Violations |
+|--:|---|---|--:|--:|--:|
+| 11 | fd6abf4 | 120 s of busy libraries and open descriptors | 60 | 309 | 0 |
+| 18 | 8b6b0cc | 100 s of frames of up to 100 MiB and writes of up to 32 MiB; power cuts, also of all servers | 23 | 142 | 0 |
+| 23 | 8b6b0cc | 100 s of libraries; split leaders, handovers, a spoilt cache on disk | 34 | 136 | 0 |
+| 24 | 8b6b0cc | 90 s on an ordinary user's mounts, which are killed, or away for nearly 30 s | 14 | 128 | 0 |
+| 22 | ddc6a1a | 100 s of hot files on 12 stores and 12 mounts, with 2,167 reads through proxies | 44 | 43 | 0 |
+| 39 | 1fdff40 | 100 s of busy libraries and open descriptors; split leaders and handovers | 49 | 189 | 0 |
+
+Runs 28 and 29 (8b6b0cc), 34 and 35 (e654dfa), 36 (1fdff40), and 40 and 41 (6bbb8da) are of scripts that are not in this repository either. Each tries a few fixed cases of one promise on a small cluster, most of them while
+servers are killed or paused, and checks the answers at once. None found a breach. One part of run 34 gave a command a wrong flag; run 36 is that part, mended. One part of run 40 was stopped after 100 s, before its last case; run 41 is that part, with more time.

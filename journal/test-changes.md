@@ -596,3 +596,18 @@ The calls of `admit` in `budget_test.go` have one more argument, and demand the 
 
 The change that shared out a credential's memory put a new test in `client/overload_test.go`, and so deleted `TestAClientDoesNotDeepenAnOverloadOfManyStores` by mistake. A second reader restored it unchanged, and moved
 the new one to `client/turnedaway_test.go`. That reader also agrees that the calls of `admit` in `budget_test.go`, and the three attacks on the budget, demand what they did.
+
+## Known failures hide no new ones
+
+No limit, timing, workload or seed has changed. These await a second reader.
+
+| Change | Why | Why it is as strict |
+|---|---|---|
+| A snapshot with the start of an unconfirmed write from the container's mount is reported as `whole writes in a container`. | A report has ten violations for each promise. In seed 950001 [the known bug](bug-mount-write-cut-in-half.md) took all ten, so a torn write on another mount would not have shown. | It is still a violation, and fails the run. Any other mount, a confirmed write, zeros, or old bytes that are gone stay `whole writes` (`TestOnlyTheStartOfAContainersWriteCountsAsTheKnownBug`). |
+| A rollback may get ECANCELED during a forced recovery. | That is [documented](../docs/operations.md#forcing-a-recovery), and failed seed 940032. | Not a clone, and at no other time. Such a rollback must now not have happened though its mount was fenced, which the judge did not demand before. Three stories. |
+| In a solo area, a snapshot whose request failed may be missing. | The load reads and deletes it in case it exists, and the judge took ENOENT for a lost snapshot, four times in seed 950022. Outside those areas it has always allowed that. | The request's own error still needs a fault. Once it has succeeded, or a reading has, ENOENT is a violation as before. Two stories. |
+
+`audit-forgets-at-restart.patch`, `p5-fence-after-55s.patch` and `restore-misses-names.patch` no longer applied. They were made anew, plant the same bugs, and are caught by the same runs.
+`TestEveryPlantedBugStillApplies` now fails when the code under a patch changes.
+
+The judge takes a schedule's names to be unique, which they are not if a clock is set back. `torture` sets no clock, so that was left. For runs with wrong clocks, each later use of a name was renamed in the record.
