@@ -23,7 +23,7 @@ The event that opens a session names its credential, and the count is worked out
 - A lease kept a copy of all its file's links, up to 250 KiB. It now keeps four directories. A flush reads the inodes that have more, one at a time. Reading them for each snapshot's push would have let a client stall the shard, so that goes by the four.
 - A session that never attended gathered the contexts of every file that it had written. They now go with the lease.
 - Go's maps never shrink, so sessions could have filled and emptied theirs in turn. Each is copied when it has halved.
-- The timeline's reports of stuck clients (EUSERS) and deadlines of flushes (EBUSY).
+- The timeline's reports of stuck clients (EUSERS) and deadlines of flushes (the next one waits).
 - [Pins and read leases](bug-security-pins-fill-a-leader.md).
 
 docs/security.md has the table. A server knows no machine behind a session, so one machine can still take its credential's sessions and common stock.
@@ -38,8 +38,7 @@ A file with links in more than four directories may miss a pushed context, which
 The heavy test fails on the commit before the fix (850 to 872 MiB on each meta), and differs from the marked one only by its mark. With parts of the fix taken out one at a time, the small tests caught all but the credential in a new shard's seed, which no test covers.
 `TestHugeInodesChangeAsUsualThoughEveryFirstAnswerIsLost` shows that nothing broke, and passes even without the client's stand-in for a missing inode.
 
-By reading alone: a missing inode is doubted and fetched again, a mark is never refused, the ledgers come out the same after a restart, a seed, a new era and a half-done sweep, and a flush reaches every writer. Three small things are left:
+By reading alone: a missing inode is doubted and fetched again, a mark is never refused, the ledgers come out the same after a restart, a seed, a new era and a half-done sweep, and a flush reaches every writer. A refusal for lack of waits [could deny a snapshot that exists](bug-refused-wait-denies-a-snapshot.md), and is fixed. Two small things are left:
 
 - A stuck client that gets EUSERS keeps its loss and tells its programs, but an operator can neither see nor reset it until there is room.
-- EBUSY for a flush does not go through the log. If a snapshot was made just before a change of leader, and the session's and the credential's waits are used up at the new one, its repeat gets EBUSY though the snapshot exists.
 - A session's own 16 waits are remembered for up to 2 min after its end, so only the rate of calls bounds those of sessions that come and go.

@@ -202,7 +202,8 @@ func (l *leader) flushDeadline(caller credential.Holder, request *pb.Ticket, wai
 	defer l.mu.Unlock()
 	if _, begun := l.flushes[ticket]; !begun {
 		if !l.flushShare.HasRoom(id, caller.Serial) {
-			return time.Time{}, wire.Denied(syscall.EBUSY, "the credential %q has lately asked too often to wait for writers", caller.Name)
+			// This must not be final, since an earlier leader may have carried the ticket out. The session's own share soon comes free.
+			return time.Time{}, wire.Unavailable("the credential %q has lately asked too often to wait for writers", caller.Name)
 		}
 		l.flushes[ticket] = flushWait{time.Now().Add(min(wait, maxFlush)), caller.Serial}
 		l.flushShare.Note(id, caller.Serial, l.flushShare.Held(id)+1)

@@ -38,7 +38,7 @@ func TestACredentialHasAShareOfWaitsForWriters(t *testing.T) {
 			_, err := l.flushDeadline(credential.Holder{Serial: 7}, &pb.Ticket{Session: session, Number: number}, time.Second)
 			return err
 		}
-		if err := errors.Join(wait(1, 1), wait(1, 2), wait(1, 2), wait(2, 1)); err != nil || !errors.Is(wait(1, 3), syscall.EBUSY) {
+		if err := errors.Join(wait(1, 1), wait(1, 2), wait(1, 2), wait(2, 1)); err != nil || !wire.Is(wait(1, 3), pb.Failure_UNAVAILABLE) {
 			t.Errorf("%d waits are remembered: %v", len(l.flushes), err)
 		}
 		time.Sleep(2 * maxFlush)
