@@ -205,7 +205,7 @@ func (c *Client) create(ctx context.Context, at Place, options OpenOptions) (*Fi
 	var f *File
 	began := time.Now()
 	err := c.make(ctx, at, request, true, func(op *operation, n *inode, _ *pb.Outcome) {
-		// If the lease has been recalled already, its release is in the log.
+		// If the lease has been recalled already, its release is in the log, and waits for this answer.
 		if request.Lease && n.lease.state == unleased {
 			n.lease.state = held
 		}

@@ -23,7 +23,9 @@ func (c *Client) operation(step *pb.Step, touched func(), succeeded func(*pb.Out
 			sent.tick = c.stamp().tick
 		}
 		for _, record := range outcome.Inodes {
-			c.absorb(c.inode(Node{Ino: record.Ino}), record, sent)
+			if n := c.inode(Node{Ino: record.Ino}); !c.absorb(n, record, sent) {
+				c.doubt(n) // The answer to a write is on its way in another lane, and its record lacks this step.
+			}
 		}
 		if succeeded == nil {
 			return nil
@@ -110,7 +112,7 @@ func (c *Client) make(ctx context.Context, at Place, request *pb.Make, pin bool,
 			}
 			n := c.inode(Node{Ino: outcome.Inodes[0].Ino})
 			c.absorb(n, outcome.Inodes[0], sent)
-			c.remember(at.key(), n.node, sent)
+			c.remember(at.key(), n.node, c.stamp())
 			made(op, n, outcome)
 			return nil
 		})
@@ -133,7 +135,7 @@ func (c *Client) Link(ctx context.Context, node Node, at Place) (Attr, error) {
 	step := &pb.Step{Op: &pb.Step_Link{Link: &pb.Link{Ino: node.Ino, Place: at.encode()}}}
 	err := c.submit(ctx, c.operation(step,
 		func() { c.forget(at.key()); c.doubt(c.inode(node)) },
-		func(_ *pb.Outcome, sent stamp) error { c.remember(at.key(), node, sent); return nil }))
+		func(*pb.Outcome, stamp) error { c.remember(at.key(), node, c.stamp()); return nil }))
 	if err != nil {
 		return Attr{}, err
 	}

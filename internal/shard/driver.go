@@ -30,12 +30,13 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 	if err := l.guardHolders(ctx, request); err != nil {
 		return nil, err
 	}
-	if l.machine.meter.Any() {
-		l.screen(ctx, request.Steps)
+	leave, err := l.screen(ctx, request)
+	if err != nil {
+		return nil, err
 	}
+	defer leave()
 	var (
 		done    *answer
-		err     error
 		backoff wire.Backoff
 	)
 	for across := !request.Local && wire.Crosses(request.Steps[0]); done == nil; {

@@ -43,6 +43,7 @@ type leader struct {
 	sealed     atomic.Pointer[pb.LogPoint] // The last that was handed out.
 	tries      atomic.Uint64
 	drivers    turns[laneID]
+	spenders   turns[realm.Session] // See screen.
 	writers    turns[realm.Ino]
 	readers    *crowds
 	listers    turns[uint64] // By directory.

@@ -100,19 +100,30 @@ type demand map[uint64]quota.Usage
 
 // screen marks the steps that a quota has no room for. The mark goes into the Raft log
 // with the step, since the other replicas don't know the usage.
-func (l *leader) screen(ctx context.Context, steps []*pb.Step) {
+//
+// A session's lanes take turns, or each could be given the same room. The caller
+// calls leave once the commit has been carried out.
+func (l *leader) screen(ctx context.Context, request *pb.CommitRequest) (leave func(), err error) {
+	if !l.machine.meter.Any() {
+		return func() {}, nil
+	}
+	steps := request.Steps
 	demands := make([]demand, len(steps))
 	for i, step := range steps {
 		demands[i] = l.demandOf(ctx, step)
 	}
 	if !slices.ContainsFunc(demands, func(d demand) bool { return len(d) > 0 }) {
-		return
+		return func() {}, nil
+	}
+	if leave, err = l.spenders.enter(ctx, realm.Session(request.Header.Session)); err != nil {
+		return nil, err
 	}
 	// Nothing is refused for figures that are merely old.
 	if l.markSteps(steps, demands) {
 		l.gather(ctx)
 		l.markSteps(steps, demands)
 	}
+	return leave, nil
 }
 
 func (l *leader) markSteps(steps []*pb.Step, demands []demand) (marked bool) {

@@ -78,10 +78,11 @@ func flightOf[E Entry](log []E) (f flight) {
 	return f
 }
 
-// admits reports whether a commit may start with an entry.
+// admits reports whether a commit may start with an entry. Writes that cross wait for the local commits:
+// they may give up a lease that one of those has won, whose answer would then bring it back.
 func (f flight) admits(traits Traits) bool {
 	if traits.Crosses {
-		return !traits.Offered && f.crossing < wire.Lanes-1
+		return !traits.Offered && f.crossing < wire.Lanes-1 && (!traits.Ordered || len(f.shards) == 0)
 	}
 	return !slices.Contains(f.shards, traits.Shard)
 }
