@@ -543,6 +543,24 @@ The marked `TestWaitingReadsHoldUpNobodyElse` passed once [its bug](bug-security
 `TestReadersWhoWaitForASnapshotHoldUpNobodyElse` has as many calls wait for the same snapshot, and allows an honest read 1 s where the save had 30 s. It calls the leader directly, so it leaves out the transport and the mount.
 It fails with the old order. A second reader finds it stricter about the cause, and certain where the old one could never fail CI. It does not cover the transport, so the original reproducer was run too.
 
+## Marked tests of the mount follow what is left of their bugs
+
+`TestAMountThatDiesWithItsGuardDuringItsOwnLookupFreesItsCallers` has [lost its mark](bug-mount-callers-hang-without-the-guard.md). It allows 30 s where it had 5, since the hang is for ever, and first calls `fstat`, so that no notification is under way.
+`TestANewOwnerCanChmodThroughAnOldDescriptor` has [lost its mark](bug-former-owner-can-chmod.md) too, and tries for 20 s where it slept for 2. Both fail without their fixes. The marked test is now the same for a directory.
+The reproducer of [mapped stores](bug-mount-mapped-store-missing-before-done.md) maps its marker too, since the truncation of any other file is fixed and is now a case of an ordinary test.
+## A short write ends where its count says
+
+The judge let a write that failed stop at any whole MiB. But a mount takes 508 KiB at a time, so a short count never ends there, and a full cluster may rightly give one. The judge excused that error, and then found
+no state of the writer with those bytes: a false breach of P2, which a run with the round `full` could meet by chance.
+CI plays that round only if its first three leave between 8 and 10 s of its 40. The breach was shown with a made-up history only: one run of `full` and `flood` had 166 refusals and no short count. The load now records the count (`Event.Taken`). A short write may end exactly there, and no write at a whole MiB any more.
+As before, a write that failed may be absent or whole. The story "half a write" excused a MiB of a write that never returned; three stories now demand the above. No limit, timing, workload or seed has changed. This awaits a second reader.
+
+## Tests of a full cluster that have lost their marks
+
+- `TestDeletingWorksAfterTheStoresHaveForgottenAReservation` is now `TestDeletingWorksAfterTheStoresHaveRestartedUnderAReservation`. Its filler now waits for the reserved room, so it runs beside the test and gets 25 s,
+  within which the first client is not fenced. The deletion has a limit of 10 s, where it had none. It still fails without the fix.
+- `TestACachedWriteThatWaitsForRoomHoldsUpNoDeletion` allowed 1 s of a wait of 3 s. Room is now said to be coming until the deletion has returned, so the wait would be 90 s, and it allows 60 s, as the test of direct writes does.
+  `TestAWriteBackSavesNoPartOfAWriteThatWaitsForRoom` shares that set-up, and demands the same as before.
 ## Commits start beside one across shards
 
 Two cases of `TestPick` demanded that nothing be in flight beside a commit across shards, which was [the bug](bug-slow-removal-of-a-tree.md). Eight replace them: four for what may now start, and four for the writes that still may not be overtaken.
@@ -550,6 +568,12 @@ Two cases of `TestPick` demanded that nothing be in flight beside a commit acros
 ## Two seeded bugs follow the read leases' share
 
 `earlier-recalls-are-forgotten.patch` and `recalls-pile-up.patch` have other context, since [read leases have a share](bug-security-pins-fill-a-leader.md). The bugs that they plant, and the tests that must catch them, are the same.
+## A recovery's memory, and a silent store
+
+`TestARecoverysMemoryDoesNotGrowWithTheTree` has the same sizes and limit. Its timeline now makes up each directory when asked, as its shard did, since a job is no longer given a map of them all. An error now fails it, where it was skipped.
+`TestWhatBecomesOfNamesThatDisagree` fills its namespace directly, and demands the same.
+`TestASilentStoreSpeaksAgainOnceItIsNeeded` demands the same write in the same time. It also runs with a restart, reads the frame back, and demands silence before and after.
+`TestACrewThatMissedARecoverysEndDoesNotBringBackTheTornRollback` runs its old case and two more.
 ## Three attacks on the budget lose their marks
 
 The tests of unread replies, relayed calls and a shared credential in `internal/lab/hostile/attacks` are unchanged, but for their marks and their build tag, which is now `heavy`.
