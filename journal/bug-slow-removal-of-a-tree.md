@@ -17,7 +17,7 @@ Three things had rested on a session's commits coming one at a time.
 - A release says which requests for leases its session stands by. Two can now be applied in either order, so the shard keeps what both allow.
 - Two answers about one inode can arrive in either order. A client does not take an answer's records as fresh if another lane has been answered meanwhile.
 
-Writes that cross shards still hold up all that was issued after them, as P2 demands, and a fifth change across shards waits for a lane.
+Writes that cross shards still wait for the local commits before them, and hold up all that was issued after them, as P2 demands. Under a quota, a session's new names on one shard take turns. And a fifth change across shards waits for a lane.
 The refused work measured the longest removal at 5.3 s before and 3.1 s after. We did not repeat that on separate machines. On one machine, in one run each of `torture load --crowds` with 90 removals,
 the longest took 0.75 s before and 0.49 s after, and the median stayed at 0.19 s. A removal is many calls, so an overloaded machine can still take it past 5 s, as it did in later runs of that work.
 

@@ -565,6 +565,11 @@ As before, a write that failed may be absent or whole. The story "half a write" 
 
 Two cases of `TestPick` demanded that nothing be in flight beside a commit across shards, which was [the bug](bug-slow-removal-of-a-tree.md). Eight replace them: four for what may now start, and four for the writes that still may not be overtaken.
 `TestASaveDoesNotWaitForAnotherThreadsRenameAcrossShards` has lost its mark, and has the same calls and limits. No fault test or judge has changed.
+
+A second reader found one of the eight too loose. "Crossing writes overtake" let such writes start beside a local commit, which the old cases forbade, and which [lost data](bug-lanes-bring-back-a-lease.md).
+They may now overtake only another commit across shards, and a further case demands that they wait for local ones. The other seven give up only what the fix means to, and keep every rule about writes that may not be overtaken.
+That reader also added `TestLanes` to the simulation. The other simulations have the renderers that they had, on the same mounts.
+
 ## Two seeded bugs follow the read leases' share
 
 `earlier-recalls-are-forgotten.patch` and `recalls-pile-up.patch` have other context, since [read leases have a share](bug-security-pins-fill-a-leader.md). The bugs that they plant, and the tests that must catch them, are the same.

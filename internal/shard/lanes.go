@@ -66,6 +66,10 @@ func bothClaims(known, told *pb.Claims) *pb.Claims {
 	if known.GetNext() > told.Next {
 		newer, older = known, told
 	}
-	pending := slices.DeleteFunc(slices.Clone(newer.Pending), func(claim uint64) bool { return !standsBy(older, claim) })
+	allowed := slices.Sorted(slices.Values(older.GetPending())) // A client chooses both lists, and every replica does this work.
+	pending := slices.DeleteFunc(slices.Clone(newer.Pending), func(claim uint64) bool {
+		_, found := slices.BinarySearch(allowed, claim)
+		return claim < older.GetNext() && !found
+	})
 	return &pb.Claims{Next: newer.Next, Pending: pending}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -34,6 +35,13 @@ import (
 // and once more after everything has been deleted.
 func TestFaults(t *testing.T) {
 	forSeeds(t, 3, func(t *trial) error { return newFarm(t, nil).run() })
+}
+
+// TestLanes is TestFaults with enough renderers on one mount to fill all its lanes.
+func TestLanes(t *testing.T) {
+	forSeeds(t, 1, func(t *trial) error {
+		return newFarm(t, func(f *farm, options *Options) { f.crowded, options.Shards = true, max(options.Shards, 2) }).run()
+	})
 }
 
 func (f *farm) run() error { return f.runPhases(f.build, f.work, f.judge, f.demolish) }
@@ -69,6 +77,8 @@ type farm struct {
 	growing, hasty bool
 	// With reshelving, stores are drained, removed and added.
 	reshelving bool
+	// With crowded, there are twice as many renderers, and all share one mount.
+	crowded bool
 
 	mounts      []*mount
 	renderers   []*renderer
@@ -141,8 +151,12 @@ func (f *farm) build(ctx context.Context) error {
 	if err := f.shared.build(ctx, f.supervisors[0].client.FS()); err != nil {
 		return err
 	}
-	for i := range 4 {
-		r := &renderer{worker: newWorker(f.trial, fmt.Sprint("r", i), i), mount: f.mounts[min(i, 2)]}
+	mounts := []int{0, 1, 2, 2}
+	if f.crowded {
+		mounts = slices.Repeat([]int{2}, 8)
+	}
+	for i, m := range mounts {
+		r := &renderer{worker: newWorker(f.trial, fmt.Sprint("r", i), i), mount: f.mounts[m]}
 		r.client = r.mount.client
 		f.renderers = append(f.renderers, r)
 		for h := range 2 {
