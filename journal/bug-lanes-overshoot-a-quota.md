@@ -10,7 +10,7 @@ After the late answer to a rename across shards, 4 MiB fitted into a quota of 3.
 **Cause** A leader screens each commit against the usage that has been applied, which leaves out the session's other lanes. And a client took the room in every answer for the latest, though a commit might have used it since.
 
 **Fix** At a shard, a session's commits that bear on a quota take turns (`screen`). An answer that another lane's has overtaken, or a lease that any commit's has, can only lessen the room that the client knows of.
-Too little costs one question, since a client asks before it refuses. Local commits to different shards still report independently, which S43 allows.
+Too little costs one question, since a client asks before it refuses. Local commits to different shards still report independently, so the limit is exact only within one shot, as the documents say.
 
 **Test** `TestThreadsOfOneMountStopAtAQuotaOnNames`, `TestALateAnswerInAnotherLaneBringsBackNoRoomInAQuota` and `TestALateLeaseBringsBackNoRoomInAQuota` failed before the fix.
 
