@@ -91,6 +91,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A store that could not read a segment as it started deleted that segment, and the patches of what it held](bug-store-unreadable-segment-is-deleted.md) | Fixed |
 | [A store whose disk gives wrong bytes just as it starts after a crash deletes its latest writes](bug-store-wrong-read-after-a-crash-discards-records.md) | Fixed |
 | [A forced recovery on the latest disks repeats a whole rollback, and takes later saves out of the shot](bug-check-recovery-on-latest-disks-undoes-saves.md) | Fixed |
+| [A late answer to a create brought back a lease, and the mount lost its writes](bug-lanes-bring-back-a-lease.md) | Fixed |
 | [One long write, or hundreds of stalled ones, got a mount fenced](bug-mount-long-write-gets-mount-fenced.md) | Fixed |
 | [A page whose read an append had put off could lose stores to the appended bytes](bug-mount-page-read-during-an-append-loses-stores.md) | Fixed |
 | [A mount loses its writes if they are below about a thousand quotas](bug-nested-quotas-lose-writes.md) | Fixed |
@@ -146,6 +147,8 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [After a recovery that began again, `status` named snapshots that did not have the later saves](bug-recovery-that-begins-again-names-the-wrong-snapshot.md) | Fixed |
 | [A rollback that had succeeded was repeated, and gave EEXIST or the wrong undo snapshot](bug-rollback-repeated-after-success.md) | Fixed |
 | [While a rename waits for the servers, `..` in a moved directory fails with ESTALE](bug-check-dotdot-fails-during-an-outage.md) | Fixed |
+| [A mount could show a link count from before its own removal](bug-lanes-leave-old-link-counts.md) | Fixed |
+| [Threads of one mount could overshoot a quota](bug-lanes-overshoot-a-quota.md) | Fixed |
 | [Two listings seemed stale on machines whose clocks were 30 ms apart](bug-listings-stale-under-skew.md) | No bug |
 | [With TLS, one long write gets ENOSPC though it fits](bug-long-write-exceeds-its-share.md) | Fixed |
 | [`link` said that its source was missing, when that had only been replaced](bug-mount-link-misses-a-replaced-source.md) | Partly fixed |
