@@ -30,7 +30,7 @@ the longest took 0.75 s before and 0.49 s after, and the median stayed at 0.19 s
 The client and the quotas had more that rested on one commit at a time. A late answer to a create [brought back a lease and lost data](bug-lanes-bring-back-a-lease.md), one mount could [overshoot a quota](bug-lanes-overshoot-a-quota.md),
 and [link counts could be old](bug-lanes-leave-old-link-counts.md). All are fixed. Comparing two lists of claims could take 0.4 ms for each of a hostile commit's 256 steps, on every replica, and now uses a sorted list. No test covers that time.
 
-The simulation had hardly tried the lanes: in 200 seeds of `TestFaults`, 4% of the commits started beside another lane, and none beside more than two. 700 fresh seeds of six simulations passed with the bugs above in place.
+The simulation had hardly tried the lanes: in 200 seeds of `TestFaults`, 4% of the commits started beside another lane, and none beside more than two. 800 fresh seeds of seven simulations passed with the bugs above in place.
 So `TestLanes` puts eight renderers on one mount. There a third of the commits start beside another lane, and 1% fill all five. 1,320 fresh seeds of that load passed after the fixes. Its renderers share no names,
 so nine threads of one client were also run on ten names, with late and repeated messages and a rival writer. In 40 runs no session or append was lost, and no call took 5 s.
 
