@@ -17,7 +17,7 @@ Three things had rested on a session's commits coming one at a time.
 - A release says which requests for leases its session stands by. Two can now be applied in either order, so the shard keeps what both allow.
 - Two answers about one inode can arrive in either order. A client does not take an answer's records as fresh if another lane has been answered meanwhile.
 
-Writes that cross shards still hold up all that was issued after them, as P2 demands, and a fifth change across shards waits for a lane.
+Writes that cross shards still wait for the local commits before them, and hold up all that was issued after them, as P2 demands. Under a quota, a session's new names on one shard take turns. And a fifth change across shards waits for a lane.
 The refused work measured the longest removal at 5.3 s before and 3.1 s after. We did not repeat that on separate machines. On one machine, in one run each of `torture load --crowds` with 90 removals,
 the longest took 0.75 s before and 0.49 s after, and the median stayed at 0.19 s. A removal is many calls, so an overloaded machine can still take it past 5 s, as it did in later runs of that work.
 
@@ -26,4 +26,12 @@ the longest took 0.75 s before and 0.49 s after, and the median stayed at 0.19 s
 
 **Cost** Wire 6 and meta disk 8. Older data is refused and left as it is. A session can have five remembered answers and five prepared parts on a shard, where it had one.
 
-**Attack**
+**Attack** A second reader found the servers' side sound by reading: repeats, late prepares, stalled parts, fences, added shards, marks and the floors of settled versions. No returned write or interrupted operation can be overtaken.
+The client and the quotas had more that rested on one commit at a time. A late answer to a create [brought back a lease and lost data](bug-lanes-bring-back-a-lease.md), one mount could [overshoot a quota](bug-lanes-overshoot-a-quota.md),
+and [link counts could be old](bug-lanes-leave-old-link-counts.md). All are fixed. Comparing two lists of claims could take 0.4 ms for each of a hostile commit's 256 steps, on every replica, and now uses a sorted list. No test covers that time.
+
+The simulation had hardly tried the lanes: in 200 seeds of `TestFaults`, 4% of the commits started beside another lane, and none beside more than two. 800 fresh seeds of seven simulations passed with the bugs above in place.
+So `TestLanes` puts eight renderers on one mount. There a third of the commits start beside another lane, and 1% fill all five. 1,320 fresh seeds of that load passed after the fixes. Its renderers share no names,
+so nine threads of one client were also run on ten names, with late and repeated messages and a rival writer. In 40 runs no session or append was lost, and no call took 5 s.
+
+A rename across shards can now overtake the release of a file that was closed with nothing left to commit. A snapshot may then show that file as unfinished, as it already could after any close.
