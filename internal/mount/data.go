@@ -118,6 +118,9 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 	if err := r.awaitStoresBefore(in, piece); err != nil {
 		return err
 	}
+	if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 {
+		r.noteMapper() // The first time can take long. Once the piece is in the log, that would pass for the write's end.
+	}
 	if r.node.length.arrive(in.Pid); piece.Append {
 		r.node.length.beginAppend()
 	}
@@ -163,7 +166,7 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 	r.dropUnlessLocked(doubtful, wakeLimit)
 	switch {
 	case !direct:
-		r.dropPaddingBelow(assumed)
+		r.dropPaddingBelow(assumed, piece.More && piece.Call == nil)
 	case written.start > assumed.start:
 		r.catchUp(r.node, client.Recent) // Or the offsets after all later appends would be too small as well.
 	case written == assumed:
@@ -180,7 +183,7 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 // and are returned unless an fsync will follow.
 func (r *request) noteCachedWrite(in *fuse.WriteIn, data []byte, basis client.Basis, written span, err error) spans {
 	p, copied := r.node.pages, span{in.Offset, in.Offset + uint64(len(data))}
-	r.noteMapper()
+	r.noteMapper() // The file may have become mappable while the write waited.
 	doubtful := p.patch(extent{in.Offset, data}, basis)
 	switch {
 	case err != nil:

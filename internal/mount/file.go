@@ -40,7 +40,7 @@ func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) err
 
 // Flush is close(2), which does not wait for Release.
 func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	if in.Fh == ownHandle { // Before Linux 5.16 the kernel sends it anyway.
+	if isOwn(in.Fh) { // Before Linux 5.16 the kernel sends it anyway.
 		return fuse.OK
 	}
 	r := f.begin(interrupt, &in.InHeader)
@@ -73,8 +73,8 @@ func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Sta
 }
 
 func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
-	if in.Fh == ownHandle {
-		f.mappings.noteOwnRelease(in.NodeId)
+	if isOwn(in.Fh) {
+		f.mappings.noteOwnRelease(in.Fh)
 		return
 	}
 	n := f.table.node(in.NodeId)

@@ -65,6 +65,8 @@ type fileSystem struct {
 	shells   chan struct{} // Has an element for each guide that runs (moved.go).
 	stalls   atomic.Int32  // The requests that may have directories locked, and have waited for killPoll.
 
+	pushingOwner sync.Mutex // Each push takes a thread, and Go ends a process that has 10,000 (owner.go).
+
 	lingering sync.Map // Has the result of Linger for the number of each file that is open for writing.
 	audiences sync.Map // Has an *audience for the number of each open file (reports.go).
 }

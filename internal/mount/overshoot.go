@@ -39,7 +39,8 @@ func (r *request) refreshBelowAllocation(end uint64) {
 }
 
 // dropPaddingBelow is refreshBelow during a cached write, which may have its last page locked and so cannot drop all.
-func (r *request) dropPaddingBelow(copied span) {
+// Where the write's end is guessed, a long pause would be taken for that.
+func (r *request) dropPaddingBelow(copied span, endIsGuessed bool) {
 	p := r.node.pages
 	padded := p.unpad(span{0, copied.start})
 	if p.unpad(copied); len(padded) == 0 {
@@ -48,8 +49,8 @@ func (r *request) dropPaddingBelow(copied span) {
 	if attr, err := r.client.Stat(r.ctx, r.node.id, client.Recent); err == nil && p.mirror.Holds(attr) && !p.isRefreshing() {
 		return // The file has zeros there too.
 	}
-	// The write must end before its own last page can go, or one with stores. A long pause would be taken for that end.
-	if padded[len(padded)-1].end >= copied.end || r.table.mayHaveStores(r.node.id) {
+	// The write must end before its own last page can go, or one with stores.
+	if endIsGuessed || padded[len(padded)-1].end >= copied.end || r.table.mayHaveStores(r.node.id) {
 		p.dropAtFsync(padded)
 		r.dropUnlessLocked(padded, afterShortPiece/2)
 		return

@@ -53,10 +53,15 @@ func (r *request) pushOwner(n *node) {
 	if err != nil || !r.table.isOpenWithOtherOwner(n, attr) || n.pushing.Swap(true) {
 		return
 	}
-	secrets := r.secrets
+	f := r.fileSystem
 	go func() { // It can wait for the top's lock.
 		defer n.pushing.Store(false)
-		if path := secrets.pathOf(n); path >= 0 {
+		f.pushingOwner.Lock()
+		defer f.pushingOwner.Unlock()
+		if !f.table.isOpenWithOtherOwner(n, attr) {
+			return
+		}
+		if path := f.secrets.pathOf(n); path >= 0 {
 			device.Apart(func() { _ = unix.Stat(fmt.Sprint("/proc/self/fd/", path), new(unix.Stat_t)) })
 			_ = unix.Close(path) // It is only a path.
 		}

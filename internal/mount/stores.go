@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -45,8 +46,9 @@ func followsStores(op uint32) bool {
 // mappings has the files that may have stores of which only the kernel knows.
 type mappings struct {
 	device   uint64   // The mount's, or 0 if it cannot open mappings in procfs.
-	own      sync.Map // Has a key for each of the mount's threads that is opening one.
-	releases sync.Map // Has a channel for the number of each node that such a thread has open.
+	opening  sync.Map // Has an *ownOpen for each of the mount's threads that is opening one.
+	releases sync.Map // Has a channel for each handle that such a thread has been given.
+	opens    atomic.Uint64
 
 	mu    sync.Mutex
 	files map[*node]*mapping
@@ -135,8 +137,9 @@ func (f *fileSystem) mappedBy(user uint32) map[*node][]uint32 {
 
 // awaitStores returns once the stores that came before the request are in the log, or its caller is dying.
 func (r *request) awaitStores() error {
+	var unreachable atomic.Bool // A secret name has taken too long, and so would the next file's.
 	for n, processes := range r.mappedBy(r.caller.Uid) {
-		if r.awaitStoresTo(n, processes); r.ctx.Err() != nil {
+		if r.awaitStoresTo(n, processes, &unreachable); r.ctx.Err() != nil {
 			return unix.EINTR
 		}
 	}
@@ -146,7 +149,7 @@ func (r *request) awaitStores() error {
 // awaitStoresTo gives up on a file whose lease another client does not hand over. The request
 // may have a directory locked, and a paused client must not delay the snapshots of that (P5).
 // A request that holds up its own file's stores waits only while nobody can be waiting for those.
-func (r *request) awaitStoresTo(n *node, processes []uint32) {
+func (r *request) awaitStoresTo(n *node, processes []uint32, unreachable *atomic.Bool) {
 	f, all := r.fileSystem, &r.mappings
 	m := all.of(n)
 	givesUp := func() bool {
@@ -159,7 +162,7 @@ func (r *request) awaitStoresTo(n *node, processes []uint32) {
 	defer close(abandoned)
 	go func() {
 		defer close(done)
-		if path, found := f.find(n, m, processes); found {
+		if path, found := f.find(n, m, processes, unreachable); found {
 			inTurn(m.saving, abandoned, func() { f.writeBackAll(n, path) })
 			unix.Close(path)
 		}
@@ -202,7 +205,7 @@ func (r *request) awaitStoresBefore(in *fuse.WriteIn, piece client.Write) error 
 
 // find returns an O_PATH descriptor of a file that some processes may have mapped. A process can keep
 // its list of mappings locked, and a secret name can wait for the top's lock, so it gives up after a while.
-func (f *fileSystem) find(n *node, m *mapping, processes []uint32) (path int, found bool) {
+func (f *fileSystem) find(n *node, m *mapping, processes []uint32, unreachable *atomic.Bool) (path int, found bool) {
 	result, abandoned := make(chan int), make(chan struct{})
 	defer close(abandoned)
 	try := func(place chan struct{}, open func() int) {
@@ -219,9 +222,12 @@ func (f *fileSystem) find(n *node, m *mapping, processes []uint32) (path int, fo
 		m.link, path = f.mappings.search(m.link, inodeNumber(n.id), processes)
 		return path
 	})
-	ask := sync.OnceFunc(func() { try(m.asking, func() int { return f.secrets.pathOf(n) }) })
+	ways, ask := 2, sync.OnceFunc(func() { try(m.asking, func() int { return f.secrets.pathOf(n) }) })
+	if unreachable.Load() {
+		ways, ask = 1, func() {}
+	}
 	lead, limit := time.After(searchLead), time.After(lookLimit)
-	for failed := 0; failed < 2; ask() {
+	for failed := 0; failed < ways; ask() {
 		select {
 		case path = <-result:
 			if path >= 0 {
@@ -230,6 +236,7 @@ func (f *fileSystem) find(n *node, m *mapping, processes []uint32) (path int, fo
 			failed++
 		case <-lead:
 		case <-limit:
+			unreachable.Store(true)
 			return 0, false
 		}
 	}
@@ -249,7 +256,7 @@ func (all *mappings) search(latest string, ino uint64, processes []uint32) (link
 		list, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", process))
 		for line := range strings.Lines(string(list)) {
 			var from, to uint64
-			if fields := strings.Fields(line); len(fields) > 4 && strings.HasSuffix(fields[1], "s") && slices.Equal(fields[3:5], want) {
+			if fields := strings.Fields(line); len(fields) > 4 && isSharedAndWritable(fields[1]) && slices.Equal(fields[3:5], want) {
 				_, _ = fmt.Sscanf(fields[0], "%x-%x", &from, &to) // The list pads them with zeros, and the links do not.
 				link = fmt.Sprintf("/proc/%d/map_files/%x-%x", process, from, to)
 				if path = all.follow(link, ino); path >= 0 {
@@ -259,6 +266,11 @@ func (all *mappings) search(latest string, ino uint64, processes []uint32) (link
 		}
 	}
 	return "", -1
+}
+
+// isSharedAndWritable rules out a mapping of another node of the same file, which has other pages.
+func isSharedAndWritable(permissions string) bool {
+	return strings.Contains(permissions, "w") && strings.HasSuffix(permissions, "s")
 }
 
 // follow opens nothing yet, since the link may lead to any other file by now.
@@ -279,33 +291,24 @@ func (all *mappings) follow(link string, ino uint64) (path int) {
 // writeBackAll returns once a file's stores are in the log. Where the kernel does not wait for
 // that, the release shows that all the write-backs have come, since it queues behind them.
 func (f *fileSystem) writeBackAll(n *node, path int) {
-	released := make(chan struct{})
-	f.mappings.releases.Store(n.number, released)
-	defer f.mappings.releases.CompareAndDelete(n.number, released)
+	own := &ownOpen{released: make(chan struct{})}
 	var opened bool
-	device.Apart(func() { opened = f.mappings.writeBack(path) })
-	if !opened || !f.kernel.CopiesWriteBacks() {
+	device.Apart(func() { opened = f.mappings.writeBack(path, own) })
+	if !opened || !own.seen.Load() || !f.kernel.CopiesWriteBacks() {
 		return
 	}
 	select {
-	case <-released:
+	case <-own.released:
 		f.kernel.AwaitWriteBacks(n.number)
 	case <-f.ctx.Done():
 	}
 }
 
-// noteOwnRelease follows writeBack's close.
-func (all *mappings) noteOwnRelease(node uint64) {
-	if released, awaited := all.releases.LoadAndDelete(node); awaited {
-		close(released.(chan struct{}))
-	}
-}
-
 // writeBack needs a thread to itself. It leaves it to the write-backs to report their errors.
-func (all *mappings) writeBack(path int) (opened bool) {
+func (all *mappings) writeBack(path int, own *ownOpen) (opened bool) {
 	thread := uint32(unix.Gettid())
-	all.own.Store(thread, true)
-	defer all.own.Delete(thread)
+	all.opening.Store(thread, own)
+	defer all.opening.Delete(thread)
 	fd, err := unix.Open(fmt.Sprint("/proc/self/fd/", path), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err == nil {
 		_ = unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
@@ -314,14 +317,32 @@ func (all *mappings) writeBack(path int) (opened bool) {
 	return err == nil
 }
 
-// ownHandle is that of the mount's own opens, which stand for no file of the client.
-const ownHandle = 0
+// ownOpen is one of writeBack's opens, which stand for no file of the client.
+type ownOpen struct {
+	seen     atomic.Bool // It is not, if the kernel numbers callers in another pid namespace.
+	released chan struct{}
+}
+
+// ownHandles is where the handles of those begin.
+const ownHandles = 1 << 63
+
+func isOwn(handle uint64) bool { return handle >= ownHandles }
 
 // opensOwn answers an open if it is writeBack's.
 func (all *mappings) opensOwn(in *fuse.OpenIn, out *fuse.OpenOut) bool {
-	_, own := all.own.Load(in.Pid)
-	if own {
-		out.Fh, out.OpenFlags = ownHandle, fuse.FOPEN_KEEP_CACHE|fuse.FOPEN_DIRECT_IO|fuse.FOPEN_NOFLUSH
+	own, found := all.opening.Load(in.Pid)
+	if !found {
+		return false
 	}
-	return own
+	out.Fh, out.OpenFlags = ownHandles+all.opens.Add(1), fuse.FOPEN_KEEP_CACHE|fuse.FOPEN_DIRECT_IO|fuse.FOPEN_NOFLUSH
+	all.releases.Store(out.Fh, own.(*ownOpen).released)
+	own.(*ownOpen).seen.Store(true)
+	return true
+}
+
+// noteOwnRelease follows writeBack's close.
+func (all *mappings) noteOwnRelease(handle uint64) {
+	if released, found := all.releases.LoadAndDelete(handle); found {
+		close(released.(chan struct{}))
+	}
 }

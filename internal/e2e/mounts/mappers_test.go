@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -101,4 +102,78 @@ func TestManyStoresPrecedeAChange(t *testing.T) {
 			t.Errorf("the snapshot has %d of %d stores", saved, pages)
 		}
 	}})
+}
+
+// A remount makes the kernel drop the directory of secrets, and the change keeps it from being looked up again.
+func TestAChangeWaitsOnlyOnceForTheTopThatItHasLocked(t *testing.T) {
+	needProcfs(t)
+	top := startInContainers(t).MountPath(0)
+	var tables []*os.File
+	for i := range 40 {
+		tables = append(tables, open(t, fmt.Sprint(top, "/", i), os.O_CREATE|os.O_RDWR))
+		writeAt(t, tables[i], 0, "row")
+	}
+	for _, table := range tables {
+		wantLoad(t, mapShared(t, table, page), 0, 'r')
+	}
+	check(t, unix.Mount("", top, "", unix.MS_REMOUNT|unix.MS_NOSUID|unix.MS_NODEV, ""))
+	within(t, time.Minute, "a change in the top", func() error { return os.Mkdir(top+"/shot", 0o755) })
+}
+
+// The first cached write of a file that can be mapped waits two seconds for the top's lock, whose holder is
+// removing a file to which a write has stalled. After the first piece, that pause would be taken for the end.
+func TestAWriteThatWaitsForTheTopIsNotCutInHalf(t *testing.T) {
+	needProcfs(t)
+	source, err := unix.Mmap(-1, 0, page, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	check(t, err)
+	awaitStall, resume := stallAt(t, source)
+	cluster := startInContainers(t)
+	top, frame := cluster.MountPath(0), random(1<<20)
+	file, other := open(t, top+"/frame", os.O_CREATE|os.O_RDWR|os.O_SYNC), open(t, top+"/other", os.O_CREATE|os.O_WRONLY)
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	defer resume()
+	callers.Go(func() { _, _ = other.Write(source) })
+	awaitStall()
+	callers.Go(func() { _ = os.Remove(other.Name()) })
+	time.Sleep(300 * time.Millisecond) // If it has not got far enough by then, the test only shows less.
+	began := time.Now()
+	written := make(chan error)
+	go func() { _, err := file.WriteString(frame); written <- errors.Join(err, file.Close()) }()
+	defer func() { check(t, <-written) }()
+	for i := 0; ; i++ {
+		size, err := sizeInNewSnapshot(cluster.MountPath(1), fmt.Sprint(i), "frame")
+		if check(t, err); size == int64(len(frame)) || time.Since(began) >= 2*time.Second {
+			return
+		} else if size != 0 {
+			t.Fatalf("a snapshot has %d of %d bytes", size, len(frame))
+		}
+	}
+}
+
+// A lookup gives another node while a write waits for a paused client. That one has pages of its own, and no stores.
+func TestStoresPrecedeChangesIfTheFileIsMappedAsTwoNodes(t *testing.T) {
+	needProcfs(t)
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	d := dirs{cluster.MountPath(0), cluster.MountPath(1)}
+	write(t, d.a+"/frame", ".")
+	file := open(t, d.a+"/frame", os.O_RDWR)
+	memory := mapShared(t, file, page)
+	writeAt(t, open(t, d.b+"/frame", os.O_WRONLY), 0, "b")
+	check(t, cluster.Pause(secondMount))
+	var twin int
+	together(t, func() error { _, err := file.WriteAt([]byte("a"), 0); return err }, func() (err error) {
+		time.Sleep(time.Second) // If the write does not wait by then, the test only shows less.
+		twin, err = unix.Open(d.a+"/frame", unix.O_PATH|unix.O_CLOEXEC, 0)
+		return errors.Join(err, cluster.Resume(secondMount))
+	})
+	defer unix.Close(twin)
+	for range 8 { // Procfs lists mappings by their addresses, and one of these should come first.
+		mapToRead(t, open(t, fmt.Sprint("/proc/self/fd/", twin), os.O_RDONLY), page)
+	}
+	for _, name := range []string{"1", "2", "3", "4", "5"} {
+		memory[0] = name[0]
+		within(t, time.Minute, "a change", func() error { return os.Mkdir(d.a+"/.snap/"+name, 0o755) })
+		wantFile(t, d.b+"/.snap/"+name+"/frame", name)
+	}
 }

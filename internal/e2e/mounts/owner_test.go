@@ -2,7 +2,10 @@ package mounts
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -10,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
 )
 
 const formerOwner, newOwner = 1001, 1002
@@ -39,6 +43,39 @@ func TestANewOwnerCanChmodThroughAnOldDescriptor(t *testing.T) {
 			return err
 		})
 	}})
+}
+
+// Go ends a process that has 10,000 threads. All of a process's files are polled at once if it can read asynchronously.
+func TestManyNewOwnersTakeFewThreads(t *testing.T) {
+	needProcfs(t)
+	const files = 600
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	d := dirs{cluster.MountPath(0), cluster.MountPath(1)}
+	var gifts []func() error
+	var latest *os.File
+	for i := range files {
+		latest = open(t, fmt.Sprint(d.b, "/", i), os.O_CREATE|os.O_RDONLY)
+		gifts = append(gifts, func() error { return os.Chown(fmt.Sprint(d.a, "/", i), newOwner, newOwner) })
+	}
+	pid, _ := cluster.Process(secondMount)
+	together(t, gifts...)
+	setUpAIO(t)
+	labtest.Eventually(t, time.Minute, func() (err error) {
+		inBriefThread(func() { err = errors.Join(unix.Setfsuid(newOwner), unix.Fchmod(int(latest.Fd()), 0o600)) })
+		return err
+	})
+	tables, err := filepath.Glob(fmt.Sprint("/proc/", pid, "/task/*/fd"))
+	check(t, err)
+	apart := slices.DeleteFunc(tables, func(table string) bool { // These lack the device.
+		entries, _ := os.ReadDir(table)
+		return len(entries) == 0 || slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+			target, _ := os.Readlink(table + "/" + entry.Name())
+			return target == "/dev/fuse"
+		})
+	})
+	if len(apart) > 20 {
+		t.Errorf("the mount has %d threads for calls to itself", len(apart))
+	}
 }
 
 // giveAway returns a descriptor whose kernel still knows the former owner.
