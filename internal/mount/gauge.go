@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -33,7 +32,7 @@ type secrets struct {
 	path   string   // The same, from the root of this process.
 	byName sync.Map // Has a secret for each name.
 
-	preparing atomic.Bool
+	preparing sync.Mutex // So that one thread at most waits for the top.
 }
 
 // prepareLimit bounds a read's wait for the top's lock, whose holder may be waiting for that read.
@@ -66,11 +65,9 @@ func (s *secrets) open(answer secret) (fd int, err error) {
 		_ = unix.Close(fd) // Another file system lies over the mount, and has every name.
 		err = unix.ENOENT
 	}
-	lookUp(path) // It is refused, so the kernel forgets the name.
+	device.Apart(func() { _ = unix.Access(path, unix.F_OK) }) // It is refused, so the kernel forgets the name.
 	return fd, err
 }
-
-func lookUp(path string) { device.Apart(func() { _ = unix.Access(path, unix.F_OK) }) }
 
 // pathOf is open for a node that is to keep its attributes. It returns -1 if the mount cannot reach itself.
 func (s *secrets) pathOf(n *node) (fd int) {
@@ -81,24 +78,15 @@ func (s *secrets) pathOf(n *node) (fd int) {
 	return fd
 }
 
-// prepareSecrets has the kernel learn their directory now, since a change that needs it later may have the top locked.
+// prepareSecrets has the kernel learn their directory now and keep it, since a change that needs it later may have the top locked.
 func (f *fileSystem) prepareSecrets() {
-	if f.table.isKnown(f.secrets.dir) || f.secrets.preparing.Swap(true) {
-		return
-	}
 	f.kernel.Relieve()
 	within(prepareLimit, func() (struct{}, bool) {
-		defer f.secrets.preparing.Store(false)
-		lookUp(f.secrets.path)
+		f.secrets.preparing.Lock()
+		defer f.secrets.preparing.Unlock()
+		f.kernel.Pin(f.secrets.name)
 		return struct{}{}, true
 	})
-}
-
-// isKnown reports whether the kernel has the directory of secrets, which has one reference that is not the kernel's.
-func (t *table) isKnown(dir *node) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return dir.lookups > 1
 }
 
 // isSecret reports whether a lookup is for answerSecret.

@@ -78,23 +78,27 @@ func deviceOf(dir string) uint64 {
 
 // noteMapper follows a read of pages or a cached write, without which there are none to store to.
 func (r *request) noteMapper() {
-	if r.node.isMappable() && r.mappings.note(r.node, r.caller.Caller) {
-		r.prepareSecrets()
+	if !r.node.isMappable() {
+		return
 	}
+	if r.mappings.of(r.node) == nil {
+		r.prepareSecrets() // First, or the holder of the top's lock could be waiting for this file.
+	}
+	r.mappings.note(r.node, r.caller.Caller)
 }
 
-func (all *mappings) note(n *node, by fuse.Caller) (isNew bool) {
+func (all *mappings) note(n *node, by fuse.Caller) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	m := all.files[n]
-	if isNew = m == nil; isNew {
+	isNew := m == nil
+	if isNew {
 		m = &mapping{mappers: map[mapper]bool{}, searching: make(chan struct{}, 1), asking: make(chan struct{}, 1), saving: make(chan struct{}, 1)}
 		all.files[n] = m
 	}
 	if isNew || m.latest != by {
 		m.latest, m.mappers[mapper{processOf(by.Pid), by.Uid}] = by, true
 	}
-	return isNew
 }
 
 // of returns nil for a file that cannot have stores.

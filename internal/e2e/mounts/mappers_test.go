@@ -104,20 +104,39 @@ func TestManyStoresPrecedeAChange(t *testing.T) {
 	}})
 }
 
-// A remount makes the kernel drop the directory of secrets, and the change keeps it from being looked up again.
-func TestAChangeWaitsOnlyOnceForTheTopThatItHasLocked(t *testing.T) {
+// A remount drops unused names, as a want of memory does. The change would keep the directory of secrets from being looked up again.
+func TestStoresPrecedeAChangeInTheTopAfterTheKernelHasDroppedItsNames(t *testing.T) {
 	needProcfs(t)
-	top := startInContainers(t).MountPath(0)
+	cluster := startInContainers(t)
+	top := cluster.MountPath(0)
+	write(t, top+"/frame", "......")
+	memory := mapShared(t, open(t, top+"/frame", os.O_RDWR), page)
+	wantLoad(t, memory, 0, '.')
+	check(t, unix.Mount("", top, "", unix.MS_REMOUNT|unix.MS_NOSUID|unix.MS_NODEV, ""))
+	copy(memory, "pixels")
+	check(t, errors.Join(os.Mkdir(top+"/done", 0o755), os.Mkdir(cluster.MountPath(1)+"/.snap/done", 0o755)))
+	wantFile(t, cluster.MountPath(1)+"/.snap/done/frame", "pixels")
+}
+
+// A paused mount covers this one, so each secret name takes the five seconds that are allowed.
+func TestAChangeWaitsOnlyOnceForAMountThatCannotReachItself(t *testing.T) {
+	needProcfs(t)
+	cluster := startInContainers(t)
+	top := cluster.MountPath(0)
 	var tables []*os.File
 	for i := range 40 {
-		tables = append(tables, open(t, fmt.Sprint(top, "/", i), os.O_CREATE|os.O_RDWR))
-		writeAt(t, tables[i], 0, "row")
+		write(t, fmt.Sprint(top, "/", i), "row")
+		tables = append(tables, open(t, fmt.Sprint(top, "/", i), os.O_RDWR))
 	}
+	log := open(t, top+"/log", os.O_CREATE|os.O_WRONLY)
 	for _, table := range tables {
 		wantLoad(t, mapShared(t, table, page), 0, 'r')
 	}
-	check(t, unix.Mount("", top, "", unix.MS_REMOUNT|unix.MS_NOSUID|unix.MS_NODEV, ""))
-	within(t, time.Minute, "a change in the top", func() error { return os.Mkdir(top+"/shot", 0o755) })
+	check(t, unix.Mount(cluster.MountPath(1), top, "", unix.MS_BIND, ""))
+	defer unix.Unmount(top, unix.MNT_DETACH)
+	check(t, cluster.Pause(secondMount))
+	defer cluster.Resume(secondMount)
+	within(t, time.Minute, "a write", func() error { _, err := log.WriteString("done"); return err })
 }
 
 // The first cached write of a file that can be mapped waits two seconds for the top's lock, whose holder is

@@ -31,7 +31,9 @@ func testUnmountRightAfterAClose(t *testing.T, cluster *local.Cluster, top strin
 	_, err := file.WriteString("whole")
 	check(t, err)
 	mapping, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ, unix.MAP_PRIVATE)
-	check(t, errors.Join(err, file.Close(), cluster.Pause(secondMount), unix.Munmap(mapping)))
+	check(t, err)
+	wantLoad(t, mapping, 0, 'w') // Now the mount also pins its directory of secrets, which must not keep it busy.
+	check(t, errors.Join(file.Close(), cluster.Pause(secondMount), unix.Munmap(mapping)))
 	check(t, errors.Join(unix.Unmount(top, 0), cluster.Resume(secondMount)))
 	if report := framesAfterTheUnmount(t, cluster); strings.Contains(report, "being written") {
 		t.Errorf("the file was closed before the unmount:\n%s", report)

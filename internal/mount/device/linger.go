@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"sync"
 	"syscall"
@@ -27,6 +28,8 @@ type lingering struct {
 	awaited int
 	held    bool
 	fd      int // From fspick(2), or the top of a copy.
+	pinned  bool
+	pin     int // See Pin.
 }
 
 // Linger keeps an unmount that is not forced from ending the connection, until the result is called.
@@ -92,6 +95,55 @@ func (d *Device) copyTop() (int, error) {
 	return top, err
 }
 
+// Pin looks up a directory in the top, and keeps the kernel from dropping it while any release is awaited.
+// That too takes a copy of the mount, or an unmount would fail. Without one, it only looks the directory up.
+func (d *Device) Pin(name string) {
+	l := &d.lingering
+	l.mu.Lock()
+	pinned := l.pinned
+	l.mu.Unlock()
+	if pinned {
+		return
+	}
+	fd, err := d.openInCopy(name) // It waits for the top's lock, whose holder may be in Linger.
+	if err != nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.awaited > 0 && !l.pinned && d.isOwn(fd) {
+		l.pin, l.pinned = fd, true
+	} else {
+		_ = unix.Close(fd) // It is only a path.
+	}
+}
+
+func (d *Device) openInCopy(name string) (int, error) {
+	original, err := OpenPath(filepath.Join(d.dir, name))
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(original)
+	if os.Geteuid() == 0 {
+		return unix.OpenTree(original, "", unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_EMPTY_PATH)
+	}
+	top, err := d.lingering.duplicate()
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(top)
+	return OpenPath(fmt.Sprint("/proc/self/fd/", top, "/", name))
+}
+
+func (l *lingering) duplicate() (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.held {
+		return 0, unix.EBADF
+	}
+	return unix.FcntlInt(uintptr(l.fd), unix.F_DUPFD_CLOEXEC, 0)
+}
+
 func (d *Device) isOwn(top int) bool {
 	number, err := deviceNumber(top, "")
 	return err == nil && number == d.number
@@ -113,6 +165,10 @@ func (l *lingering) end() {
 }
 
 func (l *lingering) letGoLocked() {
+	if l.pinned {
+		l.pinned = false
+		_ = unix.Close(l.pin) // It is only a path.
+	}
 	if l.held {
 		l.held = false
 		_ = unix.Close(l.fd) // Nothing has been written to it.
