@@ -17,7 +17,7 @@ No fix can close the time until that poll, short of giving up `default_permissio
 Directories, and files that are open only for writing, are not polled. They could be, but every one would take turns from the files whose growth is followed, and what is left is a refusal that loses nothing.
 
 **Test** The last case of `internal/e2e/mounts/testdata/users.sh`, in `TestMounts`, and `TestWhatAnotherMountHasGivenAway`. Both failed without their fixes. The reproducer of the race said "right", and has given way to the latter, which needs no race.
-`TestANewOwnerCanChmodThroughAnOldDescriptor` fails without the mount's own `stat`. `TestANewOwnerCanChmodThroughAnOldDescriptorOfADirectory` is expected to fail.
+`TestANewOwnerCanChmodThroughAnOldDescriptor` fails without the mount's own `stat`. `TestANewOwnerCanChmodThroughAnOldDescriptorOfADirectory` and `TestANewOwnerCanSoonChmodThroughManyOldDescriptors` are expected to fail.
 
 **Cost** Protocol (wire 5). The kernel's cached pages of a closed file go when its owner changes. The mount's own `stat` keeps it busy for a moment. A former owner who is not root but has the capability gets EPERM, if she is outside the mount's pid namespace.
 
@@ -27,3 +27,4 @@ Directories, and files that are open only for writing, are not polled. They coul
 The check at the shard was read too. `forgetOwners` runs while the kernel holds the inode, and older answers are discarded after it. Capabilities of another user namespace count only for mapped owners. Truncation and `touch` need no ownership, as they should.
 User 0 was never checked, so a root without `CAP_FOWNER` could still change what it had just lost. It now is, wherever procfs shows it ("which root needs too" in `TestWhatAnotherMountHasGivenAway`, which failed first).
 Outside the mount's pid namespace it is still trusted, or every root there could be refused. Nor does the shard apply the rule for sticky directories to it. Those two have no test.
+The mount's own `stat` [took a thread for each file](bug-mount-new-owners-take-a-thread-each.md), which is fixed. By the code, the poll's second look at a file is answered from what the first has just fetched.

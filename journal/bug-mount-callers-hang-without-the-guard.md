@@ -24,4 +24,9 @@ On 7.3 a trace showed such a thread in `invalidate_inode_pages2_range_killable`,
 
 **Known issue** Callers can, rarely, hang if a mount and its guard are killed at the same moment, mostly on older kernels. `umount -f` frees them.
 
-**Attack** Not yet. A runtime that used another descriptor on an arbitrary thread would crash the mount.
+**Attack** A runtime that used another descriptor on an arbitrary thread would crash the mount. A second reader knows of none in Go 1.26: a locked thread starts no other thread itself and runs no other goroutine or finalizer,
+signals wake by futex, and only the monitor's thread reads the cgroup's files. The copies keep no lock or pipe but the standard three, and closing one frees no lock of the original's. The tests passed 12 times on a busy machine.
+[New owners could take any number of these threads](bug-mount-new-owners-take-a-thread-each.md), which is fixed.
+
+The reasons why notifications cannot be fixed hold, with one addition. From Linux 6.15 a mount may ask the kernel to abort once a request has waited for some time, which needs no living process.
+But calls wait without limit here, for a lock or through an outage, so that would end healthy mounts. It was not built.

@@ -23,8 +23,8 @@ What remains:
 - A truncation by `truncate` or `ftruncate`, or a cached write, of a file that is itself mapped for writing, or is open with `O_RDWR` and has been in the kernel's pages. The kernel blocks that file's write-backs or pages until the answer, so two could wait for each other.
 - Another user's later change. Otherwise any user could slow down all others with thousands of mappings.
 - A file whose write lease another client keeps for more than 0.2 s. The change may have its directory locked, so waiting would let a paused client delay snapshots (P5).
-- Where procfs does not help: a mount that has been detached or covered, a file that a user's mount may not read, and a secret name that takes 5 s. That happens while the top's shard is down, and once to a change
-  in the top if the kernel has dropped the directory of secrets for want of memory. The mount looks that up when a mapping is first used.
+- Where procfs does not help: a mount that has been detached or covered, a file that a user's mount may not read, and a secret name that takes 5 s. That happens while the top's shard is down, and to a change
+  in the top if the kernel has dropped the directory of secrets. The mount [pins that](bug-mount-change-waits-for-the-top-that-it-has-locked.md), unless it is a user's and may make no user namespace.
 - Before Linux 6.16, stores whose write-backs the kernel holds back for another process's `fsync`, `close` or truncation of that file.
 - The order among stores. The kernel does not record it, so no fix is possible for that.
 
@@ -43,4 +43,7 @@ And each waiting change blocked a thread of the mount, so that one user's 10,000
 A mount that was killed while 300 changes waited ended at once, and all of them got an error. Renaming the mapped file, moving the mapping, and pages that an earlier reader had left did no harm.
 Truncations, fences and a full cluster were only read: `sync_file_range` uses up the kernel's note of a failed write-back, but the client keeps its own.
 A user who kept their own list of mappings locked delayed each of root's changes by 5 s for each mapped file, and the stores were left out. The secret name has ended that, unless the mount has been detached.
-That way, the wait of truncations and cached writes, and the wait on older kernels have not been attacked.
+A third reader attacked that way, the wait of truncations and cached writes, and the wait on older kernels, and fixed three bugs: [a change waited for the top that it had locked](bug-mount-change-waits-for-the-top-that-it-has-locked.md),
+[a wait for the top cut a write in half](bug-mount-wait-for-the-top-cuts-a-write.md), and [the wrong node was written back](bug-mount-writes-back-another-node.md).
+After that, five processes mixed stores, truncations, `O_TRUNC`, `O_SYNC` writes and changes in the top, on root's mount, a user's and one in a pid namespace, for 50 s each, half of it beside another mount's.
+Nothing hung, and none of 4,600 snapshots had half a write or a marker without its store. By reading, a change that is stuck takes a thread for its file, so 10,000 stuck changes beside as many mapped files could end the mount. That was not tried.

@@ -21,9 +21,12 @@ inotify tells anybody of a last close, but does so after `umount -f` too, and no
 `TestAnUnmountRightAfterACloseOnAMountThatHasMoved` in `internal/e2e/mounts/known_test.go` is expected to fail.
 
 **Cost** An open for writing takes one more system call and its release another, unless another file is open for writing. On a user's mount it takes a shell, if no file has been open for writing for a second.
-That mount's process ends up to a second later after an unmount, and for the shell's few milliseconds it keeps all the machine's file systems alive.
+That open took 60 to 100 ms on an overloaded machine, against 2 ms for root's.
+That mount's process ends up to a second later after an unmount, and while the shell lasts it keeps all the machine's file systems alive.
 
 **Known issue** On a mount that has left its first directory, or a user's where user namespaces are forbidden, a file that is closed in the instant before the unmount may count as still being written, and `--when-complete` waits for it. `truncate -s +0 FILE` clears that.
 
 **Attack** It was found by attacking the fix named above. A second reader found that the reference [could be to another file system](bug-mount-acts-on-another-mount-at-its-directory.md).
-Its tests pass on Linux 6.1. SIGTERM in place of the unmount left the file finished in 20 of 20 tries, though by the code nothing waits for the release then. The copy has not been attacked.
+Its tests pass on Linux 6.1. SIGTERM in place of the unmount left the file finished in 20 of 20 tries, though by the code nothing waits for the release then.
+While a user's mount held its copy, another file system ended at once when it was unmounted. After a mixed load the mount could be unmounted, its process had ended 3 s later, and no descriptor had leaked.
+By Linux's code, as remembered, what is mounted inside this mount stays alive with the copy. That was not tried.

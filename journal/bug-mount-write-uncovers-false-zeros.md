@@ -14,7 +14,7 @@ And an append raises the size to where the kernel had placed it, even if a trunc
 that have been are dropped. The 250 ms count from the answer. Read-ahead that would wait for them is refused, since a trace on Linux 7.3 showed a writer that raised the size only once such a read had ended.
 
 A cached write, as under `O_SYNC`, may keep its last page locked, so it cannot drop all. The mount notes which pages it has padded with zeros, and drops those below the write before it answers.
-If that is the write's own last page, or the file may have stores, the drop can need the write's end. Then the write waits 50 ms for it, and its closing `fsync` waits for the rest.
+If that is the write's own last page, or the file may have stores, the drop can need the write's end. Then, and where the mount cannot watch the caller, the write waits 50 ms for it, and its closing `fsync` waits for the rest.
 
 **What no fix can reach.** The crowd still has zeros in the last page, in 2 of 2,870 readings. After the answer, a direct write drops the pages that it thinks it has written, and only then raises the size.
 If a reader has locked one of those by then, the write waits for the read, and the read must be answered first: with zeros that the write is about to uncover, or with an error. The kernel repeats neither call.
@@ -44,4 +44,6 @@ Each append puts back the old size, which each read then lowers again. No answer
 
 With no other mount, appends to a mapped file neither waited nor dropped other pages, also after `fsync`, `chmod`, `ftruncate`, `fallocate` and `msync`. A truncation by name drops all, as before.
 No refused read-ahead reached `sendfile` in 675 readings. By reading, every path clears `overshoot`, and a read that holds up the drop is soon among the refused.
-The new tests passed 60 times, and 20 with the race detector. The part for cached writes has not been attacked.
+The new tests passed 60 times, and 20 with the race detector.
+The part for cached writes was read, and ran in [a mixed load](bug-mount-mapped-store-missing-before-done.md) that looked for hangs and not for zeros. It could wait for a slow read after a write's first piece,
+which passes for the write's end where that is guessed. There it now waits 50 ms. That was found by reading, and has no test. By the code, a direct write's drops can pause in the same way, as they could before.

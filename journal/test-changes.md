@@ -548,6 +548,12 @@ It fails with the old order. A second reader finds it stricter about the cause, 
 `TestAMountThatDiesWithItsGuardDuringItsOwnLookupFreesItsCallers` has [lost its mark](bug-mount-callers-hang-without-the-guard.md). It allows 30 s where it had 5, since the hang is for ever, and first calls `fstat`, so that no notification is under way.
 `TestANewOwnerCanChmodThroughAnOldDescriptor` has [lost its mark](bug-former-owner-can-chmod.md) too, and tries for 20 s where it slept for 2. Both fail without their fixes. The marked test is now the same for a directory.
 The reproducer of [mapped stores](bug-mount-mapped-store-missing-before-done.md) maps its marker too, since the truncation of any other file is fixed and is now a case of an ordinary test.
+
+A second reader found the first and the last as strict as before. The `fstat` in the first steers round a hang that remains, and that has a marked test only on older kernels.
+The test of the new owner does fail without its fix, but it was not as strict: it allows 20 s, where a descriptor may lag by 1 s, and with many open files the lag is longer than that second.
+So `TestANewOwnerCanSoonChmodThroughManyOldDescriptors` keeps the old 2 s and single try, and is expected to fail.
+`testUnmountRightAfterAClose` now also reads its mapping, so that the mount [pins a directory](bug-mount-change-waits-for-the-top-that-it-has-locked.md). It demands the same.
+
 ## Commits start beside one across shards
 
 Two cases of `TestPick` demanded that nothing be in flight beside a commit across shards, which was [the bug](bug-slow-removal-of-a-tree.md). Eight replace them: four for what may now start, and four for the writes that still may not be overtaken.

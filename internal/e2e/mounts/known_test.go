@@ -150,6 +150,28 @@ func TestWorkGoesOnInAContainersDirectoryThatCannotBeFollowed(t *testing.T) {
 	known.Bug(t, "mount-dotdot-acts-in-old-parent", func(t *testing.T) { check(t, err) })
 }
 
+// Open files take turns to be polled.
+func TestANewOwnerCanSoonChmodThroughManyOldDescriptors(t *testing.T) {
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root can act as several users")
+	}
+	known.RacyBug(t, "former-owner-can-chmod", func(t *testing.T) {
+		playAll(t, scenario{"fchmod", func(t *testing.T, d dirs) {
+			var all []int
+			for i := range 64 {
+				write(t, fmt.Sprint(d.a, "/", i), "")
+				all = append(all, giveAway(t, d, fmt.Sprint("/", i)))
+			}
+			time.Sleep(2 * time.Second) // This is longer than an open descriptor may lag.
+			for _, fd := range all {
+				var err error
+				inBriefThread(func() { err = errors.Join(syscall.Setfsuid(newOwner), syscall.Fchmod(fd, 0o600)) })
+				check(t, err)
+			}
+		}})
+	})
+}
+
 func TestANewOwnerCanChmodThroughAnOldDescriptorOfADirectory(t *testing.T) {
 	if os.Geteuid() != 0 {
 		labtest.Skip(t, "only root can act as several users")
