@@ -554,6 +554,19 @@ The test of the new owner does fail without its fix, but it was not as strict: i
 So `TestANewOwnerCanSoonChmodThroughManyOldDescriptors` keeps the old 2 s and single try, and is expected to fail.
 `testUnmountRightAfterAClose` now also reads its mapping, so that the mount [pins a directory](bug-mount-change-waits-for-the-top-that-it-has-locked.md). It demands the same.
 
+## A short write ends where its count says
+
+The judge let a write that failed stop at any whole MiB. But a mount takes 508 KiB at a time, so a short count never ends there, and a full cluster may rightly give one. The judge excused that error, and then found
+no state of the writer with those bytes: a false breach of P2, which a run with the round `full` could meet by chance.
+CI plays that round only if its first three leave between 8 and 10 s of its 40. The breach was shown with a made-up history only: one run of `full` and `flood` had 166 refusals and no short count. The load now records the count (`Event.Taken`). A short write may end exactly there, and no write at a whole MiB any more.
+As before, a write that failed may be absent or whole. The story "half a write" excused a MiB of a write that never returned; three stories now demand the above. No limit, timing, workload or seed has changed. This awaits a second reader.
+
+## Tests of a full cluster that have lost their marks
+
+- `TestDeletingWorksAfterTheStoresHaveForgottenAReservation` is now `TestDeletingWorksAfterTheStoresHaveRestartedUnderAReservation`. Its filler now waits for the reserved room, so it runs beside the test and gets 25 s,
+  within which the first client is not fenced. The deletion has a limit of 10 s, where it had none. It still fails without the fix.
+- `TestACachedWriteThatWaitsForRoomHoldsUpNoDeletion` allowed 1 s of a wait of 3 s. Room is now said to be coming until the deletion has returned, so the wait would be 90 s, and it allows 60 s, as the test of direct writes does.
+  `TestAWriteBackSavesNoPartOfAWriteThatWaitsForRoom` shares that set-up, and demands the same as before.
 ## Commits start beside one across shards
 
 Two cases of `TestPick` demanded that nothing be in flight beside a commit across shards, which was [the bug](bug-slow-removal-of-a-tree.md). Eight replace them: four for what may now start, and four for the writes that still may not be overtaken.
@@ -574,4 +587,10 @@ The calls of `admit` in `budget_test.go` have one more argument, and demand the 
 ## Attacks on a store have lost their marks
 
 `TestWritesThatAreFlattenedStayWithinTheBudget` and `TestRepairGoesOnBesideMadeUpBases` now have the build tag `heavy`, with the same loads and limits. The second fails, where it skipped, if the drain fails.
+`TestAClientCannotReserveAllTheRoom` is unchanged but for its mark. A second reader finds all three as strict as before.
 `TestAClientCannotReserveAllTheRoom` is unchanged but for its mark.
+
+## A test of overloaded stores is back
+
+The change that shared out a credential's memory put a new test in `client/overload_test.go`, and so deleted `TestAClientDoesNotDeepenAnOverloadOfManyStores` by mistake. A second reader restored it unchanged, and moved
+the new one to `client/turnedaway_test.go`. That reader also agrees that the calls of `admit` in `budget_test.go`, and the three attacks on the budget, demand what they did.
