@@ -163,11 +163,11 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	return len(data), r.finishWrite(in, span{in.Offset, in.Offset + uint64(len(data))}, written, outdated, doubtful)
+	return len(data), r.finishWrite(in, piece, span{in.Offset, in.Offset + uint64(len(data))}, written, outdated, doubtful)
 }
 
 // finishWrite brings the kernel's size and pages into line with where a piece went, and where the kernel assumes.
-func (r *request) finishWrite(in *fuse.WriteIn, assumed, written span, outdated []*node, doubtful spans) error {
+func (r *request) finishWrite(in *fuse.WriteIn, piece client.Write, assumed, written span, outdated []*node, doubtful spans) error {
 	direct := in.WriteFlags&fuse.WRITE_LOCKOWNER != 0
 	defer r.node.length.endWrite(assumed.end)
 	if direct && written.start < assumed.start && r.node.pages.mayHaveAny() {
