@@ -170,7 +170,7 @@ func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shar
 		a := r.begin(ctx, group, m.Patient)
 		reply, err := m.Call(a.call, r.through(a.route.via), a.route.address, build())
 		r.Node.noteFailure(err) // A detour calls through a node of its own.
-		final := err == nil || !Passing(err)
+		final := r.isFinal(a.call, a.route, err)
 		if r.end(a, final); final {
 			r.noteCrowd(reply)
 			return reply, err

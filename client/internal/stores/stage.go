@@ -147,6 +147,18 @@ func final(err error) bool {
 	return wire.Is(err, pb.Failure_FENCED) || wire.Is(err, pb.Failure_MALFORMED) || wire.Is(err, pb.Failure_REFUSED)
 }
 
+// unlessStrangers passes on the error of a call. Only a store's own refusal is final. If something
+// else has taken its address, it merely counts as down.
+func (p *Pool) unlessStrangers(ctx context.Context, address string, failure error) error {
+	if !wire.Is(failure, pb.Failure_MALFORMED) {
+		return failure
+	}
+	if _, err := wire.Ping.Call(ctx, p.node, address, &pb.Empty{}); err != nil {
+		return wire.Unavailable("no store answers at %s: %v", address, err)
+	}
+	return failure
+}
+
 // attempt chooses a group, unless it is given one, and sends the write there. If it has to read
 // the base, it leaves the result in w for later attempts.
 func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, group *pb.Group, patience time.Duration) (*sending, error) {
@@ -350,6 +362,7 @@ func (s *sending) call(ctx context.Context, store uint32, address string) error 
 		}
 	}
 	reply, err := s.deliver(ctx, store, address)
+	err = s.pool.unlessStrangers(ctx, address, err)
 	if err == nil && reply.Store != store {
 		err = fmt.Errorf("%s is now store %d, not %d", address, reply.Store, store)
 	}

@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// replaceByStranger kills a server, and has a node of some cluster that serves no method take its address.
+func (d *depot) replaceByStranger(server *Server, address string, cluster uint64) (leave func()) {
+	server.Kill()
+	stranger := wire.NewNode(d.Net.Node(server.Name))
+	stranger.SetCluster(cluster)
+	leave, err := stranger.Listen(address)
+	d.setUp(err)
+	return leave
+}
+
+func (d *depot) openForSaving(path string) *client.File {
+	file, err := d.Connect("renderer").FS().Open(d.ctx, path, os.O_WRONLY|os.O_CREATE, 0o644)
+	d.setUp(err)
+	return file
+}
+
+func TestAStrangerAtADeadMetasAddressLosesNoWrite(t *testing.T) {
+	t.Parallel()
+	for name, otherBits := range map[string]uint64{"another cluster": 2, "another kind of node": 0} {
+		for victim := range 3 {
+			t.Run(fmt.Sprintf("%s for meta%d", name, victim), func(t *testing.T) {
+				inDepot(t, Options{Stores: 3}, func(d *depot) {
+					frame, file := randomBytes(1, 5000), d.openForSaving("/frame")
+					_, err := file.WriteAt(d.ctx, frame, 0)
+					d.setUp(err)
+					meta := d.Metas[victim]
+					defer d.replaceByStranger(meta, meta.Name, d.Router.Cluster().Id^otherBits)()
+					ctx, cancel := context.WithTimeout(d.ctx, time.Minute)
+					defer cancel()
+					if err := file.Close(ctx); err != nil {
+						d.t.Fatal("two metas of three run, but the save failed:", err)
+					}
+					time.Sleep(10 * time.Second) // Stores that could not report would be down by now.
+					for _, store := range d.clusterMap().Stores {
+						if store.Down {
+							d.t.Errorf("store %d counts as down", store.Id)
+						}
+					}
+					if err := d.read("/frame", frame, time.Minute); err != nil {
+						d.t.Error(err)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAWriteWaitsWhileStrangersHaveItsStoresAddresses(t *testing.T) {
+	t.Parallel()
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		frame := randomBytes(1, 5000)
+		d.setUp(d.Connect("first").FS().WriteFile(d.ctx, "/frame", frame))
+		var leaves []func()
+		for _, store := range d.Stores {
+			leaves = append(leaves, d.replaceByStranger(store, store.Name+":7200", 0))
+		}
+		// A patch also reads its base, once it tries another group.
+		file := d.openForSaving("/frame")
+		_, err := file.WriteAt(d.ctx, frame[:copy(frame, "patch")], 0)
+		d.setUp(err)
+		time.Sleep(15 * time.Second)
+		for i, store := range d.Stores {
+			leaves[i]()
+			store.Start()
+		}
+		ctx, cancel := context.WithTimeout(d.ctx, 5*time.Minute)
+		defer cancel()
+		if err := file.Close(ctx); err != nil {
+			d.t.Fatal("the stores are back, but the save failed:", err)
+		}
+		if err := d.read("/frame", frame, time.Minute); err != nil {
+			d.t.Error(err)
+		}
+	})
+}
+
+func TestACallFailsIfStrangersHaveMostOfACrewsAddresses(t *testing.T) {
+	t.Parallel()
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		for _, meta := range d.Metas {
+			defer d.replaceByStranger(meta, meta.Name, d.Router.Cluster().Id^2)()
+		}
+		ctx, cancel := context.WithTimeout(d.ctx, time.Minute)
+		defer cancel()
+		if _, err := d.Router.Refresh(ctx); !wire.Is(err, pb.Failure_WRONG_CLUSTER) || ctx.Err() != nil {
+			d.t.Errorf("want to hear at once of the other cluster, but got %v, and the time limit gives %v", err, ctx.Err())
+		}
+	})
+}
