@@ -6,6 +6,8 @@
 
 **Seen** On a user's mount and in a pid namespace, once the kernel had dropped unused names. One create took over two minutes. Other changes waited 5 s too, and snapshots had markers without the stores before them.
 
+`realmfs torture` met it too, in its container (seed 950001). With a remount every 2 s, seed 950030 had it at once before the fix, and seeds 950031 and 950012 did not have it afterwards.
+
 **Cause** It came with [the secret names for stores](bug-mount-mapped-store-missing-before-done.md). Nothing held the directory of secrets, and looking it up again needs the top's lock. The change had that, and waited anew for each file.
 
 **Fix** Before a file's first page can be stored to, the mount pins the directory, until no file is open for writing (`Pin` in `internal/mount/device/linger.go`). It does so in a copy of the mount, so an unmount still succeeds.

@@ -6,9 +6,14 @@
 
 **Promise** "Every call by path sees the latest close, rename and rollback, at every step of the path" (docs/semantics.md). The same page admits the old `..` further down.
 
+**Breaks** S7, S18, S46.
+
 **Needs** No fault. A shell or a job stays in a shot's directory while somebody moves the shot from another machine. That is ordinary. It lasts for as long as the process stays there.
 
 **Seen** Every time. `cat ../notes` read the old parent's file, `../frame` was saved there, and `rm ../notes` deleted it. A legal rename was refused. If the same mount moves the directory, all is right.
+
+What is left showed in `realmfs torture --wide`, on mounts that were busy with renames. In seed 950011, at c29e231, opening `../notes` in the container took 32 s while servers failed, and then gave ESTALE:
+the mount twice gave up the move. In seed 950012, at 4f121d2, it took 5.1 s on root's mount during a rolling restart. Such calls often took over a second there. None read the wrong file.
 
 **Cause** The kernel follows `..` by its own dentry. The mount gives a directory a new node for each name (internal/mount/table.go:137), so not even a lookup of the new name moves that dentry. (Line numbers are those of 34e1abb.)
 

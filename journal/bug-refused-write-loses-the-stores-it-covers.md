@@ -4,6 +4,8 @@
 
 **Kind** Wrong answers.
 
+**Breaks** S6.
+
 **Seen** By a reader of [a neighbouring fix](bug-write-back-saves-part-of-a-waiting-write.md), and then on a real mount, with ENOSPC and with EDQUOT. A program stored to a mapping, and wrote over that place under `O_SYNC`.
 The write was refused. After `munmap` and `close` the file had neither the store nor the write, and no other call had failed.
 
