@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 )
@@ -129,24 +128,21 @@ func TestACachedWriteBeyondAQuotaLosesNoStoreThatItCovers(t *testing.T) {
 }
 
 func TestACachedWriteThatIsKilledLosesNoStoreThatItCovers(t *testing.T) {
-	t.Parallel()
-	known.RacyBug(t, "refused-write-loses-the-stores-it-covers", func(t *testing.T) {
-		labtest.NeedFUSE(t)
-		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
-		name, meta := cluster.MountPath(0)+"/mapped", local.Node{Kind: local.Meta}
-		file, memory, finish := mapForCachedWrites(t, name, 4096)
-		writer := exec.Command("sh", "-c", "read go; echo written")
-		writer.Stdout = file
-		start, err := writer.StdinPipe()
-		check(t, errors.Join(err, writer.Start())) // Its exec writes the mapping back.
-		memory[0] = 2
-		check(t, errors.Join(cluster.Pause(meta), start.Close())) // The write waits for its lease.
-		time.Sleep(time.Second)
-		check(t, writer.Process.Kill())
-		time.Sleep(2 * time.Second)
-		check(t, cluster.Resume(meta))
-		if _ = writer.Wait(); finish()[0] < 2 {
-			t.Error("the file has neither the store nor the write")
-		}
-	})
+	labtest.NeedFUSE(t)
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+	name, meta := cluster.MountPath(0)+"/mapped", local.Node{Kind: local.Meta}
+	file, memory, finish := mapForCachedWrites(t, name, 4096)
+	writer := exec.Command("sh", "-c", "read go; echo written")
+	writer.Stdout = file
+	start, err := writer.StdinPipe()
+	check(t, errors.Join(err, writer.Start())) // Its exec writes the mapping back.
+	memory[0] = 2
+	check(t, errors.Join(cluster.Pause(meta), start.Close())) // The write waits for its lease.
+	time.Sleep(time.Second)
+	check(t, writer.Process.Kill())
+	time.Sleep(2 * time.Second)
+	check(t, cluster.Resume(meta))
+	if _ = writer.Wait(); finish()[0] < 2 {
+		t.Error("the file has neither the store nor the write")
+	}
 }

@@ -145,6 +145,13 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, _ error) {
 		}
 	}
 	at, err := file.Write(r.ctx, piece)
+	// A killed caller gains nothing if its write is given up here: its close would wait for the write-back.
+	if piece.Insist != nil && client.Errno(err) == syscall.EINTR && r.coversStores(nodes, extent{in.Offset, data}.span()) {
+		if r.ctx, piece.Data = r.fileSystem.ctx, data; in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+			r.dropPrivileges()
+		}
+		at, err = file.Write(r.ctx, piece)
+	}
 	written := span{uint64(at), uint64(at) + uint64(len(data))}
 	var outdated []*node
 	var doubtful spans
@@ -190,14 +197,13 @@ func (r *request) finishWrite(in *fuse.WriteIn, assumed, written span, outdated 
 	return nil
 }
 
-// cutIfItCoversStores is for a cached write that is about to be refused. The kernel has copied it over any
-// stores that only the pages had, so these would be lost with it. It then goes on, as far as the file's end.
+// coversStores is for a cached write that is about to fail. The kernel has copied it over any
+// stores that only the pages had, so these would be lost with it.
 // To find out, the pages are dropped now: the kernel first writes back those that have stores.
-func (r *request) cutIfItCoversStores(nodes []*node, copied extent, within int) (data []byte, covers bool) {
-	all, kept := copied.span(), span{copied.offset, copied.offset + uint64(within)}
-	known := r.node.pages.withOriginals(kept)
+func (r *request) coversStores(nodes []*node, copied span) bool {
+	known := r.node.pages.withOriginals(copied)
 	if len(known) == 0 {
-		return copied.data, false
+		return false
 	}
 	dropped, limit := r.beginDropping(known), time.After(coverLimit)
 	for !holdUpWriteBack(nodes) {
@@ -207,6 +213,15 @@ func (r *request) cutIfItCoversStores(nodes []*node, copied extent, within int) 
 		case <-dropped:
 		case <-limit:
 		}
+		return false
+	}
+	return true
+}
+
+// cutIfItCoversStores lets such a write go on in spite of a refusal, as far as the file's end.
+func (r *request) cutIfItCoversStores(nodes []*node, copied extent, within int) (data []byte, covers bool) {
+	all, kept := copied.span(), span{copied.offset, copied.offset + uint64(within)}
+	if !r.coversStores(nodes, kept) {
 		return copied.data, false
 	}
 	r.disown(span{kept.end, all.end})

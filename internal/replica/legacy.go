@@ -152,9 +152,11 @@ func isSeatFile(name string) bool {
 }
 
 // answerPiece refuses only what is gone for good, since the heir then does without the whole legacy.
+// But a spare that copies ahead only passes over the file, and a bad sector must not hold up the drain.
 func (h *Host) answerPiece(_ context.Context, request *pb.LegacyPieceRequest) (*pb.LegacyPiece, error) {
 	path := h.disk.path(legacyDir(request.Tenure), request.Name)
-	switch lasts := h.identity().Tenure == request.Tenure; {
+	lasts := h.identity().Tenure == request.Tenure
+	switch {
 	case !isSeatFile(request.Name) || lasts && !isTable(request.Name) || request.Offset < 0 || request.Length > pieceBytes:
 		return nil, wire.Malformed("there is no such piece")
 	case request.Run != h.run: // A crash may have cut the files since they were listed.
@@ -162,21 +164,30 @@ func (h *Host) answerPiece(_ context.Context, request *pb.LegacyPieceRequest) (*
 	case lasts:
 		path = h.disk.path(request.Name)
 	}
-	file, err := h.config.FS.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, wire.Refused(syscall.ENOENT)
-	} else if err != nil {
-		return nil, err
-	}
-	defer file.Close()
 	data := make([]byte, request.Length)
-	if n, err := file.ReadAt(data, request.Offset); n < len(data) && errors.Is(err, io.EOF) {
-		return nil, wire.Denied(syscall.EIO, "%s is too short", path)
-	} else if n < len(data) {
+	switch err := h.disk.readAt(path, data, request.Offset); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, wire.Refused(syscall.ENOENT)
+	case errors.Is(err, io.EOF), err != nil && lasts:
+		return nil, wire.Denied(syscall.EIO, "reading %s: %v", path, err)
+	case err != nil:
 		return nil, fmt.Errorf("reading %s: %w", path, err)
 	}
 	if sum := sha256.Sum256(data); bytes.Equal(sum[:], request.Held) {
 		data = nil
 	}
 	return &pb.LegacyPiece{Data: data}, nil
+}
+
+// readAt fills data from a file.
+func (d *disk) readAt(path string, data []byte, offset int64) error {
+	file, err := d.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if n, err := file.ReadAt(data, offset); n < len(data) {
+		return err
+	}
+	return nil
 }

@@ -143,3 +143,19 @@ func TestARefusedReadIsNoLossOfALegacy(t *testing.T) {
 		}
 	})
 }
+
+// A bad sector is a reason to drain a meta, and its seat moves only once the spare has copied ahead.
+func TestAnUnreadableTableDoesNotHoldUpADrain(t *testing.T) {
+	bubble(t, 4, 1, func(c *cluster) {
+		patterns := c.unreadable()
+		c.crewOf(3)
+		c.fillWithNoise(10, pieceBytes)
+		c.await("tables", func() bool { return c.status(a).Groups[0].LogBytes < chunkBytes })
+		time.Sleep(time.Minute) // Until it has no reason to read them itself.
+		patterns[a].Store(new("state/*.sst"))
+		c.start(d)
+		_ = c.node(d).Learn(c.t.Context(), c.node(a).Roster())
+		c.node(d).CopyAhead(c.node(a).Roster().Crews[0].Seats[a])
+		c.await("the copy", func() bool { _, done := c.node(d).Copying(); return done })
+	})
+}
