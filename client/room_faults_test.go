@@ -268,25 +268,6 @@ func TestAWriteThatHasBegunCostsNoFenceThoughItHoldsUpAWriteBack(t *testing.T) {
 	})
 }
 
-// The rest of a write cannot wait for ever, and the kernel has copied it over those stores.
-func TestStoresThatARefusedWriteHasCoveredAreNotConfirmed(t *testing.T) {
-	cramped(t, 3, 64*mib, func(w *world) {
-		w.save(w.a, "f", noise(1, 5*mib))
-		f := w.open(w.a, "f", os.O_RDWR)
-		var refuses atomic.Bool
-		w.stintRoom(func(*pb.ReserveRequest) bool { return refuses.Load() })
-		w.ok(w.piece(f, 0))
-		refuses.Store(true)
-		rival := background(func() error { return w.open(w.b, "f", os.O_WRONLY).AwaitOtherWriter(w.ctx) })
-		w.fails(second(f.Write(w.ctx, client.Write{
-			Data: noise(2, 4*mib), Offset: mib, More: true,
-			HoldsUpWriteBack: func() bool { return true }, Insist: func(int) bool { return true },
-		})), syscall.ENOSPC)
-		w.ok(rival())
-		w.fails(f.Sync(w.ctx), syscall.ENOSPC)
-	})
-}
-
 // loseRoom has another program take the room of a write that client a has accepted. The result gives it back.
 func (w *world) loseRoom() (relent func()) {
 	f := w.open(w.a, "f", create)

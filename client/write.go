@@ -58,7 +58,6 @@ type Write struct {
 	HoldsUpWriteBack func() bool
 	// Insist, if set, is asked before the write is refused for lack of room or by a quota. It is told
 	// how many of the bytes lie within the file. If it agrees, those alone are tried once more.
-	// They stand in for stores through a mapping, so another refusal counts as that of a write-back.
 	Insist func(within int) bool
 	// Caller names the calling thread, for Returned.
 	Caller uint64
@@ -163,9 +162,7 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	defer endTurn()
 	if f.insistLocked(&w, err) {
 		s, footprint, err = f.placeWithRoomLocked(ctx, &w)
-		if copies = nil; isRefusal(err) {
-			err = f.refuseWriteBackLocked(err)
-		}
+		copies = nil
 	}
 	if offset = uint64(w.Offset); w.Append {
 		offset = n.size()
@@ -202,13 +199,9 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	return offset, err
 }
 
-func isRefusal(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
-
 // insistLocked calls Write.Insist after a refusal, without Client.mu, and cuts the write if that agrees.
 func (f *File) insistLocked(w *Write, err error) bool {
-	if w.Insist == nil || !isRefusal(err) {
+	if w.Insist == nil || !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 		return false
 	}
 	within := int(min(int64(len(w.Data)), int64(f.inode.size())-w.Offset))

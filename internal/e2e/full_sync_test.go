@@ -146,3 +146,35 @@ func TestACachedWriteThatIsKilledLosesNoStoreThatItCovers(t *testing.T) {
 		t.Error("the file has neither the store nor the write")
 	}
 }
+
+// The kernel sends only so many write-backs at a time, so the mount cannot see in time that there are stores.
+func TestStoresThatARefusedWriteCoversAreNotLostInSilenceBehindOtherWriteBacks(t *testing.T) {
+	labtest.NeedFUSE(t)
+	const size, blocked = 10_000, 200
+	page := os.Getpagesize()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	here, other := cluster.MountPath(0), local.Node{Kind: local.Mount, Index: 1}
+	check(t, os.Mkdir(here+"/show", 0o755))
+	check(t, exec.Command(labtest.Binary(t), "quota", "set", here+"/show", "--bytes", fmt.Sprint(size)).Run())
+	file, memory, _ := mapForCachedWrites(t, here+"/show/mapped", size)
+	shared, pages, finish := mapForCachedWrites(t, here+"/shared", 2*blocked*page)
+	for i := range blocked {
+		pages[2*i*page] = 1
+	}
+	rival, err := os.OpenFile(cluster.MountPath(1)+"/shared", os.O_WRONLY, 0)
+	check(t, err)
+	_, err = rival.WriteAt([]byte("x"), int64(page))
+	check(t, errors.Join(err, cluster.Pause(other), unix.SyncFileRange(int(shared.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)))
+
+	memory[0] = 2
+	resumed := make(chan error)
+	time.AfterFunc(4*time.Second, func() { resumed <- cluster.Resume(other) })
+	_, _ = unix.Pwrite(int(file.Fd()), bytes.Repeat([]byte{'w'}, 2*size), 0)
+	check(t, errors.Join(<-resumed, rival.Close()))
+	finish()
+	told := errors.Join(unix.Munmap(memory), file.Close())
+	saved, err := os.ReadFile(here + "/show/mapped")
+	if check(t, err); saved[0] < 2 && !errors.Is(told, unix.EIO) {
+		t.Errorf("the file has neither the store nor the write, and close gave %v", told)
+	}
+}

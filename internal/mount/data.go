@@ -21,6 +21,7 @@ const (
 )
 
 // coverLimit ends the wait for a page that the write itself keeps locked. Such a page has no stores.
+// If the kernel was only holding back its write-back, that reports their loss when it comes (pages.covered).
 const coverLimit = 2 * time.Second
 
 // minScattered is the shortest piece of a direct write that can have a successor. It has a
@@ -201,7 +202,7 @@ func (r *request) finishWrite(in *fuse.WriteIn, assumed, written span, outdated 
 // stores that only the pages had, so these would be lost with it.
 // To find out, the pages are dropped now: the kernel first writes back those that have stores.
 func (r *request) coversStores(nodes []*node, copied span) bool {
-	known := r.node.pages.withOriginals(copied)
+	known := r.node.pages.cover(copied)
 	if len(known) == 0 {
 		return false
 	}
@@ -235,6 +236,9 @@ func (r *request) noteCachedWrite(in *fuse.WriteIn, data []byte, basis client.Ba
 	p, copied := r.node.pages, span{in.Offset, in.Offset + uint64(len(data))}
 	r.noteMapper()
 	doubtful := p.patch(extent{in.Offset, data}, basis)
+	if err == nil {
+		p.uncover(copied)
+	}
 	switch {
 	case err != nil:
 		r.disown(copied)

@@ -105,6 +105,7 @@ type pages struct {
 	originals   originals
 	overwritten spans // Bytes that no write-back may save, until the kernel reads their page again.
 	due         spans // Those of them that the next fsync drops.
+	covered     spans // Those of them where a write that failed may have taken the place of stores.
 	// lately has the offsets of the pages that were read since a cached write or a refresh last dropped them.
 	// They move to dropping while a refresh does.
 	lately, dropping map[uint64]bool
@@ -173,7 +174,7 @@ func (p *pages) release(handle uint64) {
 	delete(p.handles, handle)
 	if p.mappable == 0 {
 		p.originals.clear()
-		p.overwritten, p.due, p.lately = nil, nil, nil
+		p.overwritten, p.due, p.covered, p.lately = nil, nil, nil, nil
 	}
 }
 
@@ -213,6 +214,7 @@ func (p *pages) fill(s span) {
 	defer p.mu.Unlock()
 	p.end = max(p.end, s.end)
 	p.overwritten.remove(s)
+	p.covered.remove(s)
 	p.padding.add(s) // Until the read is over.
 	if p.mappable == 0 {
 		return

@@ -22,6 +22,8 @@ const maxOriginals = 256 << 20
 
 var errMixedPage = fmt.Errorf("another client has changed a mapped page, and too much is mapped to tell its bytes from ours: %w", syscall.EIO)
 
+var errCoveredStores = fmt.Errorf("a write that failed has taken the place of stores to a mapping: %w", syscall.EIO)
+
 var (
 	sumSeed  = maphash.MakeSeed()
 	zeroPage = string(make([]byte, pageSize))
@@ -161,16 +163,24 @@ func holdUpWriteBack(nodes []*node) bool {
 	return slices.ContainsFunc(nodes, func(n *node) bool { return n.pages.heldUp.Load() > 0 })
 }
 
-// withOriginals returns the parts of a span that lie in pages which may have been stored to.
-func (p *pages) withOriginals(s span) (parts spans) {
+// cover notes and returns the parts of a cached write that lie in pages which may have been stored to.
+func (p *pages) cover(s span) (parts spans) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for part := range s.byPages {
 		if _, found := p.originals.byPage[part.wholePages().start]; found {
 			parts.add(part)
+			p.covered.add(part)
 		}
 	}
 	return parts
+}
+
+// uncover follows a cached write that has been accepted.
+func (p *pages) uncover(s span) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.covered.remove(s)
 }
 
 // overwrite notes bytes that have changed past the pages, and reports whether any page may have
@@ -239,7 +249,11 @@ func (r *request) writeBackPage(file *client.File, page extent) error {
 	p := r.node.pages
 	p.mu.Lock()
 	old, parts := p.originals.byPage[page.offset], p.overwritten.gaps(page.span())
+	intact := slices.Equal(p.covered.gaps(page.span()), []span{page.span()})
 	p.mu.Unlock()
+	if !intact {
+		_ = file.RefuseWriteBack(errCoveredStores) // The program hears of that, and the page's other stores are saved.
+	}
 
 	basis, err := old.basis, client.ErrOtherBasis
 	if basis != 0 {
