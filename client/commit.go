@@ -60,7 +60,7 @@ func (c *Client) runCommit(s *session, commit *writelog.Commit, request *pb.Comm
 	if err != nil {
 		c.loseLocked(s, err)
 	} else if !s.ended {
-		c.learnLimits(s, commit, reply)
+		c.learnLimits(s, commit, reply, sent.overlapped)
 	}
 	s.log.Dispatch()
 	if request.Header.Pin != 0 {

@@ -142,3 +142,27 @@ func TestALateAnswerDoesNotHideAChangeInAnotherLane(t *testing.T) {
 		w.equal("the links", attr.Links, uint32(1))
 	})
 }
+
+func TestALateAnswerGivesBackNoRoomInAQuota(t *testing.T) {
+	run(t, func(w *world) {
+		x, y := w.twoShards()
+		w.limit(x, mib, 0)
+		w.save(w.a, x+"/moved", nil)
+		w.ok(second(w.a.Link(w.ctx, w.stat(w.a, x+"/moved").Node, client.Place{Dir: w.stat(w.a, x).Node, Name: "link"})))
+		f, reply := w.open(w.a, x+"/f", create), make(chan struct{})
+		intercept(w, wire.Commit, func(request *pb.CommitRequest, _ simnet.Call) (fate simnet.Fate) {
+			if !request.Local {
+				fate.HoldReply = reply
+			}
+			return fate
+		})
+		renaming := background(func() error { return w.a.FS().Rename(w.ctx, x+"/moved", y+"/moved", 0) })
+		time.Sleep(50 * time.Millisecond)
+		w.write(f, 0, noise(1, mib))
+		w.ok(f.Sync(w.ctx))
+		w.write(f, 0, []byte("x")) // It has the lease again, and was told of the room with that.
+		close(reply)
+		w.ok(renaming())
+		w.fails(second(f.Append(w.ctx, []byte("x"))), syscall.EDQUOT)
+	})
+}

@@ -129,7 +129,7 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 		c.absorb(n, reply.Inode, sent)
 		n.loadPage(reply.Inode, sent, 0, reply.Objects)
 		n.learnContext(reply.Context)
-		c.learnRoom(s, n, reply.Quotas)
+		c.learnRoom(s, n, reply.Quotas, slices.Max(c.answered[:]) > sent.tick)
 		n.lease.state, n.lease.yield = held, n.lease.yield || reply.Wanted
 		n.lease.recalled = n.lease.recalled || reply.Wanted
 		c.reviewLocked(n)

@@ -135,14 +135,18 @@ type quotaRoom struct {
 	unasked int64 // What has been added since the shard told of it.
 }
 
-// learnRoom takes the quotas that count a file.
-func (c *Client) learnRoom(s *session, n *inode, quotas []*pb.Quota) {
+// learnRoom takes the quotas that count a file. An answer that a commit's has overtaken
+// may lack what that has added, so it can only lessen the room. Too little costs only a question.
+func (c *Client) learnRoom(s *session, n *inode, quotas []*pb.Quota, overtaken bool) {
 	n.quotas, n.untold = nil, false
 	for _, q := range quotas {
 		if q.Bytes > 0 {
 			n.quotas = append(n.quotas, q.Dir)
 			// The usage may be as high as an int64 goes, and the room must not wrap round.
-			s.room[q.Dir] = &quotaRoom{left: max(int64(q.Bytes)-int64(q.UsedBytes), math.MinInt64/2) - s.growth(q.Dir)}
+			left := max(int64(q.Bytes)-int64(q.UsedBytes), math.MinInt64/2) - s.growth(q.Dir)
+			if known := s.room[q.Dir]; !overtaken || known == nil || left <= known.left {
+				s.room[q.Dir] = &quotaRoom{left: left}
+			}
 		}
 	}
 }
@@ -158,7 +162,7 @@ func (s *session) growth(dir uint64) (bytes int64) {
 }
 
 // learnLimits takes the news of quotas in the answer to a commit.
-func (c *Client) learnLimits(s *session, commit *writelog.Commit, reply *pb.CommitReply) {
+func (c *Client) learnLimits(s *session, commit *writelog.Commit, reply *pb.CommitReply, overtaken bool) {
 	if !reply.Limited {
 		clear(s.room)
 		return
@@ -173,7 +177,7 @@ func (c *Client) learnLimits(s *session, commit *writelog.Commit, reply *pb.Comm
 	}
 	for _, limits := range reply.Limits {
 		if n := c.inodes[Node{Ino: limits.Ino}]; n != nil {
-			c.learnRoom(s, n, limits.Quotas)
+			c.learnRoom(s, n, limits.Quotas, overtaken)
 		}
 	}
 	// An outcome lacks the files of other shards.
@@ -197,7 +201,7 @@ func (c *Client) askRoomLocked(ctx context.Context, s *session, n *inode, fresh 
 	reply, err := ask(ctx, c, wire.Quotas, shard, &pb.QuotasRequest{Header: c.header(shard, s), Ino: n.node.Ino, Fresh: fresh})
 	c.mu.Lock()
 	if err == nil && !s.ended {
-		c.learnRoom(s, n, reply.Quotas)
+		c.learnRoom(s, n, reply.Quotas, false)
 	}
 	return err
 }

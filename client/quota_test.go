@@ -58,6 +58,27 @@ func TestAQuotaRefusesAWriteBeforeAcceptingIt(t *testing.T) {
 	})
 }
 
+func TestALateLeaseGivesBackNoRoomInAQuota(t *testing.T) {
+	run(t, func(w *world) {
+		w.mkdir(w.a, "show")
+		w.limit("show", mib, 0)
+		w.save(w.b, "show/late", nil)
+		f, late, reply := w.open(w.a, "show/f", create), w.open(w.a, "show/late", os.O_WRONLY), make(chan struct{})
+		intercept(w, wire.Acquire, func(request *pb.AcquireRequest, _ simnet.Call) (fate simnet.Fate) {
+			if request.Ino == late.Node().Ino {
+				fate.HoldReply = reply
+			}
+			return fate
+		})
+		written := background(func() error { return second(late.Append(w.ctx, []byte("x"))) })
+		time.Sleep(50 * time.Millisecond)
+		w.write(f, 0, noise(1, mib))
+		w.ok(f.Sync(w.ctx))
+		close(reply)
+		w.fails(written(), syscall.EDQUOT)
+	})
+}
+
 func TestHolesDoNotTakeRoomThatAnotherClientHasUsed(t *testing.T) {
 	const limit = 1024 * mib
 	run(t, func(w *world) {

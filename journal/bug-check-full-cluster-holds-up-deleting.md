@@ -26,4 +26,4 @@ in `client/room_faults_test.go`. Each fails without its part.
 **Attack** A second reader found, and showed on a real mount, that [a write-back saved part of a cached write](bug-write-back-saves-part-of-a-waiting-write.md).
 The rest was only read. The nodes are locked again in the same order and without the client's lock, on every way out, and the basis is taken afresh.
 A truncation never needed these locks, and a write-back could already come between two pieces.
-The part for cached writes has had no second reader.
+Another reader found no fault in the part for cached writes. Without `HoldsUpWriteBack`, its test's deletion took 179 s.

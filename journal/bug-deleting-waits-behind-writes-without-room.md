@@ -33,4 +33,10 @@ One that was given back while its store was down keeps its room for 45 s after t
 
 **Known issue** If a full cluster has no room for writes that a mount has accepted, as after another program has filled the disks, that mount cannot delete files until it has. Delete a snapshot, or delete through another mount.
 
-**Attack** None yet.
+**Attack** A second reader found no fault, mostly by reading. A grant cannot rely on a file that is being replaced by an older state. A stale reservation ends after its term, and meanwhile makes a new write wait.
+A full or hung disk delays a grant by 250 ms, which is less than a client's least patience. A snapshot's creation and a rollback return only when they are done, so no later deletion can pass them.
+
+One run of `torture` (seed 1) broke the limit on delays: the removal of a whole tree took 10.5 s, just after the last fault. For 12 s every kind of call was slow on all three mounts, changes by 20 times and listings by 8, with no change of leader.
+Even the load's own pauses between calls were 40% longer. That points to the shared machine, and does not prove it. The seed passed once with the file `reserved` and once without, and the file made no call slower.
+
+A fault that copies or damages a paused store's disk fails if a file goes meanwhile, and `Pause` waits only for the first thread. A program that did nothing but replace a file was paused 2,230 times, and none went.

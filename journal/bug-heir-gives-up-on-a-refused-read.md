@@ -15,4 +15,5 @@ So the [second copy that a drain is to keep](bug-raft-drain-drops-second-copy.md
 
 **Cost** With a lasting bad sector in the legacy, the crew has one member less for `--replace-after`, until the timeline lets the heir do without.
 
-**Attack** None yet.
+**Attack** A second reader found that the fix held up a drain for ever if a table of the drained meta had a bad sector. The seat moves only once the spare has copied ahead, and that had passed over a refused file.
+So while the tenure lasts, any failed read is refused again. `TestAnUnreadableTableDoesNotHoldUpADrain` fails without that.

@@ -34,4 +34,5 @@ A write far beyond the end waits for its turn in the same way, asks the shards t
 A third reader attacked the turns. A client that kept passing the lock from one owner to the next, as any reader may, held up every large truncation for ever. Hence the 30 s (`TestTurnsAtAQuotaThatNeverEndHoldUpNobodyForEver`, which failed first).
 A refused lock costs no session (`TestAClientThatMayNotLockItsQuotaKeepsItsSession`). In the simulation, a file without a quota asked for no lock, an interrupted truncation left none, and one that waited held up no other save.
 By the code, neither `rmdir` nor a rollback looks at locks, and a lease that is recalled during the wait is given up.
-The turns of writes have had no second reader.
+A fourth read the turns of writes. Each way in which a split write ends also ends its turn, a fence takes the lock with the session, and two files of one mount wait for each other for seconds at most.
+That reader found that [a late answer gave room back](bug-late-answer-gives-back-quota.md), and built nothing for what is left. A claim that is tied to a file's write lease would be out of a reader's reach, and has not been tried.

@@ -12,14 +12,22 @@ The write was refused. After `munmap` and `close` the file had neither the store
 **Fix** Only the write itself can stand in for those stores. Before a refusal the mount drops the write's pages, and the kernel first writes back those that have stores. If it does, the write is accepted
 as far as the file's end, with room as a write-back gets it, and returns that count (`Write.Insist`). It adds nothing to a quota.
 
-A write whose caller is killed while it waits is still given up, since the wait must end (S19). So is the rest of a long write that finds even the margins gone, or it would cost a fence.
-Finishing such a write after its answer would keep the stores, and was not built.
+A write whose caller is killed while it waits goes on in the same way. Giving it up would not free the caller, whose `close` waits in the kernel for the write-back of those pages.
+
+Two kinds of write still fail over stores. Their write-back then reports the loss, with EIO from `msync`, `fsync` and `close` (`pages.covered`).
+- The rest of a long write that finds even the margins gone. If it kept waiting it would cost a fence, and if it began anew a snapshot could hold half of it.
+- One whose write-back does not come within 2 s, as when 128 others are waiting. The mount cannot tell that from a last page which the write itself keeps locked, and for that it would wait for ever.
+  To accept in doubt would let writes that cover nothing use up the margins.
+
+The mount never hears of a request that the kernel withdraws because its caller has been killed. By reading, the write-back then saves that write's bytes in place of the stores, unless the page is read again first.
 
 **Test** `TestACachedWriteWithoutRoomLosesNoStoreThatItCovers` and `TestACachedWriteBeyondAQuotaLosesNoStoreThatItCovers` in `internal/e2e` failed without the fix.
-`TestACachedWriteThatIsKilledLosesNoStoreThatItCovers` is expected to fail.
+So did `TestACachedWriteThatIsKilledLosesNoStoreThatItCovers` and `TestARefusedWriteLosesNoStoreInSilence`. `TestARefusedWriteLosesNoStoreBehindOtherWriteBacks` is expected to fail.
 
 **Cost** Such a write may return a short count, and may take the margins. A refusal takes 2 s longer if the kernel keeps the write's last page locked, and had read that page before.
+So does the end of a killed caller's wait, for which S19 allows 1 s.
 
-**Known issue** If a program is killed while its write under `O_SYNC` (or `O_RDWR` before Linux 6.6) waits, stores through a mapping to those same bytes are lost unless they had been written back. Call `msync` before writing over them.
+**Known issue** If a write under `O_SYNC` (or `O_RDWR` before Linux 6.6) is refused while write-backs are stalled, unsaved stores through a mapping to those same bytes can be lost, and `msync` and `close` then give EIO. Call `msync` before writing over them.
 
-**Attack** None yet.
+**Attack** A second reader stalled 200 write-backs of another file behind a paused mount. The refusal then came after 2 s, and the store was lost with no error from `close`. Hence the report, and that reader also let a killed write go on. Neither has had another reader.
+The report after the rest of a long write takes the same path, and has no test of its own. By reading, only one node of a file can be mapped, an append covers no store, and a short count names just the bytes that were logged.

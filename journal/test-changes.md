@@ -553,7 +553,9 @@ The reproducer of [mapped stores](bug-mount-mapped-store-missing-before-done.md)
 The judge let a write that failed stop at any whole MiB. But a mount takes 508 KiB at a time, so a short count never ends there, and a full cluster may rightly give one. The judge excused that error, and then found
 no state of the writer with those bytes: a false breach of P2, which a run with the round `full` could meet by chance.
 CI plays that round only if its first three leave between 8 and 10 s of its 40. The breach was shown with a made-up history only: one run of `full` and `flood` had 166 refusals and no short count. The load now records the count (`Event.Taken`). A short write may end exactly there, and no write at a whole MiB any more.
-As before, a write that failed may be absent or whole. The story "half a write" excused a MiB of a write that never returned; three stories now demand the above. No limit, timing, workload or seed has changed. This awaits a second reader.
+As before, a write that failed may be absent or whole. The story "half a write" excused a MiB of a write that never returned; three stories now demand the above. No limit, timing, workload or seed has changed.
+A second reader finds it as strict: a part is allowed at one place only, which the writer was told of. It adds no failure by chance. Once a piece has been answered the kernel returns a count and no errno,
+and no count is a whole MiB, so the states that are no longer allowed could not be reached.
 
 ## Tests of a full cluster that have lost their marks
 
@@ -561,6 +563,10 @@ As before, a write that failed may be absent or whole. The story "half a write" 
   within which the first client is not fenced. The deletion has a limit of 10 s, where it had none. It still fails without the fix.
 - `TestACachedWriteThatWaitsForRoomHoldsUpNoDeletion` allowed 1 s of a wait of 3 s. Room is now said to be coming until the deletion has returned, so the wait would be 90 s, and it allows 60 s, as the test of direct writes does.
   `TestAWriteBackSavesNoPartOfAWriteThatWaitsForRoom` shares that set-up, and demands the same as before.
+
+A second reader finds both at least as strict. Under their marks neither could fail CI, and without its fix the second's deletion took 179 s.
+`TestACachedWriteThatIsKilledLosesNoStoreThatItCovers` has since lost its mark too, and is otherwise unchanged.
+
 ## Commits start beside one across shards
 
 Two cases of `TestPick` demanded that nothing be in flight beside a commit across shards, which was [the bug](bug-slow-removal-of-a-tree.md). Eight replace them: four for what may now start, and four for the writes that still may not be overtaken.

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 )
@@ -147,8 +148,9 @@ func TestACachedWriteThatIsKilledLosesNoStoreThatItCovers(t *testing.T) {
 	}
 }
 
-// The kernel sends only so many write-backs at a time, so the mount cannot see in time that there are stores.
-func TestStoresThatARefusedWriteCoversAreNotLostInSilenceBehindOtherWriteBacks(t *testing.T) {
+// coverBehindWriteBacks has a quota refuse a write over a store. The kernel sends only so many
+// write-backs at a time, so the mount cannot see that store in time. told is the result of close.
+func coverBehindWriteBacks(t *testing.T) (lost bool, told error) {
 	labtest.NeedFUSE(t)
 	const size, blocked = 10_000, 200
 	page := os.Getpagesize()
@@ -172,9 +174,23 @@ func TestStoresThatARefusedWriteCoversAreNotLostInSilenceBehindOtherWriteBacks(t
 	_, _ = unix.Pwrite(int(file.Fd()), bytes.Repeat([]byte{'w'}, 2*size), 0)
 	check(t, errors.Join(<-resumed, rival.Close()))
 	finish()
-	told := errors.Join(unix.Munmap(memory), file.Close())
+	told = errors.Join(unix.Munmap(memory), file.Close())
 	saved, err := os.ReadFile(here + "/show/mapped")
-	if check(t, err); saved[0] < 2 && !errors.Is(told, unix.EIO) {
+	check(t, err)
+	return saved[0] < 2, told
+}
+
+func TestARefusedWriteLosesNoStoreInSilence(t *testing.T) {
+	if lost, told := coverBehindWriteBacks(t); lost && !errors.Is(told, unix.EIO) {
 		t.Errorf("the file has neither the store nor the write, and close gave %v", told)
 	}
+}
+
+func TestARefusedWriteLosesNoStoreBehindOtherWriteBacks(t *testing.T) {
+	t.Parallel()
+	known.RacyBug(t, "refused-write-loses-the-stores-it-covers", func(t *testing.T) {
+		if lost, _ := coverBehindWriteBacks(t); lost {
+			t.Error("the file has neither the store nor the write")
+		}
+	})
 }
