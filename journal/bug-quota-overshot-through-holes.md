@@ -35,4 +35,4 @@ A third reader attacked the turns. A client that kept passing the lock from one 
 A refused lock costs no session (`TestAClientThatMayNotLockItsQuotaKeepsItsSession`). In the simulation, a file without a quota asked for no lock, an interrupted truncation left none, and one that waited held up no other save.
 By the code, neither `rmdir` nor a rollback looks at locks, and a lease that is recalled during the wait is given up.
 A fourth read the turns of writes. Each way in which a split write ends also ends its turn, a fence takes the lock with the session, and two files of one mount wait for each other for seconds at most.
-That reader found that [a late answer gave room back](bug-late-answer-gives-back-quota.md), and built nothing for what is left. A claim that is tied to a file's write lease would be out of a reader's reach, and has not been tried.
+That reader also met [the late answer that gave room back](bug-lanes-overshoot-a-quota.md), and built nothing for what is left. A claim that is tied to a file's write lease would be out of a reader's reach, and has not been tried.
