@@ -21,6 +21,7 @@ const (
 )
 
 // coverLimit ends the wait for a page that the write itself keeps locked. Such a page has no stores.
+// If the kernel was only holding back its write-back, that reports their loss when it comes (pages.covered).
 const coverLimit = 2 * time.Second
 
 // minScattered is the shortest piece of a direct write that can have a successor. It has a
@@ -148,6 +149,13 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, _ error) {
 		}
 	}
 	at, err := file.Write(r.ctx, piece)
+	// A killed caller gains nothing if its write is given up here: its close would wait for the write-back.
+	if piece.Insist != nil && client.Errno(err) == syscall.EINTR && r.coversStores(nodes, extent{in.Offset, data}.span()) {
+		if r.ctx, piece.Data = r.fileSystem.ctx, data; in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+			r.dropPrivileges()
+		}
+		at, err = file.Write(r.ctx, piece)
+	}
 	written := span{uint64(at), uint64(at) + uint64(len(data))}
 	var outdated []*node
 	var doubtful spans
@@ -193,14 +201,13 @@ func (r *request) finishWrite(in *fuse.WriteIn, piece client.Write, assumed, wri
 	return nil
 }
 
-// cutIfItCoversStores is for a cached write that is about to be refused. The kernel has copied it over any
-// stores that only the pages had, so these would be lost with it. It then goes on, as far as the file's end.
+// coversStores is for a cached write that is about to fail. The kernel has copied it over any
+// stores that only the pages had, so these would be lost with it.
 // To find out, the pages are dropped now: the kernel first writes back those that have stores.
-func (r *request) cutIfItCoversStores(nodes []*node, copied extent, within int) (data []byte, covers bool) {
-	all, kept := copied.span(), span{copied.offset, copied.offset + uint64(within)}
-	known := r.node.pages.withOriginals(kept)
+func (r *request) coversStores(nodes []*node, copied span) bool {
+	known := r.node.pages.cover(copied)
 	if len(known) == 0 {
-		return copied.data, false
+		return false
 	}
 	dropped, limit := r.beginDropping(known), time.After(coverLimit)
 	for !holdUpWriteBack(nodes) {
@@ -210,6 +217,15 @@ func (r *request) cutIfItCoversStores(nodes []*node, copied extent, within int) 
 		case <-dropped:
 		case <-limit:
 		}
+		return false
+	}
+	return true
+}
+
+// cutIfItCoversStores lets such a write go on in spite of a refusal, as far as the file's end.
+func (r *request) cutIfItCoversStores(nodes []*node, copied extent, within int) (data []byte, covers bool) {
+	all, kept := copied.span(), span{copied.offset, copied.offset + uint64(within)}
+	if !r.coversStores(nodes, kept) {
 		return copied.data, false
 	}
 	r.disown(span{kept.end, all.end})
@@ -223,6 +239,9 @@ func (r *request) noteCachedWrite(in *fuse.WriteIn, data []byte, basis client.Ba
 	p, copied := r.node.pages, span{in.Offset, in.Offset + uint64(len(data))}
 	r.noteMapper() // The file may have become mappable while the write waited.
 	doubtful := p.patch(extent{in.Offset, data}, basis)
+	if err == nil {
+		p.uncover(copied)
+	}
 	switch {
 	case err != nil:
 		r.disown(copied)
