@@ -16,4 +16,4 @@ and those at the head of the line never found room to end. By reading, that was 
 
 **Cost** Evictions can begin sooner, since calls that have grown leave 16 MiB below the second mark, where there were 32. The model had none.
 
-**Attack** Nobody else has tried it.
+**Attack** By reading, a second reader found that a call which grows stays below the second mark or is held to its part as before, so no share is exceeded. The test fails without the fix. No cluster was tried.

@@ -15,4 +15,6 @@ So did a first lookup there, which brings small listings along. If the frames ha
 
 **Cost** The call for the empty directory takes as long as before, or a little longer. The page of frames now takes 0.4 ms. A diff may need more pages. What Pebble has deleted and not yet compacted is still stepped over unseen.
 
-**Attack** None yet.
+**Attack** A second reader compared the old scan with the new on 60 random histories of entries and objects, with nested snapshots, deletions and partial trimming: all 828,011 records agreed.
+By reading: the one caller of ChangedEntries goes on after an empty page; `listOn` runs only after a View that succeeded, so it hides no error; and each of its Views refuses a deleted snapshot, so trimming cannot shorten a page.
+The test fails without the fix. Left as it was: a restore that copies a sparse file steps over all the objects written into its holes since, in one command. That was not measured.

@@ -21,5 +21,6 @@ test the new code, and don't compile without it. `TestALimitedClientsListOfSnaps
 
 **Attack** Read: a repeated Restore gets its ticket's answer before the name is looked at, and a name that was used again has another sequence. Schedules are keyed by id, so the order is the same.
 A node's listener waits for its handlers before the disk is closed. A list of snapshots that takes several Views skips none that lived throughout.
-A frozen state loses its keys if a deposed leader installs its successor's. TimelineStatus would then have crashed on missing totals, within a window of microseconds. That was mended without a test.
+A frozen state loses its keys if a deposed leader installs its successor's. TimelineStatus would then have crashed on missing totals, within a window of microseconds. That is mended, and `TestAStateThatHasLostItsKeysHasNoRecovery` crashes without it.
+A shard's Audit, Locate, Exclusive and ChangedInodes were run on a state that lost its keys at one read after another, and none crashed.
 Two more reads of this kind were found: [a listing in a snapshot](bug-listing-a-snapshot-stops-commits.md), and [Locate](bug-locate-holds-every-use.md).

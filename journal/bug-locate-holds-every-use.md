@@ -14,4 +14,5 @@
 
 **Cost** None: such a page takes about 0.1 s. `fsck` itself still holds every place, since its report names them all.
 
-**Attack** None yet.
+**Attack** A second reader found the cut at `pageUses` and the bounds of `wanted` exact, by reading. Giving up goes by versions, and not by uses. The test fails without the fix.
+Paging had an older fault: [it missed a file that was rewritten between two pages](bug-fsck-misses-a-file-that-is-rewritten.md).

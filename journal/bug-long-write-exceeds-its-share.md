@@ -14,4 +14,4 @@
 
 **Cost** A hostile writer can reserve all of a store's last 2 GiB. On a store of 8 GiB or more it could already, since the margin is 1 GiB there.
 
-**Attack** None yet.
+**Attack** By reading, a second reader found that the longest write, `MaxSplitWrite`, is below the least share, and that what is withheld is never negative. The test fails without the fix.

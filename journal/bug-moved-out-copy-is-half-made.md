@@ -16,4 +16,5 @@ Those have changed no old directory, but they have half made the new ones.
 
 **Cost** A copy that was complete is renamed too, if the shard went back into the making of others by the same restore. Nothing is deleted.
 
-**Attack** None yet.
+**Attack** A second reader moved out an old shot in which an earlier rollback had half made a take, in the simulation. With the take on another crew the shot was set aside.
+With both on the crew that went back, the shot was served as that crew had it then, without the take. No half of it was served there. The test fails without the fix.

@@ -16,4 +16,4 @@ It was enough to move the directory out and back, or 34 levels down and back, wh
 **Cost** A deed takes one more climb as it is applied, and up to about 600 bytes. A limited supervisor goes on seeing the earlier deeds of a directory that has left.
 Older deeds, and those in a subtree that begins more than 63 levels down, are judged as before.
 
-**Attack** None yet.
+**Attack** By reading, a second reader found that every deed goes through `record`, that the list is in no reply, and that a directory which is moved in still brings no past along. The test fails without the fix.

@@ -16,4 +16,4 @@ Ending that would take a restore that has only as many inode numbers as it needs
 
 **Cost** One limited credential can begin 7.3 million, and must then be replaced. One small record for each. Older data is read, and the counts begin at 0.
 
-**Attack** None yet.
+**Attack** By reading, a second reader found that the server sets the asker, that a refused request takes no number, and that a recovery's repeat has no asker, so no share stops it. The test fails without the fix.

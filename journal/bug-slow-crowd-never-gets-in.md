@@ -15,4 +15,5 @@ A pause for every crowd would let one stranger, at one address, hold up the list
 
 **Cost** A stranger with 512 addresses can hold a listener to about 4,096 new connections a second. Under 32,768 descriptors, both numbers shrink with the lobby.
 
-**Attack** None yet.
+**Attack** A second reader found that the test fails without the fix, and that a slow machine can only help it. By reading, and not tried: the cost is worse with few descriptors. At a limit of 4,096, a stranger with 64 addresses
+holds a listener to 512 connections a second, so honest callers wait about 8 s in a full backlog of 4,096.

@@ -14,4 +14,4 @@
 
 **Cost** One more call back, of up to 3 s, before a silent store speaks again. A copy cannot be told from its original while the metas can call neither.
 
-**Attack** None yet.
+**Attack** A second reader found no other way, by reading. If the metas do not answer the new call back, the store stays out and asks again. A copy still joins while its original is down, as the cost says. The test fails without the fix.

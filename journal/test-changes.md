@@ -591,6 +591,8 @@ The calls of `admit` in `budget_test.go` have one more argument, and demand the 
 ## The numbers of rollbacks are shared out
 
 `TestALimitedSupervisorCannotUseUpTheNumbersOfRollbacks` has lost its mark. It demanded that a credential without limits gets one clone after a limited one has taken all it can. It now demands exact shares, of two limited ones and that one.
+A second reader agrees that it is stricter: the credential without limits must now get 25, and it fails without the fix.
+
 ## A test of overloaded stores is back
 
 The change that shared out a credential's memory put a new test in `client/overload_test.go`, and so deleted `TestAClientDoesNotDeepenAnOverloadOfManyStores` by mistake. A second reader restored it unchanged, and moved

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -31,5 +32,18 @@ func TestPagesListEachDirectoryOnce(t *testing.T) {
 	}
 	if listed != dirs || len(distinct) != dirs {
 		t.Errorf("of %d directories, %d are listed, %d times in all", dirs, len(distinct), listed)
+	}
+}
+
+// That befalls a frozen state when a deposed leader installs its successor's. The answer is thrown away, but it must not crash.
+func TestAStateThatHasLostItsKeysHasNoRecovery(t *testing.T) {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	then, status := &Machine{totals: kv.Get[pb.TimelineTotals](db, totalsKey)}, &pb.TimelineStatus{}
+	if then.describeRecovery(db, credential.Anyone(), status); status.Recovery != nil || len(status.Stopped) > 0 {
+		t.Errorf("the status is %v", status)
 	}
 }

@@ -54,10 +54,15 @@ func Locate(state pebble.Reader, prefix kv.Key, shard realm.Shard, request *pb.L
 		}
 	}
 	reply, size := &pb.LocateReply{}, 0
-	// The keys of old records come before those of live ones.
-	for _, keys := range []kv.Key{r.oldKeys(objectKind, nil), r.liveKey(objectKind, nil)} {
+	// Live records come first: one that becomes old between two pages may be named twice, but is never missed.
+	parts := []kv.Key{r.liveKey(objectKind, nil), r.oldKeys(objectKind, nil)}
+	if bytes.HasPrefix(request.After, parts[1]) {
+		parts = parts[1:]
+	}
+	for _, keys := range parts {
+		resumed := bytes.HasPrefix(request.After, keys)
 		for key, v := range kv.Under(state, keys) {
-			if bytes.Compare(key, request.After[:min(len(key), len(request.After))]) < 0 {
+			if resumed && bytes.Compare(key, request.After[:min(len(key), len(request.After))]) < 0 {
 				continue
 			}
 			object := decode[pb.Object](v)

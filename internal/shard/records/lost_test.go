@@ -62,3 +62,42 @@ func TestPagesNameEachUseOnce(t *testing.T) {
 		t.Errorf("the pages have %d uses, and %d different ones, of %d", found, distinct, want)
 	}
 }
+
+// The file is rendered again between two pages, and the snapshots go on holding what was lost.
+func TestPagesMissNoSnapshotOfAFileThatIsRewrittenMeanwhile(t *testing.T) {
+	const snapshots, objects = 200, 100
+	records, state := newRecords(t)
+	w, ino, lost := records.Write(state, 1), realm.FileIno(1, 1), &pb.Version{Number: 1}
+	w.Put(&pb.Inode{Ino: uint64(ino), Parents: []uint64{uint64(realm.Root)}})
+	write := func(version *pb.Version) {
+		file := w.Edit(ino)
+		for index := range uint64(objects) {
+			w.SetObject(file, &pb.Object{Index: index, Length: 1, Version: version})
+		}
+		w.Put(file)
+		w.Finish()
+	}
+	write(lost)
+	for range snapshots {
+		w.Now++
+		w.CreateSnapshot(&pb.Snapshot{Dir: uint64(realm.Root), Sequence: uint64(w.Now), Name: fmt.Append(nil, w.Now)})
+	}
+	request, named := &pb.LocateRequest{Versions: []*pb.Version{lost}}, map[[2]uint64]bool{}
+	for pages := 0; pages == 0 || request.After != nil; pages++ {
+		if pages == 1 {
+			write(&pb.Version{Number: 2})
+		}
+		page := Locate(state, records.prefix, 1, request)
+		for _, use := range page.Uses {
+			if use.Snapshot != 0 {
+				named[[2]uint64{use.Snapshot, use.Offset}] = true
+			}
+		}
+		if request.After = page.Resume; pages == 0 && page.Resume == nil {
+			t.Fatal("one page has them all")
+		}
+	}
+	if len(named) != snapshots*objects {
+		t.Errorf("the pages name %d uses in snapshots, of %d", len(named), snapshots*objects)
+	}
+}
