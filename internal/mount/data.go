@@ -122,6 +122,9 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, _ error) {
 	if err := r.awaitStoresBefore(in, piece); err != nil {
 		return 0, err
 	}
+	if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 {
+		r.noteMapper() // The first time can take long. Once the piece is in the log, that would pass for the write's end.
+	}
 	if r.node.length.arrive(in.Pid); piece.Append {
 		r.node.length.beginAppend()
 	}
@@ -160,11 +163,11 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	return len(data), r.finishWrite(in, span{in.Offset, in.Offset + uint64(len(data))}, written, outdated, doubtful)
+	return len(data), r.finishWrite(in, piece, span{in.Offset, in.Offset + uint64(len(data))}, written, outdated, doubtful)
 }
 
 // finishWrite brings the kernel's size and pages into line with where a piece went, and where the kernel assumes.
-func (r *request) finishWrite(in *fuse.WriteIn, assumed, written span, outdated []*node, doubtful spans) error {
+func (r *request) finishWrite(in *fuse.WriteIn, piece client.Write, assumed, written span, outdated []*node, doubtful spans) error {
 	direct := in.WriteFlags&fuse.WRITE_LOCKOWNER != 0
 	defer r.node.length.endWrite(assumed.end)
 	if direct && written.start < assumed.start && r.node.pages.mayHaveAny() {
@@ -178,7 +181,7 @@ func (r *request) finishWrite(in *fuse.WriteIn, assumed, written span, outdated 
 	r.dropUnlessLocked(doubtful, wakeLimit)
 	switch {
 	case !direct:
-		r.dropPaddingBelow(assumed)
+		r.dropPaddingBelow(assumed, piece.More && piece.Call == nil)
 	case written.start > assumed.start:
 		r.catchUp(r.node, client.Recent) // Or the offsets after all later appends would be too small as well.
 	case written == assumed:
@@ -218,7 +221,7 @@ func (r *request) cutIfItCoversStores(nodes []*node, copied extent, within int) 
 // and are returned unless an fsync will follow.
 func (r *request) noteCachedWrite(in *fuse.WriteIn, data []byte, basis client.Basis, written span, err error) spans {
 	p, copied := r.node.pages, span{in.Offset, in.Offset + uint64(len(data))}
-	r.noteMapper()
+	r.noteMapper() // The file may have become mappable while the write waited.
 	doubtful := p.patch(extent{in.Offset, data}, basis)
 	switch {
 	case err != nil:
