@@ -24,12 +24,15 @@ const (
 	Renamed = compare.Renamed
 )
 
-// DiffOptions say what a diff shows. Both may be nil.
+// DiffOptions say what a diff shows. Each may be nil.
 type DiffOptions struct {
 	// MayList hides all that is below the directories that it refuses.
 	MayList func(dir Attr) bool
-	// Progress is told how many names have been looked at.
+	// Progress is told how many names have been looked at. Hidden ones do not count.
 	Progress func(names uint64)
+	// Reserve is told about how much more memory the diff takes, from several goroutines.
+	// It can end the diff with an errno.
+	Reserve func(bytes int) error
 }
 
 // checkHeld fails with ENOENT unless these snapshots hold the place's directory.
@@ -71,7 +74,7 @@ func (c *Client) Diff(ctx context.Context, at Place, from, to uint64, options Di
 		}
 	}
 	var changes []Change
-	err := c.compare(ctx, at, from, to, func(ctx context.Context, difference *compare.Comparison) (err error) {
+	err := c.compare(compare.Metered(ctx, options.Reserve), at, from, to, func(ctx context.Context, difference *compare.Comparison) (err error) {
 		changes, err = difference.Changes(ctx, shown)
 		return err
 	})

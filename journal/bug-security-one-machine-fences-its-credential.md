@@ -24,11 +24,13 @@ get in only when the attacker leaves a gap. The largest commits need more than a
 By arithmetic, thousands of addresses can also keep out a fourth poll at one node, or a poll that names thousands of open files. A recall or a roll call then still fences that client.
 A host with many mounts needs a larger part: 125 mounts that poll two shards at one node exceed theirs from about 120 addresses on.
 Probes for a new leader, and heartbeats that go by way of another node, share the memory of those three polls there. And each address still has its own share of time, so many can keep a server's processors busy.
+The memory that addresses have of their own lies beyond the share, and 65,536 of them can hold 5 GiB of it. No bound was built, since none can be had without an earlier fence: whoever reaches a cap
+with made-up addresses leaves none for an honest address that comes later, as after a change of leader. Dividing a fixed amount by the number of addresses fails too, since below 8 KiB each no heartbeat fits.
 Two other rules were considered, and not built. A line in which each address has one place makes each write wait for N others, which is a stall too. Evicting the oldest call, whoever holds it, would end the calls of an
 honest farm of thousands before any had finished. A cure needs an identity that costs something, and a credential for each machine is that.
 
 **Test** In `internal/wire/transport/share_test.go`, `TestAMachineWithManyAddressesLeavesAnotherItsPart`, `TestNoNumberOfAddressesKeepsOutAHeartbeatOrAPoll`, `TestNoNumberOfAddressesKeepsOutAConnectionOrEndsAnOldOne` and
-`TestAnEvictionFreesCallsThatWouldNeverEnd` each fail without their rule. So does `TestAClientThatServersTurnAwayIsNotFencedByARecall` in `client/turnedaway_test.go`. `TestHundredsOfAddressesLeaveRoomForAWrite` and `TestManyAddressesShareTheTimeOfTheirCredential` are expected to fail.
+`TestAnEvictionFreesCallsThatWouldNeverEnd` each fail without their rule. So does `TestAClientThatServersTurnAwayIsNotFencedByARecall` in `client/turnedaway_test.go`. `TestHundredsOfAddressesLeaveRoomForAWrite`, `TestManyAddressesHoldNoMoreThanTheShareOfTheirCredential` and `TestManyAddressesShareTheTimeOfTheirCredential` are expected to fail.
 
 With real processes, `TestOneMachineCannotFenceThoseThatShareItsCredential` in `internal/lab/hostile/attacks` (build tag `heavy`) had the honest client fenced before the fix, and passes now.
 The original reproducer passes too, but shows nothing: it repeats one call number, and a server hangs up on that.
@@ -41,7 +43,7 @@ The next writer of a file waits for a holder that is being turned away. `Failure
 With every refusal and eviction logged, the main job and a launch by 200 clients of the library had none, on one credential and one address. `TestTwoHundredMountsOnOneCredentialAreRefusedNothing` and
 `TestAFarmThatWantsMoreThanItsShareLosesNoConnection` check the accounts of farms with an address for each machine.
 
-**Known issue** A hostile machine with hundreds of addresses can stall the saves of all that share its credential, and keep a server's processors busy. It can get a host with many mounts fenced, and with thousands of addresses any machine. Give untrusted machines credentials of their own.
+**Known issue** A hostile machine with hundreds of addresses can stall the saves of all that share its credential, and keep a server's processors busy. It can get a host with many mounts fenced, and with thousands of addresses any machine. With 65,536 it can make a server hold 5 GiB beyond its credential's share. Give untrusted machines credentials of their own.
 
 **Attack** A second reader read the rules and ran these.
 

@@ -73,6 +73,9 @@ func diff(cmd *cobra.Command, subject control.Subject, from, to uint64) ([]clien
 	changes, err := subject.Diff(from, to, progress)
 	if errors.Is(err, syscall.ENOENT) {
 		err = errors.New("the snapshot has just been deleted")
+	} else if errors.Is(err, syscall.ENOMEM) {
+		err = errors.New("it needs more of the mount's memory than one user may have just now; " +
+			"compare a directory further down, or do it as root or on a mount of your own")
 	}
 	return changes, err
 }

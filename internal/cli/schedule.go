@@ -149,7 +149,7 @@ func addSchedule(p string, s client.Schedule) (client.Schedule, error) {
 	case errors.Is(err, syscall.EEXIST):
 		err = errors.New("the cluster has a schedule of that name already")
 	case errors.Is(err, syscall.ENOSPC):
-		err = errors.New("the cluster, or this credential, has as many schedules as it can; one pattern can stand for many")
+		err = errors.New("the cluster, this credential or this user has as many schedules as it can; one pattern can stand for many")
 	case errors.Is(err, syscall.EPERM):
 		err = fmt.Errorf("only root and the owner of %s may give a pattern", dir)
 	}

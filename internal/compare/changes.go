@@ -32,7 +32,7 @@ type Change struct {
 type Options struct {
 	// MayList, if set, hides all that is below the directories that it refuses.
 	MayList func(dir *pb.Inode) bool
-	// Progress, if set, is told how many names have been looked at.
+	// Progress, if set, is told how many names have been looked at. Hidden ones do not count.
 	Progress func(names uint64)
 }
 
@@ -119,14 +119,17 @@ func (d *differ) add(kind Kind, e Edge) {
 
 func (d *differ) collect(ctx context.Context, tree *Tree, edges *[]Edge) func(Edge) error {
 	return func(e Edge) error {
+		if err := reserveEdge(ctx, e); err != nil {
+			return err
+		}
+		if shown, err := d.mayShow(ctx, tree, e); !shown {
+			return err
+		}
+		*edges = append(*edges, e)
 		if d.names++; d.Progress != nil {
 			d.Progress(d.names)
 		}
-		shown, err := d.mayShow(ctx, tree, e)
-		if shown {
-			*edges = append(*edges, e)
-		}
-		return err
+		return nil
 	}
 }
 
@@ -283,6 +286,9 @@ func (d *differ) compareDirs(ctx context.Context) error {
 		e := Edge{Ino: dir}
 		var err error
 		if e.Path, _, err = d.New.Locate(ctx, dir); err != nil {
+			return err
+		}
+		if err := reserveEdge(ctx, e); err != nil {
 			return err
 		}
 		if len(pair.Now.Parents) > 0 {

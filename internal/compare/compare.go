@@ -108,6 +108,9 @@ func (c *Comparison) findInodes(ctx context.Context, shards []uint32) error {
 	return each(ctx, shards, func(ctx context.Context, shard uint32) error {
 		for request := c.request(realm.Shard(shard), c.Old.top); ; {
 			page, err := wire.ChangedInodes.Ask(ctx, c.Old.router, realm.Shard(shard), request)
+			if err == nil {
+				err = reserveReply(ctx, page, 2*len(page.Pairs))
+			}
 			if err != nil {
 				return err
 			}
@@ -147,6 +150,9 @@ func (c *Comparison) findEntries(ctx context.Context) error {
 		defer mu.Unlock()
 		c.Dirs = append(c.Dirs, dir)
 		for _, pair := range pairs {
+			if err := reserve(ctx, len(was)+len(now)); err != nil {
+				return err
+			}
 			if pair.Was != nil {
 				c.gone = append(c.gone, newEdge(dir, was, pair.Was))
 			}
@@ -178,6 +184,9 @@ func (c *Comparison) changedEntries(ctx context.Context, dir uint64) (pairs []*p
 	shard := realm.Ino(dir).Shard()
 	for request := c.request(shard, dir); ; {
 		page, err := wire.ChangedEntries.Ask(ctx, c.Old.router, shard, request)
+		if err == nil {
+			err = reserveReply(ctx, page, len(page.Pairs))
+		}
 		if err != nil {
 			return nil, err
 		}

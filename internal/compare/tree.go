@@ -63,6 +63,9 @@ func (t *Tree) Inode(ctx context.Context, ino uint64) (*pb.Inode, error) {
 	if err != nil && !errors.Is(err, syscall.ESTALE) {
 		return nil, err
 	}
+	if err := reserveReply(ctx, reply, 1); err != nil {
+		return nil, err
+	}
 	t.learn(ino, reply.GetInode())
 	return reply.GetInode(), nil
 }
@@ -142,6 +145,9 @@ func (l *listing) next(ctx context.Context) (e Edge, ok bool, err error) {
 		if errors.Is(err, syscall.ESTALE) && l.tree.snapshot == 0 {
 			return e, false, nil // It has just been removed.
 		} else if err != nil {
+			return e, false, err
+		}
+		if err := reserveReply(ctx, page, len(page.Inodes)); err != nil {
 			return e, false, err
 		}
 		l.page = page

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/gob"
 	"errors"
-	"maps"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -34,6 +33,13 @@ const (
 	opFetch    operation = "fetch"
 )
 
+// diffMemory returns how much the diffs of all users may take: an eighth of the machine's memory.
+var diffMemory = sync.OnceValue(func() uint64 {
+	var machine syscall.Sysinfo_t
+	_ = syscall.Sysinfo(&machine) // It fails only for a bad address.
+	return machine.Totalram * uint64(machine.Unit) / 8
+})
+
 // Source is what a clone is made from.
 type Source struct {
 	At       client.Place
@@ -46,7 +52,7 @@ type Source struct {
 type Reviewer interface {
 	UID() uint32
 	FindSnapshot(name string) (client.Snapshot, error)
-	Diff(name string, from, to uint64, progress func(uint64)) ([]client.Change, error)
+	Diff(name string, from, to uint64, options client.DiffOptions) ([]client.Change, error)
 	Rollback(name string, to uint64, progress func(uint64)) (undo client.Snapshot, err error)
 	Offer(name string, from uint64) (Source, error)
 	Clone(source Source, name string, progress func(uint64)) error
@@ -68,9 +74,10 @@ type folder struct {
 	names atomic.Uint64
 
 	// Desk.mu guards these. A folder whose work is under way has no expiry.
-	expires time.Time
-	source  *Source
-	result  []byte
+	expiry   *time.Timer
+	source   *Source
+	result   []byte
+	reserved uint64 // By its diff. That covers the result too.
 }
 
 func (d *Desk) work(key folderKey, in message, out *message, dir Reviewer) (err error) {
@@ -83,7 +90,8 @@ func (d *Desk) work(key folderKey, in message, out *message, dir Reviewer) (err 
 	switch name := string(in.Name); {
 	case in.Operation == opDiff:
 		var changes []client.Change
-		if changes, err = dir.Diff(name, in.From, in.To, f.names.Store); err == nil {
+		options := client.DiffOptions{Progress: f.names.Store, Reserve: func(bytes int) error { return d.reserve(key, uint64(bytes)) }}
+		if changes, err = dir.Diff(name, in.From, in.To, options); err == nil {
 			err = gob.NewEncoder(&result).Encode(changes)
 		}
 	case in.Operation == opRollback:
@@ -103,20 +111,54 @@ func (d *Desk) work(key folderKey, in message, out *message, dir Reviewer) (err 
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	f.expires, f.source, f.result = time.Now().Add(folderLife), source, result.Bytes()
 	if err != nil || source == nil && result.Len() == 0 {
-		delete(d.folders, key)
+		d.drop(key)
+		return err
 	}
-	return err
+	f.source, f.result = source, result.Bytes()
+	f.expiry = time.AfterFunc(folderLife, func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if d.folders[key] == f {
+			d.drop(key)
+		}
+	})
+	return nil
+}
+
+// reserve charges a folder whose work is under way. If the mount were killed for its memory,
+// everybody would lose unconfirmed writes. A user may have as much as she leaves free.
+func (d *Desk) reserve(key folderKey, bytes uint64) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	hers, all := bytes, bytes
+	for other, f := range d.folders {
+		if all += f.reserved; other.uid == key.uid {
+			hers += f.reserved
+		}
+	}
+	if hers+all > diffMemory() {
+		return syscall.ENOMEM
+	}
+	d.folders[key].reserved += bytes
+	return nil
+}
+
+// drop needs mu held.
+func (d *Desk) drop(key folderKey) {
+	if expiry := d.folders[key].expiry; expiry != nil {
+		expiry.Stop() // Or the timer would keep the result.
+	}
+	delete(d.folders, key)
 }
 
 // open returns an empty folder, or nil if there is no room, and what was on offer.
 func (d *Desk) open(key folderKey) (f *folder, offered *Source) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	maps.DeleteFunc(d.folders, func(_ folderKey, f *folder) bool { return !f.expires.IsZero() && time.Now().After(f.expires) })
-	if earlier := d.folders[key]; earlier != nil && !earlier.expires.IsZero() {
+	if earlier := d.folders[key]; earlier != nil && earlier.expiry != nil {
 		offered = earlier.source
+		d.drop(key)
 	} else if earlier != nil || d.foldersOf(key.uid) >= maxFolders {
 		return nil, nil
 	}
@@ -150,8 +192,10 @@ func (d *Desk) read(key folderKey, in message, out *message) error {
 		return syscall.EINVAL
 	default:
 		out.Chunk = f.result[in.Offset:min(in.Offset+chunkSize, len(f.result))]
-		if f.expires, out.More = time.Now().Add(folderLife), in.Offset+chunkSize < len(f.result); !out.More {
-			delete(d.folders, key)
+		if out.More = in.Offset+chunkSize < len(f.result); out.More {
+			f.expiry.Reset(folderLife)
+		} else {
+			d.drop(key)
 		}
 	}
 	return nil

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/realmfs/realmfs/client"
 )
@@ -22,8 +24,9 @@ func (visitor) FindSnapshot(string) (client.Snapshot, error) { return largest(1)
 func (visitor) Offer(string, uint64) (Source, error)         { return Source{}, nil }
 func (visitor) Clone(Source, string, func(uint64)) error     { return nil }
 
-func (visitor) Diff(string, uint64, uint64, func(uint64)) ([]client.Change, error) {
-	return longDiff, nil
+// Diff takes as many bytes of memory as its first sequence says.
+func (visitor) Diff(_ string, from, _ uint64, options client.DiffOptions) ([]client.Change, error) {
+	return longDiff, options.Reserve(int(min(from, diffMemory())))
 }
 
 func (visitor) Rollback(string, uint64, func(uint64)) (client.Snapshot, error) {
@@ -93,6 +96,41 @@ func TestDeskIsBounded(t *testing.T) {
 	}
 }
 
+func TestAUsersDiffsTakeNoMoreMemoryThanTheyLeave(t *testing.T) {
+	var desk Desk
+	for user, want := range []int{16, 8, 4, 2, 1, 0} {
+		kept := 0
+		for token := range uint64(maxFolders) {
+			if _, err := visitor(1+user).send(&desk, message{Operation: opDiff, Token: token, From: diffMemory() / 32}); err == nil {
+				kept++
+			} else if !errors.Is(err, syscall.ENOMEM) {
+				t.Fatal(err)
+			}
+		}
+		if kept != want {
+			t.Errorf("user %d has %d diffs, not %d", 1+user, kept, want)
+		}
+	}
+}
+
+func TestADiffIsKeptOnlyWhileItIsBeingFetched(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var desk Desk
+		for _, in := range []message{{Operation: opDiff}, {Operation: opDiff}, {Operation: opFetch}, {Operation: opFetch}} {
+			if _, err := visitor(1).send(&desk, in); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(folderLife - time.Second)
+		}
+		time.Sleep(2 * time.Second)
+		desk.mu.Lock()
+		defer desk.mu.Unlock()
+		if len(desk.folders) > 0 {
+			t.Error("it has outlived its time")
+		}
+	})
+}
+
 func FuzzDeskAnswersOrGivesAnErrno(f *testing.F) {
 	for _, request := range []string{
 		`{"Operation":"find"}`, `{"Operation":"rollback"}`, `{"Operation":"clone"}`, `{"Operation":"progress","Token":1}`,
@@ -106,7 +144,7 @@ func FuzzDeskAnswersOrGivesAnErrno(f *testing.F) {
 			t.Fatal(err)
 		}
 		err := desk.Serve(request, make([]byte, bufferSize), visitor(1))
-		if err != nil && !slices.Contains([]syscall.Errno{syscall.EINVAL, syscall.EXDEV, syscall.ETIMEDOUT}, client.Errno(err)) {
+		if err != nil && !slices.Contains([]syscall.Errno{syscall.EINVAL, syscall.EXDEV, syscall.ETIMEDOUT, syscall.ENOMEM}, client.Errno(err)) {
 			t.Fatal(err)
 		}
 	})

@@ -76,7 +76,7 @@ func (s Subject) FindSnapshot(name string) (client.Snapshot, error) {
 }
 
 // Diff is client.Client.Diff. It leaves out what is in directories that the caller
-// may not list.
+// may not list. It gives ENOMEM if the mount has too little memory for this user.
 func (s Subject) Diff(from, to uint64, progress func(names uint64)) (changes []client.Change, err error) {
 	in := message{dir: s.Ino, Operation: opDiff, Token: rand.Uint64(), Name: []byte(s.Name), From: from, To: to}
 	if _, err := watch(s.Dir, in, progress); err != nil {

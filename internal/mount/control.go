@@ -38,8 +38,8 @@ func (r controlled) CreateSnapshot(name string, options client.SnapshotOptions) 
 }
 
 func (r controlled) Snapshots(after uint64, limit int) ([]client.Snapshot, bool, error) {
-	if r.node.id.ReadOnly() {
-		return nil, false, syscall.EROFS
+	if _, err := r.dir(fuse.X_OK); err != nil { // As for listing its .snap.
+		return nil, false, err
 	}
 	return r.client.SnapshotsAfter(r.ctx, r.node.id, after, limit)
 }

@@ -95,8 +95,44 @@ func (r controlled) NextSchedule(after uint64) (client.Schedule, error) {
 	}
 }
 
+// Exclusive answers for the snapshots that the caller can list here. Any other gets 0, like
+// one that has just been deleted.
 func (r controlled) Exclusive(sequences []uint64) ([]uint64, error) {
-	return r.client.Exclusive(r.ctx, sequences)
+	listed, err := r.listedAmong(sequences)
+	if err != nil {
+		return nil, err
+	}
+	found, err := r.client.Exclusive(r.ctx, listed)
+	if err != nil {
+		return nil, err
+	}
+	bytes := make([]uint64, len(sequences))
+	for i, sequence := range sequences {
+		if at, ok := slices.BinarySearch(listed, sequence); ok {
+			bytes[i] = found[at]
+		}
+	}
+	return bytes, nil
+}
+
+// listedAmong returns them in order. It reads only those pages of the list that may have one.
+func (r controlled) listedAmong(sequences []uint64) (listed []uint64, _ error) {
+	for rest := slices.Sorted(slices.Values(sequences)); len(rest) > 0; {
+		page, more, err := r.Snapshots(max(rest[0], 1)-1, len(rest))
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range page {
+			if slices.Contains(rest, s.Sequence) {
+				listed = append(listed, s.Sequence)
+			}
+			rest = slices.DeleteFunc(rest, func(sequence uint64) bool { return sequence <= s.Sequence })
+		}
+		if !more {
+			break
+		}
+	}
+	return listed, nil
 }
 
 // SetQuota is for root, and for the user of a mount that serves nobody else. The

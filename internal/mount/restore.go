@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"os"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -41,7 +42,7 @@ func (r controlled) snapshot(sequence uint64) (client.Snapshot, error) {
 	return snapshot, err
 }
 
-func (r controlled) Diff(name string, from, to uint64, progress func(uint64)) ([]client.Change, error) {
+func (r controlled) Diff(name string, from, to uint64, options client.DiffOptions) ([]client.Change, error) {
 	if _, err := r.dir(fuse.X_OK); err != nil {
 		return nil, err
 	}
@@ -53,7 +54,9 @@ func (r controlled) Diff(name string, from, to uint64, progress func(uint64)) ([
 			return nil, err
 		}
 	}
-	options := client.DiffOptions{Progress: progress}
+	if r.isRootOr(uint32(os.Geteuid())) { // They could end the mount anyway, so no diff is too large for them.
+		options.Reserve = nil
+	}
 	if r.caller.Uid != 0 {
 		known := map[[3]uint32]bool{} // Looking up the caller's groups is slow.
 		options.MayList = func(dir client.Attr) bool {

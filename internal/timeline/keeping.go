@@ -99,7 +99,7 @@ func (u update) addSchedule(s *pb.Schedule) *pb.SnapshotOutcome {
 		return refusal(syscall.EACCES)
 	case readDir(u.state, s.Dir) == nil:
 		return refusal(syscall.ENOENT)
-	case isFullFor(s.Asker, slices.Values(u.schedules), schedule.Max):
+	case isFullFor(s.Asker, slices.Values(u.schedules), schedule.Max), isFullForUser(s, u.schedules):
 		return refusal(syscall.ENOSPC)
 	case taken():
 		return refusal(syscall.EEXIST)
@@ -114,6 +114,24 @@ func (u update) addSchedule(s *pb.Schedule) *pb.SnapshotOutcome {
 	kv.Put(u.state, scheduleKeys.Uint(s.Id), s)
 	u.loadSchedules(u.state)
 	return &pb.SnapshotOutcome{Schedule: s}
+}
+
+// isFullForUser keeps places for the other users of a mount. No user but root has more
+// schedules than she leaves for her credential to add.
+func isFullForUser(s *pb.Schedule, all []*pb.Schedule) bool {
+	hers, ofCredential := 0, 0
+	for _, other := range all {
+		if other.Asker == s.Asker {
+			if ofCredential++; other.Uid == s.Uid {
+				hers++
+			}
+		}
+	}
+	left := schedule.Max - len(all)
+	if s.Asker != 0 { // It stops when it has as many as are free.
+		left = (left - ofCredential + 1) / 2
+	}
+	return s.Uid != 0 && hers >= left
 }
 
 func (u update) removeSchedule(id uint64) *pb.SnapshotOutcome {

@@ -25,6 +25,7 @@ type supervisor struct {
 	*leader
 	ctx            context.Context
 	session, count uint64
+	uid            uint32
 }
 
 func (l *leader) supervisor(t *testing.T, serial uint64, subtrees ...realm.Ino) *supervisor {
@@ -39,7 +40,7 @@ func (l *leader) supervisor(t *testing.T, serial uint64, subtrees ...realm.Ino) 
 
 func (s *supervisor) schedule() error {
 	s.count++
-	add := &pb.Schedule{Dir: top, EveryNanoseconds: int64(time.Hour), Last: 1, Asker: s.count} // The leader takes no word for the last.
+	add := &pb.Schedule{Dir: top, EveryNanoseconds: int64(time.Hour), Last: 1, Uid: s.uid, Asker: s.count} // The leader takes no word for the last.
 	return second(s.keep(s.ctx, &pb.KeepRequest{Ticket: &pb.Ticket{Session: s.session, Number: s.count}, What: &pb.KeepRequest_Add{Add: add}}))
 }
 
@@ -56,6 +57,24 @@ func TestALimitedSupervisorLeavesSchedulesForTheOthers(t *testing.T) {
 		}
 		if added != c.want {
 			t.Errorf("session %d has added %d schedules, not %d", c.session, added, c.want)
+		}
+	}
+}
+
+func TestAUserLeavesSchedulesForTheOthersOnHerMount(t *testing.T) {
+	for places, subtrees := range map[int][]realm.Ino{schedule.Max: nil, schedule.Max / 2: {realm.Root}} {
+		mount := loneLeader(t).supervisor(t, 1, subtrees...)
+		for _, user := range []struct {
+			uid  uint32
+			want int
+		}{{1000, places / 2}, {1001, places / 4}, {0, places / 4}} {
+			added := 0
+			for mount.uid = user.uid; mount.schedule() == nil; {
+				added++
+			}
+			if added != user.want {
+				t.Errorf("user %d has taken %d of %d places, not %d", user.uid, added, places, user.want)
+			}
 		}
 	}
 }

@@ -156,6 +156,23 @@ func TestHundredsOfAddressesLeaveRoomForAWrite(t *testing.T) {
 	})
 }
 
+func TestManyAddressesHoldNoMoreThanTheShareOfTheirCredential(t *testing.T) {
+	known.Bug(t, "security-one-machine-fences-its-credential", func(t *testing.T) {
+		var b budget
+		held := 0
+		for _, a := range newHog(&b, 1<<16).accounts {
+			for _, call := range []header{aPoll, aPoll, aPoll, aHeartbeat, aHeartbeat, aHeartbeat, aHeartbeat, aHeartbeat} {
+				if admitted := a.admit(call, stay); admitted != nil {
+					held += admitted.held
+				}
+			}
+		}
+		if share := (poolSizes[clientCalls].total + poolSizes[clientHeartbeats].total) / 2; held > share {
+			t.Errorf("they hold %d MiB, and the share is %d", held>>20, share>>20)
+		}
+	})
+}
+
 // In a launch every mount polls each shard, looks things up, and reads and writes at one store.
 func TestTwoHundredMountsOnOneCredentialAreRefusedNothing(t *testing.T) {
 	var b budget
