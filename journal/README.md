@@ -91,6 +91,8 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A store that could not read a segment as it started deleted that segment, and the patches of what it held](bug-store-unreadable-segment-is-deleted.md) | Fixed |
 | [A store whose disk gives wrong bytes just as it starts after a crash deletes its latest writes](bug-store-wrong-read-after-a-crash-discards-records.md) | Fixed |
 | [A forced recovery on the latest disks repeats a whole rollback, and takes later saves out of the shot](bug-check-recovery-on-latest-disks-undoes-saves.md) | Fixed |
+| [A late answer to a create brought back a lease, and the mount lost its writes](bug-lanes-bring-back-a-lease.md) | Fixed |
+| [A store to a mapping was lost when other machines had taken the credential's write leases](bug-mapped-store-lost-when-leases-run-out.md) | Fixed |
 | [One long write, or hundreds of stalled ones, got a mount fenced](bug-mount-long-write-gets-mount-fenced.md) | Fixed |
 | [A page whose read an append had put off could lose stores to the appended bytes](bug-mount-page-read-during-an-append-loses-stores.md) | Fixed |
 | [A mount loses its writes if they are below about a thousand quotas](bug-nested-quotas-lose-writes.md) | Fixed |
@@ -146,6 +148,8 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [After a recovery that began again, `status` named snapshots that did not have the later saves](bug-recovery-that-begins-again-names-the-wrong-snapshot.md) | Fixed |
 | [A rollback that had succeeded was repeated, and gave EEXIST or the wrong undo snapshot](bug-rollback-repeated-after-success.md) | Fixed |
 | [While a rename waits for the servers, `..` in a moved directory fails with ESTALE](bug-check-dotdot-fails-during-an-outage.md) | Fixed |
+| [A mount could show a link count from before its own removal](bug-lanes-leave-old-link-counts.md) | Fixed |
+| [Threads of one mount could overshoot a quota](bug-lanes-overshoot-a-quota.md) | Fixed |
 | [Two listings seemed stale on machines whose clocks were 30 ms apart](bug-listings-stale-under-skew.md) | No bug |
 | [With TLS, one long write gets ENOSPC though it fits](bug-long-write-exceeds-its-share.md) | Fixed |
 | [`link` said that its source was missing, when that had only been replaced](bug-mount-link-misses-a-replaced-source.md) | Partly fixed |
@@ -155,7 +159,9 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A recovery served half of a rollback in a directory that had been moved out of the target](bug-moved-out-of-a-torn-rollback.md) | Fixed |
 | [A recovery served half of the first of two rollbacks, in a directory that had been moved out after both](bug-moved-out-of-an-earlier-torn-rollback.md) | Fixed |
 | [Moving or removing a directory hides its deeds from a limited supervisor](bug-moving-a-directory-hides-its-deeds.md) | Fixed |
+| [A mount missed a new quota when the answer to its commit was lost](bug-quota-missed-after-a-repeated-commit.md) | Fixed |
 | [Through holes, each mount could take all the room of a quota](bug-quota-overshot-through-holes.md) | Partly fixed |
+| [A snapshot that had been taken could be answered with EBUSY](bug-refused-wait-denies-a-snapshot.md) | Fixed |
 | [A refused write under O_SYNC lost the unsaved stores to a mapping that it had covered](bug-refused-write-loses-the-stores-it-covers.md) | Partly fixed |
 | [After a second loss, a directory that had been moved out of a rollback was served half done](bug-second-loss-misses-what-was-moved-out.md) | Fixed |
 | [After a second loss, a recovery repeated a whole rollback, or renamed a whole directory](bug-second-loss-takes-a-whole-rollback-for-torn.md) | Fixed |
@@ -258,6 +264,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [One credential takes a shard's lines, all running rollbacks, or all schedules](bug-one-credential-takes-a-whole-line.md) | Fixed |
 | [A supervisor of one subtree can use up the numbers of rollbacks and clones](bug-one-supervisor-uses-up-all-rollbacks.md) | Fixed |
 | [One user of a mount takes all the schedules](bug-one-user-takes-all-schedules.md) | Fixed |
+| [Spilled pins kept other credentials' removed files, and an ended session kept its pins](bug-security-spilled-pins-keep-others-files.md) | Fixed |
 
 | Others | State |
 |---|---|
