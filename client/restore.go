@@ -45,6 +45,8 @@ type RestoreOptions struct {
 	Flush time.Duration
 	// Progress, if set, is told now and then how many names have been dealt with.
 	Progress func(names uint64)
+	// Reserve is as for a diff. A rollback makes one before it changes anything.
+	Reserve func(bytes int) error
 }
 
 func (o RestoreOptions) user() *pb.User {
@@ -74,7 +76,7 @@ func (c *Client) Rollback(ctx context.Context, at Place, to Snapshot, options Re
 	place := &pb.Place{Dir: at.Dir.Ino, Name: []byte(at.Name)}
 	for {
 		job := &pb.Restore{Snapshot: &pb.Snapshot{Sequence: to.Sequence, Dir: to.Dir}, Source: place, Target: place, User: options.user()}
-		if job.Occupant, err = c.checkRollback(ctx, at, to, job); err != nil {
+		if job.Occupant, err = c.checkRollback(compare.Metered(ctx, options.Reserve), at, to, job); err != nil {
 			return Snapshot{}, err
 		}
 		now := time.Now()

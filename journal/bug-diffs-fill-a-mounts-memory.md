@@ -10,11 +10,13 @@
 
 **Fix** A comparison reports its memory as it grows: the replies that it keeps, and a path for each name (`internal/compare/memory.go`). Bounding only finished results would not do,
 since a single diff of a deep tree with long names can take gigabytes while it runs. The diffs of all users may take an eighth of the machine's memory, and a user as much of that as she leaves free.
-A diff beyond that ends with ENOMEM and no result, and the command says what to do. Root and the mount's own user are not counted, so any diff can still be had. A timer drops a folder a minute after its last use.
+A diff beyond that ends with ENOMEM and no result, and the command says what to do. The comparison with which a rollback begins counts too, and is refused before anything has changed.
+Root and the mount's own user are not counted, so any diff can still be had. A timer drops a folder a minute after its last use.
 
-**Test** `TestAUsersDiffsTakeNoMoreMemoryThanTheyLeave` and `TestADiffIsKeptOnlyWhileItIsBeingFetched` in `internal/control`, and `TestADiffStopsWhenItsMemoryIsRefusedUnlessItIsRoots` in `internal/mount`.
+**Test** `TestAUsersDiffsTakeNoMoreMemoryThanTheyLeave` and `TestADiffIsKeptOnlyWhileItIsBeingFetched` in `internal/control`, and `TestADiffStopsWhenItsMemoryIsRefusedUnlessItIsRoots` and
+`TestARollbackChangesNothingIfTheMemoryForItsDiffIsRefused` in `internal/mount`.
 
-**Cost** A changed name counts as 1 to 2 KiB, hidden ones too. So on a machine with 64 GiB an ordinary user's diff may have about two million, and a larger one takes root, a mount of her own, or one diff for each subdirectory.
+**Cost** A changed name counts as 1 to 2 KiB, hidden ones too. So on a machine with 64 GiB an ordinary user's diff or rollback may have about two million, and a larger one takes root, a mount of her own, or one for each subdirectory.
 The bytes are an estimate that was not compared with the heap, and Go's collector can double them. A limit on the mount's cgroup is not looked at. Each hostile user can halve what is left for the others' diffs.
 
 **Attack** Not yet by a second reader. Look for memory that a comparison keeps and does not report.

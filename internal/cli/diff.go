@@ -73,11 +73,16 @@ func diff(cmd *cobra.Command, subject control.Subject, from, to uint64) ([]clien
 	changes, err := subject.Diff(from, to, progress)
 	if errors.Is(err, syscall.ENOENT) {
 		err = errors.New("the snapshot has just been deleted")
-	} else if errors.Is(err, syscall.ENOMEM) {
-		err = errors.New("it needs more of the mount's memory than one user may have just now; " +
-			"compare a directory further down, or do it as root or on a mount of your own")
 	}
-	return changes, err
+	return changes, explainMemory(err)
+}
+
+func explainMemory(err error) error {
+	if errors.Is(err, syscall.ENOMEM) {
+		return errors.New("comparing so much takes more of the mount's memory than one user may have just now; " +
+			"give a directory further down, or do it as root or on a mount of your own")
+	}
+	return err
 }
 
 // checkCompared fails unless one of two states has the subject. A mistyped name has no changes either.

@@ -123,7 +123,7 @@ func rollBack(cmd *cobra.Command, paths []string, name string, yes bool) ([]rest
 		undo, err := r.subject.Rollback(r.to.Sequence, progress)
 		erase()
 		if err != nil {
-			return reports, err
+			return reports, explainMemory(err)
 		}
 		reports = append(reports, restoreReport{Path: paths[i], Snapshot: reportSnapshot(r.subject.Dir, r.to), Undo: new(reportSnapshot(r.subject.Dir, undo))})
 	}

@@ -53,7 +53,7 @@ type Reviewer interface {
 	UID() uint32
 	FindSnapshot(name string) (client.Snapshot, error)
 	Diff(name string, from, to uint64, options client.DiffOptions) ([]client.Change, error)
-	Rollback(name string, to uint64, progress func(uint64)) (undo client.Snapshot, err error)
+	Rollback(name string, to uint64, progress func(uint64), reserve func(bytes int) error) (undo client.Snapshot, err error)
 	Offer(name string, from uint64) (Source, error)
 	Clone(source Source, name string, progress func(uint64)) error
 }
@@ -87,15 +87,15 @@ func (d *Desk) work(key folderKey, in message, out *message, dir Reviewer) (err 
 	}
 	var result bytes.Buffer
 	var source *Source
+	reserve := func(bytes int) error { return d.reserve(key, uint64(bytes)) }
 	switch name := string(in.Name); {
 	case in.Operation == opDiff:
 		var changes []client.Change
-		options := client.DiffOptions{Progress: f.names.Store, Reserve: func(bytes int) error { return d.reserve(key, uint64(bytes)) }}
-		if changes, err = dir.Diff(name, in.From, in.To, options); err == nil {
+		if changes, err = dir.Diff(name, in.From, in.To, client.DiffOptions{Progress: f.names.Store, Reserve: reserve}); err == nil {
 			err = gob.NewEncoder(&result).Encode(changes)
 		}
 	case in.Operation == opRollback:
-		out.Snapshot.Snapshot, err = dir.Rollback(name, in.From, f.names.Store)
+		out.Snapshot.Snapshot, err = dir.Rollback(name, in.From, f.names.Store, reserve)
 		if blocked, ok := errors.AsType[*client.InTheWay](err); ok {
 			out.InTheWay, err = []byte(blocked.Path[:min(len(blocked.Path), chunkSize)]), nil
 		} else if protected, ok := errors.AsType[*client.Protected](err); ok {

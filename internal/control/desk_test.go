@@ -29,7 +29,7 @@ func (visitor) Diff(_ string, from, _ uint64, options client.DiffOptions) ([]cli
 	return longDiff, options.Reserve(int(min(from, diffMemory())))
 }
 
-func (visitor) Rollback(string, uint64, func(uint64)) (client.Snapshot, error) {
+func (visitor) Rollback(string, uint64, func(uint64), func(int) error) (client.Snapshot, error) {
 	return client.Snapshot{}, &client.InTheWay{Path: strings.Repeat("deep/", bufferSize)}
 }
 

@@ -125,3 +125,20 @@ func TestADiffStopsWhenItsMemoryIsRefusedUnlessItIsRoots(t *testing.T) {
 		}
 	})
 }
+
+func TestARollbackChangesNothingIfTheMemoryForItsDiffIsRefused(t *testing.T) {
+	withSharedMount(t, func(m sharedMount) {
+		m.ok(m.FS().Mkdir(m.Context(), "shot", 0o755))
+		user := m.in("shot")
+		before, err := user.snapshot(m.snapshot("shot", "before"))
+		m.ok(err)
+		m.ok(m.FS().WriteFile(m.Context(), "shot/frame", nil))
+		m.ok(m.Sync(m.Context()))
+		options := client.RestoreOptions{Reserve: user.metered(func(int) error { return syscall.ENOMEM })}
+		if _, err := m.Rollback(m.Context(), user.at(""), before, options); !errors.Is(err, syscall.ENOMEM) {
+			m.Errorf("it gave %v", err)
+		}
+		_, err = m.FS().ReadFile(m.Context(), "shot/frame")
+		m.ok(err)
+	})
+}

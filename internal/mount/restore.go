@@ -42,6 +42,14 @@ func (r controlled) snapshot(sequence uint64) (client.Snapshot, error) {
 	return snapshot, err
 }
 
+// metered leaves out root and the mount's own user, who could end the mount anyway. So no diff is too large for them.
+func (r controlled) metered(reserve func(int) error) func(int) error {
+	if r.isRootOr(uint32(os.Geteuid())) {
+		return nil
+	}
+	return reserve
+}
+
 func (r controlled) Diff(name string, from, to uint64, options client.DiffOptions) ([]client.Change, error) {
 	if _, err := r.dir(fuse.X_OK); err != nil {
 		return nil, err
@@ -54,9 +62,7 @@ func (r controlled) Diff(name string, from, to uint64, options client.DiffOption
 			return nil, err
 		}
 	}
-	if r.isRootOr(uint32(os.Geteuid())) { // They could end the mount anyway, so no diff is too large for them.
-		options.Reserve = nil
-	}
+	options.Reserve = r.metered(options.Reserve)
 	if r.caller.Uid != 0 {
 		known := map[[3]uint32]bool{} // Looking up the caller's groups is slow.
 		options.MayList = func(dir client.Attr) bool {
@@ -71,7 +77,7 @@ func (r controlled) Diff(name string, from, to uint64, options client.DiffOption
 }
 
 // Rollback takes more than the right to write, since it changes everyone's files.
-func (r controlled) Rollback(name string, to uint64, progress func(uint64)) (client.Snapshot, error) {
+func (r controlled) Rollback(name string, to uint64, progress func(uint64), reserve func(int) error) (client.Snapshot, error) {
 	dir, err := r.dir(fuse.X_OK)
 	if err != nil {
 		return client.Snapshot{}, err
@@ -85,7 +91,7 @@ func (r controlled) Rollback(name string, to uint64, progress func(uint64)) (cli
 	defer r.forgetAttr(r.node)
 	return r.client.Rollback(r.ctx, r.at(name), snapshot, client.RestoreOptions{
 		UID: r.caller.Uid, Limited: r.caller.Uid != 0, Groups: append([]uint32{r.caller.Gid}, r.caller.groups...),
-		Flush: client.RollbackFlush, Progress: progress,
+		Flush: client.RollbackFlush, Progress: progress, Reserve: r.metered(reserve),
 	})
 }
 
