@@ -74,7 +74,15 @@ func diff(cmd *cobra.Command, subject control.Subject, from, to uint64) ([]clien
 	if errors.Is(err, syscall.ENOENT) {
 		err = errors.New("the snapshot has just been deleted")
 	}
-	return changes, err
+	return changes, explainMemory(err)
+}
+
+func explainMemory(err error) error {
+	if errors.Is(err, syscall.ENOMEM) {
+		return errors.New("comparing so much takes more of the mount's memory than one user may have just now; " +
+			"give a directory further down, or do it as root or on a mount of your own")
+	}
+	return err
 }
 
 // checkCompared fails unless one of two states has the subject. A mistyped name has no changes either.
