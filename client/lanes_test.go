@@ -157,3 +157,74 @@ func (w *world) fillQuotaBeside(f *client.File, other func() error) {
 	w.ok(errors.Join(w.a.Sync(w.ctx), other()))
 	w.fails(second(f.Append(w.ctx, noise(2, 2*mib))), syscall.EDQUOT)
 }
+
+// delayRoom holds back, for a second from now, the answers to questions about quotas.
+func (w *world) delayRoom() {
+	reply := after(time.Second)
+	intercept(w, wire.Quotas, func(*pb.QuotasRequest, simnet.Call) simnet.Fate { return simnet.Fate{HoldReply: reply} })
+}
+
+func TestALateAnswerToAQuestionBringsBackNoRoomInAQuota(t *testing.T) {
+	run(t, func(w *world) {
+		w.mkdir(w.a, "shot")
+		w.limit("shot", 3*mib, 0)
+		f, large := w.open(w.a, "shot/f", create), w.open(w.a, "shot/large", create)
+		w.delayRoom()
+		growing := meanwhile(func() error { return large.Truncate(w.ctx, 4*mib) })
+		w.fillQuotaBeside(f, func() error { w.fails(growing(), syscall.EDQUOT); return nil })
+	})
+}
+
+// The answer includes a commit that was made after the question had been sent.
+func TestACommitBesideAQuestionIsNotCountedTwiceInAQuota(t *testing.T) {
+	run(t, func(w *world) {
+		w.mkdir(w.a, "shot")
+		w.limit("shot", 4*mib, 0)
+		w.save(w.b, "shot/old", noise(1, 2*mib))
+		f, large := w.open(w.a, "shot/f", create), w.open(w.a, "shot/large", create)
+		w.ok(w.b.Remove(w.ctx, client.Place{Dir: w.ref("shot"), Name: "old"}, false))
+		w.write(f, 0, noise(2, mib))
+		start := after(time.Second)
+		intercept(w, wire.Quotas, func(*pb.QuotasRequest, simnet.Call) simnet.Fate { return simnet.Fate{HoldRequest: start} })
+		growing := meanwhile(func() error { return large.Truncate(w.ctx, 3*mib) })
+		w.ok(errors.Join(w.a.Sync(w.ctx), growing()))
+		w.fails(second(f.Append(w.ctx, []byte("x"))), syscall.EDQUOT)
+	})
+}
+
+// The rename's answer is late, and its record of the file lacks what has been done since.
+func TestALateAnswerToARenameUndoesNoLaterChange(t *testing.T) {
+	run(t, func(w *world) {
+		x, y := w.twoShards()
+		f := w.open(w.a, x+"/f", create)
+		w.write(f, 0, []byte("1"))
+		w.delayAnswers(func(step *pb.Step) bool { return step.GetRename() != nil })
+		renaming := meanwhile(func() error { return w.a.FS().Rename(w.ctx, x+"/f", y+"/f", 0) })
+		w.ok(second(w.a.SetAttr(w.ctx, f.Node(), client.AttrChange{Mode: new(uint32(0o600))})))
+		w.write(f, 1, []byte("2"))
+		w.ok(f.Sync(w.ctx))
+		w.write(f, 2, []byte("3"))
+		w.ok(renaming())
+		attr, err := f.Stat(w.ctx, client.Recent)
+		w.ok(err)
+		w.equal("the mode and the size", []uint64{uint64(attr.Mode & 0o777), attr.Size}, []uint64{0o600, 3})
+		w.ok(f.Close(w.ctx))
+		w.holds(w.b, y+"/f", []byte("123"))
+	})
+}
+
+// The link's answer leaves a wrong hint of what the name leads to.
+func TestALateAnswerToALinkBringsBackNoName(t *testing.T) {
+	run(t, func(w *world) {
+		x, y := w.twoShards()
+		w.save(w.a, x+"/f", []byte("old"))
+		file, link := w.ref(x+"/f"), client.Place{Dir: w.ref(y), Name: "link"}
+		w.delayAnswers(func(step *pb.Step) bool { return step.GetLink() != nil })
+		linking := meanwhile(func() error { return second(w.a.Link(w.ctx, file, link)) })
+		w.ok(w.a.Remove(w.ctx, link, false))
+		w.ok(linking())
+		w.fails(second(w.a.Lookup(w.ctx, link)), syscall.ENOENT)
+		w.save(w.a, y+"/link", []byte("new"))
+		w.holds(w.a, x+"/f", []byte("old"))
+	})
+}

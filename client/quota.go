@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"syscall"
@@ -133,6 +134,7 @@ const maxUnasked = 64 << 20
 type quotaRoom struct {
 	left    int64
 	unasked int64 // What has been added since the shard told of it.
+	unsure  int64 // How much more may be left, since it may have been counted twice.
 }
 
 // learnRoom takes the quotas that count a file. An answer that a commit has overtaken may lack what
@@ -209,14 +211,28 @@ func (c *Client) learnLimits(s *session, commit *writelog.Commit, reply *pb.Comm
 
 // askRoomLocked gives up Client.mu while it waits.
 func (c *Client) askRoomLocked(ctx context.Context, s *session, n *inode, fresh bool) error {
-	shard := n.node.shard()
+	shard, before := n.node.shard(), maps.Clone(s.grown)
 	c.mu.Unlock()
 	reply, err := ask(ctx, c, wire.Quotas, shard, &pb.QuotasRequest{Header: c.header(shard, s), Ino: n.node.Ino, Fresh: fresh})
 	c.mu.Lock()
-	if err == nil && !s.ended {
-		c.learnRoom(s, n, reply.Quotas, false)
+	if err != nil || s.ended {
+		return err
 	}
-	return err
+	c.learnRoom(s, n, reply.Quotas, false)
+	// What other threads have committed meanwhile has left the log, and the answer may lack it.
+	for _, dir := range n.quotas {
+		room := s.room[dir]
+		room.unsure = s.grown[dir] - before[dir]
+		room.left -= room.unsure
+	}
+	return nil
+}
+
+// noteGrown follows the commit of a change, before the file's record has moved on.
+func (s *session) noteGrown(n *inode, ch *writelog.Change) {
+	for _, dir := range n.quotas {
+		s.grown[dir] += max(int64(ch.Size)-int64(n.record.Size), 0)
+	}
 }
 
 // prepareToGrowLocked is prepareLocked for a change that leaves the file with the given size.
@@ -227,7 +243,7 @@ func (f *File) prepareToGrowLocked(ctx context.Context, splits bool, size func(n
 		known := asked || !n.untold
 		if err != nil || known && (len(n.quotas) == 0 || s.fits(n, size(n.size()), asked)) {
 			return s, err
-		} else if asked {
+		} else if asked && s.isSurelyTooLarge(n, size(n.size())) {
 			return nil, syscall.EDQUOT
 		}
 		// A commit in flight could be counted twice, by the shard and as growth. The open
@@ -322,6 +338,14 @@ func (s *session) fits(n *inode, size uint64, justAsked bool) bool {
 	return size <= n.size() || size > realm.MaxFileSize || !slices.ContainsFunc(n.quotas, func(dir uint64) bool {
 		room, more := s.room[dir], int64(size-n.size())
 		return room != nil && (more > room.left || !justAsked && room.unasked+more > maxUnasked)
+	})
+}
+
+// isSurelyTooLarge is for a size that does not fit, and reports whether asking again is of no use.
+func (s *session) isSurelyTooLarge(n *inode, size uint64) bool {
+	return slices.ContainsFunc(n.quotas, func(dir uint64) bool {
+		room := s.room[dir]
+		return room != nil && int64(size-n.size()) > room.left+room.unsure
 	})
 }
 
