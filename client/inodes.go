@@ -62,6 +62,7 @@ type inode struct {
 	untold     bool     // Its last commit's answer had no room for those.
 	asking     bool     // For those.
 	endTurn    func()   // Set while its split write has a turn at those.
+	writeBacks int      // How many wait to enter the log.
 	lease      lease
 	context    atomic.Pointer[pb.Context] // The newest heard of. Staging reads it without Client.mu.
 	changes    writelog.Changes           // Uncommitted, oldest first. Only while the lease is ours.

@@ -110,9 +110,9 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 	shard := n.node.shard()
 	header := c.header(shard, s)
 	resume := c.surrender(header, wire.LeasesOn(n.record))
+	request := &pb.AcquireRequest{Header: header, Ino: n.node.Ino, Objects: objectmap.PageObjects, Claim: claim, WriteBack: n.writeBacks > 0}
 	c.mu.Unlock()
-	reply, err := ask(s.ctx, c, wire.Acquire, shard,
-		&pb.AcquireRequest{Header: header, Ino: n.node.Ino, Objects: objectmap.PageObjects, Claim: claim})
+	reply, err := ask(s.ctx, c, wire.Acquire, shard, request)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -144,9 +144,14 @@ func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, f
 // placePatientlyLocked is placeLocked, but a write-back waits while the shard has no lease to spare. Its
 // stores were accepted long ago, and it may be other machines that have taken the credential's share.
 func (f *File) placePatientlyLocked(ctx context.Context, w *Write) (*session, error) {
+	if !w.WriteBack {
+		return f.placeLocked(ctx, w)
+	}
+	f.inode.writeBacks++
+	defer func() { f.inode.writeBacks-- }()
 	for backoff := (wire.Backoff{}); ; {
 		s, err := f.placeLocked(ctx, w)
-		if !w.WriteBack || !errors.Is(err, syscall.ENFILE) {
+		if !errors.Is(err, syscall.ENFILE) {
 			return s, err
 		}
 		f.client.mu.Unlock()

@@ -151,6 +151,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [While a rename waits for the servers, `..` in a moved directory fails with ESTALE](bug-check-dotdot-fails-during-an-outage.md) | Fixed |
 | [A mount could show a link count from before its own removal](bug-lanes-leave-old-link-counts.md) | Fixed |
 | [Threads of one mount could overshoot a quota](bug-lanes-overshoot-a-quota.md) | Fixed |
+| [A late answer to a question about a quota brought back room](bug-late-answer-about-a-quota-brings-back-room.md) | Fixed |
 | [Two listings seemed stale on machines whose clocks were 30 ms apart](bug-listings-stale-under-skew.md) | No bug |
 | [With TLS, one long write gets ENOSPC though it fits](bug-long-write-exceeds-its-share.md) | Fixed |
 | [`link` said that its source was missing, when that had only been replaced](bug-mount-link-misses-a-replaced-source.md) | Partly fixed |
@@ -213,6 +214,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [On a full cluster, the rest of a write through a mount waited behind new writes](bug-begun-write-loses-its-turn-for-room.md) | Fixed |
 | [On a full cluster, one write to a mapped file held up every change of its mount, deletions included](bug-check-full-cluster-holds-up-deleting.md) | Fixed |
 | [A mount whose accepted writes have lost their room cannot delete](bug-deleting-waits-behind-writes-without-room.md) | Partly fixed |
+| [A program that ends with too many files open for writing can hang for good](bug-exit-waits-for-its-own-leases.md) | Partly fixed |
 | [One huge sparse picture holds up the check of a shot's frames](bug-frames-check-walks-every-hole.md) | Fixed |
 | [`fsck` could run a meta out of memory](bug-fsck-fills-a-meta.md) | Fixed |
 | [A farm that fills its share of a server's memory gets almost no answers](bug-full-share-answers-nobody.md) | Fixed |

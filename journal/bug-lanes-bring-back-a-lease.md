@@ -17,4 +17,5 @@ Noting the release in the inode would not do, since the client may forget an ino
 
 **Cost** Such writes, and what follows them, wait for a local commit to any shard. Changes of names across shards do not, unless their caller has been interrupted.
 
-**Attack**
+**Attack** A second reader found no other route, by reading. Only changes of names across shards now run beside other commits. Their answers touch no lease, claim, mark, lock, pin, context or object map, and surrendered read leases are counted for each commit.
+A create of a file never crosses shards, and a release that is earlier in the log starts before any crossing write does.

@@ -15,4 +15,5 @@ The client declined a record that was ahead of a write whose answer was still to
 
 **Cost** One more read after such a race.
 
-**Attack**
+**Attack** A second reader asked whether a name that is always remembered can outlive a later removal, rollback or recovery. It can, but it is only a hint: it chooses a lane, the leases to surrender, the inode to doubt, and whether an open tries to create first.
+No lookup or listing is answered from it, and a wrong hint does no more harm than none. `TestALateAnswerToALinkBringsBackNoName` and `TestALateAnswerToARenameUndoesNoLaterChange` in `client` were added, and passed at once.

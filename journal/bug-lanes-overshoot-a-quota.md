@@ -16,4 +16,6 @@ Too little costs one question, since a client asks before it refuses. Local comm
 
 **Cost** Under any quota, a create waits for the same mount's `mkdir` at that shard, as it did before the lanes, and so do the local commits behind it. Removals and renames within a quota take no turn.
 
-**Attack**
+**Attack** A second reader found a third answer that [brought back room](bug-late-answer-about-a-quota-brings-back-room.md), now fixed. By reading, the turns cannot deadlock: a commit takes one, before it locks anything, and no prepare, decision or recall needs one.
+A commit that waits for a shard that is away keeps its turn. Then the mount's creates under a quota at that home shard wait, and so do the closes and releases behind them, and its own snapshots behind those writes. They all did before the lanes.
+A postponed commit gives its turn back.

@@ -14,6 +14,6 @@
 **Test** `TestStoresToAMappingOutlastAFellowThatHasTakenAllLeases` in `internal/lab/hostile` (heavy) fails without the fix. It has the real client and the real limits, but no kernel.
 
 **Cost** Until a lease is free, `msync`, `munmap`, `close` and the changes that the store precedes wait with it, and the mount asks up to ten times a second.
-That is so at a mount's own limit too: a program that stores to more than 65,536 mapped files of one shard waits until one of them is closed.
+That is so at a mount's own limit too: a program that stores to more than 131,072 mapped files of one shard waits until one of them is closed.
 
-**Attack** Not yet.
+**Attack** On a real mount, a program that ended at the mount's own limit [waited for its own closes for good](bug-exit-waits-for-its-own-leases.md). That is fixed at that limit, and remains at higher ones.

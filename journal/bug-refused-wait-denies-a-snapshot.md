@@ -8,10 +8,11 @@
 
 **Cause** The [bound on those waits](bug-security-sessions-fill-every-meta.md) gave a final error that did not go through the log, so a ticket could have two answers.
 
-**Fix** The request is turned away for now, and the client repeats it. The session's own 16 waits are over within 2 minutes, whatever its fellows do.
+**Fix** The request is turned away for now, and the client repeats it. The session's own 16 waits are forgotten 2 minutes after their deadlines, whatever its fellows do.
 
 **Test** `TestACredentialHasAShareOfWaitsForWriters` in `internal/timeline` demanded EBUSY. It now demands an error that passes, at the same bound, and fails without the fix.
 
-**Cost** Such a request can wait for 2 minutes, where it failed at once.
+**Cost** Such a snapshot can wait for its `--flush` time and 4 s more, and a rollback for 4 minutes, where they failed at once.
 
-**Attack** Not yet.
+**Attack** By reading, the ticket now has one answer. A snapshot's repeats count its `--flush` time down, so one that is turned away for all of that time is taken without asking the writers.
+That takes at least 4 s, and a writer starts to commit within 3 s unasked, so it was left.

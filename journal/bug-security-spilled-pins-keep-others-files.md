@@ -17,4 +17,5 @@
 
 **Cost** The leader reads an orphan's inode whenever it finds its bit set.
 
-**Attack** Not yet.
+**Attack** A second reader found no file that is lost by this, by reading. A report already dropped the exact pin of a file that had been moved out of the subtrees and was not leased, by the same test, and the shard hid that file from the client.
+An orphan's ancestors never change, so it cannot come back into view.

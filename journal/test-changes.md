@@ -577,6 +577,8 @@ A second reader found one of the eight too loose. "Crossing writes overtake" let
 They may now overtake only another commit across shards, and a further case demands that they wait for local ones. The other seven give up only what the fix means to, and keep every rule about writes that may not be overtaken.
 That reader also added `TestLanes` to the simulation. The other simulations have the renderers that they had, on the same mounts.
 
+A third reader checked both. The two changed cases of `TestPick` are stricter than the one that they replace. The option `crowded` is set by `TestLanes` alone, changes no judge, and draws no random number, so every other seed runs as before.
+
 ## Two seeded bugs follow the read leases' share
 
 `earlier-recalls-are-forgotten.patch` and `recalls-pile-up.patch` have other context, since [read leases have a share](bug-security-pins-fill-a-leader.md). The bugs that they plant, and the tests that must catch them, are the same.

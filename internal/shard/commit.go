@@ -125,7 +125,7 @@ func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error)
 	if err := u.checkRecalled(brokenByPart(u.Reader, part)); err != nil {
 		return nil, err
 	}
-	if step.GetMake().GetLease() && !u.mayWriteMore(session) {
+	if step.GetMake().GetLease() && !u.mayWriteMore(session, false) {
 		return nil, syscall.ENFILE
 	}
 	if made := plan.Made; made != nil {

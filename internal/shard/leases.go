@@ -44,7 +44,9 @@ func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.A
 		}
 		wanted = l.writers.waiting(ino) > 0
 	}
-	command := &pb.ShardCommand_Acquire{Session: uint64(session), Ino: request.Ino, Claim: request.Claim, Position: request.Header.Position}
+	command := &pb.ShardCommand_Acquire{
+		Session: uint64(session), Ino: request.Ino, Claim: request.Claim, WriteBack: request.WriteBack, Position: request.Header.Position,
+	}
 	_, err := proposeChange[pb.Empty](ctx, l, readlease.ChangerOf(uint64(session), request.Header),
 		&pb.ShardCommand{What: &pb.ShardCommand_Acquire_{Acquire: command}},
 		func(r records.Reader) []wire.ReadLease { return leasesOn(r, request.Ino) })

@@ -228,7 +228,7 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 		if err := u.checkRestored(what.Acquire); err != nil {
 			return err
 		}
-		return u.acquire(realm.Session(what.Acquire.Session), realm.Ino(what.Acquire.Ino), what.Acquire.Claim)
+		return u.acquire(what.Acquire)
 	case *pb.ShardCommand_Void_:
 		return u.voidLeases(what.Void)
 	case *pb.ShardCommand_Edits:
@@ -309,7 +309,8 @@ func (u *update) makeRoot(time int64) {
 	u.totals.Inodes++
 }
 
-func (u *update) acquire(session realm.Session, ino realm.Ino, claim uint64) any {
+func (u *update) acquire(request *pb.ShardCommand_Acquire) any {
+	session, ino, claim := realm.Session(request.Session), realm.Ino(request.Ino), request.Claim
 	inode := u.Inode(ino, realm.Live)
 	switch claims := kv.Get[pb.Claims](u.state, u.keys.claims.Uint(uint64(session))); {
 	case u.sessions[session] == nil:
@@ -320,7 +321,7 @@ func (u *update) acquire(session realm.Session, ino realm.Ino, claim uint64) any
 		return wire.Refused(syscall.ESTALE)
 	case inode.Mode&syscall.S_IFMT != syscall.S_IFREG:
 		return wire.Refused(syscall.EINVAL)
-	case inode.Writer == 0 && !u.mayWriteMore(session) && !slices.Contains(inode.OpenIn, uint64(session)):
+	case inode.Writer == 0 && !u.mayWriteMore(session, request.WriteBack) && !slices.Contains(inode.OpenIn, uint64(session)):
 		return wire.Denied(syscall.ENFILE, "the session, or its credential, has too many files open for writing")
 	case inode.Writer == 0:
 		if err := u.checkRecalled(wire.LeasesOn(inode)); err != nil {

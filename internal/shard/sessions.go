@@ -73,9 +73,14 @@ func (m *Machine) writing(session realm.Session) int {
 	return len(m.leased[session]) + len(m.marks[session])
 }
 
-// mayWriteMore reports whether a session may open one more file for writing.
-func (m *Machine) mayWriteMore(id realm.Session) bool {
-	return m.writing(id) < m.maxHeld && m.writers.HasRoom(id, m.credentialOf(id))
+// mayWriteMore reports whether a session may open one more file for writing. Write-backs have as
+// many again: a program that ends has its mappings written back before any of its files is closed.
+func (m *Machine) mayWriteMore(id realm.Session, writeBack bool) bool {
+	limit := m.maxHeld
+	if writeBack {
+		limit *= 2
+	}
+	return m.writing(id) < limit && m.writers.HasRoom(id, m.credentialOf(id))
 }
 
 // mayLockMore reports whether a session may have locks on one more file.

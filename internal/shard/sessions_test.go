@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -172,4 +173,43 @@ func TestALeaseKeepsNoCopyOfManyLinks(t *testing.T) {
 	if many := leaseOf(&pb.Inode{Parents: []uint64{1, 2, 3, 4, 5, 1}}); !many.partial || cap(many.parents) > maxCopiedParents {
 		t.Errorf("a file in five has %+v", many)
 	}
+}
+
+// acquiring asks for the lease of a new file, for a write-back or for another write.
+func (w *world) acquiring(name string, writeBack bool) error {
+	w.do(w.making(name, syscall.S_IFREG))
+	request := &pb.ShardCommand_Acquire{Session: w.session, Ino: uint64(w.ino(name)), WriteBack: writeBack}
+	err, _ := w.apply(w.shards[1], &pb.ShardCommand{What: &pb.ShardCommand_Acquire_{Acquire: request}}).(error)
+	return err
+}
+
+func TestWriteBacksHaveAsManyLeasesAgainAsTheirSession(t *testing.T) {
+	const limit = 5
+	w := newWorld(t)
+	w.shards[1].maxHeld = limit
+	w.untilRefused(syscall.ENFILE, w.creating)
+	if err := w.acquiring("written", false); !errors.Is(err, syscall.ENFILE) {
+		t.Errorf("a write beyond the limit gives %v", err)
+	}
+	for i := range limit {
+		if err := w.acquiring(fmt.Sprint("mapped", i), true); err != nil {
+			t.Errorf("write-back %d gives %v", i, err)
+		}
+	}
+	if err := w.acquiring("more", true); !errors.Is(err, syscall.ENFILE) {
+		t.Errorf("a write-back beyond twice the limit gives %v", err)
+	}
+}
+
+// A program that ends closes none of its files until this write-back is over.
+func TestAWriteBackGetsALeaseThoughItsSessionHasUsedUpTheShare(t *testing.T) {
+	known.Bug(t, "exit-waits-for-its-own-leases", func(t *testing.T) {
+		w := newWorld(t)
+		w.restartWithShare(0, 10)
+		w.openWith(7)
+		w.untilRefused(syscall.ENFILE, w.creating)
+		if err := w.acquiring("mapped", true); err != nil {
+			t.Error(err)
+		}
+	})
 }

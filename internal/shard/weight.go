@@ -38,7 +38,7 @@ const (
 	// ordinaryWeight is what a budget's estimate from the size of a commit is taken to cover.
 	ordinaryWeight = 256 << 10
 	// maxHeld bounds the files that a session has open for writing on one shard, and also
-	// those on which it has locks.
+	// those on which it has locks. See mayWriteMore for write-backs.
 	maxHeld = 1 << 16
 	// lockBytes is the least that a lock takes in its record.
 	lockBytes = 8

@@ -3,8 +3,10 @@
 package hostile
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -70,6 +72,37 @@ func TestStoresToAMappingOutlastAFellowThatHasTakenAllLeases(t *testing.T) {
 		time.Sleep(time.Minute)
 		s.ok(second(askTimeline(a, wire.EndSession, &pb.EndSessionRequest{Session: greedy[0].Session, Pass: greedy[0].Pass})))
 		s.ok(<-written, mapped.Close(s.ctx))
+		if data, err := s.fs.ReadFile(s.ctx, shot+"/mapped"); string(data) != "new" {
+			s.t.Errorf("the file has %q (%v)", data, err)
+		}
+	})
+}
+
+// A program that ends has its mappings written back before any of its files is closed.
+func TestAWriteBackDoesNotWaitForTheClosesOfItsOwnMount(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		node := s.honest("node", s.holder(credential.Render, shot))
+		s.ok(s.fs.WriteFile(s.ctx, shot+"/mapped", []byte("old")))
+		mapped, err := node.FS().Open(s.ctx, shot+"/mapped", os.O_RDWR, 0)
+		s.ok(err)
+		dir := client.Node{Ino: s.ino(shot)}
+		var threads sync.WaitGroup
+		for thread := range wire.MaxSteps {
+			threads.Go(func() {
+				for i, err := 0, error(nil); err == nil; i++ {
+					at := client.Place{Dir: dir, Name: fmt.Sprint(thread, "-", i)}
+					_, err = node.Open(s.ctx, at, client.OpenOptions{Flags: os.O_CREATE | os.O_WRONLY, Mode: 0o644})
+				}
+			})
+		}
+		threads.Wait()
+		if _, err := mapped.WriteAt(s.ctx, []byte("not"), 0); client.Errno(err) != syscall.ENFILE {
+			s.t.Fatalf("a write that has yet to be accepted gives %v", err)
+		}
+
+		ctx, cancel := context.WithTimeout(s.ctx, 10*time.Second)
+		defer cancel()
+		s.ok(second(mapped.Write(ctx, client.Write{Data: []byte("new"), WriteBack: true, Within: true})), mapped.Close(s.ctx))
 		if data, err := s.fs.ReadFile(s.ctx, shot+"/mapped"); string(data) != "new" {
 			s.t.Errorf("the file has %q (%v)", data, err)
 		}
