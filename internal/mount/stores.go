@@ -90,6 +90,9 @@ func (r *request) noteMapper() {
 func (all *mappings) note(n *node, by fuse.Caller) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
+	if !n.isMappable() {
+		return
+	}
 	m := all.files[n]
 	isNew := m == nil
 	if isNew {
@@ -98,6 +101,15 @@ func (all *mappings) note(n *node, by fuse.Caller) {
 	}
 	if isNew || m.latest != by {
 		m.latest, m.mappers[mapper{processOf(by.Pid), by.Uid}] = by, true
+	}
+}
+
+// noteRelease comes before the release can end the pin, so that the file's next mapping gets one again.
+func (all *mappings) noteRelease(n *node) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if !n.isMappable() {
+		delete(all.files, n)
 	}
 }
 
@@ -119,7 +131,6 @@ func (f *fileSystem) mappedBy(user uint32) map[*node][]uint32 {
 	if len(all.files) == 0 {
 		return nil
 	}
-	maps.DeleteFunc(all.files, func(n *node, _ *mapping) bool { return !n.isMappable() })
 	found := map[*node][]uint32{}
 	for n, m := range all.files {
 		mappers := maps.Clone(m.mappers)
@@ -223,6 +234,9 @@ func (f *fileSystem) find(n *node, m *mapping, processes []uint32, unreachable *
 		})
 	}
 	try(m.searching, func() (path int) {
+		if len(f.table.openNodes(n.id)) > 1 {
+			m.link = "" // Another node may be mapped there by now, and would look the same.
+		}
 		m.link, path = f.mappings.search(m.link, inodeNumber(n.id), processes)
 		return path
 	})

@@ -242,7 +242,7 @@ func TestAnUnmountRightAfterACloseOnAMountThatHasMoved(t *testing.T) {
 		}
 		t.Cleanup(func() { _ = unix.Unmount(top, unix.MNT_DETACH) })
 		check(t, unix.Unmount(cluster.MountPath(1), 0))
-		testUnmountRightAfterAClose(t, cluster, top)
+		testUnmountRightAfterAClose(t, cluster, top, false)
 	})
 }
 

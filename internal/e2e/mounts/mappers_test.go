@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -108,8 +109,26 @@ func TestManyStoresPrecedeAChange(t *testing.T) {
 func TestStoresPrecedeAChangeInTheTopAfterTheKernelHasDroppedItsNames(t *testing.T) {
 	needProcfs(t)
 	cluster := startInContainers(t)
+	write(t, cluster.MountPath(0)+"/frame", "......")
+	testStoresAfterDroppedNames(t, cluster)
+}
+
+// The pin ends with the first mapping, and no change comes between the two.
+func TestStoresToAFileThatIsMappedAgainPrecedeAChangeInTheTop(t *testing.T) {
+	needProcfs(t)
+	cluster := startInContainers(t)
+	name := cluster.MountPath(0) + "/frame"
+	write(t, name, "......")
+	file := open(t, name, os.O_RDWR)
+	memory := mapShared(t, file, page)
+	wantLoad(t, memory, 0, '.')
+	check(t, errors.Join(unmap(memory), file.Close()))
+	time.Sleep(time.Second) // If the release has not come by then, the test only shows less.
+	testStoresAfterDroppedNames(t, cluster)
+}
+
+func testStoresAfterDroppedNames(t *testing.T, cluster *local.Cluster) {
 	top := cluster.MountPath(0)
-	write(t, top+"/frame", "......")
 	memory := mapShared(t, open(t, top+"/frame", os.O_RDWR), page)
 	wantLoad(t, memory, 0, '.')
 	check(t, unix.Mount("", top, "", unix.MS_REMOUNT|unix.MS_NOSUID|unix.MS_NODEV, ""))
@@ -190,9 +209,19 @@ func TestStoresPrecedeChangesIfTheFileIsMappedAsTwoNodes(t *testing.T) {
 	for range 8 { // Procfs lists mappings by their addresses, and one of these should come first.
 		mapToRead(t, open(t, fmt.Sprint("/proc/self/fd/", twin), os.O_RDONLY), page)
 	}
-	for _, name := range []string{"1", "2", "3", "4", "5"} {
-		memory[0] = name[0]
-		within(t, time.Minute, "a change", func() error { return os.Mkdir(d.a+"/.snap/"+name, 0o755) })
-		wantFile(t, d.b+"/.snap/"+name+"/frame", name)
+	wantStoresSaved := func(names ...string) {
+		for _, name := range names {
+			memory[0] = name[0]
+			within(t, time.Minute, "a change", func() error { return os.Mkdir(d.a+"/.snap/"+name, 0o755) })
+			wantFile(t, d.b+"/.snap/"+name+"/frame", name)
+		}
 	}
+	wantStoresSaved("1", "2", "3", "4", "5")
+
+	// The mount remembers the address at which it has found the file.
+	former, reader := memory, open(t, fmt.Sprint("/proc/self/fd/", twin), os.O_RDONLY)
+	memory = mapShared(t, file, page)
+	_, err := unix.MmapPtr(int(reader.Fd()), 0, unsafe.Pointer(&former[0]), page, unix.PROT_READ, unix.MAP_SHARED|unix.MAP_FIXED)
+	check(t, err)
+	wantStoresSaved("6", "7", "8", "9")
 }

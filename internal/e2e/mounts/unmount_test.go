@@ -2,6 +2,7 @@ package mounts
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -21,18 +22,24 @@ func TestAnUnmountRightAfterACloseLeavesTheFileFinished(t *testing.T) {
 	if os.Geteuid() != 0 {
 		labtest.Skip(t, "only root's mount can outlast an unmount")
 	}
-	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
-	testUnmountRightAfterAClose(t, cluster, cluster.MountPath(1))
+	for _, pinned := range []bool{false, true} { // The pin alone would keep the connection too.
+		t.Run(fmt.Sprint("pinned=", pinned), func(t *testing.T) {
+			cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+			testUnmountRightAfterAClose(t, cluster, cluster.MountPath(1), pinned)
+		})
+	}
 }
 
 // The mapping puts the file's release off until the mount is paused, so that the unmount overtakes it.
-func testUnmountRightAfterAClose(t *testing.T, cluster *local.Cluster, top string) {
+func testUnmountRightAfterAClose(t *testing.T, cluster *local.Cluster, top string, pinned bool) {
 	file := open(t, top+"/cache.0001.vdb", os.O_CREATE|os.O_RDWR)
 	_, err := file.WriteString("whole")
 	check(t, err)
 	mapping, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ, unix.MAP_PRIVATE)
 	check(t, err)
-	wantLoad(t, mapping, 0, 'w') // Now the mount also pins its directory of secrets, which must not keep it busy.
+	if pinned {
+		wantLoad(t, mapping, 0, 'w') // Now the mount also pins its directory of secrets, which must not keep it busy.
+	}
 	check(t, errors.Join(file.Close(), cluster.Pause(secondMount), unix.Munmap(mapping)))
 	check(t, errors.Join(unix.Unmount(top, 0), cluster.Resume(secondMount)))
 	if report := framesAfterTheUnmount(t, cluster); strings.Contains(report, "being written") {
