@@ -47,7 +47,7 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 // readPages fills pages of a live file.
 func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (int, error) {
 	p, basis := r.node.pages, file.Basis()
-	r.noteMapper()
+	r.noteMapper(true)
 	n, err := r.readWithoutFalseZeros(file, buffer, offset)
 	if err == nil {
 		clear(buffer[n:]) // As the kernel will.
@@ -123,7 +123,7 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, _ error) {
 		return 0, err
 	}
 	if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 {
-		r.noteMapper() // The first time can take long. Once the piece is in the log, that would pass for the write's end.
+		r.noteMapper(!r.node.unfinished.Load().isContinuedBy(in))
 	}
 	if r.node.length.arrive(in.Pid); piece.Append {
 		r.node.length.beginAppend()
@@ -221,7 +221,7 @@ func (r *request) cutIfItCoversStores(nodes []*node, copied extent, within int) 
 // and are returned unless an fsync will follow.
 func (r *request) noteCachedWrite(in *fuse.WriteIn, data []byte, basis client.Basis, written span, err error) spans {
 	p, copied := r.node.pages, span{in.Offset, in.Offset + uint64(len(data))}
-	r.noteMapper() // The file may have become mappable while the write waited.
+	r.noteMapper(false) // The file may have become mappable while the write waited.
 	doubtful := p.patch(extent{in.Offset, data}, basis)
 	switch {
 	case err != nil:

@@ -77,12 +77,15 @@ func deviceOf(dir string) uint64 {
 }
 
 // noteMapper follows a read of pages or a cached write, without which there are none to store to.
-func (r *request) noteMapper() {
+// It must not wait once a piece of the write is in the log, since that would pass for the write's end.
+func (r *request) noteMapper(mayWait bool) {
 	if !r.node.isMappable() {
 		return
 	}
-	if r.mappings.of(r.node) == nil {
+	if isNew := r.mappings.of(r.node) == nil; isNew && mayWait {
 		r.prepareSecrets() // First, or the holder of the top's lock could be waiting for this file.
+	} else if isNew {
+		go r.fileSystem.prepareSecrets()
 	}
 	r.mappings.note(r.node, r.caller.Caller)
 }

@@ -158,23 +158,28 @@ func TestAChangeWaitsOnlyOnceForAMountThatCannotReachItself(t *testing.T) {
 	within(t, time.Minute, "a write", func() error { _, err := log.WriteString("done"); return err })
 }
 
-// The first cached write of a file that can be mapped waits two seconds for the top's lock, whose holder is
-// removing a file to which a write has stalled. After the first piece, that pause would be taken for the end.
-func TestAWriteThatWaitsForTheTopIsNotCutInHalf(t *testing.T) {
-	needProcfs(t)
+// lockTop begins to remove a file to which a write has stalled.
+func lockTop(t *testing.T, top string) (unlock func()) {
 	source, err := unix.Mmap(-1, 0, page, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	check(t, err)
 	awaitStall, resume := stallAt(t, source)
-	cluster := startInContainers(t)
-	top, frame := cluster.MountPath(0), random(1<<20)
-	file, other := open(t, top+"/frame", os.O_CREATE|os.O_RDWR|os.O_SYNC), open(t, top+"/other", os.O_CREATE|os.O_WRONLY)
+	other := open(t, top+"/other", os.O_CREATE|os.O_WRONLY)
 	var callers sync.WaitGroup
-	defer callers.Wait()
-	defer resume()
 	callers.Go(func() { _, _ = other.Write(source) })
 	awaitStall()
 	callers.Go(func() { _ = os.Remove(other.Name()) })
 	time.Sleep(300 * time.Millisecond) // If it has not got far enough by then, the test only shows less.
+	return func() { resume(); callers.Wait() }
+}
+
+// The first cached write of a file that can be mapped waits two seconds for the top's
+// lock. After the first piece, that pause would be taken for the end.
+func TestAWriteThatWaitsForTheTopIsNotCutInHalf(t *testing.T) {
+	needProcfs(t)
+	cluster := startInContainers(t)
+	top, frame := cluster.MountPath(0), random(1<<20)
+	file := open(t, top+"/frame", os.O_CREATE|os.O_RDWR|os.O_SYNC)
+	defer lockTop(t, top)()
 	began := time.Now()
 	written := make(chan error)
 	go func() { _, err := file.WriteString(frame); written <- errors.Join(err, file.Close()) }()
@@ -187,6 +192,33 @@ func TestAWriteThatWaitsForTheTopIsNotCutInHalf(t *testing.T) {
 			t.Fatalf("a snapshot has %d of %d bytes", size, len(frame))
 		}
 	}
+}
+
+// Each file is opened with O_RDWR between two pieces. With a wait for the top, no write could end within two seconds.
+func TestAWriteDoesNotPauseWhenItsFileBecomesMappable(t *testing.T) {
+	needProcfs(t)
+	top := startInContainers(t).MountPath(0)
+	var files []*os.File
+	for i := range 10 { // On a slow machine a write can take that long anyway.
+		files = append(files, open(t, fmt.Sprint(top, "/", i), os.O_CREATE|os.O_WRONLY|os.O_SYNC))
+	}
+	defer lockTop(t, top)()
+	for _, file := range files {
+		frame, err := unix.Mmap(-1, 0, 1<<20, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+		check(t, err)
+		awaitStall, resume := stallAt(t, frame[768<<10:][:page])
+		began, written := time.Now(), make(chan error)
+		go func() { _, err := file.Write(frame); written <- err }()
+		awaitStall()
+		mappable, err := unix.Open(fmt.Sprint("/proc/self/fd/", file.Fd()), unix.O_RDWR|unix.O_CLOEXEC, 0)
+		resume()
+		err = errors.Join(err, <-written)
+		took := time.Since(began)
+		if check(t, errors.Join(err, unix.Close(mappable))); took < 2*time.Second {
+			return
+		}
+	}
+	t.Error("each write has paused for so long that a snapshot could have half of it")
 }
 
 // A lookup gives another node while a write waits for a paused client. That one has pages of its own, and no stores.
