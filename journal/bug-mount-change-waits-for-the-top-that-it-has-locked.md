@@ -15,4 +15,9 @@ And once a secret name has taken too long, the change tries only procfs for its 
 
 **Cost** The first page of a file that can be mapped takes a few more requests, unless the directory is pinned. Opening, mapping and closing a file took under 2 ms before and after.
 
-**Attack** Only by its author, with the mixed load of the fix named above.
+**Attack** By its author, with the mixed load of the fix named above. A second reader found that a file that was closed and mapped again got no new pin, since the mount still had its note of the first mapping.
+The change then waited 5 s and left the stores out. The note now ends with the last release (`TestStoresToAFileThatIsMappedAgainPrecedeAChangeInTheTop`, which failed first).
+Three threads opened, wrote and closed files under `O_RDWR` and `O_SYNC` beside refused opens and changes in the top, and none took over 0.4 s on an overloaded machine. Then root's mount ended within 0.4 s of its unmount:
+a plain one, in a pid namespace, with a peer in another mount namespace, and a lazy and a forced one with the pin held. A user's pin was only read.
+There is no pin while the top has been locked ever since a file's first mapping, so the lock's holder can still wait its 5 s. By the code there is none on an unbindable mount either.
+And while there is none and the top's shard is down, each newly mapped file's first page waits 2 s, and leaves a goroutine until the shard is back.

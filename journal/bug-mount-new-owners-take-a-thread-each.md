@@ -14,4 +14,4 @@
 
 **Cost** A `stat` that waits puts off the other files' new owners.
 
-**Attack** Only by its author.
+**Attack** A second reader only read it, and ran its test. Each node has at most one goroutine in line, no request waits for the turn, and a push that the check in turn skips is begun again by the next poll.

@@ -8,10 +8,11 @@
 
 **Cause** It came with [the secret names for stores](bug-mount-mapped-store-missing-before-done.md). The mount looked their directory up when the first piece was already in the log. The client took the silence for the write's end.
 
-**Fix** The lookup comes before the piece (`internal/mount/data.go`). By the code it can still come later, if the file is first opened with `O_RDWR` during another descriptor's cached write, and the top is locked just then.
+**Fix** The lookup comes before the piece (`internal/mount/data.go`). If the file is first opened with `O_RDWR` during the write, the lookup is made beside it.
 
-**Test** `TestAWriteThatWaitsForTheTopIsNotCutInHalf` in `internal/e2e/mounts/mappers_test.go`, which fails without the fix.
+**Test** `TestAWriteThatWaitsForTheTopIsNotCutInHalf` and `TestAWriteDoesNotPauseWhenItsFileBecomesMappable` in `internal/e2e/mounts/mappers_test.go`. Each fails without its half of the fix.
 
 **Cost** None.
 
-**Attack** Only by its author.
+**Attack** A second reader opened the file with `O_RDWR` between two pieces, and a snapshot had 508 KiB of 2 MiB. That led to the second half of the fix.
+By the code, a piece can still wait for a page that somebody's first read keeps locked for those 2 s, as it can for any slow read. That was not tried.

@@ -553,7 +553,9 @@ The reproducer of [mapped stores](bug-mount-mapped-store-missing-before-done.md)
 A second reader found the first and the last as strict as before. The `fstat` in the first steers round a hang that remains, and that has a marked test only on older kernels.
 The test of the new owner does fail without its fix, but it was not as strict: it allows 20 s, where a descriptor may lag by 1 s, and with many open files the lag is longer than that second.
 So `TestANewOwnerCanSoonChmodThroughManyOldDescriptors` keeps the old 2 s and single try, and is expected to fail.
-`testUnmountRightAfterAClose` now also reads its mapping, so that the mount [pins a directory](bug-mount-change-waits-for-the-top-that-it-has-locked.md). It demands the same.
+`testUnmountRightAfterAClose` now also reads its mapping, so that the mount [pins a directory](bug-mount-change-waits-for-the-top-that-it-has-locked.md).
+A second reader found that weaker: the pin keeps the connection too, so with the mount's reference to its file system taken out, the test passed 3 times of 3.
+It now runs both ways, and the original way failed all 3 times without that reference. The marked test of a mount that has moved has the original way again.
 
 ## A short write ends where its count says
 
