@@ -85,7 +85,7 @@ func (r *request) noteMapper(mayWait bool) {
 	if isNew := r.mappings.of(r.node) == nil; isNew && mayWait {
 		r.prepareSecrets() // First, or the holder of the top's lock could be waiting for this file.
 	} else if isNew {
-		go r.fileSystem.prepareSecrets()
+		go r.prepareSecrets()
 	}
 	r.mappings.note(r.node, r.caller.Caller)
 }
