@@ -77,12 +77,15 @@ func deviceOf(dir string) uint64 {
 }
 
 // noteMapper follows a read of pages or a cached write, without which there are none to store to.
-func (r *request) noteMapper() {
+// It must not wait once a piece of the write is in the log, since that would pass for the write's end.
+func (r *request) noteMapper(mayWait bool) {
 	if !r.node.isMappable() {
 		return
 	}
-	if r.mappings.of(r.node) == nil {
+	if isNew := r.mappings.of(r.node) == nil; isNew && mayWait {
 		r.prepareSecrets() // First, or the holder of the top's lock could be waiting for this file.
+	} else if isNew {
+		go r.prepareSecrets()
 	}
 	r.mappings.note(r.node, r.caller.Caller)
 }
@@ -90,6 +93,9 @@ func (r *request) noteMapper() {
 func (all *mappings) note(n *node, by fuse.Caller) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
+	if !n.isMappable() {
+		return
+	}
 	m := all.files[n]
 	isNew := m == nil
 	if isNew {
@@ -98,6 +104,15 @@ func (all *mappings) note(n *node, by fuse.Caller) {
 	}
 	if isNew || m.latest != by {
 		m.latest, m.mappers[mapper{processOf(by.Pid), by.Uid}] = by, true
+	}
+}
+
+// noteRelease comes before the release can end the pin, so that the file's next mapping gets one again.
+func (all *mappings) noteRelease(n *node) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if !n.isMappable() {
+		delete(all.files, n)
 	}
 }
 
@@ -119,7 +134,6 @@ func (f *fileSystem) mappedBy(user uint32) map[*node][]uint32 {
 	if len(all.files) == 0 {
 		return nil
 	}
-	maps.DeleteFunc(all.files, func(n *node, _ *mapping) bool { return !n.isMappable() })
 	found := map[*node][]uint32{}
 	for n, m := range all.files {
 		mappers := maps.Clone(m.mappers)
@@ -223,6 +237,9 @@ func (f *fileSystem) find(n *node, m *mapping, processes []uint32, unreachable *
 		})
 	}
 	try(m.searching, func() (path int) {
+		if len(f.table.openNodes(n.id)) > 1 {
+			m.link = "" // Another node may be mapped there by now, and would look the same.
+		}
 		m.link, path = f.mappings.search(m.link, inodeNumber(n.id), processes)
 		return path
 	})
