@@ -17,4 +17,4 @@
 **Attack** A second reader mapped the other node at the address where the mount had last found the file, and a snapshot lacked a store again. The mount now remembers no address while two nodes are open, and the test has that case, which failed first.
 The mode of the link in procfs does not tell the two apart: that was tried, and the test still failed.
 By reading, only a flush and a release can carry one of the mount's own handles. They are opened to read and never mapped, so the kernel picks none for a write-back, and the mount makes no other call with them.
-A security module that reads each file as it is opened, as IMA can, would send a read with one, which the mount does not expect. That was not tried.
+A security module that reads each file as it is opened, as IMA can, would send a read with one, which would have crashed the mount. It now gets EIO (`TestAReadThroughTheMountsOwnHandleIsRefused`, which panics without that). No such module was tried.
