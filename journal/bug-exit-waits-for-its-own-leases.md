@@ -4,6 +4,8 @@
 
 **Kind** Hangs and crashes.
 
+**Breaks** Y2, S19.
+
 **Seen** On a real mount, with a session's limit lowered to 300. A program made files until it got ENFILE, stored to a mapping of another file, and ended. It stayed in `fuse_vma_close`, in state D, and SIGKILL did nothing.
 
 **Cause** [A write-back waits for a lease](bug-mapped-store-lost-when-leases-run-out.md). But the kernel writes back the mappings of a program that ends before it closes any of its files, so that program waited for itself.
