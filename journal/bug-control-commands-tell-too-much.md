@@ -21,4 +21,5 @@ security.md has both among its small leaks.
 
 **Cost** One more `stat` for each page of a list, and a `stat` and a page of the list for each 256 snapshots that are measured. Progress stands still while a diff passes hidden names.
 
-**Attack** Not yet by a second reader.
+**Attack** A second reader looked for a wrong 0, and found none. For an ordinary user on a real mount, `snapshot list` had the right sizes for a directory's own snapshot and for an ancestor's.
+By reading, `snapshot delete` measures in the directory whose list it has just read, and the list of all snapshots and the console ask the cluster directly.

@@ -19,4 +19,5 @@ Root and the mount's own user are not counted, so any diff can still be had. A t
 **Cost** A changed name counts as 1 to 2 KiB, hidden ones too. So on a machine with 64 GiB an ordinary user's diff or rollback may have about two million, and a larger one takes root, a mount of her own, or one for each subdirectory.
 The bytes are an estimate that was not compared with the heap, and Go's collector can double them. A limit on the mount's cgroup is not looked at. Each hostile user can halve what is left for the others' diffs.
 
-**Attack** Not yet by a second reader. Look for memory that a comparison keeps and does not report.
+**Attack** A second reader looked for a missing folder or timer, and found none. Only its own work drops a folder that has no timer, a comparison waits for all its goroutines, and a result and its timer are set together.
+A late timer leaves a newer folder of the same token alone. An ordinary user made six diffs at once, a rollback and a clone on a real mount. The bound was not reached there, and the estimate has still not been compared with the heap.

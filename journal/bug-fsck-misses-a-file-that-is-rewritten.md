@@ -15,4 +15,5 @@ So `fsck` could leave damaged files out of its list, which is what an operator s
 
 **Cost** Such a record's places may be named twice. `fsck` joins equal ranges, so its report has each once.
 
-**Attack** None yet.
+**Attack** A second reader found nothing, by reading. A page that ends at the last live record goes on with all old ones, since its cursor is compared only with keys of its own part.
+An old record keeps its key when it passes to another snapshot, and `lostFile` joins a place that is named twice. The test failed with the fix taken out.

@@ -17,3 +17,4 @@ So the [second copy that a drain is to keep](bug-raft-drain-drops-second-copy.md
 
 **Attack** A second reader found that the fix held up a drain for ever if a table of the drained meta had a bad sector. The seat moves only once the spare has copied ahead, and that had passed over a refused file.
 So while the tenure lasts, any failed read is refused again. `TestAnUnreadableTableDoesNotHoldUpADrain` fails without that.
+A third reader found nothing more, by reading. The last pass begins only when the tenure is over, so it never meets that refusal, and it compares every piece of a file that was passed over.

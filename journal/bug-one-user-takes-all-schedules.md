@@ -16,4 +16,5 @@ The user's number is the mount's word, so this binds the users of an honest moun
 **Cost** One user can have 128 schedules, or 64 under a limited credential, and then gets ENOSPC. Existing schedules stay. Nine users together can still take all, and root can remove theirs.
 The rule changes the outcome of a replicated command, which is part of wire 6 and meta disk 8. No record has changed.
 
-**Attack** Not yet by a second reader.
+**Attack** A second reader found nothing, by reading. The mount sets the user's number itself, the rule reads only replicated state, and a user's first schedule is refused only if her credential's would be.
+An ordinary user added one on a real mount. The test failed with the fix taken out.

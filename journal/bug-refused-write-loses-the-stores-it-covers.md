@@ -29,5 +29,9 @@ So does the end of a killed caller's wait, for which S19 allows 1 s.
 
 **Known issue** If a write under `O_SYNC` (or `O_RDWR` before Linux 6.6) is refused while write-backs are stalled, unsaved stores through a mapping to those same bytes can be lost, and `msync` and `close` then give EIO. Call `msync` before writing over them.
 
-**Attack** A second reader stalled 200 write-backs of another file behind a paused mount. The refusal then came after 2 s, and the store was lost with no error from `close`. Hence the report, and that reader also let a killed write go on. Neither has had another reader.
+**Attack** A second reader stalled 200 write-backs of another file behind a paused mount. The refusal then came after 2 s, and the store was lost with no error from `close`. Hence the report, and that reader also let a killed write go on.
 The report after the rest of a long write takes the same path, and has no test of its own. By reading, only one node of a file can be mapped, an append covers no store, and a short count names just the bytes that were logged.
+
+A third reader looked for a false EIO on real mounts, and found none. The runs had 128 refusals by a quota among random stores, 379 beside a thread that stored to the same page, and 4 for lack of room with a store after each.
+A killed append over a dirty page, with the metas paused, was tried again and appeared once. Its caller stayed until the metas came back, as did one whose write was not tried again. Over a clean page it left at once, and wrote nothing.
+By reading, a write that gives EINTR has logged nothing, since the mount opens no handle of the client with `O_SYNC`. The report goes by bytes and the kernel by pages, so it can come when the page's stores lay elsewhere.
