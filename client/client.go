@@ -174,6 +174,7 @@ func (c *Client) start(ctx context.Context, node *wire.Node) (err error) {
 	} else if err != nil {
 		return fmt.Errorf("opening a session: %w", err)
 	}
+	c.router.OutwaitStrangers()
 	c.tasks.Go(c.keepSession)
 	return nil
 }

@@ -52,6 +52,8 @@ func (m *Machine) checkEra(method uint16, header *pb.Header) error {
 		return wire.Unavailable("shard %d is recovering from a loss of metadata", m.id)
 	case header.Session != 0 && header.Era < era, method == wire.Judge.ID && header.Position < era:
 		return wire.NewEra()
+	case method == wire.Named.ID && header.Position != 0 && header.Position < era:
+		return wire.NewEra() // The store would take the list for whole, since it has yet to hear of the loss.
 	}
 	return nil
 }

@@ -103,10 +103,10 @@ func (s *store) reconcilePage(ctx context.Context, after engine.ID, limit int) (
 
 // listNamed returns the versions of one group and shard that come after a place.
 func (s *store) listNamed(ctx context.Context, after engine.ID, limit int) (*pb.NamedReply, error) {
-	// The position is no older than the incarnation, nor than the group's members.
-	position, _ := s.ledger.position()
+	// The header's position is no older than the incarnation, nor than the group's members. Its point
+	// keeps a shard that has lost commands from giving a short list, by which a wary store would be reassured.
 	page, err := askShard(ctx, s, wire.Named, after.Shard, &pb.NamedRequest{
-		Header: &pb.Header{Shard: after.Shard, Position: position}, Group: after.Group, After: versionOf(after), Limit: uint32(limit),
+		Header: s.header(after.Shard), Group: after.Group, After: versionOf(after), Limit: uint32(limit),
 	})
 	if err == nil && page.More && len(page.Versions) == 0 {
 		return nil, fmt.Errorf("shard %d sent an empty page that is not the last", after.Shard)

@@ -50,6 +50,7 @@ type rig struct {
 	listings int // Calls of Named.
 	reports  int
 	joined   *pb.JoinRequest // The latest.
+	point    *pb.LogPoint    // How far the shards have got, if the test cares.
 }
 
 const session = 1
@@ -71,6 +72,7 @@ func inRig(t *testing.T, test func(*rig)) {
 		wire.Leader.Handle(r.meta, func(context.Context, *pb.Header) (*pb.Empty, error) { return &pb.Empty{}, nil })
 		serve(r, wire.Join, r.join)
 		serve(r, wire.Report, r.report)
+		serve(r, wire.Vouch, func(*pb.VouchRequest) *pb.Empty { return &pb.Empty{} })
 		serve(r, wire.Judge, r.judge)
 		serve(r, wire.Named, r.named)
 		serve(r, wire.Found, r.found)
@@ -92,6 +94,9 @@ func serve[Q, R any](r *rig, method wire.Method[Q, R], handle func(*Q) *R) {
 	method.Handle(r.meta, func(_ context.Context, request *Q) (*R, error) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
+		if toShard, ok := any(request).(interface{ GetHeader() *pb.Header }); ok && !wire.Covers(r.point, toShard.GetHeader().GetSeen()) {
+			return nil, wire.Unavailable("the shard has lost metadata")
+		}
 		return handle(request), nil
 	})
 }
@@ -113,7 +118,7 @@ func (r *rig) report(request *pb.ReportRequest) *pb.ReportReply {
 }
 
 func (r *rig) judge(request *pb.JudgeRequest) *pb.JudgeReply {
-	reply := &pb.JudgeReply{Position: uint64(r.cluster.Position)}
+	reply := &pb.JudgeReply{Position: uint64(r.cluster.Position), Point: r.point}
 	for _, version := range request.Versions {
 		verdict, ruled := r.verdicts[idOf(version)]
 		if !ruled {

@@ -104,3 +104,25 @@ func TestALostVersionThatCameBackJustBeforeACrashIsKept(t *testing.T) {
 		r.wantHeld(1, true, w.Version)
 	})
 }
+
+func TestAShardOnOldDisksReassuresNoWaryStore(t *testing.T) {
+	inRig(t, func(r *rig) {
+		present, old := &pb.LogPoint{Reign: 1, Index: 9}, &pb.LogPoint{Reign: 3, Index: 5}
+		r.locked(func() { r.point = present })
+		last := r.write(r.prepare(nil, 70<<10), 1)
+		r.rule(pb.JudgeReply_NAMED, last)
+		r.notify(&pb.Notices{Shard: last.Shard, Point: present, Keep: []*pb.Version{last}}, 1)
+		time.Sleep(2 * saveWitnessEvery)
+		r.cutPower(1)
+		r.locked(func() { r.point = old; clear(r.verdicts) })
+		r.replayMisreading(1)
+		time.Sleep(time.Minute)
+
+		r.stop(1)
+		r.locked(func() { r.point = present })
+		r.rule(pb.JudgeReply_NAMED, last)
+		r.must(r.disks[1].RemoveAll("/data/store/index"))
+		r.start(1)
+		r.wantHeld(1, true, last)
+	})
+}

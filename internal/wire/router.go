@@ -32,6 +32,8 @@ type Router struct {
 	seeds  []string // The meta nodes that it was told of.
 	roster atomic.Pointer[pb.Cluster]
 
+	outwaits atomic.Bool // See OutwaitStrangers.
+
 	mu       sync.Mutex
 	troubles map[realm.Shard]trouble
 	crowd    time.Duration // The least gap between probes.
@@ -127,11 +129,14 @@ func Discover(ctx context.Context, node *Node, metas []string) (*Router, error) 
 	}
 }
 
-// greet asks them all at once, so that a paused one costs nothing.
+// greet asks them all at once, so that a paused one costs nothing. But the first to answer may be
+// another cluster's, at a dead meta's address. So a cluster must have most of the addresses, or no rival.
 func greet(ctx context.Context, node *Node, metas []string) (*pb.Cluster, []error) {
 	ctx, cancel := context.WithTimeout(ctx, LongPoll)
 	defer cancel()
 	clusters, failures := make([]*pb.Cluster, len(metas)), make([]error, len(metas))
+	var chosen *pb.Cluster
+	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for i, address := range metas {
 		calls.Go(func() {
@@ -139,14 +144,38 @@ func greet(ctx context.Context, node *Node, metas []string) (*pb.Cluster, []erro
 			if err == nil {
 				err = roster.Check(cluster)
 			}
-			if failures[i] = err; err == nil {
-				clusters[i] = cluster
-				cancel()
+			mu.Lock()
+			defer mu.Unlock()
+			if failures[i] = err; err == nil && chosen == nil {
+				if clusters[i] = cluster; hasMost(cluster, metas, clusters) {
+					chosen = cluster
+					cancel()
+				}
 			}
 		})
 	}
 	calls.Wait()
-	return cmp.Or(clusters...), failures
+	if chosen != nil {
+		return chosen, nil
+	}
+	first := cmp.Or(clusters...)
+	for i, other := range clusters {
+		if other != nil && other.Id != first.Id {
+			return nil, append(failures, Unavailable("%s and %s belong to different clusters", metas[slices.Index(clusters, first)], metas[i]))
+		}
+	}
+	return first, failures
+}
+
+// hasMost reports whether most of the addresses are in a cluster's roster, or have answered for it.
+func hasMost(cluster *pb.Cluster, metas []string, answers []*pb.Cluster) bool {
+	count := 0
+	for i, address := range metas {
+		if slices.Contains(cluster.Metas, address) || answers[i] != nil && answers[i].Id == cluster.Id {
+			count++
+		}
+	}
+	return 2*count > len(metas)
 }
 
 // Ask calls the leader of a group, again and again until it gets a final answer
@@ -168,9 +197,13 @@ func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shar
 	defer cancel()
 	for backoff, tries := (Backoff{}), 0; ; tries++ {
 		a := r.begin(ctx, group, m.Patient)
-		reply, err := m.Call(a.call, r.through(a.route.via), a.route.address, build())
-		r.Node.noteFailure(err) // A detour calls through a node of its own.
-		final := r.isFinal(a.call, a.route, err)
+		var reply *R
+		var err error
+		final := r.attemptCall(a.call, a.route, func() error {
+			reply, err = m.Call(a.call, r.through(a.route.via), a.route.address, build())
+			r.Node.noteFailure(err) // A detour calls through a node of its own.
+			return err
+		})
 		if r.end(a, final); final {
 			r.noteCrowd(reply)
 			return reply, err

@@ -18,14 +18,20 @@ func mayBeStrangers(err error) bool {
 	return Is(err, pb.Failure_WRONG_CLUSTER) || Is(err, pb.Failure_MALFORMED)
 }
 
-// isFinal judges the outcome of a call. A stranger counts as a meta that is down, unless strangers
-// have most of the crew's addresses. Waiting is then of no use, and the caller must hear why.
-func (r *Router) isFinal(ctx context.Context, from *route, err error) bool {
+// OutwaitStrangers makes calls wait however many addresses are taken. That is for a caller who
+// has something to lose. Others fail once strangers have most of a crew's, so as to say why.
+func (r *Router) OutwaitStrangers() { r.outwaits.Store(true) }
+
+// attemptCall makes a call, and reports whether its outcome is final. A stranger counts as a meta that is down.
+func (r *Router) attemptCall(ctx context.Context, to *route, call func() error) (final bool) {
+	err := call()
 	if !mayBeStrangers(err) {
 		return !Passing(err)
 	}
-	err = sayHello(ctx, r.through(from.via), from.address)
-	return err == nil || mayBeStrangers(err) && r.isTakenOver(ctx, from.group)
+	if err = sayHello(ctx, r.through(to.via), to.address); err == nil {
+		return !Passing(call()) // The meta may have come back since the refusal.
+	}
+	return mayBeStrangers(err) && !r.outwaits.Load() && r.isTakenOver(ctx, to.group)
 }
 
 func (r *Router) isTakenOver(ctx context.Context, group realm.Shard) bool {

@@ -135,8 +135,11 @@ func (p *Pool) hopeLonger(version *pb.Version, hope time.Duration) {
 
 // readFrom also records how the store has done.
 func (p *Pool) readFrom(ctx context.Context, v *view, store uint32, request *pb.ReadRequest, least int) answer {
-	data, err := p.ask(ctx, v.Store(store), request, least)
-	err = p.unlessStrangers(ctx, v.Store(store).GetAddress(), err)
+	var data []byte
+	err := p.unlessStrangers(ctx, v.Store(store).GetAddress(), func() (err error) {
+		data, err = p.ask(ctx, v.Store(store), request, least)
+		return err
+	})
 	if errors.Is(err, errDamaged) {
 		p.judge(store, false)
 		return answer{store: store, err: wire.Errorf(pb.Failure_LACKS, "store %d sent damaged bytes", store)}

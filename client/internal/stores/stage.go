@@ -147,16 +147,16 @@ func final(err error) bool {
 	return wire.Is(err, pb.Failure_FENCED) || wire.Is(err, pb.Failure_MALFORMED) || wire.Is(err, pb.Failure_REFUSED)
 }
 
-// unlessStrangers passes on the error of a call. Only a store's own refusal is final. If something
+// unlessStrangers makes a call. Only a store's own refusal is final. If something
 // else has taken its address, it merely counts as down.
-func (p *Pool) unlessStrangers(ctx context.Context, address string, failure error) error {
-	if !wire.Is(failure, pb.Failure_MALFORMED) {
-		return failure
+func (p *Pool) unlessStrangers(ctx context.Context, address string, call func() error) error {
+	if err := call(); !wire.Is(err, pb.Failure_MALFORMED) {
+		return err
 	}
 	if _, err := wire.Ping.Call(ctx, p.node, address, &pb.Empty{}); err != nil {
 		return wire.Unavailable("no store answers at %s: %v", address, err)
 	}
-	return failure
+	return call() // The store may have come back since the refusal.
 }
 
 // attempt chooses a group, unless it is given one, and sends the write there. If it has to read
@@ -361,8 +361,11 @@ func (s *sending) call(ctx context.Context, store uint32, address string) error 
 		case <-ctx.Done():
 		}
 	}
-	reply, err := s.deliver(ctx, store, address)
-	err = s.pool.unlessStrangers(ctx, address, err)
+	var reply *pb.WriteReply
+	err := s.pool.unlessStrangers(ctx, address, func() (err error) {
+		reply, err = s.deliver(ctx, store, address)
+		return err
+	})
 	if err == nil && reply.Store != store {
 		err = fmt.Errorf("%s is now store %d, not %d", address, reply.Store, store)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/realm"
 )
@@ -64,6 +65,27 @@ func TestAPatchOfAGivenUpVersionFails(t *testing.T) {
 		if _, err := file.WriteAt(ctx, []byte("patch"), 5000); !errors.Is(err, syscall.EIO) || ctx.Err() != nil {
 			d.t.Errorf("want EIO, but got %v, and the time limit gives %v", err, ctx.Err())
 		}
+	})
+}
+
+func TestAPatchOfALostVersionCostsNoOtherFileItsWrites(t *testing.T) {
+	known.Bug(t, "patch-of-lost-bytes-ends-the-session", func(t *testing.T) {
+		inDepot(t, Options{Stores: 3}, func(d *depot) {
+			d.loseFrame()
+			d.giveUp()
+			ctx, cancel := context.WithTimeout(d.ctx, 10*time.Minute)
+			defer cancel()
+			mount := d.Connect("painter").FS()
+			lost, err := mount.Open(ctx, "/frame", os.O_WRONLY, 0)
+			d.setUp(err)
+			other, err := mount.Open(ctx, "/other", os.O_WRONLY|os.O_CREATE, 0o644)
+			d.setUp(err)
+			_, _ = lost.WriteAt(ctx, []byte("patch"), 5000) // Only a refusal here would keep the order of the writes.
+			_, err = other.WriteAt(ctx, []byte("pixels"), 0)
+			if err = errors.Join(err, other.Close(ctx)); err != nil {
+				d.t.Error("a file that has lost nothing could not be saved:", err)
+			}
+		})
 	})
 }
 

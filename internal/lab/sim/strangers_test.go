@@ -4,10 +4,14 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -100,4 +104,63 @@ func TestACallFailsIfStrangersHaveMostOfACrewsAddresses(t *testing.T) {
 			d.t.Errorf("want to hear at once of the other cluster, but got %v, and the time limit gives %v", err, ctx.Err())
 		}
 	})
+}
+
+// So it is when a proxy answers for the metas while they restart, or they start without their volumes.
+func TestASaveWaitsWhileStrangersHaveAllMetasAddresses(t *testing.T) {
+	t.Parallel()
+	for _, otherBits := range []uint64{0, 2} {
+		inDepot(t, Options{Stores: 3}, func(d *depot) {
+			frame, file := randomBytes(1, 5000), d.openForSaving("/frame")
+			time.Sleep(2 * time.Second) // The stores have the map by which the client writes.
+			var leaves []func()
+			for _, meta := range d.Metas {
+				leaves = append(leaves, d.replaceByStranger(meta, meta.Name, d.Router.Cluster().Id^otherBits))
+			}
+			_, err := file.WriteAt(d.ctx, frame, 0)
+			d.setUp(err)
+			ctx, cancel := context.WithTimeout(d.ctx, 5*time.Minute)
+			defer cancel()
+			saved := make(chan error, 1)
+			go func() { saved <- file.Close(ctx) }()
+			time.Sleep(15 * time.Second)
+			for i, meta := range d.Metas {
+				leaves[i]()
+				meta.Start()
+			}
+			if err := <-saved; err != nil {
+				d.t.Fatal("the metas are back, but the save failed:", err)
+			}
+			if err := d.read("/frame", frame, time.Minute); err != nil {
+				d.t.Error(err)
+			}
+		})
+	}
+}
+
+func TestACallFindsAnotherWayWhenAStrangerTakesItsRelaysAddress(t *testing.T) {
+	t.Parallel()
+	for _, otherBits := range []uint64{0, 2} {
+		inDepot(t, Options{Stores: 3}, func(d *depot) {
+			ctx, cancel := context.WithTimeout(d.ctx, time.Minute)
+			defer cancel()
+			_, err := d.Router.Refresh(ctx)
+			d.setUp(err)
+			hidden := d.Router.Leader(realm.Timeline)
+			var relay atomic.Value
+			d.Net.SetHook(func(call simnet.Call) simnet.Fate {
+				if call.From == "operator" && call.To != hidden && wire.Forwards(call.Request.Method) {
+					relay.Store(call.To)
+				}
+				return simnet.Fate{DropRequest: call.From == "operator" && call.To == hidden}
+			})
+			_, err = d.Router.Refresh(ctx)
+			d.setUp(err)
+			meta := d.Metas[slices.Index(Names(d.Metas), relay.Load().(string))]
+			defer d.replaceByStranger(meta, meta.Name, d.Router.Cluster().Id^otherBits)()
+			if _, err := d.Router.Refresh(ctx); err != nil {
+				d.t.Error("the third meta can pass calls on, but:", err)
+			}
+		})
+	}
 }

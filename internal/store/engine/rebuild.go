@@ -85,12 +85,15 @@ func (e *Engine) rebuild() error {
 	for _, id := range ids {
 		err := e.walk(placeAt(id, 0), false, func(c *change, f found) {
 			c.enterVersion(f.record, f.blobID(f.at), unsound)
-			e.head.next = f.end()
+			// A record in a side segment may name a blob of a later segment that is gone. Were
+			// that number given out again, the next rebuild would take the new blob for the old.
+			e.head.next = max(e.head.next, f.end(), place(f.layout.lastBlob()))
 		})
 		if err != nil {
 			return err
 		}
 	}
+	e.newest.Store(max(e.newest.Load(), uint32(e.head.next.segment())))
 	for _, id := range ids {
 		if err := e.letGoOfBlobs(id); err != nil {
 			return err
