@@ -607,3 +607,7 @@ The calls of `admit` in `budget_test.go` have one more argument, and demand the 
 
 The change that shared out a credential's memory put a new test in `client/overload_test.go`, and so deleted `TestAClientDoesNotDeepenAnOverloadOfManyStores` by mistake. A second reader restored it unchanged, and moved
 the new one to `client/turnedaway_test.go`. That reader also agrees that the calls of `admit` in `budget_test.go`, and the three attacks on the budget, demand what they did.
+
+## The stores' rig can play a shard on old disks
+
+In `internal/store/rig_test.go` the meta now has a point, which is nil unless a test sets it. It answers `Vouch`, and refuses a request to a shard that shows a point which it lacks. No existing test sets one, or was changed.
