@@ -8,7 +8,8 @@
 
 **Cause** `Discover` took the first answer.
 
-**Fix** A cluster is taken at once if most of the given addresses are in its roster, or have answered for it. Otherwise all answers are awaited, for 2 s at most, and must agree. If they do not, the caller goes on trying, and names both addresses when it gives up (`internal/wire/router.go`).
+**Fix** A cluster is taken at once if most of the given addresses are in its roster, or have answered for it. Otherwise all answers are awaited, for 2 s at most, and must agree. If they do not, the start fails, and names both addresses (`internal/wire/router.go`).
+At first it went on trying, and then believed the stranger in a last round that its time limit cut short. Such a round now counts for nothing.
 
 A stranger that is the only one to answer is still believed. It looks just like a cluster whose other first metas have been removed, and whose mounts must still start from their old lines in fstab. Only a mount that is told its cluster can tell the two apart, and a credential does that.
 

@@ -111,7 +111,7 @@ func (r *Router) Find(ctx context.Context, group realm.Shard) error {
 }
 
 // Discover asks the given meta nodes which cluster they form, until one answers
-// or the context ends. It fails at once if they all refuse for good.
+// or the context ends. It fails at once if they all refuse for good, or cannot agree.
 func Discover(ctx context.Context, node *Node, metas []string) (*Router, error) {
 	if len(metas) == 0 {
 		return nil, errors.New("no meta address was given")
@@ -132,7 +132,7 @@ func Discover(ctx context.Context, node *Node, metas []string) (*Router, error) 
 // greet asks them all at once, so that a paused one costs nothing. But the first to answer may be
 // another cluster's, at a dead meta's address. So a cluster must have most of the addresses, or no rival.
 func greet(ctx context.Context, node *Node, metas []string) (*pb.Cluster, []error) {
-	ctx, cancel := context.WithTimeout(ctx, LongPoll)
+	round, cancel := context.WithTimeout(ctx, LongPoll)
 	defer cancel()
 	clusters, failures := make([]*pb.Cluster, len(metas)), make([]error, len(metas))
 	var chosen *pb.Cluster
@@ -140,7 +140,7 @@ func greet(ctx context.Context, node *Node, metas []string) (*pb.Cluster, []erro
 	var calls sync.WaitGroup
 	for i, address := range metas {
 		calls.Go(func() {
-			cluster, err := Hello.Call(ctx, node, address, &pb.Empty{})
+			cluster, err := Hello.Call(round, node, address, &pb.Empty{})
 			if err == nil {
 				err = roster.Check(cluster)
 			}
@@ -155,13 +155,13 @@ func greet(ctx context.Context, node *Node, metas []string) (*pb.Cluster, []erro
 		})
 	}
 	calls.Wait()
-	if chosen != nil {
-		return chosen, nil
+	if chosen != nil || ctx.Err() != nil { // A round that was cut short may have missed a rival.
+		return chosen, failures
 	}
 	first := cmp.Or(clusters...)
 	for i, other := range clusters {
 		if other != nil && other.Id != first.Id {
-			return nil, append(failures, Unavailable("%s and %s belong to different clusters", metas[slices.Index(clusters, first)], metas[i]))
+			return nil, []error{Errorf(pb.Failure_WRONG_CLUSTER, "%s and %s belong to different clusters", metas[slices.Index(clusters, first)], metas[i])}
 		}
 	}
 	return first, failures
