@@ -129,23 +129,67 @@ func TestACachedWriteBeyondAQuotaLosesNoStoreThatItCovers(t *testing.T) {
 }
 
 func TestACachedWriteThatIsKilledLosesNoStoreThatItCovers(t *testing.T) {
+	labtest.NeedFUSE(t)
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+	name, meta := cluster.MountPath(0)+"/mapped", local.Node{Kind: local.Meta}
+	file, memory, finish := mapForCachedWrites(t, name, 4096)
+	writer := exec.Command("sh", "-c", "read go; echo written")
+	writer.Stdout = file
+	start, err := writer.StdinPipe()
+	check(t, errors.Join(err, writer.Start())) // Its exec writes the mapping back.
+	memory[0] = 2
+	check(t, errors.Join(cluster.Pause(meta), start.Close())) // The write waits for its lease.
+	time.Sleep(time.Second)
+	check(t, writer.Process.Kill())
+	time.Sleep(2 * time.Second)
+	check(t, cluster.Resume(meta))
+	if _ = writer.Wait(); finish()[0] < 2 {
+		t.Error("the file has neither the store nor the write")
+	}
+}
+
+// coverBehindWriteBacks has a quota refuse a write over a store. The kernel sends only so many
+// write-backs at a time, so the mount cannot see that store in time. told is the result of close.
+func coverBehindWriteBacks(t *testing.T) (lost bool, told error) {
+	labtest.NeedFUSE(t)
+	const size, blocked = 10_000, 200
+	page := os.Getpagesize()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	here, other := cluster.MountPath(0), local.Node{Kind: local.Mount, Index: 1}
+	check(t, os.Mkdir(here+"/show", 0o755))
+	check(t, exec.Command(labtest.Binary(t), "quota", "set", here+"/show", "--bytes", fmt.Sprint(size)).Run())
+	file, memory, _ := mapForCachedWrites(t, here+"/show/mapped", size)
+	shared, pages, finish := mapForCachedWrites(t, here+"/shared", 2*blocked*page)
+	for i := range blocked {
+		pages[2*i*page] = 1
+	}
+	rival, err := os.OpenFile(cluster.MountPath(1)+"/shared", os.O_WRONLY, 0)
+	check(t, err)
+	_, err = rival.WriteAt([]byte("x"), int64(page))
+	check(t, errors.Join(err, cluster.Pause(other), unix.SyncFileRange(int(shared.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)))
+
+	memory[0] = 2
+	resumed := make(chan error)
+	time.AfterFunc(4*time.Second, func() { resumed <- cluster.Resume(other) })
+	_, _ = unix.Pwrite(int(file.Fd()), bytes.Repeat([]byte{'w'}, 2*size), 0)
+	check(t, errors.Join(<-resumed, rival.Close()))
+	finish()
+	told = errors.Join(unix.Munmap(memory), file.Close())
+	saved, err := os.ReadFile(here + "/show/mapped")
+	check(t, err)
+	return saved[0] < 2, told
+}
+
+func TestARefusedWriteLosesNoStoreInSilence(t *testing.T) {
+	if lost, told := coverBehindWriteBacks(t); lost && !errors.Is(told, unix.EIO) {
+		t.Errorf("the file has neither the store nor the write, and close gave %v", told)
+	}
+}
+
+func TestARefusedWriteLosesNoStoreBehindOtherWriteBacks(t *testing.T) {
 	t.Parallel()
 	known.RacyBug(t, "refused-write-loses-the-stores-it-covers", func(t *testing.T) {
-		labtest.NeedFUSE(t)
-		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
-		name, meta := cluster.MountPath(0)+"/mapped", local.Node{Kind: local.Meta}
-		file, memory, finish := mapForCachedWrites(t, name, 4096)
-		writer := exec.Command("sh", "-c", "read go; echo written")
-		writer.Stdout = file
-		start, err := writer.StdinPipe()
-		check(t, errors.Join(err, writer.Start())) // Its exec writes the mapping back.
-		memory[0] = 2
-		check(t, errors.Join(cluster.Pause(meta), start.Close())) // The write waits for its lease.
-		time.Sleep(time.Second)
-		check(t, writer.Process.Kill())
-		time.Sleep(2 * time.Second)
-		check(t, cluster.Resume(meta))
-		if _ = writer.Wait(); finish()[0] < 2 {
+		if lost, _ := coverBehindWriteBacks(t); lost {
 			t.Error("the file has neither the store nor the write")
 		}
 	})
