@@ -629,4 +629,4 @@ In `internal/store/rig_test.go` the meta now has a point, which is nil unless a 
 Seed 52 of `TestFaults` failed, once other changes had shifted its course. Three stores of four were full, a client appended to a file and deleted a snapshot, and a later snapshot lacked the append.
 The judge took every deletion to confirm all before it. But [that deletion passes writes that have lost their room](bug-deleting-waits-behind-writes-without-room.md), and docs/semantics.md says that it then does not confirm them.
 It now confirms nothing in just one case: disks have been filled in this run, and as it returns the client still has unconfirmed writes, or has lost its session meanwhile. That is less strict than before in that case, and the same in all others.
-`TestDeletingASnapshotWaitsForEarlierWritesThatHaveRoom` shows that it passes no other writes. No seed, workload or limit has changed. This still needs a second reader.
+`TestDeletingASnapshotWaitsForEarlierWritesThatHaveRoom` shows that it passes no other writes. Asking the client shifts the course of a seed. So the failing course was replayed with the question put at that one call: the client did have unconfirmed writes, and the seed passed. No seed, workload or limit has changed. This still needs a second reader.
