@@ -13,7 +13,7 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// A write enters the log only against room at the stores that is certain (R18). No change to the tree may
+// A write enters the log only against room at the stores that is certain (R18). Nothing may
 // overtake it there, not even the deletion that would make room, so all waiting for room is done before.
 //
 // Room comes in two ways. Each heartbeat brings an allowance, which is the session's share of a part of
@@ -280,23 +280,4 @@ func (c *Client) commitBrieflyLocked(ctx context.Context, s *session) error {
 		}
 	}
 	return interrupted(ctx)
-}
-
-// admitToMakeRoom is admitAfterLog for the deletion of a snapshot. No other snapshot shows that, so
-// it may pass writes that have lost their room, and it may be all that can give them some.
-func (c *Client) admitToMakeRoom(ctx context.Context) (*session, error) {
-	waiting, giveUp := context.WithCancel(ctx)
-	defer giveUp()
-	c.spawn(func() {
-		for wire.Sleep(waiting, commitPatience) == nil {
-			if c.stores.LacksRoom() {
-				giveUp()
-			}
-		}
-	})
-	s, err := c.admitAfterLog(waiting)
-	if errors.Is(err, syscall.EINTR) && ctx.Err() == nil {
-		return c.admitLocked(ctx)
-	}
-	return s, err
 }

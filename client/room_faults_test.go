@@ -283,11 +283,15 @@ func (w *world) loseRoom() (relent func()) {
 }
 
 func TestASnapshotCanBeDeletedBehindAWriteWithoutRoom(t *testing.T) {
-	cramped(t, 3, 64*mib, func(w *world) {
-		w.ok(second(w.a.CreateSnapshot(w.ctx, client.Root, "old", client.SnapshotOptions{})))
-		relent := w.loseRoom()
-		w.within(10*time.Second, func() { w.ok(w.a.DeleteSnapshot(w.ctx, client.Root, "old")) })
-		relent()
+	known.Bug(t, "deleting-waits-behind-writes-without-room", func(t *testing.T) {
+		cramped(t, 3, 64*mib, func(w *world) {
+			w.ok(second(w.a.CreateSnapshot(w.ctx, client.Root, "old", client.SnapshotOptions{})))
+			relent := w.loseRoom()
+			ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
+			defer cancel()
+			w.ok(w.a.DeleteSnapshot(ctx, client.Root, "old"))
+			relent()
+		})
 	})
 }
 

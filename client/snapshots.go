@@ -110,7 +110,7 @@ func (c *Client) DeleteSnapshot(ctx context.Context, dir Node, name string) erro
 	c.mu.Lock()
 	token := c.meta.SurrenderSnapshotName(dir.Ino, name)
 	c.mu.Unlock()
-	reply, err := c.withTicketAfter(ctx, c.admitToMakeRoom, dir, name, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
+	reply, err := c.withTicket(ctx, dir, name, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		return ask(ctx, c, wire.DeleteSnapshot, realm.Timeline,
 			&pb.DeleteSnapshotRequest{Ticket: ticket, Dir: dir.Ino, Name: []byte(name), Sequence: expectedSequence(ctx), Surrendered: token})
 	})
@@ -125,14 +125,6 @@ func (c *Client) DeleteSnapshot(ctx context.Context, dir Node, name string) erro
 func (c *Client) withTicket(
 	ctx context.Context, dir Node, snapshot string, send func(context.Context, *pb.Ticket) (*pb.SnapshotReply, error),
 ) (*pb.SnapshotReply, error) {
-	return c.withTicketAfter(ctx, c.admitAfterLog, dir, snapshot, send)
-}
-
-// withTicketAfter is withTicket with another wait for the log, which is made under Client.mu.
-func (c *Client) withTicketAfter(
-	ctx context.Context, admit func(context.Context) (*session, error),
-	dir Node, snapshot string, send func(context.Context, *pb.Ticket) (*pb.SnapshotReply, error),
-) (*pb.SnapshotReply, error) {
 	live := Node{Snapshot: dir.Snapshot, Ino: dir.Ino}
 	if err := c.checkLive(live); err != nil {
 		return nil, err
@@ -142,7 +134,7 @@ func (c *Client) withTicketAfter(
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s, err := admit(ctx)
+	s, err := c.admitAfterLog(ctx)
 	if err != nil {
 		return nil, err
 	}

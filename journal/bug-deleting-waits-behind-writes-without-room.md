@@ -17,24 +17,24 @@ if many cut-off clients hold old allowances; or if an object is sent again uncha
 **Fix** A store keeps its reservations in the file `reserved`, and a grant waits until it is there (`internal/store/engine/recorded.go`). It waits for 250 ms at most, or a slow disk would stop all writing.
 So a store that crashes during a slower sync still forgets that grant, as does one whose file is damaged.
 
-The deletion of a snapshot shows in no other snapshot, so it now passes writes that the stores have refused for lack of room. It passes no others, since they may be copies of what only that snapshot has.
-It still waits for its user's mappings to be written back, as any change does.
+Letting the deletion of a snapshot pass writes that have no room was built, and undone. It then returned without having committed that client's earlier writes, which every other change does (S2, S3).
+The simulation's judge caught that (`TestFaults`, seed 52). A wait that another mount can end is the smaller harm.
 
 The deletion of a file cannot pass a write to another file. Once it has returned, a snapshot must show it (B1), and so the earlier write too (B3). That write is only in the client's memory, and the snapshot may not wait for a client (B6).
 Nor can the file's room be freed ahead of its name, since a snapshot without the write must still have the file. So B1, B3 and B6 win over S25 wherever the room is really gone, and no store can keep another program from taking it.
 A deletion could pass the writes to its own file, if that lost its last name by it. That was not built: the file may be open, so its writes would stay in the log, ahead of the next deletion.
 Nor were the smaller uncertainties above removed, for which the margin is there.
 
-**Test** `TestDeletingWorksAfterTheStoresHaveRestartedUnderAReservation` and `TestASnapshotCanBeDeletedBehindAWriteWithoutRoom` in `client/room_faults_test.go` fail without the fixes. There are also
-`TestDeletingASnapshotWaitsForEarlierWritesThatHaveRoom`, and `TestAReservationSurvivesAPowerCutUntilItEnds` in `internal/store/engine`. `TestAFileCanBeDeletedBehindAWriteWithoutRoom` is expected to fail.
+**Test** `TestDeletingWorksAfterTheStoresHaveRestartedUnderAReservation` in `client/room_faults_test.go` fails without the fix. There are also
+`TestDeletingASnapshotWaitsForEarlierWritesThatHaveRoom`, and `TestAReservationSurvivesAPowerCutUntilItEnds` in `internal/store/engine`. `TestAFileCanBeDeletedBehindAWriteWithoutRoom` and `TestASnapshotCanBeDeletedBehindAWriteWithoutRoom` are expected to fail.
 
 **Cost** A reservation that grows waits for two syncs at the stores, which grants share. That was not measured. A store rewrites the file once a second while its reservations change.
-One that was given back while its store was down keeps its room for 45 s after the start. A snapshot's deletion that passes writes does not confirm them.
+One that was given back while its store was down keeps its room for 45 s after the start.
 
-**Known issue** If a full cluster has no room for writes that a mount has accepted, as after another program has filled the disks, that mount cannot delete files until it has. Delete a snapshot, or delete through another mount.
+**Known issue** If a full cluster has no room for writes that a mount has accepted, as after another program has filled the disks, that mount cannot delete anything until it has. Delete through another mount.
 
 **Attack** A second reader found no fault, mostly by reading. A grant cannot rely on a file that is being replaced by an older state. A stale reservation ends after its term, and meanwhile makes a new write wait.
-A full or hung disk delays a grant by 250 ms, which is less than a client's least patience. A snapshot's creation and a rollback return only when they are done, so no later deletion can pass them.
+A full or hung disk delays a grant by 250 ms, which is less than a client's least patience.
 
 One run of `torture` (seed 1) broke the limit on delays: the removal of a whole tree took 10.5 s, just after the last fault. For 12 s every kind of call was slow on all three mounts, changes by 20 times and listings by 8, with no change of leader.
 Even the load's own pauses between calls were 40% longer. That points to the shared machine, and does not prove it. The seed passed once with the file `reserved` and once without, and the file made no call slower.

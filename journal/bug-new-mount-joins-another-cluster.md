@@ -4,6 +4,8 @@
 
 **Kind** Wrong answers.
 
+**Breaks** B12.
+
 **Seen** In the simulation. One meta of three was dead, and another cluster's meta had its address and answered first. A newcomer took that cluster for its own, so a mount would show its tree and save into it. A store that starts would exit, since its disk is not of that cluster.
 
 **Cause** `Discover` took the first answer.

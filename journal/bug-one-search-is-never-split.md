@@ -24,4 +24,4 @@ A cure has to serve all who climb from a file's links: the holders, the quotas, 
 
 **Known issue** Each change to a file that has hard links below hundreds of thousands of different directories holds up its shard, for longer the more there are. Only intent builds such a file; remove its links.
 
-**Attack**
+**Attack** None, since no fix was kept.

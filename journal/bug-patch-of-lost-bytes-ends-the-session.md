@@ -4,6 +4,8 @@
 
 **Kind** Lost data, which was not yet confirmed, and whose loss is reported.
 
+**Breaks** No promise.
+
 **Seen** In the simulation, every run. All copies of a frame were gone, and it had been given up. A client wrote five bytes into it, and then saved another file. After 30 s that `close` gave EIO, and its bytes were gone.
 
 **Cause** A write is accepted before any store is asked. One that covers only part of an object needs the rest, and without that it can never be committed.

@@ -622,7 +622,7 @@ the new one to `client/turnedaway_test.go`. That reader also agrees that the cal
 
 ## Known failures hide no new ones
 
-No limit, timing, workload or seed has changed. These await a second reader.
+No limit, timing, workload or seed has changed. A second reader agrees with all three: the first only renames a violation, and the other two excuse only what the documents allow.
 
 | Change | Why | Why it is as strict |
 |---|---|---|
@@ -638,9 +638,7 @@ The judge takes a schedule's names to be unique, which they are not if a clock i
 
 In `internal/store/rig_test.go` the meta now has a point, which is nil unless a test sets it. It answers `Vouch`, and refuses a request to a shard that shows a point which it lacks. No existing test sets one, or was changed.
 
-## The simulation's judge knows that a snapshot's deletion may pass writes
+## A looser judge was not taken
 
-Seed 52 of `TestFaults` failed, once other changes had shifted its course. Three stores of four were full, a client appended to a file and deleted a snapshot, and a later snapshot lacked the append.
-The judge took every deletion to confirm all before it. But [that deletion passes writes that have lost their room](bug-deleting-waits-behind-writes-without-room.md), and docs/semantics.md says that it then does not confirm them.
-It now confirms nothing in just one case: disks have been filled in this run, and as it returns the client still has unconfirmed writes, or has lost its session meanwhile. That is less strict than before in that case, and the same in all others.
-`TestDeletingASnapshotWaitsForEarlierWritesThatHaveRoom` shows that it passes no other writes. Asking the client shifts the course of a seed. So the failing course was replayed with the question put at that one call: the client did have unconfirmed writes, and the seed passed. No seed, workload or limit has changed. This still needs a second reader.
+`TestFaults` seed 52 failed while the deletion of a snapshot could [pass writes that have no room](bug-deleting-waits-behind-writes-without-room.md). A change to the judge that excused this was proposed, and its second reader refused it as less strict.
+The judge is as it was, and the deletion waits again.

@@ -56,8 +56,7 @@ type Pool struct {
 	forwardAbove  int
 	current       atomic.Pointer[view]
 	reads, writes wire.Flow
-	staging       wire.Line    // It follows the calls of all writes.
-	roomless      atomic.Int64 // How many writes are in awaitRoom.
+	staging       wire.Line // It follows the calls of all writes.
 
 	mu        sync.Mutex
 	suspects  map[uint32]time.Time // Until when.

@@ -170,8 +170,6 @@ func (p *Pool) prospect(ctx context.Context, store *pb.Store, numbers *Numbers, 
 // try, because each failed try may leave a copy that cannot be freed until this write is committed.
 func (p *Pool) awaitRoom(ctx context.Context, numbers *Numbers, w *Write) (*pb.Group, error) {
 	bytes := Footprint(max(w.Keep, w.Extents.End()))
-	p.roomless.Add(1)
-	defer p.roomless.Add(-1)
 	for backoff := (wire.Backoff{}); ; {
 		v := p.current.Load()
 		poll := &canvass{pool: p, view: v, patience: probeLimit, need: pb.ReserveRequest_ACCEPTED}
@@ -191,9 +189,6 @@ func (p *Pool) awaitRoom(ctx context.Context, numbers *Numbers, w *Write) (*pb.G
 		}
 	}
 }
-
-// LacksRoom reports whether a write has been refused for lack of room, and no group would take it yet.
-func (p *Pool) LacksRoom() bool { return p.roomless.Load() > 0 }
 
 type verdict int
 

@@ -339,7 +339,7 @@ func (w *worker) snapshotRemoval(i id, name string) call {
 	dirs := w.spots((*node).isDir)
 	dir := dirs[slices.IndexFunc(dirs, func(s spot) bool { return s.id == i })]
 	return call{
-		text: fmt.Sprintf("delete snapshot %s of %v", name, dir), confirms: true, makesRoom: true, refusal: w.model.deleteSnapshot(i, name),
+		text: fmt.Sprintf("delete snapshot %s of %v", name, dir), confirms: true, refusal: w.model.deleteSnapshot(i, name),
 		do: w.onNode(dir, func(ctx context.Context, ref client.Node) error { return w.client.DeleteSnapshot(ctx, ref, name) }),
 	}
 }

@@ -67,9 +67,7 @@ type call struct {
 	refusal refusal
 	// confirms says that success commits all that the client did before.
 	confirms bool
-	// makesRoom says that it may pass writes that have lost their room, and then confirms nothing.
-	makesRoom bool
-	do        func(context.Context) error
+	do       func(context.Context) error
 }
 
 // spot is a node, or a name that may be free, and how to get there.
@@ -121,15 +119,7 @@ func (w *worker) step(ctx context.Context, plan func(*worker) call) error {
 	w.progress.Unlock()
 	w.note("%s #%d: %s", w.name, len(w.history)-1, c.text)
 	w.count("calls", 1)
-	var sessionsLost uint64
-	if c.makesRoom {
-		sessionsLost = w.client.Counters().SessionsLost
-	}
 	err := c.do(ctx)
-	if c.makesRoom && w.filled.Load() {
-		counters := w.client.Counters()
-		c.confirms = counters.DirtyBytes == 0 && counters.SessionsLost == sessionsLost
-	}
 	errno, _ := errors.AsType[syscall.Errno](err)
 	w.progress.Lock()
 	defer w.progress.Unlock()
