@@ -22,4 +22,4 @@ The share cannot be passed in the same way, since it bounds a shard's memory. Re
 
 **Known issue** While a credential has 524,288 files open for writing on one shard, a program that ends with unsaved stores to a mapping hangs until some other program closes one, or another of its clients is fenced. So it does while its mount has 131,072.
 
-**Attack**
+**Attack** None yet.

@@ -15,4 +15,4 @@ Keeping the lesser of the known room and the answer would refuse writes for room
 
 **Cost** One more question after such a race.
 
-**Attack**
+**Attack** None yet.

@@ -17,7 +17,7 @@
 A deletion outside is turned into one of no directory, which waits for nothing and is refused through the log as before.
 What was found and left is in docs/security.md, under small leaks.
 
-**Test** The four in `internal/lab/hostile/outside_past_test.go`. Each fails without the fix.
+**Test** `TestTheAuditNamesNothingOutside` and the three after it in `internal/lab/hostile/outside_past_test.go`. Each fails without the fix.
 
 **Cost** A limited supervisor no longer sees the source of a clone once that is removed, or has moved between its subtrees. Older deeds have no position, so they hide every source. A limited diff climbs once more for each inode.
 
