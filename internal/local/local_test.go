@@ -26,13 +26,16 @@ func TestClustersThatAreDownKeepTheirPorts(t *testing.T) {
 }
 
 func TestARemovedClusterGivesUpItsPorts(t *testing.T) {
-	owner, link := t.TempDir(), t.TempDir()+"/claim"
-	os.Symlink(owner, link)
-	if vacate(link) {
+	owner, claims, names := t.TempDir(), t.TempDir(), []string{"12288.1f"}
+	os.Symlink(owner, claims+"/"+names[0])
+	if !isClaimed(claims, names, 12288) {
 		t.Error("a live claim was taken")
 	}
 	os.Remove(owner)
-	if !vacate(link) {
+	if isClaimed(claims, names, 12288) {
+		t.Error("a stale claim still counts")
+	}
+	if left, _ := os.ReadDir(claims); len(left) > 0 {
 		t.Error("a stale claim was kept")
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -88,18 +89,21 @@ func claimRun(claims string, first, blocks int, owner string, save func(first in
 	} else if !alone {
 		return false, nil
 	}
+	// Listed only now, since until the ports were reserved others could add claims to them.
+	names, err := dir.Readdirnames(0)
+	if err != nil {
+		return false, fmt.Errorf("choosing ports: %w", err)
+	}
 	var links []string
 	for port := first; port < first+blocks*portBlock; port += portBlock {
-		link := filepath.Join(claims, strconv.Itoa(port))
-		if !vacate(link) || !blockIsFree(port) {
+		if isClaimed(claims, names, port) || !blockIsFree(port) {
 			return false, nil
 		}
-		links = append(links, link)
+		// The name is a new one, since another user's stale claim cannot be removed.
+		links = append(links, filepath.Join(claims, fmt.Sprintf("%d.%x", port, rand.Uint64())))
 	}
 	for _, link := range links {
-		if err := os.Symlink(owner, link); errors.Is(err, fs.ErrExist) {
-			return false, nil // Any user can make a link here.
-		} else if err != nil {
+		if err := os.Symlink(owner, link); err != nil {
 			return false, fmt.Errorf("choosing ports: %w", err)
 		}
 	}
@@ -108,15 +112,23 @@ func claimRun(claims string, first, blocks int, owner string, save func(first in
 
 func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
-// vacate reports whether a claim is absent, or was stale and is now.
-func vacate(link string) bool {
-	if owner, err := os.Readlink(link); err == nil {
-		if _, err := os.Stat(owner); !errors.Is(err, fs.ErrNotExist) {
-			return false
+// isClaimed reports whether one of the named links claims a block for an owner that may
+// still exist. It removes the stale ones that it meets.
+func isClaimed(claims string, names []string, first int) bool {
+	block := strconv.Itoa(first)
+	for _, name := range names {
+		if port, _, _ := strings.Cut(name, "."); port != block {
+			continue
 		}
+		link := filepath.Join(claims, name)
+		if owner, err := os.Readlink(link); err == nil {
+			if _, err := os.Stat(owner); !errors.Is(err, fs.ErrNotExist) {
+				return true
+			}
+		}
+		_ = os.Remove(link) // Another user's stays, and does no harm.
 	}
-	err := os.Remove(link)
-	return err == nil || errors.Is(err, fs.ErrNotExist)
+	return false
 }
 
 func blockIsFree(first int) bool {

@@ -1,10 +1,12 @@
 package local
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"runtime"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 )
@@ -45,13 +47,47 @@ func TestAClaimIsNotTakenForStaleFromAnotherNetworkNamespace(t *testing.T) {
 			done <- err
 		}()
 		err := <-done
-		if owner, _ := os.Readlink(filepath.Join(claims, strconv.Itoa(port))); owner != "not there yet" {
+		links, _ := filepath.Glob(filepath.Join(claims, strconv.Itoa(port)+"*"))
+		if len(links) != 1 {
+			t.Errorf("the block has the claims %q", links)
+		} else if owner, _ := os.Readlink(links[0]); owner != "not there yet" {
 			t.Errorf("the claim has gone to %q", owner)
 		}
 		return err
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestAnotherUsersClaimsCountOnlyWhileTheirClustersExist(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can act as two users")
+	}
+	tmp := t.TempDir()
+	t.Setenv("TMPDIR", tmp)
+	claims, cluster := filepath.Join(tmp, "realmfs-ports"), filepath.Join(tmp, "cluster")
+	err := errors.Join(os.Chmod(filepath.Dir(tmp), 0o755), os.Chmod(tmp, 0o755), os.WriteFile(cluster, nil, 0o600),
+		os.Mkdir(claims, 0o700), os.Chmod(claims, 0o777|os.ModeSticky))
+	for port := firstPort; port < usualEnd; port += portBlock {
+		err = errors.Join(err, os.Symlink(cluster, filepath.Join(claims, strconv.Itoa(port))))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	claimAsUser := func() error {
+		done := make(chan error)
+		go func() {
+			runtime.LockOSThread() // For good, so that the thread ends with its user.
+			done <- errors.Join(syscall.Setfsuid(65534), claimPorts(1, "the user's", func(int) error { return nil }))
+		}()
+		return <-done
+	}
+	if err := claimAsUser(); err == nil || !strings.Contains(err.Error(), "no run of 1 ports is free") {
+		t.Errorf("while root's cluster has every port, a user gets %v", err)
+	}
+	if err := errors.Join(os.Remove(cluster), claimAsUser()); err != nil {
+		t.Errorf("once root's cluster is gone, a user gets %v", err)
 	}
 }
 
