@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -47,6 +48,25 @@ func TestALossThatIsReleasedUnheardNeedsAReset(t *testing.T) {
 		w.equal("what holds it up", w.holdUps(), []string{"/shot/frame lost writes, and was closed with no program told: it needs a reset"})
 		w.reset(session)
 		w.mkdir(w.a, "done")
+	})
+}
+
+func TestAResetThatSucceedsReachesAClientThatIsSilentForAWhile(t *testing.T) {
+	known.Bug(t, "reset-of-a-silent-client-is-dropped", func(t *testing.T) {
+		run(t, func(w *world) {
+			f, session := w.open(w.a, "frame", create), w.a.Session()
+			w.write(f, 0, []byte("lost"))
+			w.fence(w.a)
+			time.Sleep(3 * time.Second)
+			w.Net.Isolate("a")
+			time.Sleep(time.Second) // No heartbeat is on its way any more.
+			_, err := wire.Reset.Ask(w.ctx, w.Router, realm.Timeline, &pb.ResetRequest{Session: session})
+			time.Sleep(10 * time.Second)
+			w.Net.Heal()
+			if time.Sleep(10 * time.Second); err == nil && w.a.Counters().Stuck {
+				t.Error("the reset has succeeded, and the client is still stuck")
+			}
+		})
 	})
 }
 
