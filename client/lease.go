@@ -30,6 +30,7 @@ type lease struct {
 	yield    bool      // It has been recalled, or its file closed.
 	recalled bool      // Another client waits for it.
 	used     bool      // An operation has entered the log since the grant.
+	losses   bool      // At the grant, the shard had versions that were given up.
 	waiters  int       // Operations that wait for it.
 	asked    time.Time // When the latest request for it began.
 	failure  *error    // Where the latest request for it leaves its error.
@@ -131,7 +132,7 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 		n.learnContext(reply.Context)
 		c.learnRoom(s, n, reply.Quotas, slices.Max(c.answered[:]) > sent.tick)
 		n.lease.state, n.lease.yield = held, n.lease.yield || reply.Wanted
-		n.lease.recalled = n.lease.recalled || reply.Wanted
+		n.lease.recalled, n.lease.losses = n.lease.recalled || reply.Wanted, reply.Losses
 		c.reviewLocked(n)
 	}
 	n.changed.raise()

@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"slices"
 
+	"github.com/realmfs/realmfs/client/internal/oplog"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -13,6 +15,72 @@ import (
 func (f *File) GivenUp(ctx context.Context) (bool, error) {
 	node := f.inode.node
 	return f.client.askLosses(ctx, node.shard(), &pb.LossesRequest{Snapshot: node.Snapshot, Ino: node.Ino})
+}
+
+// placeOnSoundBytesLocked is placeLocked, and refuses a write that patches a version which has been given up.
+// Once accepted, that could never be committed, and nor could anything after it (P2).
+func (f *File) placeOnSoundBytesLocked(ctx context.Context, w *Write) (*session, error) {
+	c, n := f.client, f.inode
+	for asked := map[uint64]bool{}; ; {
+		s, err := f.placeLocked(ctx, w)
+		if err != nil || !n.lease.losses {
+			return s, err
+		}
+		unasked := slices.DeleteFunc(w.newPatches(n), func(p patch) bool { return asked[p.index] })
+		if len(unasked) == 0 {
+			return s, nil
+		}
+		asked[unasked[0].index] = true
+		n.lease.waiters++ // Or two appenders could take the lease from each other for ever.
+		c.mu.Unlock()
+		err = c.checkBase(ctx, n, unasked[0])
+		c.mu.Lock()
+		n.lease.waiters--
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// patch is the range [from, to) of an object, laid over at most keep of its committed bytes.
+type patch struct {
+	index          uint64
+	from, to, keep int
+}
+
+// newPatches returns the parts of a write that lie in its first and last objects, if they are the first uncommitted
+// ones there. A later one needs no more of the committed bytes than the first.
+func (w *Write) newPatches(n *inode) (patches []patch) {
+	from := uint64(w.Offset)
+	if w.Append {
+		from = n.size()
+	}
+	if len(w.Data) == 0 {
+		return nil
+	}
+	to := from + uint64(len(w.Data))
+	for _, index := range []uint64{from / realm.ObjectSize, (to - 1) / realm.ObjectSize} {
+		kept, patched := n.record.Size, false
+		for _, ch := range n.changes {
+			kept, patched = min(kept, ch.Kept), patched || ch.Patches[index] != nil
+		}
+		if !patched && oplog.Share(kept, index) > 0 {
+			patches = append(patches, patch{index, oplog.Share(from, index), oplog.Share(to, index), oplog.Share(kept, index)})
+		}
+	}
+	return patches
+}
+
+// checkBase fails if bytes that have been given up would show beside a patch. It takes Client.mu.
+func (c *Client) checkBase(ctx context.Context, n *inode, p patch) error {
+	base, err := c.committedObject(ctx, n, p.index)
+	if err != nil || base == nil || p.from == 0 && p.to >= min(p.keep, int(base.Length)) {
+		return err
+	}
+	if givenUp, err := c.isGivenUp(ctx, base.Version); err != nil || !givenUp {
+		return err
+	}
+	return errGivenUp
 }
 
 func (c *Client) isGivenUp(ctx context.Context, version *pb.Version) (bool, error) {

@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"errors"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -60,5 +62,69 @@ func TestAskingWhetherAFileIsGivenUpSkipsItsHoles(t *testing.T) {
 		w.save(w.a, "sparse", []byte("made again"))
 		is("sparse", false)
 		is(".snap/s/sparse", true)
+	})
+}
+
+func TestOnlyAWriteThatNeedsGivenUpBytesIsRefused(t *testing.T) {
+	runWith(t, sim.Options{Stores: 3}, func(w *world) {
+		const far = 300 * mib // Beyond the objects that come with a lease.
+		f := w.open(w.a, "frame", create)
+		w.write(f, 0, make([]byte, 3*mib))
+		w.write(f, far, []byte("tail"))
+		w.ok(f.Close(w.ctx))
+		w.ok(admin.GiveUp(w.ctx, w.Net.Node("operator"), sim.Names(w.Metas), w.loseAllData()))
+
+		f = w.open(w.b, "frame", os.O_RDWR)
+		refused := func(what string, write client.Write) {
+			t.Helper()
+			if _, err := f.Write(w.ctx, write); !errors.Is(err, syscall.EIO) {
+				t.Fatalf("%s gives %v, want EIO", what, err)
+			}
+		}
+		refused("a new header", client.Write{Data: []byte("header")})
+		refused("a write that ends in an object", client.Write{Data: make([]byte, mib+1)})
+		refused("a write that begins in an object", client.Write{Data: make([]byte, 2*mib-1), Offset: 1})
+		refused("an append", client.Write{Data: []byte("more"), Append: true})
+
+		w.write(f, 5*mib+1, []byte("in a hole"))
+		w.write(f, far, []byte("TAIL"))
+		w.write(f, 0, make([]byte, mib))
+		w.write(f, 1, []byte("on uncommitted bytes"))
+		w.ok(f.Sync(w.ctx))
+		w.write(f, 2, []byte("on sound bytes"))
+		w.ok(f.Truncate(w.ctx, mib+4))
+		refused("a patch of what a truncation has left", client.Write{Data: []byte("abc"), Offset: mib})
+		w.write(f, 2*mib+1, []byte("where it has left nothing"))
+		w.write(f, mib, []byte("abcd"))
+		w.ok(f.Close(w.ctx))
+		givenUp, err := w.open(w.a, "frame", os.O_RDONLY).GivenUp(w.ctx)
+		w.ok(err)
+		w.equal("it is given up", givenUp, false)
+	})
+}
+
+func TestPatchesAskAboutTheirBasesOnlyWhileSomethingIsGivenUp(t *testing.T) {
+	runWith(t, sim.Options{Stores: 3}, func(w *world) {
+		w.save(w.a, "lost", []byte("pixels"))
+		w.ok(admin.GiveUp(w.ctx, w.Net.Node("operator"), sim.Names(w.Metas), w.loseAllData()))
+		w.save(w.a, "sound", []byte("pixels"))
+		var questions atomic.Int32
+		w.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			if call.Request.Method == wire.Losses.ID {
+				questions.Add(1)
+			}
+			return simnet.Fate{}
+		})
+		patch := func() (asked bool) {
+			questions.Store(0)
+			f := w.open(w.b, "sound", os.O_WRONLY)
+			w.write(f, 1, []byte("patch"))
+			w.ok(f.Close(w.ctx))
+			return questions.Load() > 0
+		}
+		w.equal("it asks beside a lost file", patch(), true)
+		w.save(w.a, "lost", []byte("made again"))
+		time.Sleep(time.Minute)
+		w.equal("it asks once that has been made again", patch(), false)
 	})
 }

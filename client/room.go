@@ -141,11 +141,11 @@ func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, f
 	}
 }
 
-// placePatientlyLocked is placeLocked, but a write-back waits while the shard has no lease to spare. Its
-// stores were accepted long ago, and it may be other machines that have taken the credential's share.
+// placePatientlyLocked is placeOnSoundBytesLocked, but a write-back takes any base, and waits while the shard has no
+// lease to spare. Its stores were accepted long ago, and it may be other machines that have taken the credential's share.
 func (f *File) placePatientlyLocked(ctx context.Context, w *Write) (*session, error) {
 	if !w.WriteBack {
-		return f.placeLocked(ctx, w)
+		return f.placeOnSoundBytesLocked(ctx, w)
 	}
 	f.inode.writeBacks++
 	defer func() { f.inode.writeBacks-- }()

@@ -96,7 +96,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [One long write, or hundreds of stalled ones, got a mount fenced](bug-mount-long-write-gets-mount-fenced.md) | Fixed |
 | [A page whose read an append had put off could lose stores to the appended bytes](bug-mount-page-read-during-an-append-loses-stores.md) | Fixed |
 | [A mount loses its writes if they are below about a thousand quotas](bug-nested-quotas-lose-writes.md) | Fixed |
-| [A write that patches lost bytes costs its whole mount the session](bug-patch-of-lost-bytes-ends-the-session.md) | Open |
+| [A write that patches lost bytes costs its whole mount the session](bug-patch-of-lost-bytes-ends-the-session.md) | Partly fixed |
 | [A meta put back on a backup could undo a forced recovery, together with the meta that it abandoned](bug-raft-backup-meets-abandoned-meta.md) | Fixed |
 | [A healthy mount on a slow link is fenced, and loses its accepted writes, when another wants one of its files](bug-recall-fences-a-mount-on-a-slow-link.md) | Fixed |
 | [A crew that misses the end of a recovery has the next one repeat a rollback again](bug-recovery-end-unheard-repeats-a-rollback.md) | Fixed |
@@ -236,6 +236,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [On a cluster with plenty of room, a write that had to reserve some stalled, or got ENOSPC](bug-reserving-stalls-with-room-free.md) | Fixed |
 | [Slow callers that come all at once turn each other out, and none gets in](bug-slow-crowd-never-gets-in.md) | Fixed |
 | [A copy of a store ousted the original while another store was down](bug-store-copy-ousts-the-original.md) | Fixed |
+| [Adding stores that only the servers can call makes old files unreadable](bug-store-that-clients-cannot-call-gets-data.md) | Open |
 | [All writes stop while the metas cannot call the stores, though clients can](bug-stores-all-fall-silent.md) | Fixed |
 | [A write waits for a store on a slow link, although other groups could take it](bug-write-waits-for-a-trickling-store.md) | Fixed |
 
@@ -277,6 +278,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A supervisor of one subtree can use up the numbers of rollbacks and clones](bug-one-supervisor-uses-up-all-rollbacks.md) | Fixed |
 | [One user of a mount takes all the schedules](bug-one-user-takes-all-schedules.md) | Fixed |
 | [Spilled pins kept other credentials' removed files, and an ended session kept its pins](bug-security-spilled-pins-keep-others-files.md) | Fixed |
+| [A hostile machine can keep the stuck mounts of its credential from being listed or reset](bug-stuck-client-is-not-listed.md) | Open |
 
 | Others | State |
 |---|---|

@@ -1,6 +1,6 @@
 # A write that patches lost bytes costs its whole mount the session
 
-**State** Open.
+**State** Partly fixed.
 
 **Kind** Lost data, which was not yet confirmed, and whose loss is reported.
 
@@ -12,17 +12,27 @@
 By P2 no later write of the client may be committed without it, so the client gives up its session (`client/stage.go`).
 That keeps the promises: [operations.md](../docs/operations.md#when-data-is-lost) says that such a write gives EIO, and S22 that no later one succeeds. But nothing said that other files and locks would pay for it.
 
-**Fix** None. Only a refusal before the write is accepted can spare the later ones, and that was built: a write first read the bytes on either side of it. The test then passed, but it was undone, for two reasons that tests showed.
-A lost frame could no longer be written anew in place, since the first of its small writes looks like a patch. And a patch was no longer accepted while the stores were away, so `TestAWriteWaitsWhileStrangersHaveItsStoresAddresses` hung.
-It also costs each patch a read, and cannot help if the bytes are lost after the write was accepted.
+**Fix** A write that needs bytes which have been *given up* is refused with EIO before it is accepted. It changes nothing, and its handle, the other files and the locks go on (`client/lost.go`).
+A shard counts the versions that are given up, and says with each write lease whether it has any. Only then does the client ask about the base of a patch. No store is asked, and a shard without losses gets no question.
 
-Two other ways were weighed, and not built. Committing the later writes without the patch breaks P2 as soon as a copy of the old bytes turns up. Refusing only patches of versions that are *given up* needs no store,
-but the shard would have to tell of those with each write lease. It would also refuse the writing anew, and would not help before an operator has acted.
+An earlier attempt had each write first read the bytes on either side of it. It was undone: a patch was no longer accepted while the stores were away, so `TestAWriteWaitsWhileStrangersHaveItsStoresAddresses` hung,
+and each patch cost a read. It also refused to write a lost frame anew in place. So does this fix, but only once the frame has been given up.
 
-**Test** `TestAPatchOfALostVersionCostsNoOtherFileItsWrites` in `internal/lab/sim/given_up_read_test.go` is expected to fail.
+What is left is a patch that is accepted: its base is lost and not yet given up, or the shard's first loss is given up while the lease is held, or it is a mapping's write-back, whose stores were made long before.
+Only that read could tell of the first beforehand, and nothing can tell of a base that is lost after the write has returned. Once a patch is accepted, a later change can go only three ways:
 
-**Cost** None.
+- It is committed without the patch. A snapshot then has it without an earlier write, and shows the old bytes as soon as a copy turns up. That breaks P2, whatever error the patched file gets.
+- It is committed after a record that makes the object unreadable for good. The patch is then in no snapshot either, and the live file loses confirmed bytes that a returning store could have given back (B14).
+  Keeping both would take a version that is durable without its base, which stores do not have. That was not built.
+- It is not committed. It then waits without end, or fails. The client chooses to fail, and says so.
 
-**Known issue** A write into the middle of data that has no copy left ends its mount's session after 30 s, as a fence does: other files lose their unconfirmed writes, with EIO. Delete or truncate the files that fsck names before writing them again.
+**Test** `TestAPatchOfALostVersionCostsNoOtherFileItsWrites` and `TestARefusedPatchLeavesItsFileToACopyThatTurnsUp` in `internal/lab/sim/given_up_read_test.go`, and `TestOnlyAWriteThatNeedsGivenUpBytesIsRefused` and
+`TestPatchesAskAboutTheirBasesOnlyWhileSomethingIsGivenUp` in `client/lost_test.go`, fail without the fix. `TestAPatchCostsNoOtherFileItsWritesBeforeItsBaseIsGivenUp`, beside the first, is expected to fail.
 
-**Attack** There is no fix to attack.
+**Cost** A file that has been given up can no longer be written anew in place, as by `dd conv=notrunc`, unless each write covers all the lost bytes of its objects. It must be truncated first. In place, that had worked only if no commit came in the middle of an object, and cost the session otherwise.
+While a shard names any version that is given up, also in a snapshot, each patch of committed bytes there waits for one call to it, once for each object and commit.
+There is a new field in the answer with a lease, and a new key at the shard. Older data is read, but what was given up in it is not counted.
+
+**Known issue** A write into the middle of data that has no copy left ends its mount's session after 30 s, as a fence does, unless that data was given up before the file was opened: other files lose their unconfirmed writes, with EIO. So does a store to a mapping of it. Delete or truncate the files that fsck names before writing them again.
+
+**Attack** Not yet. Try two appenders beside a lost file, a truncation or a rollback during the question, and a refusal in the middle of a long `write` on a real mount.

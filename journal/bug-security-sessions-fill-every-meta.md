@@ -38,7 +38,5 @@ A file with links in more than four directories may miss a pushed context, which
 The heavy test fails on the commit before the fix (850 to 872 MiB on each meta), and differs from the marked one only by its mark. With parts of the fix taken out one at a time, the small tests caught all but the credential in a new shard's seed, which no test covers.
 `TestHugeInodesChangeAsUsualThoughEveryFirstAnswerIsLost` shows that nothing broke, and passes even without the client's stand-in for a missing inode.
 
-By reading alone: a missing inode is doubted and fetched again, a mark is never refused, the ledgers come out the same after a restart, a seed, a new era and a half-done sweep, and a flush reaches every writer. A refusal for lack of waits [could deny a snapshot that exists](bug-refused-wait-denies-a-snapshot.md), and is fixed. Two small things are left:
-
-- A stuck client that gets EUSERS keeps its loss and tells its programs, but an operator can neither see nor reset it until there is room.
-- A session's own 16 waits are remembered for up to 2 min after its end, so only the rate of calls bounds those of sessions that come and go.
+By reading alone: a missing inode is doubted and fetched again, a mark is never refused, the ledgers come out the same after a restart, a seed, a new era and a half-done sweep, and a flush reaches every writer. A refusal for lack of waits [could deny a snapshot that exists](bug-refused-wait-denies-a-snapshot.md), and is fixed. So is this: a session's own 16 waits were remembered for up to 2 min after its end, so only the rate of calls bounded those of sessions that come and go.
+They now go with the session (`TestAnEndedSessionsWaitsForWritersAreForgotten`, which fails without that). [A stuck client that gets EUSERS can be neither seen nor reset](bug-stuck-client-is-not-listed.md), which is open.

@@ -21,7 +21,7 @@ The leader's word alone would have taken a store out for one bad link, which rel
 **Test** `TestStoresThatNobodyCanCallGetNoGroups` and `TestAStoreWhosePortClosesIsReplacedUntilItOpens` in `internal/lab/sim`. Both were seen to fail without the fix. The original reproducer passes.
 
 **Cost** Two small calls for each store and meta of that crew every 10 s, and two new methods. A start takes one more round trip, or up to 5 s if no majority of the crew answers alike.
-A store that clients can call, but most of those metas cannot, now counts as dead if they can call two other members of some group. One that the metas can call and clients cannot is not noticed. A store that has never joined is not in `status`; its log has the cause.
+A store that clients can call, but most of those metas cannot, now counts as dead if they can call two other members of some group. One that the metas can call and clients cannot [is not noticed](bug-store-that-clients-cannot-call-gets-data.md). A store that has never joined is not in `status`; its log has the cause.
 
 **Attack** A second reader cut only the metas' calls to the stores, and [all writes stopped](bug-stores-all-fall-silent.md). And `status` said of a silent store that it had "only just started". Both are fixed.
 Both tests fail without the fix. Saturated links were not tried.

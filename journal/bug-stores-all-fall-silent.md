@@ -21,4 +21,6 @@ A silent store asks for the timeline's status every few seconds. A store that no
 **Attack** A second reader found that a store which had fallen silent stayed so when one of the two others then died. Being taken for down had ended its incarnation, and it had no map by which to tell that it was needed.
 That is fixed. A third reader found that this let [a copy of a store oust the original](bug-store-copy-ousts-the-original.md), which is fixed too.
 In twelve throwaway runs the metas' calls to random stores were dropped and let through again while others died, half of them with two stores in one failure domain. No write took over 8 s, and all were read back.
-By reading, a store that is full still counts as one with which writes go on, so a silent store does not speak for lack of room.
+A store that is full still counts as one with which writes go on, so a silent store does not speak for lack of room. With four stores, one silent and one full, a write gets ENOSPC, as it would if the silent one were dead.
+That is meant: nothing is lost or waits, `status` names both faults, and opening the port cures it (`TestASilentStoreDoesNotSpeakForLackOfRoom`). Counting only groups with room was tried, and that write then succeeded.
+But with three full stores and six that nobody could call, those six spoke and were given the groups, and 15 of 48 files could no longer be read, where all could before.

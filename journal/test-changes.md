@@ -642,3 +642,8 @@ In `internal/store/rig_test.go` the meta now has a point, which is nil unless a 
 
 `TestFaults` seed 52 failed while the deletion of a snapshot could [pass writes that have no room](bug-deleting-waits-behind-writes-without-room.md). A change to the judge that excused this was proposed, and its second reader refused it as less strict.
 The judge is as it was, and the deletion waits again.
+
+## A patch of lost bytes
+
+`TestAPatchOfALostVersionCostsNoOtherFileItsWrites` has lost its mark. Its steps are unchanged, in a helper that a new marked test shares.
+`TestStoresThatNobodyCanCallGetNoGroups` starts its six stores through a helper, with the same settings. `TestACredentialHasAShareOfWaitsForWriters` gives its leader the two live sessions that it speaks of.

@@ -62,7 +62,7 @@ func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.A
 		file := r.Inode(ino, realm.Live)
 		reply = &pb.AcquireReply{
 			Position: m.totals.Position, Inode: scopeOf(ctx, r).shown(file, realm.Live), Objects: objects(r, file, 0, request.Objects, realm.Live),
-			Context: r.ContextOf(file), Wanted: wanted, Quotas: l.byteLimits(r, file),
+			Context: r.ContextOf(file), Wanted: wanted, Quotas: l.byteLimits(r, file), Losses: r.HasLosses(),
 		}
 	})
 	if reply == nil {

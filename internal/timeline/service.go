@@ -220,7 +220,7 @@ func (l *leader) flush(ctx context.Context, request *pb.Ticket, top uint64, wait
 	var position uint64
 	var ended bool
 	l.group.View(func(state pebble.Reader) {
-		ended = request.GetSession() <= l.machine.totals.Position && l.machine.sessions[realm.Session(request.GetSession())] == nil
+		ended = l.machine.hasEnded(realm.Session(request.GetSession()))
 		if inside(state, wire.Caller(ctx), top) {
 			dir, position = readDir(state, top), l.machine.totals.Position
 		}

@@ -95,6 +95,11 @@ func (u update) end(request *pb.EndSessionRequest) *pb.EndSessionReply {
 	return &pb.EndSessionReply{Position: u.totals.Position}
 }
 
+// hasEnded is false of a session that this replica has yet to hear of.
+func (m *Machine) hasEnded(id realm.Session) bool {
+	return uint64(id) <= m.totals.Position && m.sessions[id] == nil
+}
+
 // stuckClient has lost writes or locks, and refuses changes until it has reported that.
 type stuckClient struct {
 	session *pb.Session // It has ended, so this is from the heartbeat.
@@ -211,7 +216,8 @@ func (l *leader) noteStuckLocked(caller credential.Holder, request *pb.Heartbeat
 	return reset, nil
 }
 
-// forgetOldLocked counts a tick against the stuck clients, and drops them and the deadlines of flushes once they are stale.
+// forgetOldLocked counts a tick against the stuck clients, and drops them and the deadlines of flushes once they
+// are stale. An ended session's deadlines go at once, since nothing bounds the sessions that come and go.
 func (l *leader) forgetOldLocked() {
 	for id, client := range l.stuck {
 		if client.silent += tick; client.silent > 5*wire.HeartbeatEvery {
@@ -220,7 +226,7 @@ func (l *leader) forgetOldLocked() {
 		}
 	}
 	for ticket, flush := range l.flushes {
-		if id := realm.Session(ticket[0]); time.Since(flush.deadline) > maxFlush {
+		if id := realm.Session(ticket[0]); time.Since(flush.deadline) > maxFlush || l.machine.hasEnded(id) {
 			delete(l.flushes, ticket)
 			l.flushShare.Note(id, flush.credential, l.flushShare.Held(id)-1)
 		}

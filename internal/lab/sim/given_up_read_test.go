@@ -68,24 +68,59 @@ func TestAPatchOfAGivenUpVersionFails(t *testing.T) {
 	})
 }
 
+func (d *depot) patchFrameAndSaveAnother() {
+	ctx, cancel := context.WithTimeout(d.ctx, 10*time.Minute)
+	defer cancel()
+	mount := d.Connect("painter").FS()
+	lost, err := mount.Open(ctx, "/frame", os.O_WRONLY, 0)
+	d.setUp(err)
+	other, err := mount.Open(ctx, "/other", os.O_WRONLY|os.O_CREATE, 0o644)
+	d.setUp(err)
+	_, _ = lost.WriteAt(ctx, []byte("patch"), 5000) // Only a refusal here would keep the order of the writes.
+	_, err = other.WriteAt(ctx, []byte("pixels"), 0)
+	if err = errors.Join(err, other.Close(ctx)); err != nil {
+		d.t.Error("a file that has lost nothing could not be saved:", err)
+	}
+}
+
 func TestAPatchOfALostVersionCostsNoOtherFileItsWrites(t *testing.T) {
+	t.Parallel()
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		d.loseFrame()
+		d.giveUp()
+		d.patchFrameAndSaveAnother()
+	})
+}
+
+func TestAPatchCostsNoOtherFileItsWritesBeforeItsBaseIsGivenUp(t *testing.T) {
 	known.Bug(t, "patch-of-lost-bytes-ends-the-session", func(t *testing.T) {
 		inDepot(t, Options{Stores: 3}, func(d *depot) {
 			d.loseFrame()
-			d.giveUp()
-			ctx, cancel := context.WithTimeout(d.ctx, 10*time.Minute)
-			defer cancel()
-			mount := d.Connect("painter").FS()
-			lost, err := mount.Open(ctx, "/frame", os.O_WRONLY, 0)
-			d.setUp(err)
-			other, err := mount.Open(ctx, "/other", os.O_WRONLY|os.O_CREATE, 0o644)
-			d.setUp(err)
-			_, _ = lost.WriteAt(ctx, []byte("patch"), 5000) // Only a refusal here would keep the order of the writes.
-			_, err = other.WriteAt(ctx, []byte("pixels"), 0)
-			if err = errors.Join(err, other.Close(ctx)); err != nil {
-				d.t.Error("a file that has lost nothing could not be saved:", err)
-			}
+			d.Stores[2].SwapDisk(simdisk.New(DiskCapacity))
+			d.Stores[2].Start()
+			time.Sleep(time.Minute)
+			d.patchFrameAndSaveAnother()
 		})
+	})
+}
+
+func TestARefusedPatchLeavesItsFileToACopyThatTurnsUp(t *testing.T) {
+	t.Parallel()
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		frame := d.loseFrame()
+		d.giveUp()
+		file := d.openFrame("painter", os.O_WRONLY)
+		if _, err := file.WriteAt(d.ctx, []byte("first"), 0); !errors.Is(err, syscall.EIO) {
+			d.t.Errorf("want EIO, but got %v", err)
+		}
+		d.Stores[2].Start()
+		d.setUp(d.read("/frame", frame, time.Minute))
+		time.Sleep(time.Minute)
+		_, err := file.WriteAt(d.ctx, []byte("again"), 5000)
+		copy(frame[5000:], "again")
+		if err := errors.Join(err, file.Close(d.ctx), d.read("/frame", frame, time.Minute)); err != nil {
+			d.t.Error(err)
+		}
 	})
 }
 

@@ -2,20 +2,42 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/store"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
+
+// addSixStores runs them on machines whose names begin with "new".
+func (d *depot) addSixStores() (stop func()) {
+	ctx, cancel := context.WithCancel(d.ctx)
+	var running sync.WaitGroup
+	for k := range 6 {
+		name := fmt.Sprint("new", k)
+		running.Go(func() {
+			_ = store.Run(ctx, store.Config{
+				Network: d.Net.Node(name), FS: simdisk.New(DiskCapacity), Dir: "/data", Listen: name + ":7200",
+				Domain: name, Metas: Names(d.Metas), Log: slog.New(slog.DiscardHandler),
+			})
+		})
+	}
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
 
 // Three working stores hold some frames. Six more are added on machines that can call out, but that
 // nobody can call: a firewall, or a --advertise name that others cannot resolve. Nothing else happens.
@@ -32,19 +54,7 @@ func TestStoresThatNobodyCanCallGetNoGroups(t *testing.T) {
 				d.Net.SetHook(func(call simnet.Call) simnet.Fate {
 					return simnet.Fate{DropRequest: blocked && strings.HasPrefix(call.Address, "new")}
 				})
-				ctx, cancel := context.WithCancel(d.ctx)
-				var running sync.WaitGroup
-				defer running.Wait()
-				defer cancel()
-				for k := range 6 {
-					name := fmt.Sprint("new", k)
-					running.Go(func() {
-						_ = store.Run(ctx, store.Config{
-							Network: d.Net.Node(name), FS: simdisk.New(DiskCapacity), Dir: "/data", Listen: name + ":7200",
-							Domain: name, Metas: Names(d.Metas), Log: slog.New(slog.DiscardHandler),
-						})
-					})
-				}
+				defer d.addSixStores()()
 				time.Sleep(10 * time.Minute)
 
 				var readers sync.WaitGroup
@@ -65,6 +75,29 @@ func TestStoresThatNobodyCanCallGetNoGroups(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The new machines' firewalls let the servers in, but not the farm. Which groups move is a matter of chance.
+func TestAddingStoresThatOnlyServersCanCallLeavesFilesReadable(t *testing.T) {
+	t.Parallel()
+	known.RacyBug(t, "store-that-clients-cannot-call-gets-data", func(t *testing.T) {
+		inDepot(t, Options{Stores: 3}, func(d *depot) {
+			fs := d.Connect("render").FS()
+			for i := range 48 {
+				d.setUp(fs.WriteFile(d.ctx, fmt.Sprint("/", i), randomBytes(byte(i), 1000)))
+			}
+			d.Net.SetHook(func(call simnet.Call) simnet.Fate {
+				return simnet.Fate{DropRequest: strings.HasPrefix(call.From, "reader") && strings.HasPrefix(call.Address, "new")}
+			})
+			defer d.addSixStores()()
+			time.Sleep(5 * time.Minute)
+			for i := range 48 {
+				if err := d.read(fmt.Sprint("/", i), randomBytes(byte(i), 1000), time.Minute); err != nil {
+					t.Fatalf("%v; status: %q", err, d.status().Problems)
+				}
+			}
+		})
+	})
 }
 
 func TestAStoreWhosePortClosesIsReplacedUntilItOpens(t *testing.T) {
@@ -152,6 +185,30 @@ func TestASilentStoreSpeaksAgainOnceItIsNeeded(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Perhaps nobody can call it, and it would be given the full store's groups.
+func TestASilentStoreDoesNotSpeakForLackOfRoom(t *testing.T) {
+	t.Parallel()
+	inDepot(t, Options{Stores: 4}, func(d *depot) {
+		fs := d.Connect("render").FS()
+		d.setUp(d.awaitHealth(time.Minute))
+		d.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			return simnet.Fate{DropRequest: slices.Contains(Names(d.Metas), call.From) && call.To == "store0"}
+		})
+		time.Sleep(3 * time.Minute)
+		d.Stores[1].Disk().SetCapacity(1)
+		time.Sleep(time.Minute)
+		if err := fs.WriteFile(d.ctx, "/frame", randomBytes(1, 1000)); !errors.Is(err, syscall.ENOSPC) {
+			t.Errorf("want ENOSPC, but got %v", err)
+		}
+		if problems := fmt.Sprint(d.status().Problems); !strings.Contains(problems, "does not hear from it") || !strings.Contains(problems, "is full") {
+			t.Errorf("status should name both faults, but says %s", problems)
+		}
+		d.Net.SetHook(nil)
+		time.Sleep(time.Minute)
+		d.setUp(fs.WriteFile(d.ctx, "/frame", randomBytes(1, 1000)))
+	})
 }
 
 // A copy of a store's machine is started, with the same --advertise. The calls still go to the original.

@@ -38,7 +38,24 @@ func (w *Writer) SetGivenUp(version *pb.Version, lost bool) bool {
 		return false
 	}
 	kv.PutUint(w.batch, key, count^givenUp)
+	w.countGivenUp(lost)
 	return true
+}
+
+// HasLosses reports whether any version that a record names has been given up.
+func (r Reader) HasLosses() bool { return kv.GetUint(r.state, r.prefix.Byte(givenUpKey)) > 0 }
+
+// countGivenUp follows each mark that is made or goes. Marks that are older than the count are not in it.
+func (w *Writer) countGivenUp(marked bool) {
+	key := w.prefix.Byte(givenUpKey)
+	switch count := kv.GetUint(w.state, key); {
+	case marked:
+		kv.PutUint(w.batch, key, count+1)
+	case count > 1:
+		kv.PutUint(w.batch, key, count-1)
+	default:
+		kv.Delete(w.batch, key)
+	}
 }
 
 // Locate answers a pb.LocateRequest from the keys alone, so the state may be a frozen one.

@@ -55,6 +55,7 @@ const (
 	snapshotKeys = 'n'
 	deletedKeys  = 'd'
 	versionKeys  = 'v'
+	givenUpKey   = 'g'
 	addedKeys    = 'a'
 	linkedKeys   = 'L'
 	reachKeys    = 'R'

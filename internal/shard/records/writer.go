@@ -214,6 +214,9 @@ func (w *Writer) unname(version *pb.Version) (named bool) {
 		panic("a record names a version that is not counted: " + version.String())
 	case 1:
 		kv.Delete(w.batch, key)
+		if count&givenUp != 0 {
+			w.countGivenUp(false)
+		}
 	default:
 		kv.PutUint(w.batch, key, count-1)
 	}

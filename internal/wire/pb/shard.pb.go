@@ -1358,6 +1358,7 @@ type AcquireReply struct {
 	Wanted        bool                   `protobuf:"varint,5,opt,name=wanted,proto3" json:"wanted,omitempty"` // Another session waits: write, then release.
 	Quotas        []*Quota               `protobuf:"bytes,80,rep,name=quotas,proto3" json:"quotas,omitempty"` // Those that limit its bytes.
 	Point         *LogPoint              `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
+	Losses        bool                   `protobuf:"varint,480,opt,name=losses,proto3" json:"losses,omitempty"` // The shard names versions that have been given up, so a patch should ask about its base.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1439,6 +1440,13 @@ func (x *AcquireReply) GetPoint() *LogPoint {
 		return x.Point
 	}
 	return nil
+}
+
+func (x *AcquireReply) GetLosses() bool {
+	if x != nil {
+		return x.Losses
+	}
+	return false
 }
 
 // A session keeps one Attend in flight to each shard on which it has a lease,
@@ -4705,7 +4713,7 @@ const file_shard_proto_rawDesc = "" +
 	"write_back\x18\x05 \x01(\bR\twriteBack\"6\n" +
 	"\x06Claims\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x18\n" +
-	"\apending\x18\x02 \x03(\x04R\apending\"\x91\x02\n" +
+	"\apending\x18\x02 \x03(\x04R\apending\"\xaa\x02\n" +
 	"\fAcquireReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.realmfs.InodeR\x05inode\x12)\n" +
@@ -4713,7 +4721,8 @@ const file_shard_proto_rawDesc = "" +
 	"\acontext\x18\x04 \x01(\v2\x10.realmfs.ContextR\acontext\x12\x16\n" +
 	"\x06wanted\x18\x05 \x01(\bR\x06wanted\x12&\n" +
 	"\x06quotas\x18P \x03(\v2\x0e.realmfs.QuotaR\x06quotas\x12(\n" +
-	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"\x8b\x02\n" +
+	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x12\x17\n" +
+	"\x06losses\x18\xe0\x03 \x01(\bR\x06losses\"\x8b\x02\n" +
 	"\rAttendRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x12\n" +
 	"\x04open\x18\x02 \x03(\x04R\x04open\x12\x1f\n" +
