@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"sync/atomic"
@@ -126,5 +127,28 @@ func TestPatchesAskAboutTheirBasesOnlyWhileSomethingIsGivenUp(t *testing.T) {
 		w.save(w.a, "lost", []byte("made again"))
 		time.Sleep(time.Minute)
 		w.equal("it asks once that has been made again", patch(), false)
+	})
+}
+
+func TestTwoAppendersTakeTurnsBesideALostFile(t *testing.T) {
+	runWith(t, sim.Options{Stores: 3}, func(w *world) {
+		w.save(w.a, "lost", []byte("pixels"))
+		w.ok(admin.GiveUp(w.ctx, w.Net.Node("operator"), sim.Names(w.Metas), w.loseAllData()))
+		w.save(w.a, "log", []byte("x"))
+		appender := func(c *client.Client) (wait func() error) {
+			f := w.open(c, "log", os.O_WRONLY)
+			return background(func() error {
+				for range 20 {
+					_, err := f.Append(w.ctx, []byte("x"))
+					if err = errors.Join(err, f.Sync(w.ctx)); err != nil {
+						return err
+					}
+				}
+				return f.Close(w.ctx)
+			})
+		}
+		a, b := appender(w.a), appender(w.b)
+		w.ok(errors.Join(a(), b()))
+		w.holds(w.a, "log", bytes.Repeat([]byte("x"), 41))
 	})
 }

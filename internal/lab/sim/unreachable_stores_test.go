@@ -93,7 +93,7 @@ func TestAddingStoresThatOnlyServersCanCallLeavesFilesReadable(t *testing.T) {
 			time.Sleep(5 * time.Minute)
 			for i := range 48 {
 				if err := d.read(fmt.Sprint("/", i), randomBytes(byte(i), 1000), time.Minute); err != nil {
-					t.Fatalf("%v; status: %q", err, d.status().Problems)
+					d.t.Fatalf("%v; status: %q", err, d.status().Problems)
 				}
 			}
 		})
