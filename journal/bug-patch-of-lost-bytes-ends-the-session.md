@@ -35,4 +35,5 @@ There is a new field in the answer with a lease, and a new key at the shard. Old
 
 **Known issue** A write into the middle of data that has no copy left ends its mount's session after 30 s, as a fence does, unless that data was given up before the file was opened: other files lose their unconfirmed writes, with EIO. So does a store to a mapping of it. Delete or truncate the files that fsck names before writing them again.
 
-**Attack** Not yet. Try two appenders beside a lost file, a truncation or a rollback during the question, and a refusal in the middle of a long `write` on a real mount.
+**Attack** By its author alone. On a real mount, short and long writes under `O_WRONLY`, `O_RDWR`, `O_SYNC` and `O_APPEND` got EIO at once, another open file kept its writes, and a truncating save worked.
+`TestTwoAppendersTakeTurnsBesideALostFile` passes. Not tried: a truncation or a rollback during the question, and a refusal in the middle of a long `write`.
