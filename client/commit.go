@@ -98,7 +98,7 @@ func (c *Client) committedLocked(e *writelog.Entry, step *pb.Changes, outcome *p
 	for i, ch := range e.Changes {
 		n := ch.Inode.(*inode)
 		n.objects.Apply(step.Files[i])
-		c.session.noteGrown(n, ch)
+		c.session.noteResized(n, ch)
 		c.advanceLocked(n, ch, outcome)
 		if slices.Contains(outcome.Overtaken, n.node.Ino) {
 			c.overtake(ch)

@@ -61,7 +61,7 @@ type inode struct {
 	quotas     []uint64 // Those that limit its bytes, as of its lease or its last commit.
 	untold     bool     // Its last commit's answer had no room for those.
 	asking     bool     // For those.
-	endTurn    func()   // Set while its split write has a turn at those.
+	quotaNews  int      // How many answers have told of those, or left them untold.
 	writeBacks int      // How many wait to enter the log.
 	lease      lease
 	context    atomic.Pointer[pb.Context] // The newest heard of. Staging reads it without Client.mu.

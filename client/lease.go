@@ -33,6 +33,11 @@ type lease struct {
 	waiters  int       // Operations that wait for it.
 	asked    time.Time // When the latest request for it began.
 	failure  *error    // Where the latest request for it leaves its error.
+
+	// A lease on which a size has been announced lasts only until that write is over (see announceLocked).
+	brief      bool
+	announcing int    // How many announcements are under way.
+	announced  uint64 // The largest size that the shard is known to have.
 }
 
 // awaitLeaseLocked waits until the lease has moved on. The caller
@@ -92,7 +97,7 @@ func (f *File) AwaitOtherWriter(ctx context.Context) error {
 	if !c.hasOtherWriterLocked(f.inode) {
 		return nil
 	}
-	_, err := f.prepareLocked(ctx, false)
+	_, err := f.prepareLocked(ctx, false, false)
 	c.reviewLocked(f.inode)
 	return err
 }
@@ -105,8 +110,7 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 		return
 	}
 	c.mu.Lock()
-	sent, claim := c.stamp(), s.nextClaim
-	s.nextClaim, s.claims = claim+1, append(s.claims, claim)
+	sent, claim := c.stamp(), s.beginClaim()
 	shard := n.node.shard()
 	header := c.header(shard, s)
 	resume := c.surrender(header, wire.LeasesOn(n.record))
@@ -117,7 +121,7 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	resume()
-	s.claims = slices.DeleteFunc(s.claims, func(other uint64) bool { return other == claim })
+	s.endClaim(claim)
 	switch {
 	case s.ended:
 	case wire.Is(err, pb.Failure_FENCED):
@@ -137,14 +141,28 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 	n.changed.raise()
 }
 
+// beginClaim numbers a request about a lease, so that the shard can tell a late repeat of it.
+func (s *session) beginClaim() uint64 {
+	claim := s.nextClaim
+	s.nextClaim, s.claims = claim+1, append(s.claims, claim)
+	return claim
+}
+
+func (s *session) endClaim(claim uint64) {
+	s.claims = slices.DeleteFunc(s.claims, func(other uint64) bool { return other == claim })
+}
+
 // reviewLocked gives up a lease if it is time. Whoever waits for it gets one operation
 // first, or two writers could pass it back and forth for ever.
 func (c *Client) reviewLocked(n *inode) {
 	l := &n.lease
-	if l.state != held || !l.used && l.waiters > 0 || !l.yield && !n.record.LeaseVoid && n.writers > 0 {
-		return
-	}
-	if !c.session.log.KeepsLease(n, l.recalled) {
+	switch {
+	case l.state != held, !l.used && l.waiters > 0, l.announcing > 0:
+	case l.yield || n.record.LeaseVoid || n.writers == 0:
+		if !c.session.log.KeepsLease(n, l.recalled) {
+			c.releaseLocked(n)
+		}
+	case l.brief && !c.session.log.HasSplitWrite(n):
 		c.releaseLocked(n)
 	}
 }

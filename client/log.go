@@ -35,15 +35,9 @@ func (h logHost) Progressed() { h.client.changed.raise() }
 
 func (h logHost) SplitWriteEnded(written writelog.Inode) {
 	h.client.splitWrites.Store(int64(h.session.log.SplitWrites()))
-	n := written.(*inode)
-	endTurn := n.endTurn
-	if n.endTurn = nil; h.session.ended {
-		return
+	if !h.session.ended {
+		h.client.reviewLocked(written.(*inode))
 	}
-	if endTurn != nil {
-		endTurn()
-	}
-	h.client.reviewLocked(n)
 }
 
 // An inode is a writelog.Inode, and the only kind that the client gives to its log.

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -127,21 +126,20 @@ func (c *Client) SpaceAt(ctx context.Context, node Node) (Space, error) {
 // and growth by more than maxUnasked.
 
 // maxUnasked bounds what is added to a quota on one report of its room, which others may have used
-// since. The backlog bounds data in the same way, but holes take no room there.
+// since. It also bounds the growth that no shard knows of, and that others may therefore take too.
 const maxUnasked = 64 << 20
 
 // quotaRoom is in bytes.
 type quotaRoom struct {
 	left    int64
-	unasked int64 // What has been added since the shard told of it.
-	unsure  int64 // How much more may be left, since it may have been counted twice.
+	unasked int64 // What has been added since the shard told of it, and what the shard did not know of then.
 }
 
-// learnRoom takes the quotas that count a file. An answer that a commit has overtaken may lack what
-// that one did, so it lifts no limit and brings back no room. Too little room costs only a question.
+// learnRoom takes the quotas that count a file. An answer that a commit has overtaken may lack what that one did,
+// so it lifts no limit, brings back no room and calls off no question. Too little room costs only a question.
 func (c *Client) learnRoom(s *session, n *inode, quotas []*pb.Quota, overtaken bool) {
-	if n.untold = false; !overtaken {
-		n.quotas = nil
+	if n.quotaNews++; !overtaken {
+		n.quotas, n.untold = nil, false
 	}
 	for _, q := range quotas {
 		if q.Bytes == 0 {
@@ -150,23 +148,47 @@ func (c *Client) learnRoom(s *session, n *inode, quotas []*pb.Quota, overtaken b
 		if !slices.Contains(n.quotas, q.Dir) {
 			n.quotas = append(n.quotas, q.Dir)
 		}
-		// The usage may be as high as an int64 goes, and the room must not wrap round.
-		left := max(int64(q.Bytes)-int64(q.UsedBytes), math.MinInt64/2) - s.growth(q.Dir)
+		growth := s.growth(q.Dir)
+		left := roomIn(q) - growth.open - growth.queuedUp
 		if known := s.room[q.Dir]; overtaken && known != nil {
 			left = min(left, known.left)
 		}
-		s.room[q.Dir] = &quotaRoom{left: left}
+		s.room[q.Dir] = &quotaRoom{left: left, unasked: growth.hidden}
 	}
 }
 
-// growth returns what the log will add to a quota.
-func (s *session) growth(dir uint64) (bytes int64) {
-	for ch := range s.log.Changes() {
-		if n := ch.Inode.(*inode); n.changes[0] == ch && slices.Contains(n.quotas, dir) {
-			bytes += int64(n.size()) - int64(n.record.Size)
+// roomIn does not wrap round, though the usage may be as high as an int64 goes.
+func roomIn(q *pb.Quota) int64 {
+	const least = math.MinInt64 / 4
+	return max(int64(q.Bytes)-int64(q.UsedBytes), least) + max(-int64(q.AnnouncedBytes), least)
+}
+
+// growth is what the log will add to a quota, in bytes.
+type growth struct {
+	open int64 // By the open stretch.
+	// The queue's changes add and free so much. An answer may include them, since their commits may be in flight.
+	queuedUp, queuedDown int64
+	hidden               int64 // The part of it all that has not been announced.
+}
+
+func (s *session) growth(dir uint64) (g growth) {
+	for first := range s.log.Changes() {
+		n := first.Inode.(*inode)
+		if n.changes[0] != first || !slices.Contains(n.quotas, dir) {
+			continue
 		}
+		size := int64(n.record.Size)
+		for i, ch := range n.changes {
+			if more := int64(ch.Size) - size; i == len(n.changes)-1 && n.changes.Open() {
+				g.open += more
+			} else {
+				g.queuedUp, g.queuedDown = g.queuedUp+max(more, 0), g.queuedDown+max(-more, 0)
+			}
+			size = int64(ch.Size)
+		}
+		g.hidden += max(size-int64(max(n.record.Size, n.lease.announced)), 0)
 	}
-	return bytes
+	return g
 }
 
 // learnLimits takes the news of quotas in the answer to a commit.
@@ -178,15 +200,22 @@ func (c *Client) learnLimits(s *session, commit *writelog.Commit, reply *pb.Comm
 		return
 	}
 	c.limited.Store(true)
+	told := map[uint64]bool{}
+	for _, limits := range reply.Limits {
+		told[limits.Ino] = true
+	}
+	leftOut := func(n *inode) {
+		if n != nil && !told[n.node.Ino] {
+			n.untold, n.quotaNews = true, n.quotaNews+1
+		}
+	}
 	for i, outcome := range reply.Outcomes {
 		for _, record := range outcome.Inodes {
-			if n := c.inodes[Node{Ino: record.Ino}]; n != nil {
-				n.untold = true // Unless it is among the limits.
-			}
+			leftOut(c.inodes[Node{Ino: record.Ino}])
 		}
 		for _, ch := range commit.Entries[i].Changes {
 			if n := ch.Inode.(*inode); outcome.Errno == 0 && n.node.shard() == commit.Shard {
-				n.untold = true // A large answer, or its repeat, may have left the file out.
+				leftOut(n) // A large answer, or its repeat, may lack the file itself.
 			}
 		}
 	}
@@ -202,151 +231,151 @@ func (c *Client) learnLimits(s *session, commit *writelog.Commit, reply *pb.Comm
 			n.asking = c.spawn(func() {
 				c.mu.Lock()
 				defer c.mu.Unlock()
-				_ = c.askRoomLocked(s.ctx, s, n, false) // The next commit tries again.
+				_, _ = c.askRoomLocked(s.ctx, s, n, false) // The next commit tries again.
 				n.asking = false
 			})
 		}
 	}
 }
 
+// roomBounds has, by the directory of a quota, the most room that an answer leaves possible.
+type roomBounds map[uint64]int64
+
+// ruleOut reports whether a file's size is too large, so that asking again is of no use.
+func (b roomBounds) ruleOut(n *inode, size uint64) bool {
+	for _, most := range b {
+		if grows(n, size) && int64(size-n.size()) > most {
+			return true
+		}
+	}
+	return false
+}
+
+// grows leaves out the sizes that are refused for another reason.
+func grows(n *inode, size uint64) bool { return size > n.size() && size <= realm.MaxFileSize }
+
 // askRoomLocked gives up Client.mu while it waits.
-func (c *Client) askRoomLocked(ctx context.Context, s *session, n *inode, fresh bool) error {
-	shard, before := n.node.shard(), maps.Clone(s.grown)
+func (c *Client) askRoomLocked(ctx context.Context, s *session, n *inode, fresh bool) (roomBounds, error) {
+	shard, before, news := n.node.shard(), maps.Clone(s.moved), n.quotaNews
 	c.mu.Unlock()
 	reply, err := ask(ctx, c, wire.Quotas, shard, &pb.QuotasRequest{Header: c.header(shard, s), Ino: n.node.Ino, Fresh: fresh})
 	c.mu.Lock()
 	if err != nil || s.ended {
-		return err
+		return nil, err
 	}
-	c.learnRoom(s, n, reply.Quotas, false)
-	// What other threads have committed meanwhile has left the log, and the answer may lack it.
-	for _, dir := range n.quotas {
-		room := s.room[dir]
-		room.unsure = s.grown[dir] - before[dir]
-		room.left -= room.unsure
+	// Another answer may have told of newer quotas meanwhile, which the next question settles.
+	overtaken, quotas, untold := n.quotaNews != news, n.quotas, n.untold
+	if c.learnRoom(s, n, reply.Quotas, false); overtaken {
+		n.untold = untold || slices.ContainsFunc(quotas, func(dir uint64) bool { return !slices.Contains(n.quotas, dir) })
 	}
-	return nil
+	bounds := roomBounds{}
+	for _, q := range reply.Quotas {
+		if q.Bytes > 0 {
+			// What other threads have committed meanwhile has left the log, and the answer may lack it.
+			moved, growth := s.moved[q.Dir]-before[q.Dir], s.growth(q.Dir)
+			s.room[q.Dir].left -= moved
+			bounds[q.Dir] = roomIn(q) - growth.open + growth.queuedDown + moved
+		}
+	}
+	return bounds, nil
 }
 
-// noteGrown follows the commit of a change, before the file's record has moved on.
-func (s *session) noteGrown(n *inode, ch *writelog.Change) {
+// noteResized follows the commit of a change, before the file's record has moved on.
+func (s *session) noteResized(n *inode, ch *writelog.Change) {
 	for _, dir := range n.quotas {
-		s.grown[dir] += max(int64(ch.Size)-int64(n.record.Size), 0)
+		s.moved[dir] += int64(max(ch.Size, n.record.Size) - min(ch.Size, n.record.Size))
 	}
 }
 
-// prepareToGrowLocked is prepareLocked for a change that leaves the file with the given size.
-func (f *File) prepareToGrowLocked(ctx context.Context, splits bool, size func(now uint64) uint64) (*session, error) {
+// prepareToGrowLocked is prepareLocked for a change that leaves the file with the given size. Only the
+// answer to its own question refuses it, since any other may be out of date.
+func (f *File) prepareToGrowLocked(ctx context.Context, splits bool, sizeAfter func(now uint64) uint64) (*session, error) {
 	c, n := f.client, f.inode
-	for asked := false; ; asked = true {
-		s, err := f.prepareLocked(ctx, splits)
-		known := asked || !n.untold
-		if err != nil || known && (len(n.quotas) == 0 || s.fits(n, size(n.size()), asked)) {
-			return s, err
-		} else if asked && s.isSurelyTooLarge(n, size(n.size())) {
+	var bounds roomBounds // Nil until it has asked.
+	var backoff wire.Backoff
+	for announced := false; ; {
+		s, err := f.prepareLocked(ctx, splits, announced)
+		if err != nil {
+			return nil, err
+		}
+		size, asked := sizeAfter(n.size()), bounds != nil
+		tooLarge := bounds.ruleOut(n, size)
+		fits := !tooLarge && (asked || !n.untold) && s.fits(n, size, asked)
+		switch {
+		case fits && !s.mustAnnounce(n, size):
+			return s, nil
+		case fits:
+			bounds, err = c.announceLocked(ctx, s, n, size)
+		case announced:
+			// A rival may have announced at the same moment. Each gives up its lease before it asks again, so one gets the room.
+			c.reviewLocked(n)
+			c.mu.Unlock()
+			_ = backoff.Wait(ctx) // The next question notices that ctx has ended.
+			c.mu.Lock()
+			bounds = nil
+		case tooLarge:
 			return nil, syscall.EDQUOT
+		default:
+			bounds, err = c.askAfterQueueLocked(ctx, s, n)
 		}
-		// A commit in flight could be counted twice, by the shard and as growth. The open
-		// stretch is left as it is, since a cut might split a write().
-		if err := c.await(ctx, s.log.QueueBarrier().Done()); err != nil {
-			return nil, err
-		}
-		if err := c.askRoomLocked(ctx, s, n, true); err != nil {
+		if announced = fits; err != nil {
 			return nil, err
 		}
 	}
 }
 
-const (
-	// turnPatience is how long one client's turn at a quota may hold up the others.
-	turnPatience = 2 * time.Second
-	// maxTurnsWait is how long all of them may, since a hostile reader can make up turns without end.
-	maxTurnsWait = 30 * time.Second
-)
-
-// awaitTurnLocked keeps changes that add more than maxUnasked from each taking the same room.
-// They lock the directories of their quotas, which no program can do. The end of the turn follows
-// the change in the log, so whoever is next is told of the room that is left after it.
-func (f *File) awaitTurnLocked(ctx context.Context, size uint64, cannotWait func() bool) (end func(), err error) {
-	c, n := f.client, f.inode
-	var dirs []uint64
-	if size > maxUnasked {
-		if _, err = f.prepareLocked(ctx, false); err == nil && size > n.size()+maxUnasked {
-			dirs = slices.Sorted(slices.Values(n.quotas))
-		}
+// askAfterQueueLocked first waits for the commits that the answer might or might not include.
+// The open stretch is left as it is, since a cut might split a write().
+func (c *Client) askAfterQueueLocked(ctx context.Context, s *session, n *inode) (roomBounds, error) {
+	if err := c.await(ctx, s.log.QueueBarrier().Done()); err != nil {
+		return nil, err
 	}
-	deadline := time.Now().Add(maxTurnsWait)
-	for i := 0; i < len(dirs) && err == nil; i++ {
-		err = f.lockQuotaLocked(ctx, dirs[i], func() bool { return cannotWait() || time.Now().After(deadline) })
-	}
-	return func() {
-		for i := 0; i < len(dirs) && !c.session.ended; i++ {
-			e := lockOperation(dirs[i], Lock{Kind: Unlocked, Owner: n.node.Ino}, false, func(bool, Lock) {}).newEntry()
-			e.Orphan()
-			c.session.log.Append(e)
-		}
-	}, err
+	return c.askRoomLocked(ctx, s, n, true)
 }
 
-// placeInTurnLocked is placeWithRoomLocked, and also takes a turn for a write that needs one.
-func (f *File) placeInTurnLocked(ctx context.Context, w *Write) (s *session, footprint int64, endTurn func(), err error) {
-	c, n := f.client, f.inode
-	s, footprint, err = f.placeWithRoomLocked(ctx, w)
-	// The rest of a split write makes no hole, and a lock could be waiting for its end.
-	if err != nil || len(n.quotas) == 0 || w.sizeAfter(n.size()) <= n.size()+maxUnasked || s.log.InSplitWrite(f) {
-		return s, footprint, func() {}, err
+// announceLocked has the shard count a size against other sessions, and only then asks for the room. So of
+// two clients that do this at once, at least one sees the other, and neither waits for the other.
+//
+// The announcement ends with the lease, and so with the session. The lease is given up as soon as the
+// write is over, whether it was accepted or not, and that follows the write in the log.
+func (c *Client) announceLocked(ctx context.Context, s *session, n *inode, size uint64) (bounds roomBounds, err error) {
+	select {
+	case s.claiming <- struct{}{}:
+		defer func() { <-s.claiming }()
+	default: // Those ahead may be waiting for other clients, so the caller steps back and tries again.
+		return nil, nil
 	}
-	resume := c.stepAsideLocked(w)
-	end, err := f.awaitTurnLocked(ctx, w.sizeAfter(n.size()), w.isPressing) // A snapshot may wait for that write-back (P5).
-	if resume(); err == nil {
-		s, footprint, err = f.placeWithRoomLocked(ctx, w)
+	shard := n.node.shard()
+	request := &pb.AcquireRequest{Header: c.header(shard, s), Ino: n.node.Ino, Claim: s.beginClaim(), Announce: size}
+	n.lease.brief = true
+	n.lease.announcing++
+	c.mu.Unlock()
+	_, err = ask(ctx, c, wire.Acquire, shard, request)
+	c.mu.Lock()
+	if s.endClaim(request.Claim); wire.Is(err, pb.Failure_FENCED) {
+		c.loseLocked(s, err)
+	} else if err == nil {
+		bounds, err = c.askRoomLocked(ctx, s, n, true)
 	}
-	return s, footprint, func() {
-		if c.session.log.InSplitWrite(f) {
-			n.endTurn = end // Now it could pass the write in the log.
-		} else {
-			end()
-		}
-	}, err
-}
-
-// lockQuotaLocked does without the lock if its holder seems to be paused, since an absent client
-// must hold up nobody (P5). So it does if the shard refuses, as for a directory above the client's subtrees.
-func (f *File) lockQuotaLocked(ctx context.Context, dir uint64, overdue func() bool) error {
-	c, holder, since := f.client, uint64(0), time.Now()
-	for backoff := (wire.Backoff{}); ; {
-		var conflict Lock
-		answered := false
-		op := lockOperation(dir, Lock{Kind: Exclusive, Owner: f.Node().Ino}, false, func(_ bool, found Lock) { answered, conflict = true, found })
-		if err := c.submitLocked(ctx, op, f.checkLocked); !answered {
-			return err
-		} else if !errors.Is(err, syscall.EAGAIN) || overdue() {
-			return nil
-		}
-		if conflict.Owner != holder {
-			holder, since = conflict.Owner, time.Now()
-		} else if time.Since(since) > turnPatience {
-			return nil
-		}
-		c.mu.Unlock()
-		_ = backoff.Wait(ctx) // The next request notices that ctx has ended.
-		c.mu.Lock()
+	if s.ended {
+		return nil, nil // The lease has gone, and the caller finds that its handle has failed.
 	}
+	if n.lease.announcing--; err == nil {
+		n.lease.announced = max(n.lease.announced, size)
+	}
+	return bounds, err
 }
 
 func (s *session) fits(n *inode, size uint64, justAsked bool) bool {
-	return size <= n.size() || size > realm.MaxFileSize || !slices.ContainsFunc(n.quotas, func(dir uint64) bool {
+	return !grows(n, size) || !slices.ContainsFunc(n.quotas, func(dir uint64) bool {
 		room, more := s.room[dir], int64(size-n.size())
 		return room != nil && (more > room.left || !justAsked && room.unasked+more > maxUnasked)
 	})
 }
 
-// isSurelyTooLarge is for a size that does not fit, and reports whether asking again is of no use.
-func (s *session) isSurelyTooLarge(n *inode, size uint64) bool {
-	return slices.ContainsFunc(n.quotas, func(dir uint64) bool {
-		room := s.room[dir]
-		return room != nil && int64(size-n.size()) > room.left+room.unsure
-	})
+// mustAnnounce reports whether a size would leave more than maxUnasked that no shard knows of.
+func (s *session) mustAnnounce(n *inode, size uint64) bool {
+	return size > n.lease.announced && !s.fits(n, size, false)
 }
 
 // tookMuchRoom reports whether other clients should see a file's growth before the call returns.

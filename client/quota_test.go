@@ -11,7 +11,6 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/credential"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -95,7 +94,7 @@ type unfinished struct{}
 
 func (unfinished) Progress() client.Progress { return client.UnderWay }
 
-func TestAWriteFarBeyondTheEndKeepsItsTurnAtAQuotaUntilItsLastPiece(t *testing.T) {
+func TestAWriteFarBeyondTheEndKeepsItsRoomInAQuotaUntilItsLastPiece(t *testing.T) {
 	run(t, func(w *world) {
 		w.mkdir(w.a, "show")
 		w.limit("show", 1024*mib, 0)
@@ -113,7 +112,7 @@ func TestAWriteFarBeyondTheEndKeepsItsTurnAtAQuotaUntilItsLastPiece(t *testing.T
 	})
 }
 
-func TestAWriteThatAWriteBackWaitsForDoesWithoutItsTurnAtAQuota(t *testing.T) {
+func TestAWriteThatAWriteBackWaitsForDoesNotWaitForARivalAtAQuota(t *testing.T) {
 	run(t, func(w *world) {
 		w.mkdir(w.a, "show")
 		w.limit("show", 1024*mib, 0)
@@ -126,14 +125,12 @@ func TestAWriteThatAWriteBackWaitsForDoesWithoutItsTurnAtAQuota(t *testing.T) {
 }
 
 func TestAHoleOfAStalledClientCountsAgainstItsQuota(t *testing.T) {
-	known.Bug(t, "quota-overshot-through-holes", func(t *testing.T) {
-		run(t, func(w *world) {
-			w.mkdir(w.a, "show")
-			w.limit("show", 1024*mib, 0)
-			f, g := w.open(w.a, "show/a", create), w.open(w.b, "show/b", create)
-			w.ok(second(f.Write(w.ctx, client.Write{Data: []byte("x"), Offset: 600 * mib, More: true, Call: unfinished{}})))
-			w.fails(second(g.WriteAt(w.ctx, []byte("x"), 600*mib)), syscall.EDQUOT)
-		})
+	run(t, func(w *world) {
+		w.mkdir(w.a, "show")
+		w.limit("show", 1024*mib, 0)
+		f, g := w.open(w.a, "show/a", create), w.open(w.b, "show/b", create)
+		w.ok(second(f.Write(w.ctx, client.Write{Data: []byte("x"), Offset: 600 * mib, More: true, Call: unfinished{}})))
+		w.fails(second(g.WriteAt(w.ctx, []byte("x"), 600*mib)), syscall.EDQUOT)
 	})
 }
 
@@ -155,7 +152,7 @@ func growTogether(t *testing.T, limit int, grow func(*world, *client.File) error
 }
 
 // A hostile reader can lock a directory too, and seem to be a new holder each time that it is looked at.
-func TestTurnsAtAQuotaThatNeverEndHoldUpNobodyForEver(t *testing.T) {
+func TestLocksOnAQuotaThatNeverEndHoldUpNobody(t *testing.T) {
 	run(t, func(w *world) {
 		w.mkdir(w.a, "show")
 		w.limit("show", 1024*mib, 0)
@@ -200,33 +197,18 @@ func TestAClientThatMayNotLockItsQuotaKeepsItsSession(t *testing.T) {
 	})
 }
 
-func TestAClientThatStallsInItsTurnAtAQuotaHoldsUpNobodyForLong(t *testing.T) {
+func TestAClientThatStallsAfterALargeTruncationUnderAQuotaHoldsUpNobody(t *testing.T) {
 	run(t, func(w *world) {
 		w.mkdir(w.a, "show")
 		w.limit("show", 1024*mib, 0)
 		first, second := w.open(w.a, "show/a", create), w.open(w.b, "show/b", create)
-		stalled, hold := make(chan error), make(chan struct{})
-		intercept(w, wire.Commit, func(request *pb.CommitRequest, _ simnet.Call) (fate simnet.Fate) {
-			for _, step := range request.Steps {
-				if lock := step.GetSetLock().GetLock(); lock.GetOwner() == first.Node().Ino && lock.Kind == pb.Lock_UNLOCKED {
-					fate.HoldRequest = hold
-				}
-			}
-			return fate
-		})
-		go func() { stalled <- first.Truncate(w.ctx, 100*mib) }()
-		time.Sleep(time.Second)
-		takes := func(size uint64) time.Duration {
-			began := time.Now()
-			w.ok(second.Truncate(w.ctx, size))
-			return time.Since(began)
-		}
-		behind := takes(100 * mib)
+		hold := make(chan struct{})
+		intercept(w, wire.Commit, func(*pb.CommitRequest, simnet.Call) simnet.Fate { return simnet.Fate{HoldRequest: hold} })
+		stalled := meanwhile(func() error { return first.Truncate(w.ctx, 100*mib) })
+		w.within(time.Second, func() { w.ok(second.Truncate(w.ctx, 100*mib)) })
 		close(hold)
-		w.ok(<-stalled)
-		if free := takes(200 * mib); behind < time.Second || behind > 5*time.Second || free > time.Second {
-			t.Errorf("a truncation took %v behind the stalled turn, and %v after it", behind, free)
-		}
+		w.ok(stalled())
+		w.within(time.Second, func() { w.ok(second.Truncate(w.ctx, 200*mib)) })
 	})
 }
 

@@ -50,7 +50,7 @@ type session struct {
 	told     signal
 
 	room  map[uint64]*quotaRoom // By the directory of a quota,
-	grown map[uint64]int64      // as is the sum of the growth that the session has committed.
+	moved map[uint64]int64      // as is the sum of the changes of size, up or down, that the session has committed.
 
 	attending  map[realm.Shard]bool
 	lastTicket uint64
@@ -83,7 +83,7 @@ func (c *Client) openSession(ctx context.Context, nonce uint64) error {
 	}
 	s := &session{
 		id: realm.Session(reply.Session), pass: reply.Pass, readOnly: reply.ReadOnly,
-		room: map[uint64]*quotaRoom{}, grown: map[uint64]int64{},
+		room: map[uint64]*quotaRoom{}, moved: map[uint64]int64{},
 		claiming: make(chan struct{}, wire.MaxClaims), aliveAt: started,
 		attending: map[realm.Shard]bool{}, tickets: map[uint64]bool{}, finished: map[realm.Shard][]*pb.Mark{},
 	}

@@ -158,8 +158,7 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	if err := f.yieldLocked(ctx, len(w.Data)); err != nil {
 		return 0, err
 	}
-	s, footprint, endTurn, err := f.placeInTurnLocked(ctx, &w)
-	defer endTurn()
+	s, footprint, err := f.placeWithRoomLocked(ctx, &w)
 	if f.insistLocked(&w, err) {
 		s, footprint, err = f.placeWithRoomLocked(ctx, &w)
 		copies = nil
@@ -239,13 +238,14 @@ func (f *File) noteChangeLocked(s *session, was uint64) {
 }
 
 // prepareLocked waits until the handle may log a change: there is
-// a session, room in the backlog, and the lease, in that order.
-func (f *File) prepareLocked(ctx context.Context, splits bool) (*session, error) {
+// a session, room in the backlog, and the lease, in that order. A change that
+// has been admitted before does not wait for the backlog again.
+func (f *File) prepareLocked(ctx context.Context, splits, admitted bool) (*session, error) {
 	c, n := f.client, f.inode
 	if !f.writable {
 		return nil, syscall.EBADF
 	}
-	for admitted := false; ; {
+	for {
 		if err := f.checkLocked(); err != nil {
 			return nil, err
 		}
@@ -286,12 +286,7 @@ func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.session.log.EndSplitWritesTo(f.inode)
-	endTurn, err := f.awaitTurnLocked(ctx, size, func() bool { return false })
-	defer endTurn()
-	var s *session
-	if err == nil {
-		s, err = f.prepareToGrowLocked(ctx, false, func(uint64) uint64 { return size })
-	}
+	s, err := f.prepareToGrowLocked(ctx, false, func(uint64) uint64 { return size })
 	if err == nil && (mayShorten || size > f.inode.size()) {
 		was := f.inode.size()
 		s.log.Truncate(f.inode, f, size).DropPrivileges(privilegesToDrop(ctx))

@@ -66,7 +66,7 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 		r := l.machine.records.Read(state)
 		reply.Outcomes = scopeOf(ctx, r).shownOutcomes(done.outcomes)
 		if reply.Position, reply.Limited = l.machine.totals.Position, l.machine.meter.Any(); reply.Limited {
-			reply.Limits = l.outcomeLimits(r, done.outcomes)
+			reply.Limits = l.outcomeLimits(r, done.outcomes, realm.Session(request.Header.Session))
 			l.reviewUsage()
 		}
 	})

@@ -45,7 +45,8 @@ func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.A
 		wanted = l.writers.waiting(ino) > 0
 	}
 	command := &pb.ShardCommand_Acquire{
-		Session: uint64(session), Ino: request.Ino, Claim: request.Claim, WriteBack: request.WriteBack, Position: request.Header.Position,
+		Session: uint64(session), Ino: request.Ino, Claim: request.Claim, WriteBack: request.WriteBack, Announce: request.Announce,
+		Position: request.Header.Position,
 	}
 	_, err := proposeChange[pb.Empty](ctx, l, readlease.ChangerOf(uint64(session), request.Header),
 		&pb.ShardCommand{What: &pb.ShardCommand_Acquire_{Acquire: command}},
@@ -62,7 +63,7 @@ func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.A
 		file := r.Inode(ino, realm.Live)
 		reply = &pb.AcquireReply{
 			Position: m.totals.Position, Inode: scopeOf(ctx, r).shown(file, realm.Live), Objects: objects(r, file, 0, request.Objects, realm.Live),
-			Context: r.ContextOf(file), Wanted: wanted, Quotas: l.byteLimits(r, file),
+			Context: r.ContextOf(file), Wanted: wanted, Quotas: l.byteLimits(r, file, session),
 		}
 	})
 	if reply == nil {

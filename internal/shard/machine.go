@@ -330,6 +330,10 @@ func (u *update) acquire(request *pb.ShardCommand_Acquire) any {
 		inode = u.Edit(ino)
 		inode.Writer = uint64(session)
 		u.putInode(inode)
+	case inode.Writer == uint64(session) && request.Announce > inode.Announced:
+		inode = u.Edit(ino)
+		inode.Announced = min(request.Announce, realm.MaxFileSize)
+		u.putInode(inode)
 	}
 	return &pb.Empty{}
 }

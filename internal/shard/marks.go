@@ -56,7 +56,7 @@ func (m *Machine) markKey(session realm.Session, ino realm.Ino) kv.Key {
 // The caller stores the inode.
 func (u *update) endLease(file *pb.Inode, changes *pb.Changes) {
 	session, ino := realm.Session(file.Writer), realm.Ino(file.Ino)
-	file.Writer, file.LeaseVoid = 0, false
+	file.Writer, file.LeaseVoid, file.Announced = 0, false, 0
 	earlier, marked := u.marks[session][ino]
 	if !slices.Contains(changes.GetUnfinished(), file.Ino) {
 		if marked {

@@ -17,6 +17,7 @@ import (
 
 // How quotas are enforced. The leader refuses names. It never refuses bytes, which a
 // client has accepted long before their commit (R14): it tells the client the room.
+// Room is also taken by the sizes that other sessions have announced on their leases.
 
 const (
 	quotasPerPage = 64
@@ -57,7 +58,7 @@ func (l *leader) quotas(ctx context.Context, request *pb.QuotasRequest) (reply *
 				reply.More = true
 				break
 			}
-			described := l.accounts.book.Describe(&m.meter, dir)
+			described := l.accounts.book.DescribeTo(realm.Session(request.Header.Session), &m.meter, dir)
 			if request.Paths && scope.seesDir(realm.Ino(dir), realm.Live) { // Another of a file's links may be hidden.
 				described.Path = r.Path(realm.Ino(dir))
 			}
@@ -69,25 +70,25 @@ func (l *leader) quotas(ctx context.Context, request *pb.QuotasRequest) (reply *
 }
 
 // byteLimits is called in a View.
-func (l *leader) byteLimits(r records.Reader, file *pb.Inode) (limits []*pb.Quota) {
+func (l *leader) byteLimits(r records.Reader, file *pb.Inode, writer realm.Session) (limits []*pb.Quota) {
 	meter := &l.machine.meter
 	if !meter.Any() {
 		return nil
 	}
 	for _, dir := range meter.Limits.Over(r, file.Parents...) {
 		if meter.Limits[dir].Bytes > 0 {
-			limits = append(limits, l.accounts.book.Describe(meter, dir))
+			limits = append(limits, l.accounts.book.DescribeTo(writer, meter, dir))
 		}
 	}
 	return limits
 }
 
-func (l *leader) outcomeLimits(r records.Reader, outcomes []*pb.Outcome) (all []*pb.CommitReply_Limits) {
+func (l *leader) outcomeLimits(r records.Reader, outcomes []*pb.Outcome, writer realm.Session) (all []*pb.CommitReply_Limits) {
 	told := 0
 	for _, outcome := range outcomes {
 		for _, inode := range outcome.Inodes {
 			if inode.Mode&syscall.S_IFMT == syscall.S_IFREG && told < maxLimitsTold {
-				quotas := l.byteLimits(r, inode)
+				quotas := l.byteLimits(r, inode, writer)
 				all, told = append(all, &pb.CommitReply_Limits{Ino: inode.Ino, Quotas: quotas}), told+len(quotas)
 			}
 		}

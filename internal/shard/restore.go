@@ -212,7 +212,7 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (cop
 		inode.Ino, inode.Ctime, inode.Parents, inode.Name = edit.To, job.Time, nil, nil
 		// The snapshot holds the copy's data, so the first write to each object must clone it.
 		inode.Context = &pb.Context{Realm: job.Snapshot.Dir, Sequence: job.Snapshot.Sequence}
-		inode.Writer, inode.Voided, inode.Revision, inode.Allocated, inode.OpenIn = 0, 0, 0, 0, nil
+		inode.Writer, inode.Voided, inode.Revision, inode.Allocated, inode.OpenIn, inode.Announced = 0, 0, 0, 0, nil, 0
 		inode.LeaseVoid, inode.Cuts, inode.Superseded, inode.Abandoned = false, nil, nil, wire.Unfinished(original)
 		u.totals.Inodes++
 	}

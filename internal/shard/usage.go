@@ -108,7 +108,7 @@ func (l *leader) count() {
 		return
 	}
 	defer frozen.Close()
-	totals := map[uint64]quota.Usage{}
+	totals := quota.Ledger{}
 	if len(reading.Limits) > 0 {
 		r := records.Load(frozen, m.keys.records, m.id).Read(frozen)
 		totals = reading.Limits.Count(r, l.leisurely(r.Inodes()))

@@ -280,6 +280,16 @@ func (l *Log) SplitWrites() int { return len(l.splitWrites) }
 // InSplitWrite reports whether a handle's last write may continue.
 func (l *Log) InSplitWrite(handle Handle) bool { return l.splitWrites[handle] != nil }
 
+// HasSplitWrite reports whether a write to a file may continue.
+func (l *Log) HasSplitWrite(inode Inode) bool {
+	for _, w := range l.splitWrites {
+		if w.inode == inode {
+			return true
+		}
+	}
+	return false
+}
+
 // Starve notes that the next piece of a handle's split write has waited for room at the stores.
 // It reports whether the write has kept others waiting for so long that it must fail.
 func (l *Log) Starve(handle Handle, waited time.Duration) bool {

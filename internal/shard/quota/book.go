@@ -14,8 +14,8 @@ import (
 // but a method that takes the meter needs the machine to stand still.
 type Book struct {
 	mu      sync.Mutex
-	base    map[uint64]Usage // The last count, less the meter's changes by then. Nil before the first.
-	epoch   uint64           // The meter's, at that count.
+	base    Ledger // The last count, less the meter's changes by then. Nil before the first.
+	epoch   uint64 // The meter's, at that count.
 	others  map[realm.Shard]report
 	own     report
 	changed chan struct{} // Closed when own is replaced.
@@ -25,7 +25,7 @@ type Book struct {
 type report struct {
 	term, version uint64
 	epoch         uint64 // Of the count on which it rests.
-	used          map[uint64]Usage
+	used          Ledger
 }
 
 // NewBook returns the book of the leader of a term.
@@ -41,9 +41,9 @@ func (b *Book) Outdated(m *Meter) bool {
 }
 
 // Counted takes over the count of the state at a reading.
-func (b *Book) Counted(at Reading, count map[uint64]Usage) {
-	for dir, change := range at.changes {
-		count[dir] = count[dir].Minus(change)
+func (b *Book) Counted(at Reading, count Ledger) {
+	for account, change := range at.changes {
+		count.set(account, count[account].Minus(change))
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -54,20 +54,40 @@ func (b *Book) Counted(at Reading, count map[uint64]Usage) {
 func (b *Book) Describe(m *Meter, dir uint64) *pb.Quota {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	var used Usage
-	if b.base != nil {
-		used = b.base[dir].Plus(m.changes[dir])
+	return b.describe(m, dir)
+}
+
+// DescribeTo is Describe, with what sessions other than the given one have announced.
+func (b *Book) DescribeTo(session realm.Session, m *Meter, dir uint64) *pb.Quota {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	quota, announced := b.describe(m, dir), b.sum(m, Account{dir, allSessions})
+	if session != 0 {
+		announced = announced.Minus(b.sum(m, Account{dir, session}))
 	}
-	for _, other := range b.others {
-		used = used.Plus(other.used[dir])
-	}
-	quota := encode(dir, used)
+	quota.AnnouncedBytes = announced.reportedBytes()
+	return quota
+}
+
+func (b *Book) describe(m *Meter, dir uint64) *pb.Quota {
+	quota := encode(Account{Dir: dir}, b.sum(m, Account{Dir: dir}))
 	quota.Bytes, quota.Files = m.Limits[dir].GetBytes(), m.Limits[dir].GetFiles()
 	return quota
 }
 
-func encode(dir uint64, used Usage) *pb.Quota {
-	return &pb.Quota{Dir: dir, UsedBytes: used.reportedBytes(), UsedFiles: uint64(max(0, used.Files))}
+// sum adds up an account over all shards.
+func (b *Book) sum(m *Meter, account Account) (sum Usage) {
+	if b.base != nil {
+		sum = b.base[account].Plus(m.changes[account])
+	}
+	for _, other := range b.others {
+		sum = sum.Plus(other.used[account])
+	}
+	return sum
+}
+
+func encode(account Account, used Usage) *pb.Quota {
+	return &pb.Quota{Dir: account.Dir, Session: uint64(account.Session), UsedBytes: used.reportedBytes(), UsedFiles: uint64(max(0, used.Files))}
 }
 
 // Fits reports whether a quota with its usage has room for more.
@@ -88,7 +108,8 @@ func (b *Book) Urgent(m *Meter) bool {
 		quota := b.Describe(m, dir)
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		untold := b.base[dir].Plus(m.changes[dir]).Minus(b.own.used[dir])
+		account := Account{Dir: dir}
+		untold := b.base[account].Plus(m.changes[account]).Minus(b.own.used[account])
 		return b.base != nil && !Fits(quota, Usage{Bytes: urgentShare * untold.Bytes, Files: urgentShare * untold.Files})
 	})
 }
@@ -101,10 +122,12 @@ func (b *Book) Publish(m *Meter) {
 	if b.base == nil {
 		return
 	}
-	next := report{b.own.term, b.own.version + 1, b.epoch, map[uint64]Usage{}}
-	for dir := range m.Limits {
-		if used := b.base[dir].Plus(m.changes[dir]); used != (Usage{}) {
-			next.used[dir] = used
+	next := report{b.own.term, b.own.version + 1, b.epoch, Ledger{}}
+	for _, ledger := range []Ledger{b.base, m.changes} {
+		for account, amount := range ledger {
+			if m.Limits[account.Dir] != nil {
+				next.used.set(account, next.used[account].Plus(amount))
+			}
 		}
 	}
 	if b.own.version == 0 || next.epoch != b.own.epoch || !maps.Equal(next.used, b.own.used) {
@@ -123,17 +146,18 @@ func (b *Book) Report(request *pb.UsageRequest, epoch uint64) (*pb.UsageReply, <
 		return nil, changed
 	}
 	reply := &pb.UsageReply{Term: own.term, Version: own.version}
-	for _, dir := range slices.Sorted(maps.Keys(own.used)) {
-		reply.Used = append(reply.Used, encode(dir, own.used[dir]))
+	inOrder := func(a, b Account) int { return cmp.Or(cmp.Compare(a.Dir, b.Dir), cmp.Compare(a.Session, b.Session)) }
+	for _, account := range slices.SortedFunc(maps.Keys(own.used), inOrder) {
+		reply.Used = append(reply.Used, encode(account, own.used[account]))
 	}
 	return reply, changed
 }
 
 // Learn takes another shard's report, unless a later one has overtaken it.
 func (b *Book) Learn(shard realm.Shard, reply *pb.UsageReply) {
-	next := report{term: reply.Term, version: reply.Version, used: map[uint64]Usage{}}
+	next := report{term: reply.Term, version: reply.Version, used: Ledger{}}
 	for _, quota := range reply.Used {
-		next.used[quota.Dir] = Usage{Bytes: int64(quota.UsedBytes), Files: int64(quota.UsedFiles)}
+		next.used[Account{quota.Dir, realm.Session(quota.Session)}] = Usage{Bytes: int64(quota.UsedBytes), Files: int64(quota.UsedFiles)}
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -15,15 +15,15 @@ func TestUsageBeyond64BitsStaysOverTheLimit(t *testing.T) {
 	meter.Reset()
 	meter.Set(&pb.Quota{Dir: dir, Bytes: 1 << 20})
 	book := NewBook(1)
-	book.Counted(meter.Read(), map[uint64]Usage{})
+	book.Counted(meter.Read(), Ledger{})
 	for i := range files {
-		meter.changes[dir] = meter.changes[dir].Plus(sparse)
+		meter.changes[Account{Dir: dir}] = meter.changes[Account{Dir: dir}].Plus(sparse)
 		if described := book.Describe(&meter, dir); Fits(described, Usage{Bytes: 1}) {
 			t.Fatalf("%d files of 1 PiB leave room: %v", i+1, described)
 		}
 	}
 	for range files - 1 {
-		meter.changes[dir] = meter.changes[dir].Minus(sparse)
+		meter.changes[Account{Dir: dir}] = meter.changes[Account{Dir: dir}].Minus(sparse)
 	}
 	if used := book.Describe(&meter, dir).UsedBytes; used != 1<<50 {
 		t.Errorf("with one file left, %d bytes are used", used)

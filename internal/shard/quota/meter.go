@@ -6,6 +6,8 @@
 // and when a directory moves in or out of one. In between, every replica's Meter adds
 // up the changes, and the leader's Book has the sum, with what the other shards say.
 //
+// The sizes that writers have announced are counted in the same way, in accounts of their own.
+//
 // Only the limits are stored. No count survives a crash, so none can stay wrong.
 package quota
 
@@ -70,6 +72,42 @@ func Of(inode *pb.Inode) Usage {
 	return Usage{Files: 1}
 }
 
+// announcedBy returns what the announced size of an inode, which may be nil, will add to that.
+func announcedBy(inode *pb.Inode) Usage {
+	return Usage{Bytes: int64(max(inode.GetAnnounced(), inode.GetSize()) - inode.GetSize())}
+}
+
+// Account is one of a quota's sums. Without a session it is the usage, and with one
+// it is the growth that this session has announced.
+type Account struct {
+	Dir     uint64
+	Session realm.Session
+}
+
+// allSessions has the sum of a quota's announcements.
+const allSessions = realm.Session(math.MaxUint64)
+
+// Ledger has the accounts that are not zero.
+type Ledger map[Account]Usage
+
+func (l Ledger) set(account Account, sum Usage) {
+	if l[account] = sum; sum == (Usage{}) {
+		delete(l, account)
+	}
+}
+
+// enter adds an inode to the accounts of some quotas with Usage.Plus, or takes it out with Usage.Minus.
+func (l Ledger) enter(inode *pb.Inode, dirs []uint64, apply func(Usage, Usage) Usage) {
+	post := func(account Account, amount Usage) { l.set(account, apply(l[account], amount)) }
+	for _, dir := range dirs {
+		post(Account{Dir: dir}, Of(inode))
+		if more := announcedBy(inode); more.Bytes > 0 {
+			post(Account{dir, realm.Session(inode.Writer)}, more)
+			post(Account{dir, allSessions}, more)
+		}
+	}
+}
+
 // Tree is the tree of directories.
 type Tree interface {
 	// Parent returns 0 for the root, and for a directory that is in no tree.
@@ -92,16 +130,14 @@ func (l Limits) Over(tree Tree, dirs ...uint64) (over []uint64) {
 }
 
 // Count adds up inodes.
-func (l Limits) Count(tree Tree, inodes iter.Seq[*pb.Inode]) map[uint64]Usage {
-	totals := map[uint64]Usage{}
+func (l Limits) Count(tree Tree, inodes iter.Seq[*pb.Inode]) Ledger {
+	totals := Ledger{}
 	var parents, over []uint64
 	for inode := range inodes {
 		if !slices.Equal(inode.Parents, parents) { // Files that were made together mostly are together.
 			parents, over = inode.Parents, l.Over(tree, inode.Parents...)
 		}
-		for _, dir := range over {
-			totals[dir] = totals[dir].Plus(Of(inode))
-		}
+		totals.enter(inode, over, Usage.Plus)
 	}
 	return totals
 }
@@ -109,8 +145,8 @@ func (l Limits) Count(tree Tree, inodes iter.Seq[*pb.Inode]) map[uint64]Usage {
 // Meter is part of a shard's machine, and is guarded as that is. The zero value is ready.
 type Meter struct {
 	Limits  Limits
-	changes map[uint64]Usage // Since the machine was loaded.
-	latest  []uint64         // The quotas that counted the last inode to change.
+	changes Ledger   // Since the machine was loaded.
+	latest  []uint64 // The quotas that counted the last inode to change.
 	epoch   uint64
 	any     atomic.Bool
 }
@@ -123,7 +159,7 @@ func (m *Meter) Epoch() uint64 { return m.epoch }
 
 // Reset forgets all.
 func (m *Meter) Reset() {
-	m.Limits, m.changes = Limits{}, map[uint64]Usage{}
+	m.Limits, m.changes = Limits{}, Ledger{}
 	m.epoch++
 	m.any.Store(false)
 }
@@ -140,25 +176,21 @@ func (m *Meter) Set(quota *pb.Quota) {
 // Remove ends a quota.
 func (m *Meter) Remove(dir uint64) {
 	delete(m.Limits, dir)
-	delete(m.changes, dir)
+	maps.DeleteFunc(m.changes, func(account Account, _ Usage) bool { return account.Dir == dir })
 	m.any.Store(len(m.Limits) > 0)
 }
 
 // Changed takes two states of an inode. The first is nil if it is new.
 func (m *Meter) Changed(tree Tree, was, now *pb.Inode) {
-	if Of(was) == Of(now) && slices.Equal(was.GetParents(), now.Parents) {
+	if Of(was) == Of(now) && announcedBy(was) == announcedBy(now) && slices.Equal(was.GetParents(), now.Parents) {
 		return
 	}
-	for _, dir := range m.Limits.Over(tree, was.GetParents()...) {
-		m.changes[dir] = m.changes[dir].Minus(Of(was))
-	}
+	m.changes.enter(was, m.Limits.Over(tree, was.GetParents()...), Usage.Minus)
 	over := m.Limits.Over(tree, now.Parents...)
 	if len(over) > 0 {
 		m.latest = over
 	}
-	for _, dir := range over {
-		m.changes[dir] = m.changes[dir].Plus(Of(now))
-	}
+	m.changes.enter(now, over, Usage.Plus)
 }
 
 // Moving is told before a directory that may hold inodes of this shard gets another parent.
@@ -171,7 +203,7 @@ func (m *Meter) Moving(tree Tree, dir, parent uint64) {
 // Reading is a meter at one instant.
 type Reading struct {
 	Limits  Limits
-	changes map[uint64]Usage
+	changes Ledger
 	epoch   uint64
 }
 

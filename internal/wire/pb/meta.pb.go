@@ -4581,7 +4581,8 @@ type ShardCommand_Acquire struct {
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	Ino           uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
 	Claim         uint64                 `protobuf:"varint,3,opt,name=claim,proto3" json:"claim,omitempty"`
-	WriteBack     bool                   `protobuf:"varint,4,opt,name=write_back,json=writeBack,proto3" json:"write_back,omitempty"` // See AcquireRequest.
+	WriteBack     bool                   `protobuf:"varint,4,opt,name=write_back,json=writeBack,proto3" json:"write_back,omitempty"` // See AcquireRequest,
+	Announce      uint64                 `protobuf:"varint,5,opt,name=announce,proto3" json:"announce,omitempty"`                    // also for this.
 	Position      uint64                 `protobuf:"varint,40,opt,name=position,proto3" json:"position,omitempty"`                   // That the client had heard of.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4643,6 +4644,13 @@ func (x *ShardCommand_Acquire) GetWriteBack() bool {
 		return x.WriteBack
 	}
 	return false
+}
+
+func (x *ShardCommand_Acquire) GetAnnounce() uint64 {
+	if x != nil {
+		return x.Announce
+	}
+	return 0
 }
 
 func (x *ShardCommand_Acquire) GetPosition() uint64 {
@@ -5365,7 +5373,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
-	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\x91\v\n" +
+	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xad\v\n" +
 	"\fShardCommand\x12'\n" +
 	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
@@ -5388,13 +5396,14 @@ const file_meta_proto_rawDesc = "" +
 	"sweep_file\x18\xf0\x01 \x01(\x04H\x00R\tsweepFile\x12&\n" +
 	"\rsweep_session\x18\xf1\x01 \x01(\x04H\x00R\fsweepSession\x12)\n" +
 	"\bfinished\x18F \x03(\v2\r.realmfs.MarkR\bfinished\x12\x1a\n" +
-	"\brecalled\x18\b \x03(\x04R\brecalled\x1a\x86\x01\n" +
+	"\brecalled\x18\b \x03(\x04R\brecalled\x1a\xa2\x01\n" +
 	"\aAcquire\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x14\n" +
 	"\x05claim\x18\x03 \x01(\x04R\x05claim\x12\x1d\n" +
 	"\n" +
 	"write_back\x18\x04 \x01(\bR\twriteBack\x12\x1a\n" +
+	"\bannounce\x18\x05 \x01(\x04R\bannounce\x12\x1a\n" +
 	"\bposition\x18( \x01(\x04R\bposition\x1a0\n" +
 	"\x06Orphan\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x10\n" +

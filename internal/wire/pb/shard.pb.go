@@ -1225,6 +1225,7 @@ type AcquireRequest struct {
 	Objects       uint32                 `protobuf:"varint,3,opt,name=objects,proto3" json:"objects,omitempty"`
 	Claim         uint64                 `protobuf:"varint,4,opt,name=claim,proto3" json:"claim,omitempty"`                          // See Claims.
 	WriteBack     bool                   `protobuf:"varint,5,opt,name=write_back,json=writeBack,proto3" json:"write_back,omitempty"` // Stores to a mapping wait for it, so the session's limit is higher.
+	Announce      uint64                 `protobuf:"varint,6,opt,name=announce,proto3" json:"announce,omitempty"`                    // From a session that has the lease already: raises Inode.announced.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1292,6 +1293,13 @@ func (x *AcquireRequest) GetWriteBack() bool {
 		return x.WriteBack
 	}
 	return false
+}
+
+func (x *AcquireRequest) GetAnnounce() uint64 {
+	if x != nil {
+		return x.Announce
+	}
+	return 0
 }
 
 // A session numbers its requests for leases, and says with each release which it
@@ -4695,14 +4703,15 @@ const file_shard_proto_rawDesc = "" +
 	"\x0eSnapshotsReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12/\n" +
 	"\tsnapshots\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x12\x13\n" +
-	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\x9a\x01\n" +
+	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\xb6\x01\n" +
 	"\x0eAcquireRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x18\n" +
 	"\aobjects\x18\x03 \x01(\rR\aobjects\x12\x14\n" +
 	"\x05claim\x18\x04 \x01(\x04R\x05claim\x12\x1d\n" +
 	"\n" +
-	"write_back\x18\x05 \x01(\bR\twriteBack\"6\n" +
+	"write_back\x18\x05 \x01(\bR\twriteBack\x12\x1a\n" +
+	"\bannounce\x18\x06 \x01(\x04R\bannounce\"6\n" +
 	"\x06Claims\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x18\n" +
 	"\apending\x18\x02 \x03(\x04R\apending\"\x91\x02\n" +

@@ -573,7 +573,9 @@ type Inode struct {
 	Ancestors []uint64     `protobuf:"varint,75,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
 	Cuts      []*Inode_Cut `protobuf:"bytes,240,rep,name=cuts,proto3" json:"cuts,omitempty"`
 	// Of a directory: the number of the last rollback that changed its names. It ties the pages of a listing together.
-	RolledBack    uint64 `protobuf:"varint,290,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	RolledBack uint64 `protobuf:"varint,290,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	// The size that the holder of the lease may have accepted, and has yet to commit. It ends with the lease.
+	Announced     uint64 `protobuf:"varint,83,opt,name=announced,proto3" json:"announced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -793,6 +795,13 @@ func (x *Inode) GetCuts() []*Inode_Cut {
 func (x *Inode) GetRolledBack() uint64 {
 	if x != nil {
 		return x.RolledBack
+	}
+	return 0
+}
+
+func (x *Inode) GetAnnounced() uint64 {
+	if x != nil {
+		return x.Announced
 	}
 	return 0
 }
@@ -1978,11 +1987,13 @@ type Quota struct {
 	Bytes uint64                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Files uint64                 `protobuf:"varint,3,opt,name=files,proto3" json:"files,omitempty"`
 	// The rest is only in replies.
-	UsedBytes     uint64 `protobuf:"varint,4,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
-	UsedFiles     uint64 `protobuf:"varint,5,opt,name=used_files,json=usedFiles,proto3" json:"used_files,omitempty"`
-	Path          []byte `protobuf:"bytes,6,opt,name=path,proto3" json:"path,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UsedBytes      uint64 `protobuf:"varint,4,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	UsedFiles      uint64 `protobuf:"varint,5,opt,name=used_files,json=usedFiles,proto3" json:"used_files,omitempty"`
+	Path           []byte `protobuf:"bytes,6,opt,name=path,proto3" json:"path,omitempty"`
+	AnnouncedBytes uint64 `protobuf:"varint,7,opt,name=announced_bytes,json=announcedBytes,proto3" json:"announced_bytes,omitempty"` // What other sessions' announced sizes will add to used_bytes.
+	Session        uint64 `protobuf:"varint,8,opt,name=session,proto3" json:"session,omitempty"`                                     // Only between shards: see quota.Account.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Quota) Reset() {
@@ -2055,6 +2066,20 @@ func (x *Quota) GetPath() []byte {
 		return x.Path
 	}
 	return nil
+}
+
+func (x *Quota) GetAnnouncedBytes() uint64 {
+	if x != nil {
+		return x.AnnouncedBytes
+	}
+	return 0
+}
+
+func (x *Quota) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
 }
 
 // RestoreTrace is what a shard remembers of a rollback or a clone, so that a recovery
@@ -2343,7 +2368,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xaf\x06\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xcd\x06\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -2378,7 +2403,8 @@ const file_types_proto_rawDesc = "" +
 	"\tancestors\x18K \x03(\x04R\tancestors\x12'\n" +
 	"\x04cuts\x18\xf0\x01 \x03(\v2\x12.realmfs.Inode.CutR\x04cuts\x12 \n" +
 	"\vrolled_back\x18\xa2\x02 \x01(\x04R\n" +
-	"rolledBack\x1aW\n" +
+	"rolledBack\x12\x1c\n" +
+	"\tannounced\x18S \x01(\x04R\tannounced\x1aW\n" +
 	"\x03Cut\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
@@ -2487,7 +2513,7 @@ const file_types_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06tenure\x18\x02 \x01(\x04R\x06tenure\x12\x18\n" +
 	"\aformers\x18\x03 \x03(\x04R\aformers\x12\x16\n" +
-	"\x06source\x18\x04 \x01(\tR\x06source\"\x97\x01\n" +
+	"\x06source\x18\x04 \x01(\tR\x06source\"\xda\x01\n" +
 	"\x05Quota\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x14\n" +
@@ -2496,7 +2522,9 @@ const file_types_proto_rawDesc = "" +
 	"used_bytes\x18\x04 \x01(\x04R\tusedBytes\x12\x1d\n" +
 	"\n" +
 	"used_files\x18\x05 \x01(\x04R\tusedFiles\x12\x12\n" +
-	"\x04path\x18\x06 \x01(\fR\x04path\"\x87\x04\n" +
+	"\x04path\x18\x06 \x01(\fR\x04path\x12'\n" +
+	"\x0fannounced_bytes\x18\a \x01(\x04R\x0eannouncedBytes\x12\x18\n" +
+	"\asession\x18\b \x01(\x04R\asession\"\x87\x04\n" +
 	"\fRestoreTrace\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05clone\x18\x02 \x01(\bR\x05clone\x12&\n" +
