@@ -126,15 +126,15 @@ func TestALateAnswerCallsOffNoQuestionAboutANewQuota(t *testing.T) {
 				x, y := w.twoShards()
 				w.limit("/", mib, 0)
 				f := w.open(w.a, x+"/f", create)
+				reply := make(chan struct{})
+				dir, wait := start(w, f, x, y, simnet.Fate{HoldReply: reply})
 				for _, name := range []string{"user.a", "user.b"} { // Too large for the answer to a repeat.
 					w.ok(w.a.SetXattr(w.ctx, f.Node(), name, make([]byte, 63<<10), 0))
 				}
-				reply := make(chan struct{})
-				dir, wait := start(w, f, x, y, simnet.Fate{HoldReply: reply})
 				w.ok(w.b.SetQuota(w.ctx, w.stat(w.b, dir).Node, 100, 0))
 				w.repeatCommits()
 				w.write(f, 0, noise(1, 10))
-				w.ok(f.Sync(w.ctx))
+				w.ok(w.a.Sync(w.ctx))
 				close(reply)
 				w.ok(wait())
 				w.fails(second(f.Append(w.ctx, noise(2, 91))), syscall.EDQUOT)

@@ -22,4 +22,6 @@ The share cannot be passed in the same way, since it bounds a shard's memory. Re
 
 **Known issue** While a credential has 524,288 files open for writing on one shard, a program that ends with unsaved stores to a mapping hangs until some other program closes one, or another of its clients is fenced. So it does while its mount has 131,072.
 
-**Attack** None yet.
+**Attack** A second reader found no fault. Leases beyond the ordinary limit outlast a shard's restart, still refuse creates then, and all end with their session (`TestLeasesOfWriteBacksBeyondTheLimitOutlastARestartAndEndWithTheirSession`).
+An interrupted write-back leaves no later write the higher limit (`TestOnlyAWriteBackThatWaitsAsksForALeaseAsOne`). Both passed at once.
+By reading, a write-back that joins another write's request is refused with it and then asks for itself, the flag is in the replicated command, and a poll has room for 131,072 files. The real mount was not tried again.

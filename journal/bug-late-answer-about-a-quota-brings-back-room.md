@@ -15,4 +15,5 @@ Keeping the lesser of the known room and the answer would refuse writes for room
 
 **Cost** One more question after such a race.
 
-**Attack** None yet.
+**Attack** A second reader found that the second question could be lost, which [refused a write that fitted](bug-question-about-a-quota-refuses-a-write-that-fits.md). A third reproduced that, and two more orders with the same result.
+A truncation in flight also made its room twice, so that one mount could still overshoot. All four have tests in `client/late_room_test.go`, which failed first, and are fixed. The two tests above pass unchanged.

@@ -14,4 +14,4 @@
 
 **Cost** For a file that was left out, one wait for the mount's commits and one call.
 
-**Attack** A second reader only read it, for repeated commits, files without a quota and new sessions. A file that was left out takes no [turn](bug-quota-overshot-through-holes.md) at quotas that it has come under since it was last told.
+**Attack** A second reader only read it, for repeated commits, files without a quota and new sessions. A file that was left out took no turn at quotas that it had come under since it was last told. [Announcements](bug-quota-overshot-through-holes.md) have since replaced the turns, and follow the question.

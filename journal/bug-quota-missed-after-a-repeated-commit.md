@@ -14,5 +14,5 @@
 
 **Cost** One more call for each such file, on shards that know of a quota.
 
-**Attack** By reading, the further question cannot hang a split write or fail a write that the lease allows. An older answer in another lane, or to a lease, can still call the question off if it comes later.
-The mount then hears of the quota with its next commit. That was neither tested nor changed.
+**Attack** By reading, the further question cannot hang a split write or fail a write that the lease allows. An older answer in another lane, or to a lease, could still call the question off if it came later.
+That [has been reproduced and fixed](bug-late-answer-calls-off-a-question-about-a-quota.md).

@@ -201,6 +201,29 @@ func TestWriteBacksHaveAsManyLeasesAgainAsTheirSession(t *testing.T) {
 	}
 }
 
+func TestLeasesOfWriteBacksBeyondTheLimitOutlastARestartAndEndWithTheirSession(t *testing.T) {
+	const limit = 5
+	w := newWorld(t)
+	id := w.openWith(7)
+	w.shards[1].maxHeld = limit
+	w.untilRefused(syscall.ENFILE, w.creating)
+	for i := range limit {
+		if err := w.acquiring(fmt.Sprint("mapped", i), true); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.restart()
+	w.shards[1].maxHeld = limit
+	if held, errno := w.shards[1].writing(id), w.try(w.creating()); held != 2*limit || errno != syscall.ENFILE {
+		t.Errorf("after a restart it has %d leases, and a create gives %v", held, errno)
+	}
+	w.fence()
+	w.advance()
+	if held := w.shards[1].writing(id); held != 0 {
+		t.Errorf("after its end it has %d leases", held)
+	}
+}
+
 // A program that ends closes none of its files until this write-back is over.
 func TestAWriteBackGetsALeaseThoughItsSessionHasUsedUpTheShare(t *testing.T) {
 	known.Bug(t, "exit-waits-for-its-own-leases", func(t *testing.T) {

@@ -136,6 +136,10 @@ func (b *Book) Publish(m *Meter) {
 	}
 }
 
+// maxReported keeps a report within a message, by leaving out the accounts of single sessions beyond it.
+// The other shards then take what such a session has announced here for somebody else's.
+const maxReported = 1 << 16
+
 // Report returns what was last published, and a channel that is closed when there is
 // more. It returns nil if the caller has that, or it rests on a count before the epoch.
 func (b *Book) Report(request *pb.UsageRequest, epoch uint64) (*pb.UsageReply, <-chan struct{}) {
@@ -148,7 +152,9 @@ func (b *Book) Report(request *pb.UsageRequest, epoch uint64) (*pb.UsageReply, <
 	reply := &pb.UsageReply{Term: own.term, Version: own.version}
 	inOrder := func(a, b Account) int { return cmp.Or(cmp.Compare(a.Dir, b.Dir), cmp.Compare(a.Session, b.Session)) }
 	for _, account := range slices.SortedFunc(maps.Keys(own.used), inOrder) {
-		reply.Used = append(reply.Used, encode(account, own.used[account]))
+		if account.Session == 0 || account.Session == allSessions || len(reply.Used) < maxReported {
+			reply.Used = append(reply.Used, encode(account, own.used[account]))
+		}
 	}
 	return reply, changed
 }

@@ -4,7 +4,10 @@ import (
 	"math"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -33,5 +36,30 @@ func TestUsageBeyond64BitsStaysOverTheLimit(t *testing.T) {
 		if used := book.Describe(&meter, dir).UsedBytes; used != math.MaxInt64 {
 			t.Errorf("beside %d overfull shards, %d bytes are used", shard+1, used)
 		}
+	}
+}
+
+func TestAReportOfManyAnnouncementsFitsInAMessage(t *testing.T) {
+	const sessions, nested = 1 << 14, 32
+	var meter Meter
+	meter.Reset()
+	var dirs []uint64
+	for dir := range uint64(nested) {
+		meter.Set(&pb.Quota{Dir: dir, Bytes: 1 << 20})
+		dirs = append(dirs, dir)
+	}
+	book, other := NewBook(1), NewBook(1)
+	book.Counted(meter.Read(), Ledger{})
+	for session := range uint64(sessions) {
+		meter.changes.enter(&pb.Inode{Writer: 1<<40 + session, Announced: 1 << 40}, dirs, Usage.Plus)
+	}
+	book.Publish(&meter)
+	reply, _ := book.Report(&pb.UsageRequest{}, 0)
+	if size := proto.Size(reply); size > wire.MaxMessage/2 {
+		t.Errorf("the report has %d bytes", size)
+	}
+	other.Learn(1, reply)
+	if announced := other.DescribeTo(1, &Meter{}, nested-1).AnnouncedBytes; announced != sessions<<40 {
+		t.Errorf("another shard knows of %d bytes", announced)
 	}
 }
