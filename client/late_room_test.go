@@ -143,3 +143,15 @@ func TestALateAnswerCallsOffNoQuestionAboutANewQuota(t *testing.T) {
 		})
 	}
 }
+
+// The answer leaves little room beyond the file's old size, and by then that size is gone.
+func TestAFileThatIsShortenedDuringAQuestionMayStillFillItsQuota(t *testing.T) {
+	run(t, func(w *world) {
+		f, _ := w.quotaWithOld()
+		w.ok(errors.Join(f.Truncate(w.ctx, 3*mib), w.a.Sync(w.ctx)))
+		w.removeOld()
+		w.befall(wire.Quotas.ID, simnet.Fate{HoldReply: after(time.Second)})
+		growing := meanwhile(func() error { return f.Truncate(w.ctx, 4*mib) })
+		w.ok(errors.Join(w.b.FS().Truncate(w.ctx, "shot/f", 0), growing()))
+	})
+}

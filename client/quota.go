@@ -157,10 +157,10 @@ func (c *Client) learnRoom(s *session, n *inode, quotas []*pb.Quota, overtaken b
 	}
 }
 
-// roomIn does not wrap round, though the usage may be as high as an int64 goes.
+// roomIn is kept well within an int64, so that no sum wraps round, though a limit or a usage may fill one.
 func roomIn(q *pb.Quota) int64 {
-	const least = math.MinInt64 / 4
-	return max(int64(q.Bytes)-int64(q.UsedBytes), least) + max(-int64(q.AnnouncedBytes), least)
+	const far = math.MaxInt64 / 4
+	return min(max(int64(q.Bytes)-int64(q.UsedBytes), -far), far) - min(int64(q.AnnouncedBytes), far)
 }
 
 // growth is what the log will add to a quota, in bytes.
@@ -238,24 +238,23 @@ func (c *Client) learnLimits(s *session, commit *writelog.Commit, reply *pb.Comm
 	}
 }
 
-// roomBounds has, by the directory of a quota, the most room that an answer leaves possible.
-type roomBounds map[uint64]int64
+// roomBound is the most room that the answer to a question leaves possible, in all of a file's quotas.
+type roomBound struct {
+	bytes int64
+	size  uint64 // The file's, when the answer came.
+}
 
-// ruleOut reports whether a file's size is too large, so that asking again is of no use.
-func (b roomBounds) ruleOut(n *inode, size uint64) bool {
-	for _, most := range b {
-		if grows(n, size) && int64(size-n.size()) > most {
-			return true
-		}
-	}
-	return false
+// rulesOut reports whether a size is too large, so that asking again is of no use. The
+// answer may be older or newer than another writer's change to the file.
+func (b *roomBound) rulesOut(n *inode, size uint64) bool {
+	return b != nil && grows(n, size) && int64(size)-int64(max(n.size(), b.size)) > b.bytes
 }
 
 // grows leaves out the sizes that are refused for another reason.
 func grows(n *inode, size uint64) bool { return size > n.size() && size <= realm.MaxFileSize }
 
 // askRoomLocked gives up Client.mu while it waits.
-func (c *Client) askRoomLocked(ctx context.Context, s *session, n *inode, fresh bool) (roomBounds, error) {
+func (c *Client) askRoomLocked(ctx context.Context, s *session, n *inode, fresh bool) (*roomBound, error) {
 	shard, before, news := n.node.shard(), maps.Clone(s.moved), n.quotaNews
 	c.mu.Unlock()
 	reply, err := ask(ctx, c, wire.Quotas, shard, &pb.QuotasRequest{Header: c.header(shard, s), Ino: n.node.Ino, Fresh: fresh})
@@ -268,16 +267,16 @@ func (c *Client) askRoomLocked(ctx context.Context, s *session, n *inode, fresh 
 	if c.learnRoom(s, n, reply.Quotas, false); overtaken {
 		n.untold = untold || slices.ContainsFunc(quotas, func(dir uint64) bool { return !slices.Contains(n.quotas, dir) })
 	}
-	bounds := roomBounds{}
+	bound := &roomBound{bytes: math.MaxInt64, size: n.size()}
 	for _, q := range reply.Quotas {
 		if q.Bytes > 0 {
 			// What other threads have committed meanwhile has left the log, and the answer may lack it.
 			moved, growth := s.moved[q.Dir]-before[q.Dir], s.growth(q.Dir)
 			s.room[q.Dir].left -= moved
-			bounds[q.Dir] = roomIn(q) - growth.open + growth.queuedDown + moved
+			bound.bytes = min(bound.bytes, roomIn(q)-growth.open+growth.queuedDown+moved)
 		}
 	}
-	return bounds, nil
+	return bound, nil
 }
 
 // noteResized follows the commit of a change, before the file's record has moved on.
@@ -291,32 +290,32 @@ func (s *session) noteResized(n *inode, ch *writelog.Change) {
 // answer to its own question refuses it, since any other may be out of date.
 func (f *File) prepareToGrowLocked(ctx context.Context, splits bool, sizeAfter func(now uint64) uint64) (*session, error) {
 	c, n := f.client, f.inode
-	var bounds roomBounds // Nil until it has asked.
+	var bound *roomBound // Nil until it has asked.
 	var backoff wire.Backoff
 	for announced := false; ; {
 		s, err := f.prepareLocked(ctx, splits, announced)
 		if err != nil {
 			return nil, err
 		}
-		size, asked := sizeAfter(n.size()), bounds != nil
-		tooLarge := bounds.ruleOut(n, size)
+		size, asked := sizeAfter(n.size()), bound != nil
+		tooLarge := bound.rulesOut(n, size)
 		fits := !tooLarge && (asked || !n.untold) && s.fits(n, size, asked)
 		switch {
 		case fits && !s.mustAnnounce(n, size):
 			return s, nil
 		case fits:
-			bounds, err = c.announceLocked(ctx, s, n, size)
+			bound, err = c.announceLocked(ctx, s, n, size)
 		case announced:
 			// A rival may have announced at the same moment. Each gives up its lease before it asks again, so one gets the room.
 			c.reviewLocked(n)
 			c.mu.Unlock()
 			_ = backoff.Wait(ctx) // The next question notices that ctx has ended.
 			c.mu.Lock()
-			bounds = nil
+			bound = nil
 		case tooLarge:
 			return nil, syscall.EDQUOT
 		default:
-			bounds, err = c.askAfterQueueLocked(ctx, s, n)
+			bound, err = c.askAfterQueueLocked(ctx, s, n)
 		}
 		if announced = fits; err != nil {
 			return nil, err
@@ -326,7 +325,7 @@ func (f *File) prepareToGrowLocked(ctx context.Context, splits bool, sizeAfter f
 
 // askAfterQueueLocked first waits for the commits that the answer might or might not include.
 // The open stretch is left as it is, since a cut might split a write().
-func (c *Client) askAfterQueueLocked(ctx context.Context, s *session, n *inode) (roomBounds, error) {
+func (c *Client) askAfterQueueLocked(ctx context.Context, s *session, n *inode) (*roomBound, error) {
 	if err := c.await(ctx, s.log.QueueBarrier().Done()); err != nil {
 		return nil, err
 	}
@@ -338,7 +337,7 @@ func (c *Client) askAfterQueueLocked(ctx context.Context, s *session, n *inode) 
 //
 // The announcement ends with the lease, and so with the session. The lease is given up as soon as the
 // write is over, whether it was accepted or not, and that follows the write in the log.
-func (c *Client) announceLocked(ctx context.Context, s *session, n *inode, size uint64) (bounds roomBounds, err error) {
+func (c *Client) announceLocked(ctx context.Context, s *session, n *inode, size uint64) (bound *roomBound, err error) {
 	select {
 	case s.claiming <- struct{}{}:
 		defer func() { <-s.claiming }()
@@ -355,7 +354,7 @@ func (c *Client) announceLocked(ctx context.Context, s *session, n *inode, size 
 	if s.endClaim(request.Claim); wire.Is(err, pb.Failure_FENCED) {
 		c.loseLocked(s, err)
 	} else if err == nil {
-		bounds, err = c.askRoomLocked(ctx, s, n, true)
+		bound, err = c.askRoomLocked(ctx, s, n, true)
 	}
 	if s.ended {
 		return nil, nil // The lease has gone, and the caller finds that its handle has failed.
@@ -363,7 +362,7 @@ func (c *Client) announceLocked(ctx context.Context, s *session, n *inode, size 
 	if n.lease.announcing--; err == nil {
 		n.lease.announced = max(n.lease.announced, size)
 	}
-	return bounds, err
+	return bound, err
 }
 
 func (s *session) fits(n *inode, size uint64, justAsked bool) bool {

@@ -15,6 +15,7 @@ The session's figure leaves out the room that truncations in the queue will make
 
 **Test** In `client/late_room_test.go`: `TestALateLeaseAfterAQuestionRefusesNoWriteThatFitsAQuota`, `TestACommitInFlightBesideAQuestionIsNotCountedTwiceInAQuota`, `TestALateAnswerToAQuestionHidesNoRoomThatWasMadeInAQuota`
 and `TestATruncationInFlightMakesItsRoomInAQuotaOnlyOnce`. All fail without the fix.
+`TestAFileThatIsShortenedDuringAQuestionMayStillFillItsQuota` failed with a first form of the fix, which forgot what size the answer was for.
 
 **Cost** One more question after such a race, and again for as long as other threads' commits under the same quota leave the answer in doubt.
 
