@@ -647,3 +647,8 @@ The judge is as it was, and the deletion waits again.
 
 `TestAPatchOfALostVersionCostsNoOtherFileItsWrites` has lost its mark. Its steps are unchanged, in a helper that a new marked test shares.
 `TestStoresThatNobodyCanCallGetNoGroups` starts its six stores through a helper, with the same settings. `TestACredentialHasAShareOfWaitsForWriters` gives its leader the two live sessions that it speaks of.
+## Announcements replace the turns at a quota
+
+[Nobody takes turns at a quota any more](bug-quota-overshot-through-holes.md). `TestAClientThatStallsInItsTurnAtAQuotaHoldsUpNobodyForLong` held back the end of a turn, and demanded that a rival wait between 1 s and 5 s.
+`TestAClientThatStallsAfterALargeTruncationUnderAQuotaHoldsUpNobody` holds back the truncation's commit, and allows the rival 1 s. That the rival counts the stalled growth is demanded by `TestAHoleOfAStalledClientCountsAgainstItsQuota`, which has lost its mark.
+Three other tests in `client/quota_test.go` only lost the word "turn" from their names, and `book_test.go` follows the new key of the accounts.
