@@ -135,6 +135,7 @@ func (l *leader) follow() {
 			request.AppliedTime, request.Lost = l.machine.totals.EventTime, l.machine.totals.Lost
 		})
 		news, err := wire.Follow.Ask(l.ctx, l.router, realm.Timeline, request)
+		vouched = request.Point // The timeline now has that one, unless it says otherwise.
 		if seen := news.GetSeen(); seen != nil {
 			if err = l.vouch(l.ctx, seen); err == nil {
 				vouched = seen

@@ -29,6 +29,7 @@
 //	d dir number               empty: that trace is of the directory's departure
 //	D sequence                 empty: a rescue (see pb.Snapshot) that somebody has deleted
 //	R reign                    the Raft index at which it ended (see wire.Includes)
+//	H slot                     see replica.Digests
 //	W                          the cluster's secret (see package warrant)
 //	Q dir                      pb.Quota: its limits
 //	m ...                      the cluster map (see package saved)
@@ -64,6 +65,8 @@ type keys struct {
 	secret, quotas, traces, cut, ended, answers, claims kv.Key
 
 	reigns, dismissed, departed kv.Key
+
+	digests replica.Digests
 }
 
 // Machine is a shard's replicated state.
@@ -134,7 +137,7 @@ func NewMachine(id realm.Shard) *Machine {
 		records: p.Byte('r'), totals: p.Byte('c'), sessions: p.Byte('s'), prepared: p.Byte('p'), leases: p.Byte('l'),
 		locks: p.Byte('k'), lockers: p.Byte('K'), orphans: p.Byte('x'), queues: p.Byte('q'), cluster: p.Byte('m'),
 		restores: p.Byte('j'), marks: p.Byte('w'), secret: p.Byte('W'), quotas: p.Byte('Q'), traces: p.Byte('J'),
-		reigns: p.Byte('R'), dismissed: p.Byte('D'), departed: p.Byte('d'),
+		reigns: p.Byte('R'), dismissed: p.Byte('D'), departed: p.Byte('d'), digests: replica.Digests(p.Byte('H')),
 		cut: p.Byte('u'), ended: p.Byte('e'), answers: p.Byte('y'), claims: p.Byte('Y'),
 	}, ownFiles: ownFiles, commonFiles: commonFiles}
 }
@@ -190,6 +193,7 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 	defer u.finish()
 	u.watchInodes()
 	command := kv.Decode[pb.ShardCommand](encoded)
+	u.digest(command, encoded)
 	u.recalled = command.Recalled
 	u.unmarkSome(command)
 	switch what := command.What.(type) {

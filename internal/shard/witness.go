@@ -24,19 +24,34 @@ func (u *update) crown(reign uint64) {
 	u.totals.Reign = reign
 }
 
+// digest begins afresh with each reign, so that members agree however they came by their state.
+func (u *update) digest(command *pb.ShardCommand, encoded []byte) {
+	if command.GetReign() != 0 {
+		u.totals.Digest = 0
+	}
+	u.totals.Digest = u.keys.digests.Add(u.state, u.totals.Digest, u.totals.Index, encoded)
+}
+
 func (m *Machine) publishPoint() {
-	m.point.Store(&pb.LogPoint{Era: m.totals.Era, Reign: m.totals.Reign, Index: m.totals.Index})
+	m.point.Store(&pb.LogPoint{Era: m.totals.Era, Reign: m.totals.Reign, Index: m.totals.Index, Digest: m.totals.Digest})
 }
 
 func (m *Machine) includes(state pebble.Reader, seen *pb.LogPoint) bool {
-	return wire.Includes(m.point.Load(), seen, func(reign uint64) uint64 { return kv.GetUint(state, m.keys.reigns.Uint(reign)) })
+	return wire.Includes(m.point.Load(), seen,
+		func(reign uint64) uint64 { return kv.GetUint(state, m.keys.reigns.Uint(reign)) },
+		func(index, digest uint64) bool { return m.keys.digests.Differ(state, index, digest) })
+}
+
+func (l *leader) includes(seen *pb.LogPoint) (yes bool) {
+	l.group.View(func(state pebble.Reader) { yes = l.machine.includes(state, seen) })
+	return yes
 }
 
 // sealedPoint covers all that this node has applied. The caller must not change it.
 func (l *leader) sealedPoint() *pb.LogPoint {
 	now, sealed := l.machine.point.Load(), l.sealed.Load()
 	if sealed.GetIndex() != now.Index {
-		sealed = &pb.LogPoint{Era: now.Era, Reign: now.Reign, Index: now.Index, Seal: l.key().Seal(l.machine.id, now)}
+		sealed = &pb.LogPoint{Era: now.Era, Reign: now.Reign, Index: now.Index, Digest: now.Digest, Seal: l.key().Seal(l.machine.id, now)}
 		l.sealed.Store(sealed)
 	}
 	return sealed
@@ -63,7 +78,7 @@ func (l *leader) sign(reply any) {
 // checkWitness refuses a caller who has heard of commands that the shard has lost. A
 // recovery stops the cluster, so the shard believes only what it has sealed itself.
 func (l *leader) checkWitness(ctx context.Context, seen *pb.LogPoint) error {
-	if wire.Covers(l.machine.point.Load(), seen) {
+	if seen == nil || l.includes(seen) {
 		return nil
 	}
 	if !l.key().Sealed(l.machine.id, seen) {
@@ -75,14 +90,10 @@ func (l *leader) checkWitness(ctx context.Context, seen *pb.LogPoint) error {
 // vouch succeeds if the shard's log has a point, and otherwise marks the shard as lost. The
 // machine has the last word, since a leader that has been deposed is merely behind.
 func (l *leader) vouch(ctx context.Context, seen *pb.LogPoint) error {
-	included := func() (yes bool) {
-		l.group.View(func(state pebble.Reader) { yes = l.machine.includes(state, seen) })
-		return yes
-	}
-	if included() {
+	if l.includes(seen) {
 		return nil
 	}
-	if err := l.run(ctx, &pb.ShardCommand{What: &pb.ShardCommand_Witness{Witness: seen}}); err != nil || included() {
+	if err := l.run(ctx, &pb.ShardCommand{What: &pb.ShardCommand_Witness{Witness: seen}}); err != nil || l.includes(seen) {
 		return err
 	}
 	l.log.Warn("this shard has lost commands that others have heard of, as when all its metas start on old disks", "index", seen.Index)

@@ -30,6 +30,7 @@
 //	w                    the cluster's secret (see package warrant)
 //	Q dir                pb.Quota
 //	r reign              the Raft index at which it ended (see wire.Includes)
+//	h slot               see replica.Digests
 //	v shard              pb.ShardSighting
 //	D sequence           a rescue (see pb.Snapshot) that somebody has deleted
 //	R                    pb.Cluster: the roster of meta nodes
@@ -73,6 +74,7 @@ var (
 
 	dismissedKeys = prefix.Byte('D')
 	rosterKey     = prefix.Byte('R')
+	digests       = replica.Digests(prefix.Byte('h'))
 )
 
 // maxFenced bounds the list of fenced sessions that stores are told of. It only
@@ -142,7 +144,7 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 	if reign := command.GetReign(); reign != 0 {
 		u.crown(reign)
 	}
-	m.totals.Index = index
+	m.totals.Index, m.totals.Digest = index, digests.Add(state, m.totals.Digest, index, encoded)
 	if !m.admits(command) {
 		return errRecovering
 	}

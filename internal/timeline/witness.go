@@ -27,18 +27,21 @@ func (l *leader) beginReign() error {
 	return err
 }
 
-// crown applies that command. The last reign ended with the command before it.
+// crown applies that command. The last reign ended with the command before it. The digest
+// begins afresh, so that members agree however they came by their state.
 func (u update) crown(reign uint64) {
 	kv.PutUint(u.state, reignKeys.Uint(u.totals.Reign), u.totals.Index)
-	u.totals.Reign = reign
+	u.totals.Reign, u.totals.Digest = reign, 0
 }
 
 func (m *Machine) point() *pb.LogPoint {
-	return &pb.LogPoint{Era: m.era(), Reign: m.totals.Reign, Index: m.totals.Index, Position: m.totals.Position}
+	return &pb.LogPoint{Era: m.era(), Reign: m.totals.Reign, Index: m.totals.Index, Digest: m.totals.Digest, Position: m.totals.Position}
 }
 
 func (m *Machine) includes(state pebble.Reader, seen *pb.LogPoint) bool {
-	return wire.Includes(m.point(), seen, func(reign uint64) uint64 { return kv.GetUint(state, reignKeys.Uint(reign)) })
+	return wire.Includes(m.point(), seen,
+		func(reign uint64) uint64 { return kv.GetUint(state, reignKeys.Uint(reign)) },
+		func(index, digest uint64) bool { return digests.Differ(state, index, digest) })
 }
 
 // tell returns the point for a reply to a store. It is nil once this leader has been deposed,
@@ -127,7 +130,8 @@ func (l *leader) sight(ctx context.Context, request *pb.FollowRequest) (doubt *p
 		if last.point == nil || last.point.Era != m.era() {
 			last.point = stored.GetPoint()
 		}
-		if !wire.Covers(request.Point, last.point) && !proto.Equal(request.Vouched, last.point) {
+		// A later index of the same reign proves nothing, since the crew may have been put back with its memory.
+		if last.point != nil && !proto.Equal(request.Point, last.point) && !proto.Equal(request.Vouched, last.point) {
 			doubt = last.point
 			return
 		}

@@ -8,10 +8,16 @@ import "github.com/realmfs/realmfs/internal/wire/pb"
 // and each group remembers where every reign ended. A pb.LogPoint names a command by its
 // reign. Stores, clients and the timeline keep the latest that they have heard of, and show
 // it to the group. A group whose log lacks it has lost commands, and begins a recovery.
+// A crew that is put back with its memory keeps its reign too, so a point also has a digest
+// of the reign's commands, which only the group can check (see replica.Digests).
 
 // Includes reports whether a group that has reached `now` has applied the command at `seen`,
 // which may be nil. `end` gives the last index of an earlier reign, or 0 if there was none such.
-func Includes(now, seen *pb.LogPoint, end func(reign uint64) uint64) bool {
+// `differs` reports whether the group knows of another digest for an index.
+func Includes(now, seen *pb.LogPoint, end func(reign uint64) uint64, differs func(index, digest uint64) bool) bool {
+	if seen != nil && seen.Era == now.GetEra() && differs(seen.Index, seen.Digest) {
+		return false
+	}
 	return Covers(now, seen) || seen.Era == now.GetEra() && seen.Index <= end(seen.Reign)
 }
 

@@ -29,6 +29,19 @@ func TestAForgedPointBeginsNoRecovery(t *testing.T) {
 	})
 }
 
+// testify plays a store that shows a point to the timeline.
+func (c *Cluster) testify(ctx context.Context, point *pb.LogPoint, must func(error)) {
+	node := wire.NewNode(c.Net.Node("witness"))
+	node.SetCluster(c.Router.Cluster().Id)
+	wire.Witness.Handle(node, func(context.Context, *pb.Empty) (*pb.LogPoint, error) { return point, nil })
+	stop, err := node.Listen("witness:7200")
+	must(err)
+	defer stop()
+	limited, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	_, _ = wire.Join.Ask(limited, c.Router, realm.Timeline, &pb.JoinRequest{Address: "witness:7200", Nonce: 1, Seen: point})
+}
+
 // A leader that is put back with its memory keeps its reign, and uses its indexes again. So it
 // is as if a store knew of a command that the leader has applied, but has never told it of.
 func TestAPointThatTheTimelineNeverToldBeginsARecovery(t *testing.T) {
@@ -42,16 +55,7 @@ func TestAPointThatTheTimelineNeverToldBeginsARecovery(t *testing.T) {
 			must(fs.Mkdir(ctx, fmt.Sprint("/shot", i), 0o755))
 		}
 		point.Index += 25
-
-		node := wire.NewNode(c.Net.Node("witness"))
-		node.SetCluster(c.Router.Cluster().Id)
-		wire.Witness.Handle(node, func(context.Context, *pb.Empty) (*pb.LogPoint, error) { return point, nil })
-		stop, err := node.Listen("witness:7200")
-		must(err)
-		defer stop()
-		limited, cancel := context.WithTimeout(ctx, 5*time.Second)
-		defer cancel()
-		_, _ = wire.Join.Ask(limited, c.Router, realm.Timeline, &pb.JoinRequest{Address: "witness:7200", Nonce: 1, Seen: point})
+		c.testify(ctx, point, must)
 		if status, err := c.status(ctx); err != nil || status.Recovery == nil {
 			t.Errorf("no recovery has begun (%v)", err)
 		}

@@ -964,7 +964,7 @@ type FollowRequest struct {
 	Lost          bool                   `protobuf:"varint,141,opt,name=lost,proto3" json:"lost,omitempty"`                                  // As in ShardStanding.
 	RollCall      []uint64               `protobuf:"varint,270,rep,packed,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`   // Orphans wait until these sessions have said which files they have open.
 	Point         *LogPoint              `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
-	Vouched       *LogPoint              `protobuf:"bytes,148,opt,name=vouched,proto3" json:"vouched,omitempty"` // The last Events.seen, if the shard's log has it.
+	Vouched       *LogPoint              `protobuf:"bytes,148,opt,name=vouched,proto3" json:"vouched,omitempty"` // The last Events.seen, if the shard's log has it, or else the last request's point.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1808,8 +1808,9 @@ type TimelineTotals struct {
 	Quotas        uint64                 `protobuf:"varint,80,opt,name=quotas,proto3" json:"quotas,omitempty"`
 	Recovery      *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Forced        uint64                 `protobuf:"varint,141,opt,name=forced,proto3" json:"forced,omitempty"` // The crew's Era.number, as of the last recovery.
-	Reign         uint64                 `protobuf:"fixed64,146,opt,name=reign,proto3" json:"reign,omitempty"`  // These two are as in LogPoint.
+	Reign         uint64                 `protobuf:"fixed64,146,opt,name=reign,proto3" json:"reign,omitempty"`  // These three are as in LogPoint.
 	Index         uint64                 `protobuf:"varint,147,opt,name=index,proto3" json:"index,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,590,opt,name=digest,proto3" json:"digest,omitempty"`
 	Witnessed     uint64                 `protobuf:"varint,148,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                           // The highest position that a store has shown to be of a lost history.
 	LastSnapshot  uint64                 `protobuf:"varint,149,opt,name=last_snapshot,json=lastSnapshot,proto3" json:"last_snapshot,omitempty"` // The sequence of the latest that was taken.
 	Unused        bool                   `protobuf:"varint,160,opt,name=unused,proto3" json:"unused,omitempty"`                                 // It has replica groups, and has never opened a session.
@@ -1943,6 +1944,13 @@ func (x *TimelineTotals) GetReign() uint64 {
 func (x *TimelineTotals) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *TimelineTotals) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
 	}
 	return 0
 }
@@ -2675,8 +2683,9 @@ type ShardTotals struct {
 	Relapse        uint64 `protobuf:"varint,470,opt,name=relapse,proto3" json:"relapse,omitempty"`
 	LastRestore    uint64 `protobuf:"varint,146,opt,name=last_restore,json=lastRestore,proto3" json:"last_restore,omitempty"`          // The highest number that it has heard of.
 	StoppedRestore bool   `protobuf:"varint,147,opt,name=stopped_restore,json=stoppedRestore,proto3" json:"stopped_restore,omitempty"` // The recovery may have left half of a rollback or a clone here.
-	Reign          uint64 `protobuf:"fixed64,148,opt,name=reign,proto3" json:"reign,omitempty"`                                        // As in LogPoint.
-	Joined         uint64 `protobuf:"varint,290,opt,name=joined,proto3" json:"joined,omitempty"`                                       // The position of its starting state. It holds nothing of the snapshots up to that.
+	Reign          uint64 `protobuf:"fixed64,148,opt,name=reign,proto3" json:"reign,omitempty"`                                        // These two are as in LogPoint.
+	Digest         uint64 `protobuf:"fixed64,590,opt,name=digest,proto3" json:"digest,omitempty"`
+	Joined         uint64 `protobuf:"varint,290,opt,name=joined,proto3" json:"joined,omitempty"` // The position of its starting state. It holds nothing of the snapshots up to that.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2854,6 +2863,13 @@ func (x *ShardTotals) GetStoppedRestore() bool {
 func (x *ShardTotals) GetReign() uint64 {
 	if x != nil {
 		return x.Reign
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
 	}
 	return 0
 }
@@ -5309,7 +5325,7 @@ const file_meta_proto_rawDesc = "" +
 	"\rShardSighting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12'\n" +
-	"\x05point\x18\x03 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xb8\x04\n" +
+	"\x05point\x18\x03 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xd1\x04\n" +
 	"\x0eTimelineTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12\x1c\n" +
@@ -5326,7 +5342,8 @@ const file_meta_proto_rawDesc = "" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12\x17\n" +
 	"\x06forced\x18\x8d\x01 \x01(\x04R\x06forced\x12\x15\n" +
 	"\x05reign\x18\x92\x01 \x01(\x06R\x05reign\x12\x15\n" +
-	"\x05index\x18\x93\x01 \x01(\x04R\x05index\x12\x1d\n" +
+	"\x05index\x18\x93\x01 \x01(\x04R\x05index\x12\x17\n" +
+	"\x06digest\x18\xce\x04 \x01(\x06R\x06digest\x12\x1d\n" +
 	"\twitnessed\x18\x94\x01 \x01(\x04R\twitnessed\x12$\n" +
 	"\rlast_snapshot\x18\x95\x01 \x01(\x04R\flastSnapshot\x12\x17\n" +
 	"\x06unused\x18\xa0\x01 \x01(\bR\x06unused\x12\x1b\n" +
@@ -5411,7 +5428,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04Void\x12\x18\n" +
 	"\arestore\x18\x01 \x01(\x04R\arestore\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\x04R\x05filesB\x06\n" +
-	"\x04what\"\xa5\x05\n" +
+	"\x04what\"\xbe\x05\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
@@ -5436,6 +5453,7 @@ const file_meta_proto_rawDesc = "" +
 	"\flast_restore\x18\x92\x01 \x01(\x04R\vlastRestore\x12(\n" +
 	"\x0fstopped_restore\x18\x93\x01 \x01(\bR\x0estoppedRestore\x12\x15\n" +
 	"\x05reign\x18\x94\x01 \x01(\x06R\x05reign\x12\x17\n" +
+	"\x06digest\x18\xce\x04 \x01(\x06R\x06digest\x12\x17\n" +
 	"\x06joined\x18\xa2\x02 \x01(\x04R\x06joinedB\t\n" +
 	"\a_intact\"\xa9\x02\n" +
 	"\fShardSession\x121\n" +

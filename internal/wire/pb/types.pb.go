@@ -1720,6 +1720,7 @@ type LogPoint struct {
 	Position      uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"` // Only the timeline's has it.
 	Seal          []byte                 `protobuf:"bytes,5,opt,name=seal,proto3" json:"seal,omitempty"`          // Only a shard's has it: see package warrant.
 	Store         uint32                 `protobuf:"varint,6,opt,name=store,proto3" json:"store,omitempty"`       // Only the timeline's has it: who was told of it.
+	Digest        uint64                 `protobuf:"fixed64,7,opt,name=digest,proto3" json:"digest,omitempty"`    // Of the reign's commands up to this one: see replica.Digests.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1792,6 +1793,13 @@ func (x *LogPoint) GetSeal() []byte {
 func (x *LogPoint) GetStore() uint32 {
 	if x != nil {
 		return x.Store
+	}
+	return 0
+}
+
+func (x *LogPoint) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
 	}
 	return 0
 }
@@ -2466,14 +2474,15 @@ const file_types_proto_rawDesc = "" +
 	"\x04OVER\x10\x00\x12\n" +
 	"\n" +
 	"\x06HALTED\x10\x01\x12\v\n" +
-	"\aMENDING\x10\x02J\x04\b\b\x10\tJ\x06\b\xf0\x01\x10\xf1\x01\"\x8e\x01\n" +
+	"\aMENDING\x10\x02J\x04\b\b\x10\tJ\x06\b\xf0\x01\x10\xf1\x01\"\xa6\x01\n" +
 	"\bLogPoint\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x14\n" +
 	"\x05reign\x18\x02 \x01(\x06R\x05reign\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04seal\x18\x05 \x01(\fR\x04seal\x12\x14\n" +
-	"\x05store\x18\x06 \x01(\rR\x05store\"\x91\x01\n" +
+	"\x05store\x18\x06 \x01(\rR\x05store\x12\x16\n" +
+	"\x06digest\x18\a \x01(\x06R\x06digest\"\x91\x01\n" +
 	"\tLogPoints\x126\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1e.realmfs.LogPoints.GroupsEntryR\x06groups\x1aL\n" +
 	"\vGroupsEntry\x12\x10\n" +

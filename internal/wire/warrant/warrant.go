@@ -121,7 +121,11 @@ func (k *Key) Confirms(holder *pb.Staged_Holder, object *pb.Object) bool {
 
 // Seal lets a shard believe anybody who tells it of a point of its own log.
 func (k *Key) Seal(shard realm.Shard, point *pb.LogPoint) []byte {
-	return k.sign(begin(sealKind).numbers(uint64(shard), point.Era, point.Reign, point.Index))
+	numbers := []uint64{uint64(shard), point.Era, point.Reign, point.Index}
+	if point.Digest != 0 { // Stores may still have points from before there were digests.
+		numbers = append(numbers, point.Digest)
+	}
+	return k.sign(begin(sealKind).numbers(numbers...))
 }
 
 // Sealed checks a point's seal.
