@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/store/engine"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -33,7 +34,8 @@ func (s *store) waryLoop(ctx context.Context) {
 	d := doubts{accounted: map[uint32]bool{}}
 	for ; ctx.Err() == nil; _ = wire.Sleep(ctx, waryEvery) {
 		// Until a recovery is accepted, the shards' lists may lack files that will be wanted.
-		if s.engine.Wary() && !s.keeping.Load() && s.accountForAll(ctx, &d) {
+		// So may those of a crew that has gone back unnoticed, of which only the timeline's point may tell.
+		if s.engine.Wary() && !s.keeping.Load() && s.accountForAll(ctx, &d) && s.meetLeader(ctx, uint32(realm.Root.Shard())) == nil {
 			s.engine.Reassure()
 		}
 		// An error has stopped the engine, and the store with it.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -124,5 +126,26 @@ func TestAShardOnOldDisksReassuresNoWaryStore(t *testing.T) {
 		r.must(r.disks[1].RemoveAll("/data/store/index"))
 		r.start(1)
 		r.wantHeld(1, true, last)
+	})
+}
+
+// The store has heard nothing from the shard since the old disks were copied, so only the timeline can tell.
+func TestACrewThatGoesBackAfterAWaryStoreHasJoinedDoesNotReassureIt(t *testing.T) {
+	inRig(t, func(r *rig) {
+		last := r.write(r.prepare(nil, 70<<10), 1)
+		r.cutPower(1)
+		r.net.SetHook(func(call simnet.Call) simnet.Fate {
+			return simnet.Fate{DropRequest: call.Request.Method == wire.Report.ID || call.Request.Method == wire.Vouch.ID}
+		})
+		r.replayMisreading(1)
+		time.Sleep(time.Minute)
+
+		r.stop(1)
+		r.net.SetHook(nil)
+		r.rule(pb.JudgeReply_NAMED, last)
+		r.must(r.disks[1].RemoveAll("/data/store/index"))
+		r.start(1)
+		r.wantHeld(1, true, last)
+		r.wantWary(1, false)
 	})
 }

@@ -106,16 +106,6 @@ func (l *layout) own(id blobID) {
 	}
 }
 
-// lastBlob returns the highest blob that a layout names. The layout may be nil.
-func (l *layout) lastBlob() (last blobID) {
-	if l != nil {
-		for _, x := range l.extents {
-			last = max(last, x.blob)
-		}
-	}
-	return last
-}
-
 // within returns the parts of the extents that lie in [start, end).
 func within(extents []extent, start, end uint32) []extent {
 	var parts []extent

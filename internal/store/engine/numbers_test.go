@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,6 +50,26 @@ func TestARebuildGivesOutNoBlobIdThatARecordNames(t *testing.T) {
 		r.loseIndex()
 		r.close() // The index must remember the number too.
 		r.open()
+		r.create(size)
+		r.loseIndex()
+		if _, err := r.Read(dropped, Range{0, size}); !errors.Is(err, ErrAbsent) {
+			t.Fatalf("a version whose bytes are gone was read, with another's: %v", err)
+		}
+		r.checkWhole()
+	})
+}
+
+func TestARebuildGivesOutNoBlobIdThatAnUnreadRecordNames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 5000
+		disk, failing := failingReads(syscall.EIO)
+		r := newRig(t, disk, "", 16<<20)
+		dropped := r.repairDuringASideCompaction(size)
+		r.drop(dropped)
+		r.idle(10 * time.Second)
+		failing.Store(true)
+		r.loseIndex()
+		failing.Store(false)
 		r.create(size)
 		r.loseIndex()
 		if _, err := r.Read(dropped, Range{0, size}); !errors.Is(err, ErrAbsent) {

@@ -18,6 +18,12 @@ import (
 // So it enters every blob first, with one user of its own, then every version, and then
 // takes its own users away. Versions that were dropped come back, for the owner to drop again.
 
+// skippedSegments is how many numbers a rebuild leaves out. A record in a side segment may name a blob
+// of a later segment that is gone, and may be one that this rebuild cannot read. Were that number given
+// out again, the next rebuild would take the new blob for the old. The log would have to grow by
+// a terabyte, or by 256 times the store's capacity, during one compaction to get so far ahead.
+const skippedSegments = 1 << 14
+
 // prepareRebuild reports whether the index must be rebuilt, and if so clears the way. A
 // file says so until the new index is durable, since half of one would pass for whole.
 func (e *Engine) prepareRebuild() (bool, error) {
@@ -83,17 +89,14 @@ func (e *Engine) rebuild() error {
 		}
 	}
 	for _, id := range ids {
-		err := e.walk(placeAt(id, 0), false, func(c *change, f found) {
-			c.enterVersion(f.record, f.blobID(f.at), unsound)
-			// A record in a side segment may name a blob of a later segment that is gone. Were
-			// that number given out again, the next rebuild would take the new blob for the old.
-			e.head.next = max(e.head.next, f.end(), place(f.layout.lastBlob()))
-		})
+		err := e.walk(placeAt(id, 0), false, func(c *change, f found) { c.enterVersion(f.record, f.blobID(f.at), unsound) })
 		if err != nil {
 			return err
 		}
 	}
-	e.newest.Store(max(e.newest.Load(), uint32(e.head.next.segment())))
+	if err := e.update(func(*change) { e.head.next = placeAt(segmentID(e.newest.Add(skippedSegments)), 0) }); err != nil {
+		return err
+	}
 	for _, id := range ids {
 		if err := e.letGoOfBlobs(id); err != nil {
 			return err
