@@ -37,3 +37,6 @@ save `STORE.seen` still had the older points, which were enough.
 **Verdict** Another reader finds the argument above sound, and no safe fix left. Only the crew and the client ever knew of the confirmation, and both have forgotten it, so no design can notice the loss without a further durable witness of every commit.
 One more idea was weighed: after each start of a whole crew, stores keep all that is staged and not committed until an operator lets it go. The saves would still be missing without a word, and only their bytes would be kept.
 Every ordinary power cut would then hold space until somebody acts, and that somebody could not tell the two cases apart either.
+
+A further reader looked again once points had [digests](bug-raft-old-disks-write-lands-in-other-file.md). They do not help here: a digest tells two histories apart for a witness who has a point, and here no disk has one.
+Every disk that survives is the same, byte for byte, in a run that must keep the data and in one that must delete it. So no fix is left but a further witness before each confirmation.

@@ -15,33 +15,43 @@ files. A client's word must not halt the cluster, so the shard seals each point 
 The timeline is a witness too. It gives a shard's new leader no event until that has vouched for the last point that the timeline saw. It commits that
 point before a snapshot counts as applied, and otherwise once a second, so a change of its own leader forgets nothing that a snapshot depends on.
 
+A crew that is put back with its *memory* keeps its reign, and has the lost indexes again as soon as it has applied as many commands. So a point also has a running digest of its reign's commands, and each group keeps
+the digests of its last 262,144 in a ring (`internal/replica/digests.go`). A point whose digest differs proves a loss. One that has left the ring is judged by its reign and index alone, so age never begins a recovery.
+The digests are made where commands are applied, and begin afresh with each reign, so all members have the same. The timeline no longer takes a later index of the same reign as proof:
+each request of a shard names the point of its last, and the shard must vouch if the timeline has any other.
+
 **Test** `TestAWriteToALostFileReachesNoOther` and `TestAShardOnOldDisksAppliesNoSnapshotAgain` in `internal/lab/sim/old_disks_test.go` fail without the fix.
 `TestAForgedPointBeginsNoRecovery` covers the seal. The reproducer passes.
+
+For the digests, `TestAShardVouchesForNoPointOfAnotherHistory` in `internal/shard` has lost its mark, and three tests in `internal/lab/sim/digests_test.go` play a client, the timeline and a store who have another history's point.
+All four fail if digests are not compared. The simulation cannot put memory back, so once, by hand, shards were made to draw the same reign every time, and 20 more files were saved in `TestAWriteToALostFileReachesNoOther`.
+Without digests the write landed in the other file. With them a recovery began.
 
 **Cost** About 40 bytes in each request to a shard and in most replies, and at most one HMAC for each command. A snapshot waits for one more commit of the timeline,
 which gets one such command from each shard. A shard's new leader needs one more round trip before its first event. None of this has been timed.
 
-**Known issue** If the virtual machines of a whole crew are put back with their *memory*, the loss can go unnoticed, and numbers of lost files are then used again.
-That needs the crew to redo as many commands as it lost before any witness reaches it. Boot such machines afresh.
+The digests make it wire 7, and disks are read as they are. They cost a SHA-256 and one more small record for each command, up to about 6 MB in each copy of a group, and a lookup for each request that shows a point. That has not been timed either.
 
-`TestAShardVouchesForNoPointOfAnotherHistory` in `internal/shard/witness_test.go` shows that, and is expected to fail.
+**Known issue** If the virtual machines of a whole crew are put back with their *memory*, the loss can still go unnoticed, and numbers of lost files are then used again. That needs those who know of it to stay silent while a group applies 262,144 commands, or to have asked just before the loss. Boot such machines afresh.
+
+`TestAShardVouchesForNoOldPointOfAnotherHistory` in `internal/shard/witness_test.go` shows the first, and is expected to fail. The timeline hears from each shard every 2 s, and each store from the timeline every second, so a loss of more than a few seconds
+has witnesses that speak at once. What is left is the last moment, of which only an idle or paused client knows, or all witnesses being away. The second way is by reading: a client gives its point up for a later index of the same reign
+in the answer to a request that was made before it had that point, and so does a store for a shard's notice.
 
 **Attack** A second reader tried to close that case. Such a leader keeps its reign, so its log seems to have the lost point once it has passed that index. The timeline's leader now
 remembers the last index that it has told each store, and halts if a store knows a later one, however far the log has got. Only a reign's own leader tells of it, so
 no other can make that proof false. `TestAPointThatTheTimelineNeverToldBeginsARecovery` in `internal/lab/sim/witness_test.go` fails without that. It plays such a store, since the
 simulation cannot put memory back. It costs a number in each of the timeline's points, and one in memory for each store.
 
-The attempt does not close the case. It is no help if the leader changes before any store has spoken, nor to a crew without the timeline, whose shards tell points to callers
-that they do not know. A digest of the log in each point would cover those only if the group kept a digest for every command, for good, since a witness may have been
-silent for any time. No point from a client could halt a shard without its seal.
+That is no help if the leader changes before any store has spoken, nor to a crew without the timeline. The digests came later, and cover both.
 
 A third reader read that attempt for ways to a false recovery, and found none. A point names the store that was told of it, so a new id or a copied disk changes nothing.
 A repeated `Join` is a command of its own, and its point is told like any other. A leader that proposes its reign again draws a new number, before it serves anybody.
 
-**Verdict** A fourth reader finds no safe fix left that closes the case, though none is proved impossible. The restored crew has the same reign, memory and random state, so only the commands themselves tell the two histories apart.
+**Verdict** The digest was built, and closes the case only for points that are still in the ring. No group of bounded size can close it for all. The restored crew has the same reign, memory and random state, so only the commands tell the histories apart.
+If a group could judge a point of any age, its whole log could be read out of it, by trying each command after those that are known so far. So its state would have to grow with its log.
 
-- A digest for every command would close it, at 8 bytes or more each, for good, in every copy of the group. To keep only the recent ones narrows the case. To take an older point for a loss would halt a sound cluster whenever a store returns from a long repair.
+- To keep every digest is that growth: several GB a year in each copy of a busy shard, in every cluster, against a fault that needs a whole crew's memory put back.
+- To take a point that has left the ring for a loss would halt a sound cluster whenever an idle client speaks, or a store returns from a long repair.
 - To remember what each session was told, as the timeline does for stores, ends with the leader's memory. In the replicated state it would make a write of every read.
 - New reigns at intervals, or on a jump of the clock, leave the time in between, and would draw their numbers from the restored random state.
-
-The first trades a fault that needs a whole crew's memory put back for growth without bound in every cluster, and was not built.

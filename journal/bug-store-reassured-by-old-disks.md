@@ -15,4 +15,9 @@ A shard that had recovered gave one too, to a store that had yet to hear that it
 
 **Cost** A few bytes in each request for a list. An fsck that a recovery overtakes may fail, and must be run again.
 
-**Attack** Not yet. A list does not make the timeline vouch, as a verdict does. Try a timeline that goes back, and so loses a snapshot, after the wary store has joined.
+**Attack** A second reader read the fix, and found no fault in it. A third tried a crew that goes back after the wary store has joined, and found a hole. If the store has heard nothing from the shard since the old disks were copied,
+only its point of the timeline shows the loss, and a list did not make the timeline vouch. With its reports delayed, the store took the short list and freed a last copy.
+
+That is fixed: once it has all lists, a wary store has the timeline vouch, and a shard confirm the era, before it frees anything (`internal/store/wary.go`). `TestACrewThatGoesBackAfterAWaryStoreHasJoinedDoesNotReassureIt` failed first.
+It costs two small calls after a crash, and old space stays in use while the timeline or the first shard is down. Lists do not wait for the timeline, so repair goes on as before.
+A timeline that goes back alone shortens no list, by reading: the shards keep their snapshots until a recovery, in which stores keep everything.

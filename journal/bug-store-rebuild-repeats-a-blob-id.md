@@ -9,10 +9,13 @@
 **Cause** A blob's id is the place of its first record. A repair during a side compaction leaves a record in the side segment that names a blob of a *later* segment. If that segment went, a rebuild forgot its number and gave it out again.
 A new blob of the same length at the same offset then had the old id, and the next rebuild joined the old record to it.
 
-**Fix** A rebuild puts the log's head beyond every blob that a record names (`internal/store/engine/rebuild.go`). The index keeps the head, and every later rebuild finds it anew.
+**Fix** A rebuild leaves out 16,384 segment numbers (`internal/store/engine/rebuild.go`), and the index keeps the log's new head. A side segment is written by one compaction, and the log would have to grow by a terabyte, or by 256 times
+the store's capacity, during that to get so far ahead. At first the head was put just beyond every blob that a record names, which needed all records to be read.
 
-**Test** `TestARebuildGivesOutNoBlobIdThatARecordNames` in `internal/store/engine/numbers_test.go`. It was seen to fail without the fix.
+**Test** `TestARebuildGivesOutNoBlobIdThatARecordNames` and `TestARebuildGivesOutNoBlobIdThatAnUnreadRecordNames` in `internal/store/engine/numbers_test.go`. Each was seen to fail without its fix.
 
-**Cost** None, and no format changes. An id that has already been repeated is not noticed.
+**Cost** No format changes. The numbers last for 262,144 rebuilds of one disk. A plain restart no longer happens to read again what a rebuild could not read at the log's end; removing the index does, as the log advises.
+An id that has already been repeated is not noticed.
 
-**Attack** Not yet. Try a first rebuild that cannot read the side segment, or an index that is older than the segment that went.
+**Attack** A second reader read the first fix, and found no fault. A third tried a first rebuild that cannot read the side segment, and got another version's bytes again. That led to the present fix, which depends on nothing that is read,
+and so covers a silent misreading too. An index that is older than the segment that went was only read about: its replay meets a blob that has moved from a segment that is gone, and so rebuilds.

@@ -26,3 +26,6 @@ and so also for a cluster that has been founded anew, until it is stopped (`Test
 
 These held: a web server, a proxy's error page, another release and a silent program on real sockets, and a meta's own `MALFORMED`, which stays final (`internal/wire/transport/taken_test.go`); and a stranger at a relay's address (`TestACallFindsAnotherWayWhenAStrangerTakesItsRelaysAddress`).
 By reading, an honest refusal is tried again only while the hello or the ping fails. Not tried: another store of the same cluster at a dead store's address answers a read with `LACKS`, which counts as the dead one's word.
+
+A third reader read the repeated calls and the mount's waiting, and found no fault. A repeat is no more than the retries that every such call already has, also for a forwarded write. Only metas answer the hello and only stores the ping,
+so a node of the other kind counts as down. A hello that the caller's own limit cuts short makes nothing final. Nothing new was run.

@@ -418,6 +418,7 @@ errors and the same files. The planted bug `r16-snapshot-holds-half` removes the
 ## CI runs the fault tests alone
 
 They judge time, and used to share the machine with every other package. `scripts/test` and `.ci/run` now run them after the others. The tests themselves are unchanged by that.
+A second reader read both scripts: the package is left out of the ordinary and the heavy part, and is run whole in its own, and once more with the race detector.
 
 ## The output of a script
 
@@ -537,6 +538,7 @@ A second reader found these as strict or stricter, and `TestFullStoresKeepALastC
 ## A seeded bug follows the read that it breaks
 
 `prepared-names-are-read.patch` has one other line of context, since [reads now wait in line](bug-launch-stalls-saves.md). The bug that it plants, and the test that must catch it, are the same.
+A second reader compared the two patches, and agrees.
 
 ## Waiting reads are tested in simulated time
 
@@ -637,6 +639,12 @@ The judge takes a schedule's names to be unique, which they are not if a clock i
 ## The stores' rig can play a shard on old disks
 
 In `internal/store/rig_test.go` the meta now has a point, which is nil unless a test sets it. It answers `Vouch`, and refuses a request to a shard that shows a point which it lacks. No existing test sets one, or was changed.
+A second reader agrees: with no point the stores get none to show, so the rig refuses nothing, and the older tests meet the answers that they did.
+
+## A marked test of two histories now passes
+
+`TestAShardVouchesForNoPointOfAnotherHistory` has [lost its mark](bug-raft-old-disks-write-lands-in-other-file.md). Its one pair of histories has become three, of which the first also differs in the command after the reign's.
+A new marked test has the old pair, and a point that has left the ring. `TestAPointThatTheTimelineNeverToldBeginsARecovery` has its steps moved to `testify`, unchanged.
 
 ## A looser judge was not taken
 
