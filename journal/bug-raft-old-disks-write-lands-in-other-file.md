@@ -26,6 +26,8 @@ each request of a shard names the point of its last, and the shard must vouch if
 For the digests, `TestAShardVouchesForNoPointOfAnotherHistory` in `internal/shard` has lost its mark, and three tests in `internal/lab/sim/digests_test.go` play a client, the timeline and a store who have another history's point.
 All four fail if digests are not compared. The simulation cannot put memory back, so once, by hand, shards were made to draw the same reign every time, and 20 more files were saved in `TestAWriteToALostFileReachesNoOther`.
 Without digests the write landed in the other file. With them a recovery began.
+No false alarm came in 315 seeds of `TestFaults`, `TestRecoveries`, `TestGrowth` and `TestLanes`, in a torture of 60 s, or when real metas that had been killed were upgraded and then paused in turn.
+Two of those seeds first ran out of their minute on an overloaded machine, and passed when replayed, in about 10 s of processor time.
 
 **Cost** About 40 bytes in each request to a shard and in most replies, and at most one HMAC for each command. A snapshot waits for one more commit of the timeline,
 which gets one such command from each shard. A shard's new leader needs one more round trip before its first event. None of this has been timed.
