@@ -1,11 +1,8 @@
 package mount
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"fmt"
-	"os"
+	"maps"
 	"slices"
 	"sync"
 
@@ -14,52 +11,37 @@ import (
 )
 
 // If a read of a direct handle is asynchronous and begins at the size that the kernel has, the
-// kernel ends it without asking. So the mount must raise that size unasked. Doing so for every open
-// file at once would swamp the metas. So it does it for the processes that it sees can make such reads,
-// and the other files take turns: their opener may be hidden, or may have passed the descriptor on.
+// kernel ends it without asking. So the mount must raise that size unasked. A stat of every open
+// file would swamp the metas, so it glances at all of them, and asks only about those that differ.
 
-const (
-	growthPoll   = client.MaxAge / 2
-	turnsPerPoll = 4
-)
+const growthPoll = client.MaxAge / 2
 
 // followGrowth ends with the mount.
 func (f *fileSystem) followGrowth() {
-	var latest uint64
 	for wire.Sleep(f.ctx, growthPoll) == nil {
-		followed := map[*node]bool{}
-		var others []*node
-		for process, nodes := range f.table.directReaders() {
-			if process == 0 || !readsAsynchronously(process) {
-				others = append(others, nodes...)
+		if files := f.table.readDirectly(); len(files) > 0 { // So the client has come.
+			go f.catchUpAll(files) // One file's servers must not hold up the others' next round.
+		}
+	}
+}
+
+func (f *fileSystem) catchUpAll(files map[client.Node][]*node) {
+	ctx, cancel := context.WithTimeout(f.ctx, client.MaxAge)
+	defer cancel()
+	var round sync.WaitGroup
+	defer round.Wait()
+	f.client.Glance(ctx, slices.Collect(maps.Keys(files)), func(seen client.Glimpse) {
+		for _, n := range files[seen.Node] {
+			if n.length.reaches(seen.Size) && !f.table.isOpenWithOtherOwner(n, client.Attr{UID: seen.UID, GID: seen.GID}) {
 				continue
 			}
-			for _, n := range nodes {
-				followed[n] = true
-			}
-		}
-		for _, n := range nextInTurn(others, latest) {
-			followed[n], latest = true, n.number
-		}
-		ctx, cancel := context.WithTimeout(f.ctx, client.MaxAge) // One file's servers must not hold up the others.
-		var round sync.WaitGroup
-		for n := range followed {
-			r := request{fileSystem: f, ctx: ctx}
 			round.Go(func() {
+				r := request{fileSystem: f, ctx: ctx}
 				r.catchUp(n, client.Latest)
 				r.pushOwner(n)
 			})
 		}
-		round.Wait()
-		cancel()
-	}
-}
-
-// nextInTurn returns the nodes whose numbers come next after the latest, and then starts again.
-func nextInTurn(nodes []*node, latest uint64) []*node {
-	slices.SortFunc(nodes, func(a, b *node) int { return cmp.Compare(a.number-latest-1, b.number-latest-1) })
-	nodes = slices.Compact(nodes)
-	return nodes[:min(len(nodes), turnsPerPoll)]
+	})
 }
 
 // catchUp gives the kernel an open file's size, if that has grown and the servers tell it.
@@ -69,30 +51,28 @@ func (r *request) catchUp(n *node, fresh client.Freshness) {
 	}
 }
 
-// directReaders returns the nodes that each process has opened for direct reads. Hidden ones are process 0.
-func (t *table) directReaders() map[uint32][]*node {
+// readDirectly returns the nodes of each file that are open for direct reads.
+func (t *table) readDirectly() map[client.Node][]*node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	readers := map[uint32][]*node{}
-	for _, nodes := range t.open {
+	files := map[client.Node][]*node{}
+	for id, nodes := range t.open {
 		for _, n := range nodes {
-			if n.pages == nil {
-				continue // It is a directory.
+			if n.pages != nil && n.pages.hasDirectReader() { // A directory has none.
+				files[id] = append(files[id], n)
 			}
-			n.pages.mu.Lock()
-			for _, how := range n.pages.handles {
-				if how.direct && how.reads {
-					readers[how.reader] = append(readers[how.reader], n)
-				}
-			}
-			n.pages.mu.Unlock()
 		}
 	}
-	return readers
+	return files
 }
 
-// readsAsynchronously reports whether a process has mapped a ring of io_setup or io_uring_setup.
-func readsAsynchronously(process uint32) bool {
-	mapped, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", process))
-	return bytes.Contains(mapped, []byte("/[aio]")) || bytes.Contains(mapped, []byte("[io_uring]"))
+func (p *pages) hasDirectReader() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, how := range p.handles {
+		if how.direct && how.reads {
+			return true
+		}
+	}
+	return false
 }

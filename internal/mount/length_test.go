@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -87,26 +86,6 @@ func TestTheSizeIsNotRaisedOverACutThatIsUnderWay(t *testing.T) {
 			t.Error("it has not risen after that")
 		}
 	})
-}
-
-func TestEveryOpenFileHasItsTurn(t *testing.T) {
-	var nodes []*node
-	for number := range uint64(2*turnsPerPoll + 1) {
-		n := &node{number: 10 + number}
-		nodes = append(nodes, n, n)
-	}
-	var latest uint64
-	turns := map[*node]int{}
-	for range 2*turnsPerPoll + 1 {
-		for _, n := range nextInTurn(slices.Clone(nodes), latest) {
-			turns[n], latest = turns[n]+1, n.number
-		}
-	}
-	for _, n := range nodes {
-		if turns[n] != turnsPerPoll {
-			t.Errorf("node %d has had %d turns", n.number, turns[n])
-		}
-	}
 }
 
 func TestNoPageEndsShortOfAnAppendThatIsYetToBeAnswered(t *testing.T) {

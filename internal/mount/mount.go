@@ -102,7 +102,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	f.mappings.device, f.mappings.files = deviceOf(dir), map[*node]*mapping{}
 	owned.Go(func() { f.prune(config.TableBytes) })
-	go f.followGrowth() // It may be waiting in procfs for a process that waits for this mount.
+	owned.Go(f.followGrowth)
 	unmounted := make(chan error, 1)
 	// Serve ends only when the kernel lets go, which a user of a detached mount
 	// can put off until this process exits. So nothing waits for it then.

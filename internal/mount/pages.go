@@ -57,7 +57,6 @@ type access struct {
 	direct   bool // Its reads and writes go past the cache.
 	mappable bool // It allows a shared mapping that can be stored to.
 	reads    bool
-	reader   uint32 // The process that has opened it, if it is direct and can read (growth.go).
 
 	opener, user uint32 // The process that has opened it and its user, if it is mappable (stores.go).
 }
@@ -73,9 +72,6 @@ func (r *request) accessFor(flags uint32) access {
 		mode != syscall.O_RDONLY && flags&syscall.O_DSYNC != 0 ||
 		mode == syscall.O_RDONLY && r.table.mayHaveStores(r.node.id)
 	how := access{direct: !cached, mappable: mode == syscall.O_RDWR, reads: mode != syscall.O_WRONLY}
-	if how.direct && how.reads {
-		how.reader = processOf(r.caller.Pid)
-	}
 	if how.mappable {
 		how.opener, how.user = processOf(r.caller.Pid), r.caller.Uid
 	}

@@ -48,6 +48,7 @@ func Serve(router *wire.Router, outage func() bool, log *slog.Logger) *Dispatche
 	handle(d, wire.Stat, (*leader).stat)
 	handle(d, wire.List, (*leader).list)
 	handle(d, wire.Renew, (*leader).renew)
+	handle(d, wire.Glance, (*leader).glance)
 	handle(d, wire.Snapshots, (*leader).snapshots)
 	handle(d, wire.Acquire, (*leader).acquire)
 	handle(d, wire.Attend, (*leader).attend)

@@ -22,6 +22,8 @@ const (
 	MaxObjectsPerPage = 4096
 	// MaxVersionsPerPage bounds the lists that stores and shards exchange.
 	MaxVersionsPerPage = 4096
+	// MaxFilesPerGlance is how many files one call to Glance may ask about.
+	MaxFilesPerGlance = 256
 	// MaxHoldUps is how many files a stuck client names.
 	MaxHoldUps = 8
 	// MaxSnapshotsPerPage is how many snapshots one call to Exclusive may ask about.
@@ -57,6 +59,8 @@ const (
 	timelineWork = 2 * time.Millisecond
 	// searchWork is for a call that may read many records to give a short answer.
 	searchWork = time.Millisecond
+	// glanceWork is for the call itself. Its handler charges for each file.
+	glanceWork = 10 * time.Microsecond
 )
 
 // Served by every meta node. This file has all the calls but those of package
@@ -131,6 +135,7 @@ var (
 	Stat           = Method[pb.StatRequest, pb.StatReply]{ID: 41, Who: Everyone}
 	List           = Method[pb.ListRequest, pb.ListReply]{ID: 42, Who: Everyone}
 	Renew          = Method[pb.RenewRequest, pb.RenewReply]{ID: 54, Who: Everyone}
+	Glance         = Method[pb.GlanceRequest, pb.GlanceReply]{ID: 173, Who: Everyone, Work: glanceWork}
 	Snapshots      = Method[pb.SnapshotsRequest, pb.SnapshotsReply]{ID: 43, Who: Everyone}
 	Acquire        = Method[pb.AcquireRequest, pb.AcquireReply]{ID: 44, Who: Writers, Work: logWork}
 	Attend         = Method[pb.AttendRequest, pb.AttendReply]{ID: 45, Who: Everyone, Patient: true}

@@ -35,6 +35,7 @@ var fieldLimits = map[protoreflect.FullName]int{
 	"realmfs.Changes.settle_on":        realm.MaxShards,
 	"realmfs.Claims.pending":           MaxClaims,
 	"realmfs.CommitRequest.steps":      MaxSteps,
+	"realmfs.GlanceRequest.inos":       MaxFilesPerGlance,
 	"realmfs.Header.surrendered":       8 * MaxSteps,
 	"realmfs.Relayed.message":          MaxMessage,
 	"realmfs.Remover.checked":          2,

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -14,9 +15,9 @@ import (
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
+	"github.com/realmfs/realmfs/internal/wire"
 )
 
-// It is not parallel, since mounts would follow the other tests' files too.
 func TestAnAsynchronousReadSeesAFileGrow(t *testing.T) {
 	playAll(t, scenario{"io_submit", testAsynchronousRead})
 }
@@ -24,6 +25,28 @@ func TestAnAsynchronousReadSeesAFileGrow(t *testing.T) {
 func TestAnAsynchronousReadSeesAFileGrowInAContainer(t *testing.T) {
 	cluster := startInContainers(t)
 	testAsynchronousRead(t, dirs{cluster.MountPath(0), cluster.MountPath(1)})
+}
+
+// The files take three calls to their shard. Four in each round would take over a minute.
+func TestAnAsynchronousReadSeesManyFilesGrowInAContainer(t *testing.T) {
+	cluster := startInContainers(t)
+	context := setUpAIO(t)
+	var files []*os.File
+	var saves []func() error
+	for i := range 2*wire.MaxFilesPerGlance + 88 {
+		files = append(files, open(t, fmt.Sprint(cluster.MountPath(1), "/", i), os.O_CREATE|os.O_RDONLY))
+		saves = append(saves, func() error { return os.WriteFile(fmt.Sprint(cluster.MountPath(0), "/", i), []byte("grown"), 0) })
+	}
+	for some := range slices.Chunk(saves, 100) {
+		together(t, some...)
+	}
+	labtest.Eventually(t, 45*time.Second, func() error {
+		files = slices.DeleteFunc(files, func(file *os.File) bool { return readAsynchronously(t, context, file, 0) == "grown" })
+		if len(files) > 0 {
+			return fmt.Errorf("%d files have their old ends", len(files))
+		}
+		return nil
+	})
 }
 
 // startInContainers gives each mount a pid namespace, if root runs it.

@@ -78,25 +78,47 @@ func TestTheOffsetAfterAnAppendIsTheEnd(t *testing.T) {
 	})
 }
 
-// This mount cannot see which processes read asynchronously, so the files take turns. Older kernels do not show it.
-func TestAnAsynchronousReadSeesManyFilesGrowInAContainer(t *testing.T) {
+// The kernel does not ask, and a mount that is paused or cut off tells it nothing. Older kernels do not show it.
+func TestAnAsynchronousReadWaitsForAMountThatIsPaused(t *testing.T) {
 	known.RacyBug(t, "mount-asynchronous-read-ends-early", func(t *testing.T) {
-		cluster := startInContainers(t)
+		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
 		context := setUpAIO(t)
-		var files []*os.File
-		for i := range 100 {
-			write(t, fmt.Sprint(cluster.MountPath(0), "/", i), "first ")
-			files = append(files, open(t, fmt.Sprint(cluster.MountPath(1), "/", i), os.O_RDONLY))
-		}
-		for i := range files {
-			write(t, fmt.Sprint(cluster.MountPath(0), "/", i), "first second")
-		}
+		write(t, cluster.MountPath(0)+"/log", "first ")
+		file := open(t, cluster.MountPath(1)+"/log", os.O_RDONLY)
+		check(t, cluster.Pause(secondMount))
+		resumed := make(chan error)
+		write(t, cluster.MountPath(0)+"/log", "first second")
 		time.Sleep(2 * time.Second) // This is longer than an open descriptor may lag.
-		for _, file := range files {
-			if got := readAsynchronously(t, context, file, 6); got != "second" {
-				t.Fatalf("read %q at the old end", got)
-			}
+		time.AfterFunc(time.Second, func() { resumed <- cluster.Resume(secondMount) })
+		got := readAsynchronously(t, context, file, 6)
+		if check(t, <-resumed); got != "second" {
+			t.Fatalf("read %q at the old end", got)
 		}
+	})
+}
+
+func TestAMountWithoutAPinOfItsSecrets(t *testing.T) {
+	needProcfs(t)
+	const bug = "mount-change-waits-for-the-top-that-it-has-locked"
+	t.Run("no copy can be made", func(t *testing.T) {
+		known.RacyBug(t, bug, func(t *testing.T) {
+			cluster := startInContainers(t)
+			check(t, unix.Mount("", cluster.MountPath(0), "", unix.MS_UNBINDABLE, ""))
+			write(t, cluster.MountPath(0)+"/frame", "......")
+			testStoresAfterDroppedNames(t, cluster)
+		})
+	})
+	t.Run("the top is locked", func(t *testing.T) {
+		known.RacyBug(t, bug, func(t *testing.T) {
+			top := startInContainers(t).MountPath(0)
+			write(t, top+"/frame", "......")
+			memory := mapShared(t, open(t, top+"/frame", os.O_RDWR), page)
+			defer lockTop(t, top)()
+			began := time.Now()
+			if wantLoad(t, memory, 0, '.'); time.Since(began) >= 2*time.Second {
+				t.Error("the first page has waited for the top")
+			}
+		})
 	})
 }
 
@@ -148,28 +170,6 @@ func TestWorkGoesOnInAContainersDirectoryThatCannotBeFollowed(t *testing.T) {
 	strand(t, d, t.TempDir())
 	err := os.WriteFile(from(shot, "/frame"), nil, 0o644)
 	known.Bug(t, "mount-dotdot-acts-in-old-parent", func(t *testing.T) { check(t, err) })
-}
-
-// Open files take turns to be polled.
-func TestANewOwnerCanSoonChmodThroughManyOldDescriptors(t *testing.T) {
-	if os.Geteuid() != 0 {
-		labtest.Skip(t, "only root can act as several users")
-	}
-	known.RacyBug(t, "former-owner-can-chmod", func(t *testing.T) {
-		playAll(t, scenario{"fchmod", func(t *testing.T, d dirs) {
-			var all []int
-			for i := range 64 {
-				write(t, fmt.Sprint(d.a, "/", i), "")
-				all = append(all, giveAway(t, d, fmt.Sprint("/", i)))
-			}
-			time.Sleep(2 * time.Second) // This is longer than an open descriptor may lag.
-			for _, fd := range all {
-				var err error
-				inBriefThread(func() { err = errors.Join(syscall.Setfsuid(newOwner), syscall.Fchmod(fd, 0o600)) })
-				check(t, err)
-			}
-		}})
-	})
 }
 
 func TestANewOwnerCanChmodThroughAnOldDescriptorOfADirectory(t *testing.T) {

@@ -45,7 +45,7 @@ func TestANewOwnerCanChmodThroughAnOldDescriptor(t *testing.T) {
 	}})
 }
 
-// Go ends a process that has 10,000 threads. All of a process's files are polled at once if it can read asynchronously.
+// Go ends a process that has 10,000 threads. All open files are polled at once.
 func TestManyNewOwnersTakeFewThreads(t *testing.T) {
 	needProcfs(t)
 	const files = 600
@@ -59,7 +59,6 @@ func TestManyNewOwnersTakeFewThreads(t *testing.T) {
 	}
 	pid, _ := cluster.Process(secondMount)
 	together(t, gifts...)
-	setUpAIO(t)
 	labtest.Eventually(t, time.Minute, func() (err error) {
 		inBriefThread(func() { err = errors.Join(unix.Setfsuid(newOwner), unix.Fchmod(int(latest.Fd()), 0o600)) })
 		return err

@@ -50,7 +50,7 @@ func TestEachRoleMayCallTheseMethodsOnly(t *testing.T) {
 	reading := []uint16{
 		wire.Hello.ID, wire.Leader.ID, wire.Roster.ID, metaStatus, wire.TimelineStatus.ID, wire.ShardStatus.ID, wire.StoreStatus.ID,
 		wire.OpenSession.ID, wire.EndSession.ID, wire.Heartbeat.ID, wire.Attend.ID, wire.Commit.ID,
-		wire.Lookup.ID, wire.Stat.ID, wire.List.ID, wire.Renew.ID, wire.ConfirmSnapshot.ID, wire.Read.ID, wire.Quotas.ID, wire.Losses.ID,
+		wire.Lookup.ID, wire.Stat.ID, wire.List.ID, wire.Renew.ID, wire.Glance.ID, wire.ConfirmSnapshot.ID, wire.Read.ID, wire.Quotas.ID, wire.Losses.ID,
 		wire.Snapshots.ID, wire.Schedules.ID, wire.Exclusive.ID, wire.Spread.ID, wire.ChangedInodes.ID, wire.ChangedEntries.ID,
 	}
 	render := append(slices.Clone(reading), wire.Acquire.ID, wire.Write.ID, wire.Ping.ID, wire.Reserve.ID, wire.Prospect.ID, wire.Finished.ID, wire.CreateSnapshot.ID)

@@ -64,6 +64,21 @@ func TestALimitedClientWalksDownToItsSubtrees(t *testing.T) {
 	})
 }
 
+func TestAGlanceShowsNoHiddenFile(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		c := s.honest("render", s.holder(credential.Render, shot))
+		inside, outside := client.Node{Ino: s.ino(frame)}, client.Node{Ino: s.ino(secret)}
+		seen := make(chan client.Glimpse, 3)
+		c.Glance(s.ctx, []client.Node{inside, outside, {Ino: inside.Ino + 1000}}, func(g client.Glimpse) { seen <- g })
+		if close(seen); len(seen) != 1 {
+			t.Fatalf("it shows %d files", len(seen))
+		}
+		if got := <-seen; got.Node != inside || got.Size != uint64(len(frame)) {
+			t.Errorf("it shows %+v", got)
+		}
+	})
+}
+
 func TestOpenFilesLoseNothingWhenTheirNamesGo(t *testing.T) {
 	inStudio(t, func(s *studio) {
 		s.ok(s.fs.Mkdir(s.ctx, shot+"/tmp", 0o755), s.fs.WriteFile(s.ctx, shot+"/tmp/scratch", []byte("old")))

@@ -69,7 +69,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{35, 0}
+	return file_shard_proto_rawDescGZIP(), []int{37, 0}
 }
 
 type JudgeReply_Verdict int32
@@ -122,7 +122,7 @@ func (x JudgeReply_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JudgeReply_Verdict.Descriptor instead.
 func (JudgeReply_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{38, 0}
+	return file_shard_proto_rawDescGZIP(), []int{40, 0}
 }
 
 // Header opens every request to a shard. The shard catches up with `position`,
@@ -495,6 +495,104 @@ func (x *RenewReply) GetLeases() *Leases {
 	return nil
 }
 
+// Glance tells of many live files at once which are worth a Stat. It is no read: the leader
+// does not make sure that it still leads. Files that are gone or hidden are left out.
+type GlanceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Inos          []uint64               `protobuf:"varint,2,rep,packed,name=inos,proto3" json:"inos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GlanceRequest) Reset() {
+	*x = GlanceRequest{}
+	mi := &file_shard_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GlanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GlanceRequest) ProtoMessage() {}
+
+func (x *GlanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GlanceRequest.ProtoReflect.Descriptor instead.
+func (*GlanceRequest) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GlanceRequest) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *GlanceRequest) GetInos() []uint64 {
+	if x != nil {
+		return x.Inos
+	}
+	return nil
+}
+
+type GlanceReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Files         []*GlanceReply_File    `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GlanceReply) Reset() {
+	*x = GlanceReply{}
+	mi := &file_shard_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GlanceReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GlanceReply) ProtoMessage() {}
+
+func (x *GlanceReply) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GlanceReply.ProtoReflect.Descriptor instead.
+func (*GlanceReply) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GlanceReply) GetFiles() []*GlanceReply_File {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
 // Reads of the live tree (snapshot 0) are linearizable. A read in a deleted
 // snapshot is refused with ENOENT.
 type LookupRequest struct {
@@ -510,7 +608,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +620,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +633,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{5}
+	return file_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LookupRequest) GetHeader() *Header {
@@ -593,7 +691,7 @@ type LookupReply struct {
 
 func (x *LookupReply) Reset() {
 	*x = LookupReply{}
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +703,7 @@ func (x *LookupReply) String() string {
 func (*LookupReply) ProtoMessage() {}
 
 func (x *LookupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +716,7 @@ func (x *LookupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupReply.ProtoReflect.Descriptor instead.
 func (*LookupReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{6}
+	return file_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LookupReply) GetPosition() uint64 {
@@ -706,7 +804,7 @@ type StatRequest struct {
 
 func (x *StatRequest) Reset() {
 	*x = StatRequest{}
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +816,7 @@ func (x *StatRequest) String() string {
 func (*StatRequest) ProtoMessage() {}
 
 func (x *StatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +829,7 @@ func (x *StatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatRequest.ProtoReflect.Descriptor instead.
 func (*StatRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{7}
+	return file_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StatRequest) GetHeader() *Header {
@@ -791,7 +889,7 @@ type StatReply struct {
 
 func (x *StatReply) Reset() {
 	*x = StatReply{}
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +901,7 @@ func (x *StatReply) String() string {
 func (*StatReply) ProtoMessage() {}
 
 func (x *StatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +914,7 @@ func (x *StatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatReply.ProtoReflect.Descriptor instead.
 func (*StatReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{8}
+	return file_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StatReply) GetPosition() uint64 {
@@ -882,7 +980,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +992,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1005,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{9}
+	return file_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListRequest) GetHeader() *Header {
@@ -968,7 +1066,7 @@ type ListReply struct {
 
 func (x *ListReply) Reset() {
 	*x = ListReply{}
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1078,7 @@ func (x *ListReply) String() string {
 func (*ListReply) ProtoMessage() {}
 
 func (x *ListReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1091,7 @@ func (x *ListReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReply.ProtoReflect.Descriptor instead.
 func (*ListReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{10}
+	return file_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListReply) GetPosition() uint64 {
@@ -1070,7 +1168,7 @@ type SnapshotsRequest struct {
 
 func (x *SnapshotsRequest) Reset() {
 	*x = SnapshotsRequest{}
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1180,7 @@ func (x *SnapshotsRequest) String() string {
 func (*SnapshotsRequest) ProtoMessage() {}
 
 func (x *SnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1193,7 @@ func (x *SnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{11}
+	return file_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotsRequest) GetHeader() *Header {
@@ -1165,7 +1263,7 @@ type SnapshotsReply struct {
 
 func (x *SnapshotsReply) Reset() {
 	*x = SnapshotsReply{}
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1275,7 @@ func (x *SnapshotsReply) String() string {
 func (*SnapshotsReply) ProtoMessage() {}
 
 func (x *SnapshotsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1288,7 @@ func (x *SnapshotsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotsReply.ProtoReflect.Descriptor instead.
 func (*SnapshotsReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{12}
+	return file_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotsReply) GetPosition() uint64 {
@@ -1231,7 +1329,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1341,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1354,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{13}
+	return file_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AcquireRequest) GetHeader() *Header {
@@ -1307,7 +1405,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1417,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1430,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{14}
+	return file_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Claims) GetNext() uint64 {
@@ -1364,7 +1462,7 @@ type AcquireReply struct {
 
 func (x *AcquireReply) Reset() {
 	*x = AcquireReply{}
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1474,7 @@ func (x *AcquireReply) String() string {
 func (*AcquireReply) ProtoMessage() {}
 
 func (x *AcquireReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1487,7 @@ func (x *AcquireReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireReply.ProtoReflect.Descriptor instead.
 func (*AcquireReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{15}
+	return file_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AcquireReply) GetPosition() uint64 {
@@ -1466,7 +1564,7 @@ type AttendRequest struct {
 
 func (x *AttendRequest) Reset() {
 	*x = AttendRequest{}
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1576,7 @@ func (x *AttendRequest) String() string {
 func (*AttendRequest) ProtoMessage() {}
 
 func (x *AttendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1589,7 @@ func (x *AttendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttendRequest.ProtoReflect.Descriptor instead.
 func (*AttendRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{16}
+	return file_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AttendRequest) GetHeader() *Header {
@@ -1569,7 +1667,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1679,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1692,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{17}
+	return file_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Mark) GetSession() uint64 {
@@ -1629,7 +1727,7 @@ type FinishedRequest struct {
 
 func (x *FinishedRequest) Reset() {
 	*x = FinishedRequest{}
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1739,7 @@ func (x *FinishedRequest) String() string {
 func (*FinishedRequest) ProtoMessage() {}
 
 func (x *FinishedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1752,7 @@ func (x *FinishedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishedRequest.ProtoReflect.Descriptor instead.
 func (*FinishedRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{18}
+	return file_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FinishedRequest) GetHeader() *Header {
@@ -1690,7 +1788,7 @@ type AttendReply struct {
 
 func (x *AttendReply) Reset() {
 	*x = AttendReply{}
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1800,7 @@ func (x *AttendReply) String() string {
 func (*AttendReply) ProtoMessage() {}
 
 func (x *AttendReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1813,7 @@ func (x *AttendReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttendReply.ProtoReflect.Descriptor instead.
 func (*AttendReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19}
+	return file_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AttendReply) GetPosition() uint64 {
@@ -1788,7 +1886,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1898,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1911,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{20}
+	return file_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CommitRequest) GetHeader() *Header {
@@ -1866,7 +1964,7 @@ type CommitReply struct {
 
 func (x *CommitReply) Reset() {
 	*x = CommitReply{}
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1976,7 @@ func (x *CommitReply) String() string {
 func (*CommitReply) ProtoMessage() {}
 
 func (x *CommitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1989,7 @@ func (x *CommitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitReply.ProtoReflect.Descriptor instead.
 func (*CommitReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{21}
+	return file_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CommitReply) GetPosition() uint64 {
@@ -1953,7 +2051,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2063,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2076,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{22}
+	return file_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Step) GetTime() int64 {
@@ -2160,7 +2258,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2270,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2283,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{23}
+	return file_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Outcome) GetErrno() uint32 {
@@ -2238,7 +2336,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2348,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2361,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{24}
+	return file_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Changes) GetFiles() []*FileChange {
@@ -2330,7 +2428,7 @@ type FileChange struct {
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2440,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2453,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{25}
+	return file_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FileChange) GetIno() uint64 {
@@ -2418,7 +2516,7 @@ type DropPrivileges struct {
 
 func (x *DropPrivileges) Reset() {
 	*x = DropPrivileges{}
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2528,7 @@ func (x *DropPrivileges) String() string {
 func (*DropPrivileges) ProtoMessage() {}
 
 func (x *DropPrivileges) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2541,7 @@ func (x *DropPrivileges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropPrivileges.ProtoReflect.Descriptor instead.
 func (*DropPrivileges) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{26}
+	return file_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DropPrivileges) GetGroups() []uint32 {
@@ -2463,7 +2561,7 @@ type Staged struct {
 
 func (x *Staged) Reset() {
 	*x = Staged{}
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2573,7 @@ func (x *Staged) String() string {
 func (*Staged) ProtoMessage() {}
 
 func (x *Staged) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2586,7 @@ func (x *Staged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged.ProtoReflect.Descriptor instead.
 func (*Staged) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{27}
+	return file_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Staged) GetObject() *Object {
@@ -2522,7 +2620,7 @@ type Make struct {
 
 func (x *Make) Reset() {
 	*x = Make{}
-	mi := &file_shard_proto_msgTypes[28]
+	mi := &file_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2632,7 @@ func (x *Make) String() string {
 func (*Make) ProtoMessage() {}
 
 func (x *Make) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[28]
+	mi := &file_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2645,7 @@ func (x *Make) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Make.ProtoReflect.Descriptor instead.
 func (*Make) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{28}
+	return file_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Make) GetPlace() *Place {
@@ -2609,7 +2707,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_shard_proto_msgTypes[29]
+	mi := &file_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2719,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[29]
+	mi := &file_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2732,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{29}
+	return file_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Link) GetIno() uint64 {
@@ -2662,7 +2760,7 @@ type Remover struct {
 
 func (x *Remover) Reset() {
 	*x = Remover{}
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2674,7 +2772,7 @@ func (x *Remover) String() string {
 func (*Remover) ProtoMessage() {}
 
 func (x *Remover) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2785,7 @@ func (x *Remover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remover.ProtoReflect.Descriptor instead.
 func (*Remover) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{30}
+	return file_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Remover) GetUid() uint32 {
@@ -2715,7 +2813,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2825,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2838,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{31}
+	return file_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Remove) GetPlace() *Place {
@@ -2777,7 +2875,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_shard_proto_msgTypes[32]
+	mi := &file_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2887,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[32]
+	mi := &file_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2900,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{32}
+	return file_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Rename) GetFrom() *Place {
@@ -2857,7 +2955,7 @@ type SetAttr struct {
 
 func (x *SetAttr) Reset() {
 	*x = SetAttr{}
-	mi := &file_shard_proto_msgTypes[33]
+	mi := &file_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +2967,7 @@ func (x *SetAttr) String() string {
 func (*SetAttr) ProtoMessage() {}
 
 func (x *SetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[33]
+	mi := &file_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +2980,7 @@ func (x *SetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr.ProtoReflect.Descriptor instead.
 func (*SetAttr) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{33}
+	return file_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetAttr) GetIno() uint64 {
@@ -2954,7 +3052,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_shard_proto_msgTypes[34]
+	mi := &file_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +3064,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[34]
+	mi := &file_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +3077,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{34}
+	return file_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetXattr) GetIno() uint64 {
@@ -3033,7 +3131,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_shard_proto_msgTypes[35]
+	mi := &file_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3045,7 +3143,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[35]
+	mi := &file_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3058,7 +3156,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{35}
+	return file_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -3122,7 +3220,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_shard_proto_msgTypes[36]
+	mi := &file_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3232,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[36]
+	mi := &file_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3245,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{36}
+	return file_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetLock) GetIno() uint64 {
@@ -3182,7 +3280,7 @@ type JudgeRequest struct {
 
 func (x *JudgeRequest) Reset() {
 	*x = JudgeRequest{}
-	mi := &file_shard_proto_msgTypes[37]
+	mi := &file_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3194,7 +3292,7 @@ func (x *JudgeRequest) String() string {
 func (*JudgeRequest) ProtoMessage() {}
 
 func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[37]
+	mi := &file_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3207,7 +3305,7 @@ func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeRequest.ProtoReflect.Descriptor instead.
 func (*JudgeRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{37}
+	return file_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *JudgeRequest) GetHeader() *Header {
@@ -3235,7 +3333,7 @@ type JudgeReply struct {
 
 func (x *JudgeReply) Reset() {
 	*x = JudgeReply{}
-	mi := &file_shard_proto_msgTypes[38]
+	mi := &file_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3345,7 @@ func (x *JudgeReply) String() string {
 func (*JudgeReply) ProtoMessage() {}
 
 func (x *JudgeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[38]
+	mi := &file_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3358,7 @@ func (x *JudgeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeReply.ProtoReflect.Descriptor instead.
 func (*JudgeReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{38}
+	return file_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *JudgeReply) GetPosition() uint64 {
@@ -3300,7 +3398,7 @@ type NamedRequest struct {
 
 func (x *NamedRequest) Reset() {
 	*x = NamedRequest{}
-	mi := &file_shard_proto_msgTypes[39]
+	mi := &file_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3312,7 +3410,7 @@ func (x *NamedRequest) String() string {
 func (*NamedRequest) ProtoMessage() {}
 
 func (x *NamedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[39]
+	mi := &file_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3423,7 @@ func (x *NamedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedRequest.ProtoReflect.Descriptor instead.
 func (*NamedRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{39}
+	return file_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *NamedRequest) GetHeader() *Header {
@@ -3367,7 +3465,7 @@ type NamedReply struct {
 
 func (x *NamedReply) Reset() {
 	*x = NamedReply{}
-	mi := &file_shard_proto_msgTypes[40]
+	mi := &file_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3379,7 +3477,7 @@ func (x *NamedReply) String() string {
 func (*NamedReply) ProtoMessage() {}
 
 func (x *NamedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[40]
+	mi := &file_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3392,7 +3490,7 @@ func (x *NamedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedReply.ProtoReflect.Descriptor instead.
 func (*NamedReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{40}
+	return file_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *NamedReply) GetPosition() uint64 {
@@ -3427,7 +3525,7 @@ type ReleasingRequest struct {
 
 func (x *ReleasingRequest) Reset() {
 	*x = ReleasingRequest{}
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3439,7 +3537,7 @@ func (x *ReleasingRequest) String() string {
 func (*ReleasingRequest) ProtoMessage() {}
 
 func (x *ReleasingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3452,7 +3550,7 @@ func (x *ReleasingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasingRequest.ProtoReflect.Descriptor instead.
 func (*ReleasingRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{41}
+	return file_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReleasingRequest) GetHeader() *Header {
@@ -3478,7 +3576,7 @@ type ReleasingReply struct {
 
 func (x *ReleasingReply) Reset() {
 	*x = ReleasingReply{}
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3490,7 +3588,7 @@ func (x *ReleasingReply) String() string {
 func (*ReleasingReply) ProtoMessage() {}
 
 func (x *ReleasingReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3503,7 +3601,7 @@ func (x *ReleasingReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasingReply.ProtoReflect.Descriptor instead.
 func (*ReleasingReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{42}
+	return file_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReleasingReply) GetSoon() bool {
@@ -3522,7 +3620,7 @@ type ShardStatusRequest struct {
 
 func (x *ShardStatusRequest) Reset() {
 	*x = ShardStatusRequest{}
-	mi := &file_shard_proto_msgTypes[43]
+	mi := &file_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +3632,7 @@ func (x *ShardStatusRequest) String() string {
 func (*ShardStatusRequest) ProtoMessage() {}
 
 func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[43]
+	mi := &file_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +3645,7 @@ func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatusRequest.ProtoReflect.Descriptor instead.
 func (*ShardStatusRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{43}
+	return file_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ShardStatusRequest) GetHeader() *Header {
@@ -3581,7 +3679,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_shard_proto_msgTypes[44]
+	mi := &file_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3691,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[44]
+	mi := &file_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3704,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{44}
+	return file_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ShardStatus) GetPosition() uint64 {
@@ -3705,7 +3803,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_shard_proto_msgTypes[45]
+	mi := &file_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3717,7 +3815,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[45]
+	mi := &file_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3730,7 +3828,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{45}
+	return file_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AuditRequest) GetHeader() *Header {
@@ -3752,7 +3850,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_shard_proto_msgTypes[46]
+	mi := &file_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3764,7 +3862,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[46]
+	mi := &file_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3777,7 +3875,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{46}
+	return file_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AuditReply) GetPosition() uint64 {
@@ -3821,7 +3919,7 @@ type LossRequest struct {
 
 func (x *LossRequest) Reset() {
 	*x = LossRequest{}
-	mi := &file_shard_proto_msgTypes[47]
+	mi := &file_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3833,7 +3931,7 @@ func (x *LossRequest) String() string {
 func (*LossRequest) ProtoMessage() {}
 
 func (x *LossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[47]
+	mi := &file_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3846,7 +3944,7 @@ func (x *LossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRequest.ProtoReflect.Descriptor instead.
 func (*LossRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{47}
+	return file_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LossRequest) GetHeader() *Header {
@@ -3877,7 +3975,7 @@ type LossesRequest struct {
 
 func (x *LossesRequest) Reset() {
 	*x = LossesRequest{}
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +3987,7 @@ func (x *LossesRequest) String() string {
 func (*LossesRequest) ProtoMessage() {}
 
 func (x *LossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +4000,7 @@ func (x *LossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossesRequest.ProtoReflect.Descriptor instead.
 func (*LossesRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{48}
+	return file_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LossesRequest) GetHeader() *Header {
@@ -3950,7 +4048,7 @@ type LossesReply struct {
 
 func (x *LossesReply) Reset() {
 	*x = LossesReply{}
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3962,7 +4060,7 @@ func (x *LossesReply) String() string {
 func (*LossesReply) ProtoMessage() {}
 
 func (x *LossesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3975,7 +4073,7 @@ func (x *LossesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossesReply.ProtoReflect.Descriptor instead.
 func (*LossesReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{49}
+	return file_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LossesReply) GetGivenUp() bool {
@@ -4005,7 +4103,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4017,7 +4115,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4030,7 +4128,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{50}
+	return file_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LocateRequest) GetHeader() *Header {
@@ -4064,7 +4162,7 @@ type LocateReply struct {
 
 func (x *LocateReply) Reset() {
 	*x = LocateReply{}
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4076,7 +4174,7 @@ func (x *LocateReply) String() string {
 func (*LocateReply) ProtoMessage() {}
 
 func (x *LocateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4089,7 +4187,7 @@ func (x *LocateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply.ProtoReflect.Descriptor instead.
 func (*LocateReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{51}
+	return file_shard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LocateReply) GetUses() []*LocateReply_Use {
@@ -4118,7 +4216,7 @@ type CrossingsRequest struct {
 
 func (x *CrossingsRequest) Reset() {
 	*x = CrossingsRequest{}
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4130,7 +4228,7 @@ func (x *CrossingsRequest) String() string {
 func (*CrossingsRequest) ProtoMessage() {}
 
 func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4143,7 +4241,7 @@ func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsRequest.ProtoReflect.Descriptor instead.
 func (*CrossingsRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{52}
+	return file_shard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CrossingsRequest) GetHeader() *Header {
@@ -4171,7 +4269,7 @@ type CrossingsReply struct {
 
 func (x *CrossingsReply) Reset() {
 	*x = CrossingsReply{}
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4183,7 +4281,7 @@ func (x *CrossingsReply) String() string {
 func (*CrossingsReply) ProtoMessage() {}
 
 func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4196,7 +4294,7 @@ func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply.ProtoReflect.Descriptor instead.
 func (*CrossingsReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{53}
+	return file_shard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *CrossingsReply) GetPosition() uint64 {
@@ -4220,6 +4318,74 @@ func (x *CrossingsReply) GetResume() []byte {
 	return nil
 }
 
+type GlanceReply_File struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
+	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Uid           uint32                 `protobuf:"varint,3,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid           uint32                 `protobuf:"varint,4,opt,name=gid,proto3" json:"gid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GlanceReply_File) Reset() {
+	*x = GlanceReply_File{}
+	mi := &file_shard_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GlanceReply_File) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GlanceReply_File) ProtoMessage() {}
+
+func (x *GlanceReply_File) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GlanceReply_File.ProtoReflect.Descriptor instead.
+func (*GlanceReply_File) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *GlanceReply_File) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+func (x *GlanceReply_File) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *GlanceReply_File) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *GlanceReply_File) GetGid() uint32 {
+	if x != nil {
+		return x.Gid
+	}
+	return 0
+}
+
 // The whole maps of those of the inodes that a cache may keep, if they are brief.
 type ListReply_Map struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4231,7 +4397,7 @@ type ListReply_Map struct {
 
 func (x *ListReply_Map) Reset() {
 	*x = ListReply_Map{}
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4243,7 +4409,7 @@ func (x *ListReply_Map) String() string {
 func (*ListReply_Map) ProtoMessage() {}
 
 func (x *ListReply_Map) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4256,7 +4422,7 @@ func (x *ListReply_Map) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReply_Map.ProtoReflect.Descriptor instead.
 func (*ListReply_Map) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{10, 0}
+	return file_shard_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *ListReply_Map) GetIno() uint64 {
@@ -4283,7 +4449,7 @@ type AttendReply_NewContext struct {
 
 func (x *AttendReply_NewContext) Reset() {
 	*x = AttendReply_NewContext{}
-	mi := &file_shard_proto_msgTypes[55]
+	mi := &file_shard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4295,7 +4461,7 @@ func (x *AttendReply_NewContext) String() string {
 func (*AttendReply_NewContext) ProtoMessage() {}
 
 func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[55]
+	mi := &file_shard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4308,7 +4474,7 @@ func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttendReply_NewContext.ProtoReflect.Descriptor instead.
 func (*AttendReply_NewContext) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19, 0}
+	return file_shard_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *AttendReply_NewContext) GetIno() uint64 {
@@ -4335,7 +4501,7 @@ type CommitReply_Limits struct {
 
 func (x *CommitReply_Limits) Reset() {
 	*x = CommitReply_Limits{}
-	mi := &file_shard_proto_msgTypes[56]
+	mi := &file_shard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4347,7 +4513,7 @@ func (x *CommitReply_Limits) String() string {
 func (*CommitReply_Limits) ProtoMessage() {}
 
 func (x *CommitReply_Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[56]
+	mi := &file_shard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4360,7 +4526,7 @@ func (x *CommitReply_Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitReply_Limits.ProtoReflect.Descriptor instead.
 func (*CommitReply_Limits) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{21, 0}
+	return file_shard_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *CommitReply_Limits) GetIno() uint64 {
@@ -4388,7 +4554,7 @@ type Staged_Holder struct {
 
 func (x *Staged_Holder) Reset() {
 	*x = Staged_Holder{}
-	mi := &file_shard_proto_msgTypes[57]
+	mi := &file_shard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4400,7 +4566,7 @@ func (x *Staged_Holder) String() string {
 func (*Staged_Holder) ProtoMessage() {}
 
 func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[57]
+	mi := &file_shard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4413,7 +4579,7 @@ func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged_Holder.ProtoReflect.Descriptor instead.
 func (*Staged_Holder) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{27, 0}
+	return file_shard_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *Staged_Holder) GetStore() uint32 {
@@ -4454,7 +4620,7 @@ type LocateReply_Use struct {
 
 func (x *LocateReply_Use) Reset() {
 	*x = LocateReply_Use{}
-	mi := &file_shard_proto_msgTypes[58]
+	mi := &file_shard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4466,7 +4632,7 @@ func (x *LocateReply_Use) String() string {
 func (*LocateReply_Use) ProtoMessage() {}
 
 func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[58]
+	mi := &file_shard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4479,7 +4645,7 @@ func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply_Use.ProtoReflect.Descriptor instead.
 func (*LocateReply_Use) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{51, 0}
+	return file_shard_proto_rawDescGZIP(), []int{53, 0}
 }
 
 func (x *LocateReply_Use) GetSnapshot() uint64 {
@@ -4549,7 +4715,7 @@ type CrossingsReply_Crossing struct {
 
 func (x *CrossingsReply_Crossing) Reset() {
 	*x = CrossingsReply_Crossing{}
-	mi := &file_shard_proto_msgTypes[59]
+	mi := &file_shard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4561,7 +4727,7 @@ func (x *CrossingsReply_Crossing) String() string {
 func (*CrossingsReply_Crossing) ProtoMessage() {}
 
 func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[59]
+	mi := &file_shard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4574,7 +4740,7 @@ func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply_Crossing.ProtoReflect.Descriptor instead.
 func (*CrossingsReply_Crossing) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{53, 0}
+	return file_shard_proto_rawDescGZIP(), []int{55, 0}
 }
 
 func (x *CrossingsReply_Crossing) GetDir() uint64 {
@@ -4631,7 +4797,17 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"RenewReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12'\n" +
-	"\x06leases\x18\x02 \x01(\v2\x0f.realmfs.LeasesR\x06leases\"\xb1\x01\n" +
+	"\x06leases\x18\x02 \x01(\v2\x0f.realmfs.LeasesR\x06leases\"L\n" +
+	"\rGlanceRequest\x12'\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x12\n" +
+	"\x04inos\x18\x02 \x03(\x04R\x04inos\"\x90\x01\n" +
+	"\vGlanceReply\x12/\n" +
+	"\x05files\x18\x01 \x03(\v2\x19.realmfs.GlanceReply.FileR\x05files\x1aP\n" +
+	"\x04File\x12\x10\n" +
+	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x10\n" +
+	"\x03uid\x18\x03 \x01(\rR\x03uid\x12\x10\n" +
+	"\x03gid\x18\x04 \x01(\rR\x03gid\"\xb1\x01\n" +
 	"\rLookupRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12$\n" +
@@ -4985,7 +5161,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_shard_proto_goTypes = []any{
 	(Lock_Kind)(0),                  // 0: realmfs.Lock.Kind
 	(JudgeReply_Verdict)(0),         // 1: realmfs.JudgeReply.Verdict
@@ -4994,174 +5170,179 @@ var file_shard_proto_goTypes = []any{
 	(*Leases)(nil),                  // 4: realmfs.Leases
 	(*RenewRequest)(nil),            // 5: realmfs.RenewRequest
 	(*RenewReply)(nil),              // 6: realmfs.RenewReply
-	(*LookupRequest)(nil),           // 7: realmfs.LookupRequest
-	(*LookupReply)(nil),             // 8: realmfs.LookupReply
-	(*StatRequest)(nil),             // 9: realmfs.StatRequest
-	(*StatReply)(nil),               // 10: realmfs.StatReply
-	(*ListRequest)(nil),             // 11: realmfs.ListRequest
-	(*ListReply)(nil),               // 12: realmfs.ListReply
-	(*SnapshotsRequest)(nil),        // 13: realmfs.SnapshotsRequest
-	(*SnapshotsReply)(nil),          // 14: realmfs.SnapshotsReply
-	(*AcquireRequest)(nil),          // 15: realmfs.AcquireRequest
-	(*Claims)(nil),                  // 16: realmfs.Claims
-	(*AcquireReply)(nil),            // 17: realmfs.AcquireReply
-	(*AttendRequest)(nil),           // 18: realmfs.AttendRequest
-	(*Mark)(nil),                    // 19: realmfs.Mark
-	(*FinishedRequest)(nil),         // 20: realmfs.FinishedRequest
-	(*AttendReply)(nil),             // 21: realmfs.AttendReply
-	(*CommitRequest)(nil),           // 22: realmfs.CommitRequest
-	(*CommitReply)(nil),             // 23: realmfs.CommitReply
-	(*Step)(nil),                    // 24: realmfs.Step
-	(*Outcome)(nil),                 // 25: realmfs.Outcome
-	(*Changes)(nil),                 // 26: realmfs.Changes
-	(*FileChange)(nil),              // 27: realmfs.FileChange
-	(*DropPrivileges)(nil),          // 28: realmfs.DropPrivileges
-	(*Staged)(nil),                  // 29: realmfs.Staged
-	(*Make)(nil),                    // 30: realmfs.Make
-	(*Link)(nil),                    // 31: realmfs.Link
-	(*Remover)(nil),                 // 32: realmfs.Remover
-	(*Remove)(nil),                  // 33: realmfs.Remove
-	(*Rename)(nil),                  // 34: realmfs.Rename
-	(*SetAttr)(nil),                 // 35: realmfs.SetAttr
-	(*SetXattr)(nil),                // 36: realmfs.SetXattr
-	(*Lock)(nil),                    // 37: realmfs.Lock
-	(*SetLock)(nil),                 // 38: realmfs.SetLock
-	(*JudgeRequest)(nil),            // 39: realmfs.JudgeRequest
-	(*JudgeReply)(nil),              // 40: realmfs.JudgeReply
-	(*NamedRequest)(nil),            // 41: realmfs.NamedRequest
-	(*NamedReply)(nil),              // 42: realmfs.NamedReply
-	(*ReleasingRequest)(nil),        // 43: realmfs.ReleasingRequest
-	(*ReleasingReply)(nil),          // 44: realmfs.ReleasingReply
-	(*ShardStatusRequest)(nil),      // 45: realmfs.ShardStatusRequest
-	(*ShardStatus)(nil),             // 46: realmfs.ShardStatus
-	(*AuditRequest)(nil),            // 47: realmfs.AuditRequest
-	(*AuditReply)(nil),              // 48: realmfs.AuditReply
-	(*LossRequest)(nil),             // 49: realmfs.LossRequest
-	(*LossesRequest)(nil),           // 50: realmfs.LossesRequest
-	(*LossesReply)(nil),             // 51: realmfs.LossesReply
-	(*LocateRequest)(nil),           // 52: realmfs.LocateRequest
-	(*LocateReply)(nil),             // 53: realmfs.LocateReply
-	(*CrossingsRequest)(nil),        // 54: realmfs.CrossingsRequest
-	(*CrossingsReply)(nil),          // 55: realmfs.CrossingsReply
-	(*ListReply_Map)(nil),           // 56: realmfs.ListReply.Map
-	(*AttendReply_NewContext)(nil),  // 57: realmfs.AttendReply.NewContext
-	(*CommitReply_Limits)(nil),      // 58: realmfs.CommitReply.Limits
-	(*Staged_Holder)(nil),           // 59: realmfs.Staged.Holder
-	(*LocateReply_Use)(nil),         // 60: realmfs.LocateReply.Use
-	(*CrossingsReply_Crossing)(nil), // 61: realmfs.CrossingsReply.Crossing
-	(*LogPoint)(nil),                // 62: realmfs.LogPoint
-	(*Place)(nil),                   // 63: realmfs.Place
-	(*Entry)(nil),                   // 64: realmfs.Entry
-	(*Inode)(nil),                   // 65: realmfs.Inode
-	(*Object)(nil),                  // 66: realmfs.Object
-	(*Holder)(nil),                  // 67: realmfs.Holder
-	(*Snapshot)(nil),                // 68: realmfs.Snapshot
-	(*Context)(nil),                 // 69: realmfs.Context
-	(*Quota)(nil),                   // 70: realmfs.Quota
-	(*Xattr)(nil),                   // 71: realmfs.Xattr
-	(*Version)(nil),                 // 72: realmfs.Version
+	(*GlanceRequest)(nil),           // 7: realmfs.GlanceRequest
+	(*GlanceReply)(nil),             // 8: realmfs.GlanceReply
+	(*LookupRequest)(nil),           // 9: realmfs.LookupRequest
+	(*LookupReply)(nil),             // 10: realmfs.LookupReply
+	(*StatRequest)(nil),             // 11: realmfs.StatRequest
+	(*StatReply)(nil),               // 12: realmfs.StatReply
+	(*ListRequest)(nil),             // 13: realmfs.ListRequest
+	(*ListReply)(nil),               // 14: realmfs.ListReply
+	(*SnapshotsRequest)(nil),        // 15: realmfs.SnapshotsRequest
+	(*SnapshotsReply)(nil),          // 16: realmfs.SnapshotsReply
+	(*AcquireRequest)(nil),          // 17: realmfs.AcquireRequest
+	(*Claims)(nil),                  // 18: realmfs.Claims
+	(*AcquireReply)(nil),            // 19: realmfs.AcquireReply
+	(*AttendRequest)(nil),           // 20: realmfs.AttendRequest
+	(*Mark)(nil),                    // 21: realmfs.Mark
+	(*FinishedRequest)(nil),         // 22: realmfs.FinishedRequest
+	(*AttendReply)(nil),             // 23: realmfs.AttendReply
+	(*CommitRequest)(nil),           // 24: realmfs.CommitRequest
+	(*CommitReply)(nil),             // 25: realmfs.CommitReply
+	(*Step)(nil),                    // 26: realmfs.Step
+	(*Outcome)(nil),                 // 27: realmfs.Outcome
+	(*Changes)(nil),                 // 28: realmfs.Changes
+	(*FileChange)(nil),              // 29: realmfs.FileChange
+	(*DropPrivileges)(nil),          // 30: realmfs.DropPrivileges
+	(*Staged)(nil),                  // 31: realmfs.Staged
+	(*Make)(nil),                    // 32: realmfs.Make
+	(*Link)(nil),                    // 33: realmfs.Link
+	(*Remover)(nil),                 // 34: realmfs.Remover
+	(*Remove)(nil),                  // 35: realmfs.Remove
+	(*Rename)(nil),                  // 36: realmfs.Rename
+	(*SetAttr)(nil),                 // 37: realmfs.SetAttr
+	(*SetXattr)(nil),                // 38: realmfs.SetXattr
+	(*Lock)(nil),                    // 39: realmfs.Lock
+	(*SetLock)(nil),                 // 40: realmfs.SetLock
+	(*JudgeRequest)(nil),            // 41: realmfs.JudgeRequest
+	(*JudgeReply)(nil),              // 42: realmfs.JudgeReply
+	(*NamedRequest)(nil),            // 43: realmfs.NamedRequest
+	(*NamedReply)(nil),              // 44: realmfs.NamedReply
+	(*ReleasingRequest)(nil),        // 45: realmfs.ReleasingRequest
+	(*ReleasingReply)(nil),          // 46: realmfs.ReleasingReply
+	(*ShardStatusRequest)(nil),      // 47: realmfs.ShardStatusRequest
+	(*ShardStatus)(nil),             // 48: realmfs.ShardStatus
+	(*AuditRequest)(nil),            // 49: realmfs.AuditRequest
+	(*AuditReply)(nil),              // 50: realmfs.AuditReply
+	(*LossRequest)(nil),             // 51: realmfs.LossRequest
+	(*LossesRequest)(nil),           // 52: realmfs.LossesRequest
+	(*LossesReply)(nil),             // 53: realmfs.LossesReply
+	(*LocateRequest)(nil),           // 54: realmfs.LocateRequest
+	(*LocateReply)(nil),             // 55: realmfs.LocateReply
+	(*CrossingsRequest)(nil),        // 56: realmfs.CrossingsRequest
+	(*CrossingsReply)(nil),          // 57: realmfs.CrossingsReply
+	(*GlanceReply_File)(nil),        // 58: realmfs.GlanceReply.File
+	(*ListReply_Map)(nil),           // 59: realmfs.ListReply.Map
+	(*AttendReply_NewContext)(nil),  // 60: realmfs.AttendReply.NewContext
+	(*CommitReply_Limits)(nil),      // 61: realmfs.CommitReply.Limits
+	(*Staged_Holder)(nil),           // 62: realmfs.Staged.Holder
+	(*LocateReply_Use)(nil),         // 63: realmfs.LocateReply.Use
+	(*CrossingsReply_Crossing)(nil), // 64: realmfs.CrossingsReply.Crossing
+	(*LogPoint)(nil),                // 65: realmfs.LogPoint
+	(*Place)(nil),                   // 66: realmfs.Place
+	(*Entry)(nil),                   // 67: realmfs.Entry
+	(*Inode)(nil),                   // 68: realmfs.Inode
+	(*Object)(nil),                  // 69: realmfs.Object
+	(*Holder)(nil),                  // 70: realmfs.Holder
+	(*Snapshot)(nil),                // 71: realmfs.Snapshot
+	(*Context)(nil),                 // 72: realmfs.Context
+	(*Quota)(nil),                   // 73: realmfs.Quota
+	(*Xattr)(nil),                   // 74: realmfs.Xattr
+	(*Version)(nil),                 // 75: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
 	3,  // 0: realmfs.Header.leases:type_name -> realmfs.LeaseClaim
-	62, // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
+	65, // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
 	2,  // 2: realmfs.RenewRequest.header:type_name -> realmfs.Header
 	4,  // 3: realmfs.RenewReply.leases:type_name -> realmfs.Leases
-	2,  // 4: realmfs.LookupRequest.header:type_name -> realmfs.Header
-	63, // 5: realmfs.LookupRequest.place:type_name -> realmfs.Place
-	64, // 6: realmfs.LookupReply.entry:type_name -> realmfs.Entry
-	65, // 7: realmfs.LookupReply.inode:type_name -> realmfs.Inode
-	66, // 8: realmfs.LookupReply.objects:type_name -> realmfs.Object
-	4,  // 9: realmfs.LookupReply.leases:type_name -> realmfs.Leases
-	65, // 10: realmfs.LookupReply.dir:type_name -> realmfs.Inode
-	12, // 11: realmfs.LookupReply.listings:type_name -> realmfs.ListReply
-	62, // 12: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
-	2,  // 13: realmfs.StatRequest.header:type_name -> realmfs.Header
-	65, // 14: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	66, // 15: realmfs.StatReply.objects:type_name -> realmfs.Object
-	4,  // 16: realmfs.StatReply.leases:type_name -> realmfs.Leases
-	12, // 17: realmfs.StatReply.listings:type_name -> realmfs.ListReply
-	62, // 18: realmfs.StatReply.point:type_name -> realmfs.LogPoint
-	2,  // 19: realmfs.ListRequest.header:type_name -> realmfs.Header
-	64, // 20: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	65, // 21: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	65, // 22: realmfs.ListReply.dir:type_name -> realmfs.Inode
-	4,  // 23: realmfs.ListReply.leases:type_name -> realmfs.Leases
-	56, // 24: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
-	62, // 25: realmfs.ListReply.point:type_name -> realmfs.LogPoint
-	2,  // 26: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	67, // 27: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
-	68, // 28: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
-	2,  // 29: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	65, // 30: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	66, // 31: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	69, // 32: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	70, // 33: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
-	62, // 34: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
-	2,  // 35: realmfs.AttendRequest.header:type_name -> realmfs.Header
-	2,  // 36: realmfs.FinishedRequest.header:type_name -> realmfs.Header
-	19, // 37: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
-	4,  // 38: realmfs.AttendReply.leases:type_name -> realmfs.Leases
-	57, // 39: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
-	2,  // 40: realmfs.CommitRequest.header:type_name -> realmfs.Header
-	24, // 41: realmfs.CommitRequest.steps:type_name -> realmfs.Step
-	25, // 42: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	58, // 43: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
-	62, // 44: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
-	26, // 45: realmfs.Step.changes:type_name -> realmfs.Changes
-	30, // 46: realmfs.Step.make:type_name -> realmfs.Make
-	31, // 47: realmfs.Step.link:type_name -> realmfs.Link
-	33, // 48: realmfs.Step.remove:type_name -> realmfs.Remove
-	34, // 49: realmfs.Step.rename:type_name -> realmfs.Rename
-	35, // 50: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
-	36, // 51: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
-	38, // 52: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	65, // 53: realmfs.Outcome.inodes:type_name -> realmfs.Inode
-	37, // 54: realmfs.Outcome.conflict:type_name -> realmfs.Lock
-	27, // 55: realmfs.Changes.files:type_name -> realmfs.FileChange
-	16, // 56: realmfs.Changes.claims:type_name -> realmfs.Claims
-	29, // 57: realmfs.FileChange.objects:type_name -> realmfs.Staged
-	28, // 58: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
-	66, // 59: realmfs.Staged.object:type_name -> realmfs.Object
-	59, // 60: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	63, // 61: realmfs.Make.place:type_name -> realmfs.Place
-	63, // 62: realmfs.Link.place:type_name -> realmfs.Place
-	63, // 63: realmfs.Remove.place:type_name -> realmfs.Place
-	32, // 64: realmfs.Remove.remover:type_name -> realmfs.Remover
-	63, // 65: realmfs.Rename.from:type_name -> realmfs.Place
-	63, // 66: realmfs.Rename.to:type_name -> realmfs.Place
-	32, // 67: realmfs.Rename.remover:type_name -> realmfs.Remover
-	28, // 68: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	71, // 69: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
-	0,  // 70: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
-	37, // 71: realmfs.SetLock.lock:type_name -> realmfs.Lock
-	2,  // 72: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	72, // 73: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
-	1,  // 74: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	62, // 75: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
-	2,  // 76: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	72, // 77: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	72, // 78: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	2,  // 79: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
-	2,  // 80: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	2,  // 81: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	2,  // 82: realmfs.LossRequest.header:type_name -> realmfs.Header
-	72, // 83: realmfs.LossRequest.versions:type_name -> realmfs.Version
-	2,  // 84: realmfs.LossesRequest.header:type_name -> realmfs.Header
-	72, // 85: realmfs.LossesRequest.versions:type_name -> realmfs.Version
-	2,  // 86: realmfs.LocateRequest.header:type_name -> realmfs.Header
-	72, // 87: realmfs.LocateRequest.versions:type_name -> realmfs.Version
-	60, // 88: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
-	2,  // 89: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	61, // 90: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	66, // 91: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
-	69, // 92: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	70, // 93: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	64, // 94: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
-	95, // [95:95] is the sub-list for method output_type
-	95, // [95:95] is the sub-list for method input_type
-	95, // [95:95] is the sub-list for extension type_name
-	95, // [95:95] is the sub-list for extension extendee
-	0,  // [0:95] is the sub-list for field type_name
+	2,  // 4: realmfs.GlanceRequest.header:type_name -> realmfs.Header
+	58, // 5: realmfs.GlanceReply.files:type_name -> realmfs.GlanceReply.File
+	2,  // 6: realmfs.LookupRequest.header:type_name -> realmfs.Header
+	66, // 7: realmfs.LookupRequest.place:type_name -> realmfs.Place
+	67, // 8: realmfs.LookupReply.entry:type_name -> realmfs.Entry
+	68, // 9: realmfs.LookupReply.inode:type_name -> realmfs.Inode
+	69, // 10: realmfs.LookupReply.objects:type_name -> realmfs.Object
+	4,  // 11: realmfs.LookupReply.leases:type_name -> realmfs.Leases
+	68, // 12: realmfs.LookupReply.dir:type_name -> realmfs.Inode
+	14, // 13: realmfs.LookupReply.listings:type_name -> realmfs.ListReply
+	65, // 14: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
+	2,  // 15: realmfs.StatRequest.header:type_name -> realmfs.Header
+	68, // 16: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	69, // 17: realmfs.StatReply.objects:type_name -> realmfs.Object
+	4,  // 18: realmfs.StatReply.leases:type_name -> realmfs.Leases
+	14, // 19: realmfs.StatReply.listings:type_name -> realmfs.ListReply
+	65, // 20: realmfs.StatReply.point:type_name -> realmfs.LogPoint
+	2,  // 21: realmfs.ListRequest.header:type_name -> realmfs.Header
+	67, // 22: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	68, // 23: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	68, // 24: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	4,  // 25: realmfs.ListReply.leases:type_name -> realmfs.Leases
+	59, // 26: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
+	65, // 27: realmfs.ListReply.point:type_name -> realmfs.LogPoint
+	2,  // 28: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
+	70, // 29: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
+	71, // 30: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	2,  // 31: realmfs.AcquireRequest.header:type_name -> realmfs.Header
+	68, // 32: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	69, // 33: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	72, // 34: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	73, // 35: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	65, // 36: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
+	2,  // 37: realmfs.AttendRequest.header:type_name -> realmfs.Header
+	2,  // 38: realmfs.FinishedRequest.header:type_name -> realmfs.Header
+	21, // 39: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
+	4,  // 40: realmfs.AttendReply.leases:type_name -> realmfs.Leases
+	60, // 41: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	2,  // 42: realmfs.CommitRequest.header:type_name -> realmfs.Header
+	26, // 43: realmfs.CommitRequest.steps:type_name -> realmfs.Step
+	27, // 44: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
+	61, // 45: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
+	65, // 46: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
+	28, // 47: realmfs.Step.changes:type_name -> realmfs.Changes
+	32, // 48: realmfs.Step.make:type_name -> realmfs.Make
+	33, // 49: realmfs.Step.link:type_name -> realmfs.Link
+	35, // 50: realmfs.Step.remove:type_name -> realmfs.Remove
+	36, // 51: realmfs.Step.rename:type_name -> realmfs.Rename
+	37, // 52: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
+	38, // 53: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
+	40, // 54: realmfs.Step.set_lock:type_name -> realmfs.SetLock
+	68, // 55: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	39, // 56: realmfs.Outcome.conflict:type_name -> realmfs.Lock
+	29, // 57: realmfs.Changes.files:type_name -> realmfs.FileChange
+	18, // 58: realmfs.Changes.claims:type_name -> realmfs.Claims
+	31, // 59: realmfs.FileChange.objects:type_name -> realmfs.Staged
+	30, // 60: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
+	69, // 61: realmfs.Staged.object:type_name -> realmfs.Object
+	62, // 62: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	66, // 63: realmfs.Make.place:type_name -> realmfs.Place
+	66, // 64: realmfs.Link.place:type_name -> realmfs.Place
+	66, // 65: realmfs.Remove.place:type_name -> realmfs.Place
+	34, // 66: realmfs.Remove.remover:type_name -> realmfs.Remover
+	66, // 67: realmfs.Rename.from:type_name -> realmfs.Place
+	66, // 68: realmfs.Rename.to:type_name -> realmfs.Place
+	34, // 69: realmfs.Rename.remover:type_name -> realmfs.Remover
+	30, // 70: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
+	74, // 71: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	0,  // 72: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
+	39, // 73: realmfs.SetLock.lock:type_name -> realmfs.Lock
+	2,  // 74: realmfs.JudgeRequest.header:type_name -> realmfs.Header
+	75, // 75: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	1,  // 76: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
+	65, // 77: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
+	2,  // 78: realmfs.NamedRequest.header:type_name -> realmfs.Header
+	75, // 79: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	75, // 80: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	2,  // 81: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
+	2,  // 82: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	2,  // 83: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	2,  // 84: realmfs.LossRequest.header:type_name -> realmfs.Header
+	75, // 85: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	2,  // 86: realmfs.LossesRequest.header:type_name -> realmfs.Header
+	75, // 87: realmfs.LossesRequest.versions:type_name -> realmfs.Version
+	2,  // 88: realmfs.LocateRequest.header:type_name -> realmfs.Header
+	75, // 89: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	63, // 90: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	2,  // 91: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	64, // 92: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	69, // 93: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
+	72, // 94: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	73, // 95: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	67, // 96: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	97, // [97:97] is the sub-list for method output_type
+	97, // [97:97] is the sub-list for method input_type
+	97, // [97:97] is the sub-list for extension type_name
+	97, // [97:97] is the sub-list for extension extendee
+	0,  // [0:97] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -5170,7 +5351,7 @@ func file_shard_proto_init() {
 		return
 	}
 	file_types_proto_init()
-	file_shard_proto_msgTypes[22].OneofWrappers = []any{
+	file_shard_proto_msgTypes[24].OneofWrappers = []any{
 		(*Step_Changes)(nil),
 		(*Step_Make)(nil),
 		(*Step_Link)(nil),
@@ -5180,15 +5361,15 @@ func file_shard_proto_init() {
 		(*Step_SetXattr)(nil),
 		(*Step_SetLock)(nil),
 	}
-	file_shard_proto_msgTypes[25].OneofWrappers = []any{}
-	file_shard_proto_msgTypes[33].OneofWrappers = []any{}
+	file_shard_proto_msgTypes[27].OneofWrappers = []any{}
+	file_shard_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   60,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,7 +27,7 @@ import (
 //	frame     | kind (1) | lane (1) | method (2) | call (8) | cluster (8) | n (4) | m (4) | message (n) | bulk (m) |
 const (
 	magic      = "realmfs"
-	Version    = 6
+	Version    = 7
 	withTLS    = 0x80
 	headerSize = 28
 )

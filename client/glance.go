@@ -1,0 +1,58 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Glimpse is a hint at a live file's state. It is as a rule the latest, but only Stat promises that.
+type Glimpse struct {
+	Node     Node
+	Size     uint64
+	UID, GID uint32
+}
+
+// Glance looks at many open files of the live tree, for far less than a Stat of each, and changes no cache. It calls see, from
+// several goroutines, as the shards answer. It leaves out the files that are gone, and those whose shard fails or is too late.
+func (c *Client) Glance(ctx context.Context, files []Node, see func(Glimpse)) {
+	var written []Glimpse
+	others := map[realm.Shard][]uint64{}
+	c.mu.Lock()
+	for _, file := range files {
+		if n := c.inodes[file]; n != nil && len(n.changes) > 0 { // Its shard is behind.
+			attr := c.attr(n)
+			written = append(written, Glimpse{file, attr.Size, attr.UID, attr.GID})
+		} else {
+			others[file.shard()] = append(others[file.shard()], file.Ino)
+		}
+	}
+	c.mu.Unlock()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for shard, inos := range others {
+		calls.Go(func() { c.glanceAt(ctx, shard, inos, see) })
+	}
+	for _, glimpse := range written {
+		see(glimpse)
+	}
+}
+
+func (c *Client) glanceAt(ctx context.Context, shard realm.Shard, inos []uint64, see func(Glimpse)) {
+	for some := range slices.Chunk(inos, wire.MaxFilesPerGlance) {
+		c.mu.Lock()
+		header := c.header(shard, c.session)
+		c.mu.Unlock()
+		reply, err := ask(ctx, c, wire.Glance, shard, &pb.GlanceRequest{Header: header, Inos: some})
+		if err != nil {
+			return
+		}
+		for _, file := range reply.Files {
+			see(Glimpse{Node{Ino: file.Ino}, file.Size, file.Uid, file.Gid})
+		}
+	}
+}
