@@ -97,28 +97,22 @@ func TestAnAsynchronousReadWaitsForAMountThatIsPaused(t *testing.T) {
 	})
 }
 
-func TestAMountWithoutAPinOfItsSecrets(t *testing.T) {
+// The directory of secrets cannot be looked up, so the first page waits 2 s for its pin, and the write 5 s.
+func TestStoresPrecedeAWriteWhileTheTopStaysLocked(t *testing.T) {
 	needProcfs(t)
-	const bug = "mount-change-waits-for-the-top-that-it-has-locked"
-	t.Run("no copy can be made", func(t *testing.T) {
-		known.RacyBug(t, bug, func(t *testing.T) {
-			cluster := startInContainers(t)
-			check(t, unix.Mount("", cluster.MountPath(0), "", unix.MS_UNBINDABLE, ""))
-			write(t, cluster.MountPath(0)+"/frame", "......")
-			testStoresAfterDroppedNames(t, cluster)
-		})
-	})
-	t.Run("the top is locked", func(t *testing.T) {
-		known.RacyBug(t, bug, func(t *testing.T) {
-			top := startInContainers(t).MountPath(0)
-			write(t, top+"/frame", "......")
-			memory := mapShared(t, open(t, top+"/frame", os.O_RDWR), page)
-			defer lockTop(t, top)()
-			began := time.Now()
-			if wantLoad(t, memory, 0, '.'); time.Since(began) >= 2*time.Second {
-				t.Error("the first page has waited for the top")
-			}
-		})
+	known.RacyBug(t, "mount-change-waits-for-the-top-that-it-has-locked", func(t *testing.T) {
+		cluster := startInContainers(t)
+		shot := cluster.MountPath(0) + "/shot"
+		check(t, os.Mkdir(shot, 0o755))
+		write(t, shot+"/frame", "......")
+		memory := mapShared(t, open(t, shot+"/frame", os.O_RDWR), page)
+		marker := open(t, shot+"/done", os.O_CREATE|os.O_WRONLY)
+		defer lockTop(t, cluster.MountPath(0))()
+		wantLoad(t, memory, 0, '.')
+		copy(memory, "pixels")
+		writeAt(t, marker, 0, "done")
+		check(t, errors.Join(marker.Sync(), os.Mkdir(cluster.MountPath(1)+"/shot/.snap/done", 0o755)))
+		wantFile(t, cluster.MountPath(1)+"/shot/.snap/done/frame", "pixels")
 	})
 }
 

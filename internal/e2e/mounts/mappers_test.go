@@ -127,6 +127,17 @@ func TestStoresToAFileThatIsMappedAgainPrecedeAChangeInTheTop(t *testing.T) {
 	testStoresAfterDroppedNames(t, cluster)
 }
 
+// Nor can a user copy her mount, if she may make no user namespace. The pin must end with the file.
+func TestStoresPrecedeAChangeInTheTopOfAMountThatCannotBeCopied(t *testing.T) {
+	needProcfs(t)
+	cluster := startInContainers(t)
+	top := cluster.MountPath(0)
+	check(t, unix.Mount("", top, "", unix.MS_UNBINDABLE, ""))
+	write(t, top+"/frame", "......")
+	t.Run("while the file is open", func(t *testing.T) { testStoresAfterDroppedNames(t, cluster) })
+	labtest.Eventually(t, time.Minute, func() error { return unix.Unmount(top, 0) })
+}
+
 func testStoresAfterDroppedNames(t *testing.T, cluster *local.Cluster) {
 	top := cluster.MountPath(0)
 	memory := mapShared(t, open(t, top+"/frame", os.O_RDWR), page)

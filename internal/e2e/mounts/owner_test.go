@@ -58,7 +58,9 @@ func TestManyNewOwnersTakeFewThreads(t *testing.T) {
 		gifts = append(gifts, func() error { return os.Chown(fmt.Sprint(d.a, "/", i), newOwner, newOwner) })
 	}
 	pid, _ := cluster.Process(secondMount)
+	check(t, cluster.Pause(secondMount)) // So that one round finds them all.
 	together(t, gifts...)
+	check(t, cluster.Resume(secondMount))
 	labtest.Eventually(t, time.Minute, func() (err error) {
 		inBriefThread(func() { err = errors.Join(unix.Setfsuid(newOwner), unix.Fchmod(int(latest.Fd()), 0o600)) })
 		return err

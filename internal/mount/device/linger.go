@@ -25,7 +25,8 @@ const copyLasts = time.Second
 // lingering counts the releases that are awaited.
 type lingering struct {
 	mu      sync.Mutex
-	awaited int
+	files   int // The releases that have yet to come.
+	awaited int // Those, and the ones whose copyLasts is running.
 	held    bool
 	fd      int // From fspick(2), or the top of a copy.
 	pinned  bool
@@ -39,17 +40,18 @@ func (d *Device) Linger() (over func()) {
 	l := &d.lingering
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.files++
 	l.awaited++
 	if os.Geteuid() != 0 {
 		if l.awaited == 1 { // After a refusal, not every open tries again.
 			l.holdLocked(d.copyTop())
 		}
-		return func() { time.AfterFunc(copyLasts, l.release) }
+		return func() { l.unpinAtLast(); time.AfterFunc(copyLasts, l.release) }
 	}
 	if !l.held {
 		l.holdLocked(d.pick())
 	}
-	return l.release
+	return func() { l.unpinAtLast(); l.release() }
 }
 
 func (l *lingering) holdLocked(fd int, err error) { l.fd, l.held = fd, err == nil }
@@ -96,7 +98,7 @@ func (d *Device) copyTop() (int, error) {
 }
 
 // Pin looks up a directory in the top, and keeps the kernel from dropping it while any release is awaited.
-// That too takes a copy of the mount, or an unmount would fail. Without one, it only looks the directory up.
+// That too is done in a copy of the mount. Without one, an unmount gets EBUSY until the last release has come.
 func (d *Device) Pin(name string) {
 	l := &d.lingering
 	l.mu.Lock()
@@ -105,25 +107,33 @@ func (d *Device) Pin(name string) {
 	if pinned {
 		return
 	}
-	fd, err := d.openInCopy(name) // It waits for the top's lock, whose holder may be in Linger.
+	fd, err := d.openToPin(name) // It waits for the top's lock, whose holder may be in Linger.
 	if err != nil {
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.awaited > 0 && !l.pinned && d.isOwn(fd) {
+	if l.files > 0 && !l.pinned && d.isOwn(fd) {
 		l.pin, l.pinned = fd, true
 	} else {
 		_ = unix.Close(fd) // It is only a path.
 	}
 }
 
-func (d *Device) openInCopy(name string) (int, error) {
+func (d *Device) openToPin(name string) (int, error) {
 	original, err := OpenPath(filepath.Join(d.dir, name))
 	if err != nil {
 		return 0, err
 	}
-	defer unix.Close(original)
+	copied, err := d.openInCopy(original, name)
+	if err != nil {
+		return original, nil
+	}
+	_ = unix.Close(original) // It is only a path.
+	return copied, nil
+}
+
+func (d *Device) openInCopy(original int, name string) (int, error) {
 	if os.Geteuid() == 0 {
 		return unix.OpenTree(original, "", unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_EMPTY_PATH)
 	}
@@ -149,6 +159,21 @@ func (d *Device) isOwn(top int) bool {
 	return err == nil && number == d.number
 }
 
+func (l *lingering) unpinAtLast() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.files--; l.files == 0 {
+		l.unpinLocked()
+	}
+}
+
+func (l *lingering) unpinLocked() {
+	if l.pinned {
+		l.pinned = false
+		_ = unix.Close(l.pin) // It is only a path.
+	}
+}
+
 func (l *lingering) release() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -165,10 +190,7 @@ func (l *lingering) end() {
 }
 
 func (l *lingering) letGoLocked() {
-	if l.pinned {
-		l.pinned = false
-		_ = unix.Close(l.pin) // It is only a path.
-	}
+	l.unpinLocked()
 	if l.held {
 		l.held = false
 		_ = unix.Close(l.fd) // Nothing has been written to it.
