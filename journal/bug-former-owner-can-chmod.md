@@ -14,14 +14,15 @@ The kernel refuses the new owner by itself, in `setattr_prepare`, and sends no r
 So when [the poll of open files](bug-mount-asynchronous-read-ends-early.md) finds another owner, the mount calls `stat` on the file itself, by a secret name.
 
 No fix can close the time until that poll, short of giving up `default_permissions` and doing every check in the mount, which is not told a caller's groups or capabilities.
-Directories, and files that are open only for writing, are not polled. They could be, but every one would take turns from the files whose growth is followed, and what is left is a refusal that loses nothing.
+Directories, and files that are open only for writing, are not polled. They could be, but what is left is a refusal that loses nothing.
 
 **Test** The last case of `internal/e2e/mounts/testdata/users.sh`, in `TestMounts`, and `TestWhatAnotherMountHasGivenAway`. Both failed without their fixes. The reproducer of the race said "right", and has given way to the latter, which needs no race.
-`TestANewOwnerCanChmodThroughAnOldDescriptor` fails without the mount's own `stat`. `TestANewOwnerCanChmodThroughAnOldDescriptorOfADirectory` and `TestANewOwnerCanSoonChmodThroughManyOldDescriptors` are expected to fail.
+`TestANewOwnerCanChmodThroughAnOldDescriptor` fails without the mount's own `stat`. `TestANewOwnerCanChmodThroughAnOldDescriptorOfADirectory` is expected to fail.
+Files no longer take turns to be polled, so 64 new owners could all `fchmod` after 2 s. `TestManyNewOwnersTakeFewThreads` has 600.
 
 **Cost** Protocol (wire 5). The kernel's cached pages of a closed file go when its owner changes. The mount's own `stat` keeps it busy for a moment. A former owner who is not root but has the capability gets EPERM, if she is outside the mount's pid namespace.
 
-**Known issue** After a `chown` on one mount, the new owner can get EPERM from `chmod` on another: through a descriptor that was already open (for a while, if it is a file's and can read), or rarely by path. Call `stat` on it, and try again. A root that has dropped `CAP_FOWNER` can still pass for the former owner, in a sticky directory or from outside the mount's pid namespace.
+**Known issue** After a `chown` on one mount, the new owner can get EPERM from `chmod` on another: through a descriptor that was already open (for about a second, if it is a file's and can read), or rarely by path. Call `stat` on it, and try again. A root that has dropped `CAP_FOWNER` can still pass for the former owner, in a sticky directory or from outside the mount's pid namespace.
 
 **Attack** A second reader only read the first change and its test, and found no further bug.
 The check at the shard was read too. `forgetOwners` runs while the kernel holds the inode, and older answers are discarded after it. Capabilities of another user namespace count only for mapped owners. Truncation and `touch` need no ownership, as they should.

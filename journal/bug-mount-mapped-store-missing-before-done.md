@@ -24,7 +24,7 @@ What remains:
 - Another user's later change. Otherwise any user could slow down all others with thousands of mappings.
 - A file whose write lease another client keeps for more than 0.2 s. The change may have its directory locked, so waiting would let a paused client delay snapshots (P5).
 - Where procfs does not help: a mount that has been detached or covered, a file that a user's mount may not read, and a secret name that takes 5 s. That happens while the top's shard is down, and to a change
-  in the top if the kernel has dropped the directory of secrets. The mount [pins that](bug-mount-change-waits-for-the-top-that-it-has-locked.md), unless it is a user's and may make no user namespace.
+  in the top if the kernel has dropped the directory of secrets. The mount [pins that](bug-mount-change-waits-for-the-top-that-it-has-locked.md), unless the top has been locked ever since the first mapping.
 - Before Linux 6.16, stores whose write-backs the kernel holds back for another process's `fsync`, `close` or truncation of that file.
 - The order among stores. The kernel does not record it, so no fix is possible for that.
 

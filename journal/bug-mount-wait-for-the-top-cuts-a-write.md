@@ -16,3 +16,5 @@
 
 **Attack** A second reader opened the file with `O_RDWR` between two pieces, and a snapshot had 508 KiB of 2 MiB. That led to the second half of the fix.
 By the code, a piece can still wait for a page that somebody's first read keeps locked for those 2 s, as it can for any slow read. That was not tried.
+A third reader took the second half out, and its test failed. With it, the lookup beside the write gave a pin once the top was free, and the next change had its stores. The holder of the top's lock [still waited](bug-mount-change-waits-for-the-top-that-it-has-locked.md).
+By reading, the same 2 s can fall between two pieces if the write's source is the first page of another file that is open with `O_RDWR`. That is a slow source like any other, and was not tried.

@@ -18,3 +18,6 @@
 The mode of the link in procfs does not tell the two apart: that was tried, and the test still failed.
 By reading, only a flush and a release can carry one of the mount's own handles. They are opened to read and never mapped, so the kernel picks none for a write-back, and the mount makes no other call with them.
 A security module that reads each file as it is opened, as IMA can, would send a read with one, which would have crashed the mount. It now gets EIO (`TestAReadThroughTheMountsOwnHandleIsRefused`, which panics without that). No such module was tried.
+A third reader took such a handle from a real mount with `pidfd_getfd`. A read gave EIO, `fstat`, a seek and read-ahead did no harm, and later stores were saved. An `fsync` through it crashed the mount, and by the code so would a lock.
+That was left: it takes the right to trace the mount, which is the right to end it. A scanner that read each file before it allowed the open, through fanotify, gets handles of its own. Beside it, 20 of 20 snapshots
+had their stores, on root's mount and in a pid namespace. The test of two nodes failed again when the old address was kept.
