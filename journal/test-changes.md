@@ -655,6 +655,16 @@ The judge is as it was, and the deletion waits again.
 
 `TestAPatchOfALostVersionCostsNoOtherFileItsWrites` has lost its mark. Its steps are unchanged, in a helper that a new marked test shares.
 `TestStoresThatNobodyCanCallGetNoGroups` starts its six stores through a helper, with the same settings. `TestACredentialHasAShareOfWaitsForWriters` gives its leader the two live sessions that it speaks of.
+## Open files no longer take turns to be polled
+
+[The mount asks about all of them](bug-mount-asynchronous-read-ends-early.md) in each round. These changes have had no second reader yet.
+
+| Change | Why it is as strict |
+|---|---|
+| `TestEveryOpenFileHasItsTurn` is gone. | So is the function that it tested. |
+| `TestAnAsynchronousReadSeesManyFilesGrowInAContainer` has lost its mark, and gives 600 files 45 s where it gave 100 files 2 s. | It was allowed to fail, and now is not. A limit of 2 s would fail on a busy machine. Turns need 75 s. |
+| The marked `TestANewOwnerCanSoonChmodThroughManyOldDescriptors` is gone. | It passes now, but has the same 2 s. The next test covers it. |
+| `TestManyNewOwnersTakeFewThreads` pauses the mount during the gifts, and sets up no ring. | The ring made one round find all files, and the pause does so now. Without the lock in `pushOwner` it finds over 500 threads. |
 ## Announcements replace the turns at a quota
 
 [Nobody takes turns at a quota any more](bug-quota-overshot-through-holes.md). `TestAClientThatStallsInItsTurnAtAQuotaHoldsUpNobodyForLong` held back the end of a turn, and demanded that a rival wait between 1 s and 5 s.

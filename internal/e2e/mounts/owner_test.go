@@ -45,7 +45,7 @@ func TestANewOwnerCanChmodThroughAnOldDescriptor(t *testing.T) {
 	}})
 }
 
-// Go ends a process that has 10,000 threads. All of a process's files are polled at once if it can read asynchronously.
+// Go ends a process that has 10,000 threads. All open files are polled at once.
 func TestManyNewOwnersTakeFewThreads(t *testing.T) {
 	needProcfs(t)
 	const files = 600
@@ -58,8 +58,9 @@ func TestManyNewOwnersTakeFewThreads(t *testing.T) {
 		gifts = append(gifts, func() error { return os.Chown(fmt.Sprint(d.a, "/", i), newOwner, newOwner) })
 	}
 	pid, _ := cluster.Process(secondMount)
+	check(t, cluster.Pause(secondMount)) // So that one round finds them all.
 	together(t, gifts...)
-	setUpAIO(t)
+	check(t, cluster.Resume(secondMount))
 	labtest.Eventually(t, time.Minute, func() (err error) {
 		inBriefThread(func() { err = errors.Join(unix.Setfsuid(newOwner), unix.Fchmod(int(latest.Fd()), 0o600)) })
 		return err
