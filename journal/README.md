@@ -96,7 +96,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [One long write, or hundreds of stalled ones, got a mount fenced](bug-mount-long-write-gets-mount-fenced.md) | Fixed |
 | [A page whose read an append had put off could lose stores to the appended bytes](bug-mount-page-read-during-an-append-loses-stores.md) | Fixed |
 | [A mount loses its writes if they are below about a thousand quotas](bug-nested-quotas-lose-writes.md) | Fixed |
-| [A write that patches lost bytes costs its whole mount the session](bug-patch-of-lost-bytes-ends-the-session.md) | Open |
+| [A write that patches lost bytes costs its whole mount the session](bug-patch-of-lost-bytes-ends-the-session.md) | Partly fixed |
 | [A meta put back on a backup could undo a forced recovery, together with the meta that it abandoned](bug-raft-backup-meets-abandoned-meta.md) | Fixed |
 | [A healthy mount on a slow link is fenced, and loses its accepted writes, when another wants one of its files](bug-recall-fences-a-mount-on-a-slow-link.md) | Fixed |
 | [A crew that misses the end of a recovery has the next one repeat a rollback again](bug-recovery-end-unheard-repeats-a-rollback.md) | Fixed |
@@ -155,6 +155,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A mount could show a link count from before its own removal](bug-lanes-leave-old-link-counts.md) | Fixed |
 | [Threads of one mount could overshoot a quota](bug-lanes-overshoot-a-quota.md) | Fixed |
 | [A late answer to a question about a quota brought back room](bug-late-answer-about-a-quota-brings-back-room.md) | Fixed |
+| [A late answer could hide a new quota on an open file](bug-late-answer-calls-off-a-question-about-a-quota.md) | Fixed |
 | [Two listings seemed stale on machines whose clocks were 30 ms apart](bug-listings-stale-under-skew.md) | No bug |
 | [With TLS, one long write gets ENOSPC though it fits](bug-long-write-exceeds-its-share.md) | Fixed |
 | [`link` said that its source was missing, when that had only been replaced](bug-mount-link-misses-a-replaced-source.md) | Partly fixed |
@@ -167,8 +168,9 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A recovery served half of the first of two rollbacks, in a directory that had been moved out after both](bug-moved-out-of-an-earlier-torn-rollback.md) | Fixed |
 | [Moving or removing a directory hides its deeds from a limited supervisor](bug-moving-a-directory-hides-its-deeds.md) | Fixed |
 | [Without TLS, a new mount could join another cluster that had taken a meta's address](bug-new-mount-joins-another-cluster.md) | Partly fixed |
+| [A write that fitted its quota could get EDQUOT](bug-question-about-a-quota-refuses-a-write-that-fits.md) | Fixed |
 | [A mount missed a new quota when the answer to its commit was lost](bug-quota-missed-after-a-repeated-commit.md) | Fixed |
-| [Through holes, each mount could take all the room of a quota](bug-quota-overshot-through-holes.md) | Partly fixed |
+| [Through holes, each mount could take all the room of a quota](bug-quota-overshot-through-holes.md) | Fixed |
 | [A snapshot that had been taken could be answered with EBUSY](bug-refused-wait-denies-a-snapshot.md) | Fixed |
 | [A refused write under O_SYNC lost the unsaved stores to a mapping that it had covered](bug-refused-write-loses-the-stores-it-covers.md) | Partly fixed |
 | [After a second loss, a directory that had been moved out of a rollback was served half done](bug-second-loss-misses-what-was-moved-out.md) | Fixed |
@@ -230,12 +232,13 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A meta behind a slow link never catches up, and an heir never gets its seat's data](bug-meta-copy-collapses-on-a-slow-link.md) | Fixed |
 | [A `fallocate` and a cached read waited for each other, until the read failed](bug-mount-allocation-and-read-wait-for-each-other.md) | Fixed |
 | [Callers can hang if a mount and its guard are killed together](bug-mount-callers-hang-without-the-guard.md) | Partly fixed |
-| [A change in the top waited for its own lock, 5 s for each mapped file](bug-mount-change-waits-for-the-top-that-it-has-locked.md) | Fixed |
+| [A change in the top waited for its own lock, 5 s for each mapped file](bug-mount-change-waits-for-the-top-that-it-has-locked.md) | Partly fixed |
 | [A `chown` of many open files took a thread of the mount for each](bug-mount-new-owners-take-a-thread-each.md) | Fixed |
 | [A recovery holds every directory in memory](bug-recovery-holds-every-directory.md) | Fixed |
 | [On a cluster with plenty of room, a write that had to reserve some stalled, or got ENOSPC](bug-reserving-stalls-with-room-free.md) | Fixed |
 | [Slow callers that come all at once turn each other out, and none gets in](bug-slow-crowd-never-gets-in.md) | Fixed |
 | [A copy of a store ousted the original while another store was down](bug-store-copy-ousts-the-original.md) | Fixed |
+| [Adding stores that only the servers can call makes old files unreadable](bug-store-that-clients-cannot-call-gets-data.md) | Open |
 | [All writes stop while the metas cannot call the stores, though clients can](bug-stores-all-fall-silent.md) | Fixed |
 | [A write waits for a store on a slow link, although other groups could take it](bug-write-waits-for-a-trickling-store.md) | Fixed |
 
@@ -277,6 +280,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A supervisor of one subtree can use up the numbers of rollbacks and clones](bug-one-supervisor-uses-up-all-rollbacks.md) | Fixed |
 | [One user of a mount takes all the schedules](bug-one-user-takes-all-schedules.md) | Fixed |
 | [Spilled pins kept other credentials' removed files, and an ended session kept its pins](bug-security-spilled-pins-keep-others-files.md) | Fixed |
+| [A hostile machine can keep the stuck mounts of its credential from being listed or reset](bug-stuck-client-is-not-listed.md) | Open |
 
 | Others | State |
 |---|---|

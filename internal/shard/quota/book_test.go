@@ -4,7 +4,10 @@ import (
 	"math"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -15,15 +18,15 @@ func TestUsageBeyond64BitsStaysOverTheLimit(t *testing.T) {
 	meter.Reset()
 	meter.Set(&pb.Quota{Dir: dir, Bytes: 1 << 20})
 	book := NewBook(1)
-	book.Counted(meter.Read(), map[uint64]Usage{})
+	book.Counted(meter.Read(), Ledger{})
 	for i := range files {
-		meter.changes[dir] = meter.changes[dir].Plus(sparse)
+		meter.changes[Account{Dir: dir}] = meter.changes[Account{Dir: dir}].Plus(sparse)
 		if described := book.Describe(&meter, dir); Fits(described, Usage{Bytes: 1}) {
 			t.Fatalf("%d files of 1 PiB leave room: %v", i+1, described)
 		}
 	}
 	for range files - 1 {
-		meter.changes[dir] = meter.changes[dir].Minus(sparse)
+		meter.changes[Account{Dir: dir}] = meter.changes[Account{Dir: dir}].Minus(sparse)
 	}
 	if used := book.Describe(&meter, dir).UsedBytes; used != 1<<50 {
 		t.Errorf("with one file left, %d bytes are used", used)
@@ -33,5 +36,30 @@ func TestUsageBeyond64BitsStaysOverTheLimit(t *testing.T) {
 		if used := book.Describe(&meter, dir).UsedBytes; used != math.MaxInt64 {
 			t.Errorf("beside %d overfull shards, %d bytes are used", shard+1, used)
 		}
+	}
+}
+
+func TestAReportOfManyAnnouncementsFitsInAMessage(t *testing.T) {
+	const sessions, nested = 1 << 14, 32
+	var meter Meter
+	meter.Reset()
+	var dirs []uint64
+	for dir := range uint64(nested) {
+		meter.Set(&pb.Quota{Dir: dir, Bytes: 1 << 20})
+		dirs = append(dirs, dir)
+	}
+	book, other := NewBook(1), NewBook(1)
+	book.Counted(meter.Read(), Ledger{})
+	for session := range uint64(sessions) {
+		meter.changes.enter(&pb.Inode{Writer: 1<<40 + session, Announced: 1 << 40}, dirs, Usage.Plus)
+	}
+	book.Publish(&meter)
+	reply, _ := book.Report(&pb.UsageRequest{}, 0)
+	if size := proto.Size(reply); size > wire.MaxMessage/2 {
+		t.Errorf("the report has %d bytes", size)
+	}
+	other.Learn(1, reply)
+	if announced := other.DescribeTo(1, &Meter{}, nested-1).AnnouncedBytes; announced != sessions<<40 {
+		t.Errorf("another shard knows of %d bytes", announced)
 	}
 }
