@@ -171,13 +171,13 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A write that fitted its quota could get EDQUOT](bug-question-about-a-quota-refuses-a-write-that-fits.md) | Fixed |
 | [A mount missed a new quota when the answer to its commit was lost](bug-quota-missed-after-a-repeated-commit.md) | Fixed |
 | [Through holes, each mount could take all the room of a quota](bug-quota-overshot-through-holes.md) | Fixed |
-| [A snapshot that had been taken could be answered with EBUSY](bug-refused-wait-denies-a-snapshot.md) | Fixed |
+| [A snapshot that had been taken could be answered with EBUSY](bug-refused-wait-denies-a-snapshot.md) | Partly fixed |
 | [A refused write under O_SYNC lost the unsaved stores to a mapping that it had covered](bug-refused-write-loses-the-stores-it-covers.md) | Partly fixed |
 | [After a second loss, a directory that had been moved out of a rollback was served half done](bug-second-loss-misses-what-was-moved-out.md) | Fixed |
 | [After a second loss, a recovery repeated a whole rollback, or renamed a whole directory](bug-second-loss-takes-a-whole-rollback-for-torn.md) | Fixed |
 | [After two rebuilds of its index, a store could give one version's bytes for another](bug-store-rebuild-repeats-a-blob-id.md) | Fixed |
 | [A recovery served half of a directory that had been rolled back by its name](bug-torn-rollback-by-name-is-missed.md) | Fixed |
-| [On a full cluster, a snapshot held one page of a write that was waiting for room](bug-write-back-saves-part-of-a-waiting-write.md) | Fixed |
+| [On a full cluster, a snapshot held one page of a write that was waiting for room](bug-write-back-saves-part-of-a-waiting-write.md) | Partly fixed |
 
 | Hangs and crashes | State |
 |---|---|
@@ -227,7 +227,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A farm that fills its share of a server's memory gets almost no answers](bug-full-share-answers-nobody.md) | Fixed |
 | [With TLS, a busy client's heartbeats waited behind its paced probes and cancellations](bug-heartbeat-waits-behind-a-paced-frame.md) | Fixed |
 | [When thousands of mounts start a job, other nodes' saves stall](bug-launch-stalls-saves.md) | Partly fixed |
-| [Listing a directory in a snapshot holds up commits for all its names of other times](bug-listing-a-snapshot-stops-commits.md) | Fixed |
+| [Listing a directory in a snapshot holds up commits for all its names of other times](bug-listing-a-snapshot-stops-commits.md) | Partly fixed |
 | [Naming the files of a lost version can take all of a meta node's memory](bug-locate-holds-every-use.md) | Fixed |
 | [A meta behind a slow link never catches up, and an heir never gets its seat's data](bug-meta-copy-collapses-on-a-slow-link.md) | Fixed |
 | [A `fallocate` and a cached read waited for each other, until the read failed](bug-mount-allocation-and-read-wait-for-each-other.md) | Fixed |
@@ -236,7 +236,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A `chown` of many open files took a thread of the mount for each](bug-mount-new-owners-take-a-thread-each.md) | Fixed |
 | [A recovery holds every directory in memory](bug-recovery-holds-every-directory.md) | Fixed |
 | [On a cluster with plenty of room, a write that had to reserve some stalled, or got ENOSPC](bug-reserving-stalls-with-room-free.md) | Fixed |
-| [Slow callers that come all at once turn each other out, and none gets in](bug-slow-crowd-never-gets-in.md) | Fixed |
+| [Slow callers that come all at once turn each other out, and none gets in](bug-slow-crowd-never-gets-in.md) | Partly fixed |
 | [A copy of a store ousted the original while another store was down](bug-store-copy-ousts-the-original.md) | Fixed |
 | [Adding stores that only the servers can call makes old files unreadable](bug-store-that-clients-cannot-call-gets-data.md) | Open |
 | [All writes stop while the metas cannot call the stores, though clients can](bug-stores-all-fall-silent.md) | Fixed |

@@ -1,8 +1,10 @@
 # Listing a directory in a snapshot holds up commits for all its names of other times
 
-**State** Fixed.
+**State** Partly fixed.
 
 **Kind** Hangs and crashes.
+
+**Breaks** T8.
 
 **Seen** By reading, and then in the records alone. A directory was empty in a snapshot and had 500,000 frames afterwards. Listing it there took 0.18 s in one View, in which the shard applies nothing.
 So did a first lookup there, which brings small listings along. If the frames had all been rendered again since, each page took up to 29 ms. A diff stepped over old names in the same way.
@@ -12,9 +14,12 @@ So did a first lookup there, which brings small listings along. If the frames ha
 **Fix** The scan reports each name that it steps over. A View steps over 512, and a list goes on in the next. A lookup leaves such a listing out, and a diff counts those names against its page.
 
 **Test** `TestNoViewStepsOverAllThatASnapshotLacks` in `internal/shard`, which fails without the fix. `TestListsAndChangesShowJustWhatEachSnapshotSaw` in `internal/shard/records` checks the new scan against a model, with changes between the Views.
+`TestACopyOfASparseFileCountsTheObjectsThatItStepsOver` in `internal/shard` shows what remains, and is expected to fail: one command steps over 1,280 objects, with a budget of 64.
 
 **Cost** The call for the empty directory takes as long as before, or a little longer. The page of frames now takes 0.4 ms. A diff may need more pages. What Pebble has deleted and not yet compacted is still stepped over unseen.
 
+**Known issue** A rollback or a clone of a sparse file holds up its shard's commits, for longer the more has been written into the file's holes since the snapshot. Copy a huge file of that kind out of `.snap` with `cp`.
+
 **Attack** A second reader compared the old scan with the new on 60 random histories of entries and objects, with nested snapshots, deletions and partial trimming: all 828,011 records agreed.
 By reading: the one caller of ChangedEntries goes on after an empty page; `listOn` runs only after a View that succeeded, so it hides no error; and each of its Views refuses a deleted snapshot, so trimming cannot shorten a page.
-The test fails without the fix. Left as it was: a restore that copies a sparse file steps over all the objects written into its holes since, in one command. That was not measured.
+The test fails without the fix. Left as it was: a restore that copies a sparse file steps over all the objects written into its holes since, in one command. `Reader.Objects` hides them from `copyInode`'s budget. The time was not measured, and no fix was tried.

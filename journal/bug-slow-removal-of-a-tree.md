@@ -35,3 +35,4 @@ So `TestLanes` puts eight renderers on one mount. There a third of the commits s
 so nine threads of one client were also run on ten names, with late and repeated messages and a rival writer. In 40 runs no session or append was lost, and no call took 5 s.
 
 A rename across shards can now overtake the release of a file that was closed with nothing left to commit. A snapshot may then show that file as unfinished, as it already could after any close.
+That breaks no promise: V1 to V3 forbid only calling an unfinished file safe, the release still follows, and docs/supervisors.md says that word of a close takes a moment.

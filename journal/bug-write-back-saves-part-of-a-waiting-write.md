@@ -1,8 +1,10 @@
 # On a full cluster, a snapshot held one page of a write that was waiting for room
 
-**State** Fixed.
+**State** Partly fixed.
 
 **Kind** Wrong answers.
+
+**Breaks** S5.
 
 **Seen** By reading [the fix that let write-backs pass such a write](bug-check-full-cluster-holds-up-deleting.md), and then on a real mount. A program stored to a mapping, and then wrote 256 KiB over that place under `O_SYNC`.
 A snapshot during the write's wait had 4,096 of its bytes, in three runs of three. They would also have stayed if the write had ended in ENOSPC.
@@ -10,11 +12,14 @@ A snapshot during the write's wait had 4,096 of its bytes, in three runs of thre
 **Cause** The kernel copies a cached write into its pages before the mount hears of it. The write-back of a page that had been stored to carried those bytes, and the mount took them for stores.
 
 **Fix** Only a direct write lets write-backs pass. A cached one holds them back, as it did before.
-By reading, a write-back can still come in the instant between the kernel's copy and the mount's taking up the request. That is older, and was neither shown nor closed.
+A write-back can still come between the kernel's copy and the mount's taking up the request. That is older. The mount has not yet heard of the write, so it takes those bytes for stores. No fix was tried.
 
 **Test** `TestAWriteBackSavesNoPartOfAWriteThatWaitsForRoom` in `internal/e2e`, which fails without the fix.
+`TestAWriteBackSavesNoPartOfAWriteThatIsBeingCopied` in `internal/e2e/mounts` shows what remains, and is expected to fail. It stalls the write's source after one page, and a snapshot then holds that page.
 
 **Cost** The delay of the other bug was back for cached writes, until they were given room as the write-back would be.
 
+**Known issue** If a write under `O_SYNC` (or `O_RDWR` before Linux 6.6) covers a page with unsaved stores through a mapping, a snapshot during the call can hold that page without the rest of the write. Call `msync` before writing over stores.
+
 **Attack** A third reader followed the write to its refusal, and showed on a real mount that [the stores which it had covered were then lost](bug-refused-write-loses-the-stores-it-covers.md). That is older than this fix.
-No other way was found for a write-back to pass a cached write: the write holds every node of its file. The instant before the request is taken up was not tried.
+No other way was found for a write-back to pass a cached write: the write holds every node of its file.

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -233,4 +234,30 @@ func TestNoCommandFreesManyLargeInodesOfASessionThatHasEnded(t *testing.T) {
 	if m := w.shards[1]; left > 0 || kv.Any(w.db, m.keys.locks) || kv.Any(w.db, m.keys.ended) {
 		t.Errorf("%d files are still open, or locks or the session are left", left)
 	}
+}
+
+func TestACopyOfASparseFileCountsTheObjectsThatItStepsOver(t *testing.T) {
+	known.Bug(t, "listing-a-snapshot-stops-commits", func(t *testing.T) {
+		const filled = 20 * editBudget
+		w := newWorld(t)
+		w.write("/cache")
+		ino := w.ino("/cache")
+		write := func(index uint64) {
+			step, _ := w.writing("/cache")
+			file := step.GetChanges().Files[0]
+			file.Size, file.Objects[0].Object.Index = (filled+1)*realm.ObjectSize, index
+			w.do(step)
+		}
+		write(0)
+		m, job := w.shards[ino.Shard()], &pb.Restore{Number: w.next(), Snapshot: w.snapshot("/")}
+		for index := range uint64(filled) {
+			write(index + 1)
+		}
+		m.restores[job.Number] = job
+		edit := &pb.Edit{What: &pb.Edit_Copy_{Copy: &pb.Edit_Copy{From: uint64(ino), To: uint64(realm.CopyIno(ino, job.Number, 1))}}}
+		w.apply(m, &pb.ShardCommand{What: &pb.ShardCommand_Edits{Edits: &pb.EditsRequest{Restore: job.Number, Edits: []*pb.Edit{edit}}}})
+		if job.Applied > 0 {
+			t.Fatalf("one command has stepped over %d objects, with a budget of %d", filled, editBudget)
+		}
+	})
 }

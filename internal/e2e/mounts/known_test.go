@@ -53,6 +53,26 @@ func TestAReadIntoAMappingStaysBesideAnotherMmap(t *testing.T) {
 	})
 }
 
+// The write stalls when the kernel has copied its first page, and has sent no request yet. This needs userfaultfd.
+func TestAWriteBackSavesNoPartOfAWriteThatIsBeingCopied(t *testing.T) {
+	known.RacyBug(t, "write-back-saves-part-of-a-waiting-write", func(t *testing.T) {
+		playAll(t, scenario{"stalled", func(t *testing.T, d dirs) {
+			page := os.Getpagesize()
+			check(t, os.WriteFile(d.a+"/mapped", make([]byte, 2*page), 0o644))
+			file := open(t, d.a+"/mapped", os.O_RDWR|os.O_SYNC)
+			mapShared(t, file, 2*page)[0] = 1
+			source, play := stallingWrite(t)
+			play(func() error {
+				_, err := file.WriteAt(source[len(source)/2-page:][:2*page], 0)
+				return err
+			}, func() error { return os.Mkdir(d.a+"/.snap/during", 0o755) })
+			if found := bytes.Count([]byte(read(t, d.b+"/.snap/during/mapped")), []byte("x")); found > 0 {
+				t.Fatalf("a snapshot holds %d bytes of a write that is under way", found)
+			}
+		}})
+	})
+}
+
 // Without userfaultfd it cannot be set up, so it is marked as racy.
 func TestAWriteWithRWFDSYNCIsWhole(t *testing.T) {
 	known.RacyBug(t, "mount-write-cut-in-half", func(t *testing.T) {

@@ -4,7 +4,13 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/lab/known"
 )
 
 type caller struct {
@@ -59,4 +65,54 @@ func TestOneAddressCannotMakeAListenerPause(t *testing.T) {
 			t.Fatalf("the listener is to pause for %v", pause)
 		}
 	}
+}
+
+// slowCaller can wait to be turned out.
+type slowCaller struct {
+	caller
+	out chan struct{}
+}
+
+func (c *slowCaller) Close() error { close(c.out); return nil }
+
+// admitted returns how many callers get in within 10 s. Each needs 400 ms, and dials again 150 ms after it is turned out.
+func admitted(t *testing.T, size, callers, addresses int) int {
+	var in atomic.Int32
+	synctest.Test(t, func(*testing.T) {
+		l, backlog, began := &Lobby{Size: size}, make(chan net.Conn), time.Now()
+		var crowd sync.WaitGroup
+		for i := range callers {
+			crowd.Go(func() {
+				for ; time.Since(began) < 20*time.Second; time.Sleep(150 * time.Millisecond) {
+					c := &slowCaller{caller{from: byte(i % addresses)}, make(chan struct{})}
+					backlog <- c
+					select {
+					case <-c.out:
+					case <-time.After(400 * time.Millisecond):
+						if l.Leave(c); time.Since(began) < 10*time.Second { // Later, others give up and make room.
+							in.Add(1)
+						}
+						return
+					}
+				}
+			})
+		}
+		go func() { crowd.Wait(); close(backlog) }()
+		for c := range backlog {
+			time.Sleep(l.Enter(c))
+		}
+	})
+	return int(in.Load())
+}
+
+func TestASlowCrowdBehindOneAddressGetsIn(t *testing.T) {
+	const size, callers = 32, 64
+	if in := admitted(t, size, callers, callers); in != callers {
+		t.Fatalf("even from an address each, only %d of %d got in", in, callers)
+	}
+	known.Bug(t, "slow-crowd-never-gets-in", func(t *testing.T) {
+		if in := admitted(t, size, callers, 1); in != callers {
+			t.Errorf("%d of %d got in", in, callers)
+		}
+	})
 }
