@@ -183,7 +183,9 @@ func (n *node) keepReporting(ctx context.Context) error {
 		if n.listed && !listed {
 			return ErrRemoved
 		}
-		n.listed = listed
+		if n.listed = listed; listed {
+			n.router.OutwaitStrangers() // Its groups call others on behalf of clients, who would take a refusal for final.
+		}
 		recovering, err := n.report(ctx)
 		if err != nil && !wire.Passing(err) && !listed && ctx.Err() == nil {
 			return fmt.Errorf("joining the cluster: %w", err)

@@ -141,9 +141,11 @@ func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *an
 	if err == nil {
 		err = l.prepareAll(attempt, plan, decision, request, view.position)
 	}
-	if errno, refused := errors.AsType[syscall.Errno](err); refused {
+	switch errno, refused := errors.AsType[syscall.Errno](err); {
+	case wire.Passing(err): // A shard could not be reached. An errno in that says why, and is no outcome of the step.
+	case refused:
 		decision.Errno = uint32(errno)
-	} else if wire.Is(err, pb.Failure_MALFORMED) {
+	case wire.Is(err, pb.Failure_MALFORMED):
 		decision.Errno = uint32(syscall.EINVAL)
 	}
 	decision.Commit = err == nil

@@ -215,6 +215,9 @@ func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shar
 			}
 		}
 		if backoff.Wait(ctx) != nil {
+			if Is(err, pb.Failure_MALFORMED) { // A stranger has said so, and it must not pass for the leader's word.
+				err = Unavailable("%v", err)
+			}
 			return nil, fmt.Errorf("%w: %w", context.Cause(ctx), err)
 		}
 	}

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -163,4 +165,111 @@ func TestACallFindsAnotherWayWhenAStrangerTakesItsRelaysAddress(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The transport makes these of a program that is no node, and of a credential that it does not trust.
+var (
+	errNoNode  = wire.Malformed("no node")
+	errNoTrust = &wire.Error{Errno: syscall.EKEYREJECTED, Message: "no trust"}
+)
+
+// refuseAll kills a meta, and has something else answer every call to its address.
+func (d *depot) refuseAll(meta *Server, refusal error) (leave func()) {
+	meta.Kill()
+	leave, err := d.Net.Node(meta.Name).Listen(meta.Name, func(context.Context, wire.Request) wire.Reply { return wire.Failed(refusal) })
+	d.setUp(err)
+	return leave
+}
+
+// whileRootsShardIsAway runs a call while that shard's crew is down, and some of its addresses are taken, the leader's first.
+// The timeline and /far are on the other crew.
+func (d *depot) whileRootsShardIsAway(taken int, refusal error, call func(context.Context) error) error {
+	crew := d.Metas[3:]
+	var leaves []func()
+	for i, meta := range crew {
+		if meta.Kill(); i < taken {
+			leaves = append(leaves, d.refuseAll(meta, refusal))
+		}
+	}
+	ctx, cancel := context.WithTimeout(d.ctx, 5*time.Minute)
+	defer cancel()
+	done := make(chan error, 1)
+	go func() { done <- call(ctx) }()
+	time.Sleep(15 * time.Second)
+	for _, leave := range leaves {
+		leave()
+	}
+	for _, meta := range crew {
+		meta.Start()
+	}
+	return <-done
+}
+
+func TestWritesAcrossShardsWaitWhileStrangersHaveAShardsAddresses(t *testing.T) {
+	t.Parallel()
+	inDepot(t, twoCrews, func(d *depot) {
+		fs, frame, paths := d.Connect("renderer").FS(), randomBytes(1, 5000), []string{"/far/frame", "/frame"}
+		d.setUp(fs.Mkdir(d.ctx, "/far", 0o755))
+		var files []*client.File
+		for _, path := range paths {
+			file, err := fs.Open(d.ctx, path, os.O_WRONLY|os.O_CREATE, 0o644)
+			d.setUp(err)
+			files = append(files, file)
+		}
+		err := d.whileRootsShardIsAway(3, errNoNode, func(ctx context.Context) (err error) {
+			for i := range 3 { // Writes that alternate make one step.
+				_, failure := files[i%2].WriteAt(ctx, frame, 0)
+				err = errors.Join(err, failure)
+			}
+			return errors.Join(err, files[0].Close(ctx), files[1].Close(ctx))
+		})
+		if err != nil {
+			d.t.Fatal("the metas are back, but the save failed:", err)
+		}
+		if err := errors.Join(d.read(paths[0], frame, time.Minute), d.read(paths[1], frame, time.Minute)); err != nil {
+			d.t.Error(err)
+		}
+	})
+}
+
+func TestARenameAcrossShardsWaitsWhileAStrangerHasAShardsAddress(t *testing.T) {
+	t.Parallel()
+	for _, refusal := range []error{errNoNode, errNoTrust} {
+		t.Run(refusal.Error(), func(t *testing.T) {
+			inDepot(t, twoCrews, func(d *depot) {
+				renderer, frame := d.Connect("renderer"), randomBytes(1, 5000)
+				fs := renderer.FS()
+				d.setUp(errors.Join(fs.Mkdir(d.ctx, "/far", 0o755), fs.WriteFile(d.ctx, "/far/frame", frame)))
+				far, err := fs.Resolve(d.ctx, "/far")
+				d.setUp(err)
+				err = d.whileRootsShardIsAway(1, refusal, func(ctx context.Context) error {
+					return renderer.Rename(ctx, client.Place{Dir: far, Name: "frame"}, client.Place{Dir: client.Root, Name: "frame"}, 0)
+				})
+				if err != nil {
+					d.t.Fatal("the metas are back, but the rename failed:", err)
+				}
+				if err := d.read("/frame", frame, time.Minute); err != nil {
+					d.t.Error(err)
+				}
+			})
+		})
+	}
+}
+
+func TestACallThatRunsOutOfTimeDoesNotPassOnAStrangersRefusal(t *testing.T) {
+	t.Parallel()
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		_, err := d.Router.Refresh(d.ctx)
+		d.setUp(err)
+		for _, meta := range d.Metas {
+			if meta.Kill(); meta.Name == d.Router.Leader(realm.Timeline) {
+				defer d.refuseAll(meta, errNoNode)()
+			}
+		}
+		ctx, cancel := context.WithTimeout(d.ctx, 5*time.Second)
+		defer cancel()
+		if _, err := d.Router.Refresh(ctx); !wire.Passing(err) {
+			d.t.Error("no meta has answered, but the call has failed for good:", err)
+		}
+	})
 }
