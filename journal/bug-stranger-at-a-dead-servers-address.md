@@ -26,3 +26,4 @@ and so also for a cluster that has been founded anew, until it is stopped (`Test
 
 These held: a web server, a proxy's error page, another release and a silent program on real sockets, and a meta's own `MALFORMED`, which stays final (`internal/wire/transport/taken_test.go`); and a stranger at a relay's address (`TestACallFindsAnotherWayWhenAStrangerTakesItsRelaysAddress`).
 By reading, an honest refusal is tried again only while the hello or the ping fails. Not tried: another store of the same cluster at a dead store's address answers a read with `LACKS`, which counts as the dead one's word.
+A third reader found that servers still [passed a stranger's refusal on to their clients](bug-server-passes-on-a-strangers-refusal.md), which is fixed.

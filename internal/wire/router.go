@@ -103,7 +103,9 @@ func (r *Router) Find(ctx context.Context, group realm.Shard) error {
 		return nil
 	}
 	if group <= realm.MaxShards {
-		if _, err := r.Refresh(ctx); err != nil || uint32(group) <= r.Cluster().Shards {
+		if _, err := r.Refresh(ctx); Is(err, pb.Failure_MALFORMED) { // Strangers have the timeline's addresses.
+			return Unavailable("looking for shard %d: %v", group, err)
+		} else if err != nil || uint32(group) <= r.Cluster().Shards {
 			return err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -181,10 +182,9 @@ func (d *depot) refuseAll(meta *Server, refusal error) (leave func()) {
 	return leave
 }
 
-// whileRootsShardIsAway runs a call while that shard's crew is down, and some of its addresses are taken, the leader's first.
-// The timeline and /far are on the other crew.
-func (d *depot) whileRootsShardIsAway(taken int, refusal error, call func(context.Context) error) error {
-	crew := d.Metas[3:]
+// whileAway runs a call while a crew is down, and the first few of its addresses are taken. With twoCrews,
+// the first member of the second leads the root's shard, and the first crew has the timeline and /far.
+func (d *depot) whileAway(crew []*Server, taken int, refusal error, call func(context.Context) error) error {
 	var leaves []func()
 	for i, meta := range crew {
 		if meta.Kill(); i < taken {
@@ -216,7 +216,7 @@ func TestWritesAcrossShardsWaitWhileStrangersHaveAShardsAddresses(t *testing.T) 
 			d.setUp(err)
 			files = append(files, file)
 		}
-		err := d.whileRootsShardIsAway(3, errNoNode, func(ctx context.Context) (err error) {
+		err := d.whileAway(d.Metas[3:], 3, errNoNode, func(ctx context.Context) (err error) {
 			for i := range 3 { // Writes that alternate make one step.
 				_, failure := files[i%2].WriteAt(ctx, frame, 0)
 				err = errors.Join(err, failure)
@@ -242,7 +242,7 @@ func TestARenameAcrossShardsWaitsWhileAStrangerHasAShardsAddress(t *testing.T) {
 				d.setUp(errors.Join(fs.Mkdir(d.ctx, "/far", 0o755), fs.WriteFile(d.ctx, "/far/frame", frame)))
 				far, err := fs.Resolve(d.ctx, "/far")
 				d.setUp(err)
-				err = d.whileRootsShardIsAway(1, refusal, func(ctx context.Context) error {
+				err = d.whileAway(d.Metas[3:], 1, refusal, func(ctx context.Context) error {
 					return renderer.Rename(ctx, client.Place{Dir: far, Name: "frame"}, client.Place{Dir: client.Root, Name: "frame"}, 0)
 				})
 				if err != nil {
@@ -270,6 +270,38 @@ func TestACallThatRunsOutOfTimeDoesNotPassOnAStrangersRefusal(t *testing.T) {
 		defer cancel()
 		if _, err := d.Router.Refresh(ctx); !wire.Passing(err) {
 			d.t.Error("no meta has answered, but the call has failed for good:", err)
+		}
+	})
+}
+
+func TestAStoreThatCannotLookUpANewShardDoesNotRefuseItsWrites(t *testing.T) {
+	t.Parallel()
+	inDepot(t, Options{Stores: 3, Shards: 1}, func(d *depot) {
+		time.Sleep(2 * time.Second) // The stores have the map by which the client writes.
+		d.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			return simnet.Fate{DropReply: call.Request.Method == wire.Report.ID}
+		})
+		added, _, err := admin.AddShard(d.ctx, d.Net.Node("operator"), Names(d.Metas))
+		d.setUp(err)
+		fs, frame := d.Connect("renderer").FS(), randomBytes(1, 5000)
+		var path string
+		var file *client.File
+		for i := 0; file == nil || realm.Ino(file.Node().Ino).Shard() != realm.Shard(added); i++ {
+			d.setUp(fs.Mkdir(d.ctx, fmt.Sprint("/", i), 0o755))
+			path = fmt.Sprint("/", i, "/frame")
+			file, err = fs.Open(d.ctx, path, os.O_WRONLY|os.O_CREATE, 0o644)
+			d.setUp(err)
+		}
+		err = d.whileAway(d.Metas, 3, errNoNode, func(ctx context.Context) error {
+			d.Net.SetHook(nil)
+			_, err := file.WriteAt(ctx, frame, 0)
+			return errors.Join(err, file.Close(ctx))
+		})
+		if err != nil {
+			d.t.Fatal("the metas are back, but the save failed:", err)
+		}
+		if err := d.read(path, frame, time.Minute); err != nil {
+			d.t.Error(err)
 		}
 	})
 }
