@@ -286,7 +286,7 @@ func TestAStoreThatCannotLookUpANewShardDoesNotRefuseItsWrites(t *testing.T) {
 		fs, frame := d.Connect("renderer").FS(), randomBytes(1, 5000)
 		var path string
 		var file *client.File
-		for i := 0; file == nil || realm.Ino(file.Node().Ino).Shard() != realm.Shard(added); i++ {
+		for i := 0; file == nil || realm.Ino(file.Node().Ino).Shard() != added; i++ {
 			d.setUp(fs.Mkdir(d.ctx, fmt.Sprint("/", i), 0o755))
 			path = fmt.Sprint("/", i, "/frame")
 			file, err = fs.Open(d.ctx, path, os.O_WRONLY|os.O_CREATE, 0o644)
