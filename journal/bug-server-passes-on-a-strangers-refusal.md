@@ -20,6 +20,7 @@ A call that runs out of time, and the search for a new shard, turn a stranger's 
 
 **Test** In `internal/lab/sim`: `TestWritesAcrossShardsWaitWhileStrangersHaveAShardsAddresses`, `TestARenameAcrossShardsWaitsWhileAStrangerHasAShardsAddress`,
 `TestAStoreThatCannotLookUpANewShardDoesNotRefuseItsWrites` and `TestACallThatRunsOutOfTimeDoesNotPassOnAStrangersRefusal`. Each failed before the fix.
+The stores' test rig now answers for the roster. `TestBadWritesAreRefused` had taken its lack of that method for the refusal of an unknown shard.
 
 **Cost** None measured. No format changes.
 

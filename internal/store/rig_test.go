@@ -64,11 +64,13 @@ func inRig(t *testing.T, test func(*rig)) {
 		defer r.net.Close()
 		r.client, r.meta = wire.NewNode(r.net.Node("client")), wire.NewNode(r.net.Node("meta"))
 		r.meta.SetCluster(42)
-		wire.Hello.Handle(r.meta, func(context.Context, *pb.Empty) (*pb.Cluster, error) {
+		describe := func(context.Context, *pb.Empty) (*pb.Cluster, error) {
 			cluster, err := roster.Found([]string{"meta"}, 2, 0)
 			cluster.Id = r.meta.Cluster()
 			return cluster, err
-		})
+		}
+		wire.Hello.Handle(r.meta, describe)
+		wire.Roster.Handle(r.meta, describe)
 		wire.Leader.Handle(r.meta, func(context.Context, *pb.Header) (*pb.Empty, error) { return &pb.Empty{}, nil })
 		serve(r, wire.Join, r.join)
 		serve(r, wire.Report, r.report)
