@@ -29,3 +29,4 @@ By reading, an honest refusal is tried again only while the hello or the ping fa
 
 A third reader read the repeated calls and the mount's waiting, and found no fault. A repeat is no more than the retries that every such call already has, also for a forwarded write. Only metas answer the hello and only stores the ping,
 so a node of the other kind counts as down. A hello that the caller's own limit cuts short makes nothing final. Nothing new was run.
+A fourth reader found that servers still [passed a stranger's refusal on to their clients](bug-server-passes-on-a-strangers-refusal.md), which is fixed.
