@@ -47,6 +47,7 @@ const (
 // Config says where the cluster is, and how much memory a client may use.
 type Config struct {
 	Metas      []string     // Addresses of meta nodes. One that answers is enough.
+	Cluster    uint64       // The id of the only cluster to join, or 0 for the one at those addresses.
 	Network    wire.Network // Nil for sockets.
 	Credential string       // The file with which those use TLS; empty for a cluster without.
 	Name       string       // Shown in the list of sessions.
@@ -163,6 +164,7 @@ func (c *Client) start(ctx context.Context, node *wire.Node) (err error) {
 			return fmt.Errorf("cannot keep a cache in %s: %w", c.config.CacheDir, err)
 		}
 	}
+	node.SetCluster(c.config.Cluster)
 	if c.router, err = wire.Discover(ctx, node, c.config.Metas); err != nil {
 		return err
 	}

@@ -40,6 +40,8 @@ type Report struct {
 	Problems []string  `json:"problems"` // The same, each as one line.
 	// Partial means that some node did not answer, so the sums are too low.
 	Partial bool `json:"partial"`
+	// Cluster is the id, in hexadecimal, or empty if none has been founded.
+	Cluster string `json:"cluster"`
 
 	Snapshots *uint64 `json:"snapshots"` // Nil if the timeline did not answer.
 	// TrimBacklog counts what waits to be trimmed or freed, staged versions too.
@@ -206,15 +208,14 @@ func (s *survey) askMeta(ctx context.Context, address string) (a answer[pb.MetaS
 func (s *survey) findMetas(ctx context.Context) (members []string, answers []answer[pb.MetaStatus], err error) {
 	given := make([]answer[pb.MetaStatus], len(s.target.Metas))
 	fanOut(s.target.Metas, func(i int, address string) { given[i] = s.askMeta(ctx, address) })
-	first := slices.IndexFunc(given, func(a answer[pb.MetaStatus]) bool { return a.err == nil })
-	if first < 0 {
+	if !slices.ContainsFunc(given, func(a answer[pb.MetaStatus]) bool { return a.err == nil }) {
 		var failures []error
 		for _, a := range given {
 			failures = append(failures, a.err)
 		}
 		return nil, nil, fmt.Errorf("no meta node answers:\n%w", errors.Join(failures...))
 	}
-	s.node.SetCluster(given[first].reply.Cluster)
+	s.chooseCluster(given)
 	for answers = given; s.learnRoster(answers); {
 		members = s.roster.Metas
 		answers = make([]answer[pb.MetaStatus], len(members))
@@ -231,6 +232,25 @@ func (s *survey) findMetas(ctx context.Context) (members []string, answers []ans
 		return nil, nil, errors.New("none of the meta nodes that answer has joined a cluster yet")
 	}
 	return members, answers, nil
+}
+
+// chooseCluster takes the one for which most have answered, and turns the answers of others into failures.
+func (s *survey) chooseCluster(given []answer[pb.MetaStatus]) {
+	var chosen uint64
+	votes := map[uint64]int{}
+	for _, a := range given {
+		if id := a.reply.GetCluster(); id != 0 {
+			if votes[id]++; votes[id] > votes[chosen] {
+				chosen, s.Cluster = id, fmt.Sprintf("%016x", id)
+			}
+		}
+	}
+	for i, a := range given {
+		if id := a.reply.GetCluster(); id != 0 && id != chosen {
+			given[i] = answer[pb.MetaStatus]{err: fmt.Errorf("a meta node of cluster %016x has its address", id)}
+		}
+	}
+	s.node.SetCluster(chosen)
 }
 
 // learnRoster reports whether the answers brought a newer one.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -61,6 +62,12 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringSliceVar(&connect.Metas, "metas", nil, "the `ADDRESSES` of one or more meta nodes")
+	flags.Func("cluster", "join no cluster but the one with this `ID`, which 'realmfs status' shows", func(id string) (err error) {
+		if connect.Cluster, err = strconv.ParseUint(id, 16, 64); err != nil || connect.Cluster == 0 {
+			return errors.New("that is no cluster's id")
+		}
+		return nil
+	})
 	registerCredential(cmd, &connect.Credential)
 	flags.Var((*byteCount)(&connect.CacheBytes), "cache", "memory for cached file data and inodes, besides the kernel's (default 128M)")
 	flags.StringVar(&connect.CacheDir, "cache-dir", "", "also keep file data that was read in `DIR`, on a local disk, where it outlasts the mount")

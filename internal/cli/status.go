@@ -129,7 +129,8 @@ func printStatus(out io.Writer, r *admin.Report, cluster *local.Cluster, all boo
 	if r.Partial {
 		least = "at least "
 	}
-	say("\nSnapshots\t%s", snapshots)
+	say("\nCluster\t%s", cmp.Or(r.Cluster, "not founded yet"))
+	say("Snapshots\t%s", snapshots)
 	say("Clients\t%s", clients)
 	say("Inodes\t%s%d, and %d old records for snapshots", least, r.Inodes, r.OldRecords)
 	say("Stored\t%s%s with all copies, in %s of disk", least, formatBytes(r.StoredBytes), formatBytes(r.DiskBytes))

@@ -30,7 +30,7 @@ const (
 
 // What becomes of the options in fstab.
 var (
-	FlagOptions   = []string{"credential", "cache", "cache-dir", "cache-dir-size", "dirty", "read-leases", "no-read-leases", "connect-timeout", "http", "log-level", "log-format"}
+	FlagOptions   = []string{"cluster", "credential", "cache", "cache-dir", "cache-dir-size", "dirty", "read-leases", "no-read-leases", "connect-timeout", "http", "log-level", "log-format"}
 	KernelOptions = []string{"ro", "suid", "nosuid", "dev", "nodev", "exec", "noexec"}
 	// These speak to mount(8) or systemd, or ask for what is so anyway.
 	idleOptions = []string{"", "defaults", "rw", "auto", "noauto", "_netdev", "nofail", "nouser", "comment", "noatime", "nodiratime", "relatime"}

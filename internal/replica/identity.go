@@ -31,6 +31,7 @@ import (
 //	raft/DAMAGED    if present: why the next start must set raft/ aside
 //	raft/UNREADABLE the same after a refused read, but only if the others have their data (refill.go)
 //	damaged-N/      a former raft/, which only an operator removes
+//	FOUND           if present: a new cluster may be founded (founding.go)
 //
 // The identity file's version covers all of it. Every version keeps this frame,
 // so that a newer format is never taken for damage:
@@ -256,7 +257,7 @@ func lockDir(files vfs.FS, dir string) (io.Closer, error) {
 		return nil, err
 	}
 	for _, name := range names {
-		if !slices.Contains(names, dataDir) && name != "LOCK" && name != "lost+found" && !strings.HasPrefix(name, "damaged-") {
+		if !slices.Contains(names, dataDir) && name != "LOCK" && name != "lost+found" && name != roster.FoundFile && !strings.HasPrefix(name, "damaged-") {
 			return nil, fmt.Errorf("%s holds %q, and is not a meta node's data directory: give an empty one", dir, name)
 		}
 	}

@@ -109,7 +109,7 @@ func (s *store) readStaged(ctx context.Context, id engine.ID, extent *pb.WriteRe
 	if err != nil || len(held) == 0 {
 		return nil, err
 	}
-	_, data, err := s.read(ctx, &pb.ReadRequest{Version: versionOf(held[0].ID), Offset: extent.GetOffset(), Length: extent.GetLength()}, nil)
+	_, data, err := s.read(ctx, &pb.ReadRequest{Version: versionOf(held[0].ID), Offset: extent.GetOffset(), Length: extent.GetLength()})
 	if err != nil { // LACKS would have the caller ask again.
 		return nil, wire.Unavailable("reading version %+v: %v", id, err)
 	}

@@ -13,7 +13,7 @@ import (
 // object tells the store's metas that it belongs to another cluster than they do. They may have
 // started without their directories, and cannot tell that from a first start.
 func object(ctx context.Context, config Config, own stamp) {
-	ctx, cancel := context.WithTimeout(ctx, wire.HeartbeatEvery)
+	ctx, cancel := context.WithTimeout(ctx, wire.LongPoll+wire.HeartbeatEvery) // Discover may wait for silent metas.
 	defer cancel()
 	node := wire.NewNode(config.Network) // They would refuse one that names the store's cluster.
 	router, err := wire.Discover(ctx, node, config.Metas)

@@ -173,7 +173,8 @@ func (s *store) readPeer(ctx context.Context, id engine.ID, r engine.Range, peer
 		defer cancel()
 		s.pingUntilSilent(ctx, peer.Address, &alive)
 	})
-	reply, data, err := wire.Read.CallBulk(call, s.node, peer.Address, &pb.ReadRequest{Version: versionOf(id), Offset: r.Offset, Length: r.Length}, nil)
+	request := &pb.ReadRequest{Store: peer.Id, Version: versionOf(id), Offset: r.Offset, Length: r.Length}
+	reply, data, err := wire.Read.CallBulk(call, s.node, peer.Address, request, nil)
 	switch {
 	case err != nil && errors.Is(context.Cause(call), context.DeadlineExceeded) && alive.Load():
 		return nil, nil, errSlow

@@ -63,6 +63,11 @@ func (s *store) prospect(ctx context.Context, request *pb.ProspectRequest) (*pb.
 	if err := s.guardSession(ctx, request.Session, request.Pass); err != nil {
 		return nil, err
 	}
+	if request.Store != 0 {
+		if err := s.checkAddressee(ctx, request.Store); err != nil {
+			return nil, err
+		}
+	}
 	bytes := int64(min(request.Bytes, wire.MaxReservation))
 	need := needs[request.Need]
 	if need == engine.AcceptedWrite {

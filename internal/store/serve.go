@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -215,7 +216,17 @@ func (s *store) stage(w *engine.Write) error {
 	return nil
 }
 
-func (s *store) read(ctx context.Context, request *pb.ReadRequest, _ []byte) (*pb.ReadReply, []byte, error) {
+// serveRead gives the bytes whoever was meant, since they are the same everywhere (R9).
+// But it does not tell of a lack in another store's name.
+func (s *store) serveRead(ctx context.Context, request *pb.ReadRequest, _ []byte) (*pb.ReadReply, []byte, error) {
+	reply, data, err := s.read(ctx, request)
+	if wire.Is(err, pb.Failure_LACKS) && request.Store != 0 {
+		err = cmp.Or(s.checkAddressee(ctx, request.Store), err)
+	}
+	return reply, data, err
+}
+
+func (s *store) read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadReply, []byte, error) {
 	id := idOf(request.Version)
 	if err := s.guardRead(ctx, request.Version); err != nil {
 		return nil, nil, err

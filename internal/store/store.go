@@ -155,7 +155,7 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 	wire.Ping.Handle(s.node, func(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) { return &pb.Empty{}, s.awaitJoin(ctx) })
 	wire.Reserve.Handle(s.node, s.reserve)
 	wire.Prospect.Handle(s.node, s.prospect)
-	wire.Read.HandleBulk(s.node, s.read)
+	wire.Read.HandleBulk(s.node, s.serveRead)
 	wire.Notify.Handle(s.node, s.notify)
 	wire.StoreStatus.Handle(s.node, s.serveStatus)
 	wire.Knock.Handle(s.node, s.answerKnock)
@@ -195,12 +195,13 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 func discover(ctx context.Context, node *wire.Node, config Config, own stamp) (*wire.Router, error) {
 	slow := time.AfterFunc(5*time.Second, func() { config.Log.Warn("waiting for a meta node to answer", "metas", config.Metas) })
 	defer slow.Stop()
+	node.SetCluster(own.Cluster)
 	router, err := wire.Discover(ctx, node, config.Metas)
-	if err == nil && own.Cluster != 0 && own.Cluster != router.Cluster().Id {
+	if own.Cluster != 0 && wire.Is(err, pb.Failure_WRONG_CLUSTER) && ctx.Err() == nil {
 		object(ctx, config, own)
-		return nil, fmt.Errorf("%s belongs to another cluster (%016x) than the metas at %v (%016x): give that cluster's metas, "+
-			"or if these are they, put their directories back; only to join a new cluster, give the store an empty directory",
-			config.Dir, own.Cluster, config.Metas, router.Cluster().Id)
+		return nil, fmt.Errorf("%s belongs to another cluster (%016x) than its metas: give that cluster's metas, "+
+			"or if these are they, put their directories back; only to join a new cluster, give the store an empty directory (%w)",
+			config.Dir, own.Cluster, err)
 	}
 	return router, err
 }

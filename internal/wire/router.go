@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/realm"
@@ -108,74 +106,6 @@ func (r *Router) Find(ctx context.Context, group realm.Shard) error {
 		}
 	}
 	return Malformed("there is no shard %d", group)
-}
-
-// Discover asks the given meta nodes which cluster they form, until one answers
-// or the context ends. It fails at once if they all refuse for good, or cannot agree.
-func Discover(ctx context.Context, node *Node, metas []string) (*Router, error) {
-	if len(metas) == 0 {
-		return nil, errors.New("no meta address was given")
-	}
-	for backoff := (Backoff{}); ; {
-		cluster, failures := greet(ctx, node, metas)
-		if cluster != nil {
-			node.SetCluster(cluster.Id)
-			return NewRouter(node, metas, cluster), nil
-		}
-		hopeful := func(err error) bool { return Passing(err) && !errors.Is(err, syscall.EKEYREJECTED) }
-		if !slices.ContainsFunc(failures, hopeful) || backoff.Wait(ctx) != nil {
-			return nil, fmt.Errorf("reaching the cluster at %s: %w", strings.Join(metas, ", "), errors.Join(failures...))
-		}
-	}
-}
-
-// greet asks them all at once, so that a paused one costs nothing. But the first to answer may be
-// another cluster's, at a dead meta's address. So a cluster must have most of the addresses, or no rival.
-func greet(ctx context.Context, node *Node, metas []string) (*pb.Cluster, []error) {
-	round, cancel := context.WithTimeout(ctx, LongPoll)
-	defer cancel()
-	clusters, failures := make([]*pb.Cluster, len(metas)), make([]error, len(metas))
-	var chosen *pb.Cluster
-	var mu sync.Mutex
-	var calls sync.WaitGroup
-	for i, address := range metas {
-		calls.Go(func() {
-			cluster, err := Hello.Call(round, node, address, &pb.Empty{})
-			if err == nil {
-				err = roster.Check(cluster)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			if failures[i] = err; err == nil && chosen == nil {
-				if clusters[i] = cluster; hasMost(cluster, metas, clusters) {
-					chosen = cluster
-					cancel()
-				}
-			}
-		})
-	}
-	calls.Wait()
-	if chosen != nil || ctx.Err() != nil { // A round that was cut short may have missed a rival.
-		return chosen, failures
-	}
-	first := cmp.Or(clusters...)
-	for i, other := range clusters {
-		if other != nil && other.Id != first.Id {
-			return nil, []error{Errorf(pb.Failure_WRONG_CLUSTER, "%s and %s belong to different clusters", metas[slices.Index(clusters, first)], metas[i])}
-		}
-	}
-	return first, failures
-}
-
-// hasMost reports whether most of the addresses are in a cluster's roster, or have answered for it.
-func hasMost(cluster *pb.Cluster, metas []string, answers []*pb.Cluster) bool {
-	count := 0
-	for i, address := range metas {
-		if slices.Contains(cluster.Metas, address) || answers[i] != nil && answers[i].Id == cluster.Id {
-			count++
-		}
-	}
-	return 2*count > len(metas)
 }
 
 // Ask calls the leader of a group, again and again until it gets a final answer

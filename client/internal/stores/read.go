@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -153,6 +155,8 @@ func (p *Pool) readFrom(ctx context.Context, v *view, store uint32, request *pb.
 // ask makes one call, and checks the bytes.
 func (p *Pool) ask(ctx context.Context, store *pb.Store, request *pb.ReadRequest, least int) ([]byte, error) {
 	started := time.Now()
+	request = proto.CloneOf(request) // Other stores are asked the same meanwhile.
+	request.Store = store.GetId()
 	reply, data, err := wire.Read.CallBulk(ctx, p.node, store.GetAddress(), request, nil)
 	if err != nil {
 		return nil, err

@@ -162,7 +162,7 @@ func (p *Pool) RoomIsComing(ctx context.Context, r *Reservation, need pb.Reserve
 
 func (p *Pool) prospect(ctx context.Context, store *pb.Store, numbers *Numbers, need pb.ReserveRequest_Need, bytes int64) vote {
 	reply, err := wire.Prospect.Call(ctx, p.node, store.GetAddress(),
-		&pb.ProspectRequest{Session: uint64(numbers.Session), Pass: numbers.Pass, Bytes: uint64(bytes), Need: need})
+		&pb.ProspectRequest{Store: store.GetId(), Session: uint64(numbers.Session), Pass: numbers.Pass, Bytes: uint64(bytes), Need: need})
 	return voteOf(reply.GetGood(), err == nil, 0)
 }
 

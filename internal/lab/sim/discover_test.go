@@ -2,11 +2,15 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/replica"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"
@@ -14,13 +18,20 @@ import (
 
 // replaceByOtherCluster kills a meta, and has the only meta of another cluster take its address.
 func (d *depot) replaceByOtherCluster(meta *Server) (leave func()) {
+	return d.replaceByClusterOf(meta, []string{meta.Name})
+}
+
+func (d *depot) replaceByClusterOf(meta *Server, metas []string) (leave func()) {
 	meta.Kill()
-	other, err := roster.Found([]string{meta.Name}, 1, 0)
+	other, err := roster.Found(metas, 1, 0)
 	d.setUp(err)
 	other.Id = d.Router.Cluster().Id ^ 2
 	node := wire.NewNode(d.Net.Node(meta.Name))
 	node.SetCluster(other.Id)
 	wire.Hello.Handle(node, func(context.Context, *pb.Empty) (*pb.Cluster, error) { return other, nil })
+	replica.Status.Handle(node, func(context.Context, *pb.Empty) (*pb.MetaStatus, error) {
+		return &pb.MetaStatus{Address: meta.Name, Cluster: other.Id, Roster: other}, nil
+	})
 	leave, err = node.Listen(meta.Name)
 	d.setUp(err)
 	return leave
@@ -70,7 +81,54 @@ func TestANewMountJoinsNoOtherClusterThatAnswersFirst(t *testing.T) {
 	})
 }
 
-// Nothing tells this from a cluster whose other first metas have been removed.
+func TestAMountThatIsToldItsClusterJoinsNoOther(t *testing.T) {
+	t.Parallel()
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		own := d.Router.Cluster().Id
+		connect := func() error {
+			ctx, cancel := context.WithTimeout(d.ctx, time.Minute)
+			defer cancel()
+			c, err := client.Connect(ctx, client.Config{Metas: Names(d.Metas), Cluster: own, Network: d.Net.Node("newcomer")})
+			if err == nil {
+				err = c.Close(ctx)
+			}
+			return err
+		}
+		d.setUp(connect())
+		servers := d.Servers()
+		disks := restartOn(servers, nil)
+		d.setUp(d.boot(d.ctx))
+		if err := connect(); !wire.Is(err, pb.Failure_WRONG_CLUSTER) {
+			t.Errorf("with another cluster at all the addresses, it ends with: %v", err)
+		}
+		restartOn(servers, disks)
+		d.setUp(d.awaitHealth(time.Minute))
+		defer d.replaceByLeftover(d.Metas[0])()
+		d.delayHellos(d.Metas[0].Name)
+		d.Metas[1].Kill()
+		d.Metas[2].Kill()
+		ctx, cancel := context.WithTimeout(d.ctx, time.Minute)
+		defer cancel()
+		node := wire.NewNode(d.Net.Node("newcomer"))
+		node.SetCluster(own)
+		if _, err := wire.Discover(ctx, node, Names(d.Metas)); err == nil || ctx.Err() == nil {
+			t.Errorf("it does not wait for its own metas: %v", err)
+		}
+	})
+}
+
+func TestStatusDescribesTheClusterThatHasMostOfTheMetas(t *testing.T) {
+	t.Parallel()
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		own := fmt.Sprintf("%016x", d.Router.Cluster().Id)
+		defer d.replaceByLeftover(d.Metas[0])()
+		if report := d.status(); report.Cluster != own || report.Healthy || report.Metas[1].State != admin.Up {
+			t.Errorf("the status is of cluster %s, and not of %s: %q", report.Cluster, own, report.Problems)
+		}
+	})
+}
+
+// Unless a mount is told its cluster, nothing tells this from a cluster whose other first metas have been removed.
 func TestANewMountJoinsNoOtherClusterWhileItsOwnMetasAreDown(t *testing.T) {
 	known.Bug(t, "new-mount-joins-another-cluster", func(t *testing.T) {
 		inDepot(t, Options{Stores: 3}, func(d *depot) {
@@ -82,4 +140,45 @@ func TestANewMountJoinsNoOtherClusterWhileItsOwnMetasAreDown(t *testing.T) {
 			}
 		})
 	})
+}
+
+// replaceByLeftover has a meta of an earlier cluster, which had the same addresses, take a meta's place.
+func (d *depot) replaceByLeftover(meta *Server) (leave func()) {
+	return d.replaceByClusterOf(meta, Names(d.Metas))
+}
+
+func TestANewMountJoinsNoEarlierClusterThatHadTheSameAddresses(t *testing.T) {
+	t.Parallel()
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		own, seeds := d.Router.Cluster().Id, Names(d.Metas)
+		defer d.replaceByLeftover(d.Metas[0])()
+		d.delayHellos(seeds[0])
+		if got := d.discover(seeds); got != own {
+			t.Errorf("one leftover meta outweighs two of the cluster: a new mount joins %x, and not %x", got, own)
+		}
+		d.Metas[1].Kill()
+		if got := d.discover(seeds); got != 0 {
+			t.Errorf("it is one against one, but a new mount joins %x", got)
+		}
+	})
+}
+
+func TestAStoreStartsBesideAMetaOfAnEarlierCluster(t *testing.T) {
+	t.Parallel()
+	for _, ownAreDown := range []bool{false, true} {
+		inDepot(t, Options{Stores: 3}, func(d *depot) {
+			d.Stores[0].Kill()
+			defer d.replaceByLeftover(d.Metas[0])()
+			d.delayHellos(d.Metas[0].Name)
+			if ownAreDown {
+				d.Metas[1].Kill()
+				d.Metas[2].Kill()
+			}
+			ctx, cancel := context.WithTimeout(d.ctx, time.Minute)
+			defer cancel()
+			if err := d.runStore(ctx, d.Stores[0].Name, d.Net.Node("newcomer"), d.Stores[0].Disk()); ctx.Err() == nil {
+				t.Errorf("the store exits: %v", err)
+			}
+		})
+	}
 }

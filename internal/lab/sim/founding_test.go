@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -130,7 +131,34 @@ func TestOneStrayStoreCountsOnceAtAnyNumberOfAddresses(t *testing.T) {
 	})
 }
 
-// Nothing that runs can tell this from a first start.
+func TestMetasThatFoundOnRequestServeNothingWhileAllStoresThatHaveDataAreDown(t *testing.T) {
+	for _, metas := range []int{1, 3, 7} {
+		directed(t, Options{Metas: metas, Stores: 6, FoundOnRequest: true}, func(ctx context.Context, c *Cluster, must func(error)) {
+			must(frames(ctx, c.Connect("render").FS(), "/frame", 1))
+			for _, store := range c.Stores[3:] {
+				store.Kill()
+			}
+			servers := slices.Concat(c.Stores[:3], c.Metas)
+			own := restartOn(servers, nil)
+			time.Sleep(time.Minute)
+			if c.boot(ctx) == nil {
+				t.Fatal("a new client is served")
+			}
+			report, err := admin.Status(ctx, c.Net.Node("operator"), admin.Target{Metas: Names(c.Metas)})
+			must(err)
+			if !strings.Contains(fmt.Sprint(report.Problems), "create the file /data/FOUND at meta0") {
+				t.Errorf("the status does not say what to do: %q", report.Problems)
+			}
+			restartOn(servers, own)
+			for _, store := range c.Stores[3:] {
+				store.Start()
+			}
+			must(holdsFrames(ctx, c.Connect("viewer").FS(), "/frame", 1))
+		})
+	}
+}
+
+// Without FoundOnRequest, nothing that runs can tell this from a first start.
 func TestEmptyMetasServeNothingWhileAllStoresThatHaveDataAreDown(t *testing.T) {
 	known.Bug(t, "raft-empty-metas-serve-an-empty-tree", func(t *testing.T) {
 		directed(t, Options{Stores: 6}, func(ctx context.Context, c *Cluster, must func(error)) {

@@ -531,6 +531,7 @@ type ProspectRequest struct {
 	// For ACCEPTED, the question is whether a write of that size would fit now. Otherwise
 	// it is whether a reservation would, or room is on its way back.
 	Need          ReserveRequest_Need `protobuf:"varint,4,opt,name=need,proto3,enum=realmfs.ReserveRequest_Need" json:"need,omitempty"`
+	Store         uint32              `protobuf:"varint,5,opt,name=store,proto3" json:"store,omitempty"` // If set, any other store refuses.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +594,13 @@ func (x *ProspectRequest) GetNeed() ReserveRequest_Need {
 	return ReserveRequest_NEW
 }
 
+func (x *ProspectRequest) GetStore() uint32 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
 type ProspectReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Good          bool                   `protobuf:"varint,1,opt,name=good,proto3" json:"good,omitempty"`
@@ -646,6 +654,7 @@ type ReadRequest struct {
 	Length        uint32                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
 	Route         ReadRequest_Route      `protobuf:"varint,200,opt,name=route,proto3,enum=realmfs.ReadRequest_Route" json:"route,omitempty"`
 	MapPosition   uint64                 `protobuf:"varint,201,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"` // A proxy that does not know the group waits for a map as new as this.
+	Store         uint32                 `protobuf:"varint,202,opt,name=store,proto3" json:"store,omitempty"`                                // If set, only that store fails with LACKS. Another may have taken its address.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -711,6 +720,13 @@ func (x *ReadRequest) GetRoute() ReadRequest_Route {
 func (x *ReadRequest) GetMapPosition() uint64 {
 	if x != nil {
 		return x.MapPosition
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetStore() uint32 {
+	if x != nil {
+		return x.Store
 	}
 	return 0
 }
@@ -1550,20 +1566,22 @@ const file_store_proto_rawDesc = "" +
 	"\fReserveReply\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x18\n" +
 	"\agranted\x18\x02 \x01(\bR\agranted\x12\x14\n" +
-	"\x05extra\x18\x03 \x01(\x04R\x05extra\"\x87\x01\n" +
+	"\x05extra\x18\x03 \x01(\x04R\x05extra\"\x9d\x01\n" +
 	"\x0fProspectRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04pass\x18\x02 \x01(\fR\x04pass\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x120\n" +
-	"\x04need\x18\x04 \x01(\x0e2\x1c.realmfs.ReserveRequest.NeedR\x04need\"#\n" +
+	"\x04need\x18\x04 \x01(\x0e2\x1c.realmfs.ReserveRequest.NeedR\x04need\x12\x14\n" +
+	"\x05store\x18\x05 \x01(\rR\x05store\"#\n" +
 	"\rProspectReply\x12\x12\n" +
-	"\x04good\x18\x01 \x01(\bR\x04good\"\xf7\x01\n" +
+	"\x04good\x18\x01 \x01(\bR\x04good\"\x8e\x02\n" +
 	"\vReadRequest\x12*\n" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x121\n" +
 	"\x05route\x18\xc8\x01 \x01(\x0e2\x1a.realmfs.ReadRequest.RouteR\x05route\x12\"\n" +
-	"\fmap_position\x18\xc9\x01 \x01(\x04R\vmapPosition\"5\n" +
+	"\fmap_position\x18\xc9\x01 \x01(\x04R\vmapPosition\x12\x15\n" +
+	"\x05store\x18\xca\x01 \x01(\rR\x05store\"5\n" +
 	"\x05Route\x12\n" +
 	"\n" +
 	"\x06DIRECT\x10\x00\x12\x15\n" +

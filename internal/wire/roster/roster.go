@@ -24,6 +24,8 @@ import (
 const (
 	// Founding is the version that every founder works out from its flags.
 	Founding = 1
+	// FoundFile, in the first founder's data directory, is an operator's word that there has been no cluster yet.
+	FoundFile = "FOUND"
 	// MaxSeats is the size of the largest crew.
 	MaxSeats = 7
 	// MaxMetas keeps a roster small enough to be sent whole.

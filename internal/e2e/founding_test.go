@@ -1,0 +1,36 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
+)
+
+func TestUpFoundsAClusterOnlyIfEveryDiskIsEmpty(t *testing.T) {
+	t.Parallel()
+	dir, aside := newDir(t), labtest.Dir(t)
+	cluster := up(t, dir, "--stores", "3", "--mounts", "1")
+	saved, first := saveShot(t, cluster.MountPath(0), "shot"), status(t, "--dir", dir).Cluster
+	succeeds(t, "down", "--dir", dir)
+
+	for _, meta := range cluster.Nodes(local.Meta) {
+		check(t, os.Rename(cluster.DataDir(meta), filepath.Join(aside, meta.String())))
+	}
+	for range 2 { // The first try leaves files in the metas' directories.
+		fails(t, "all the meta nodes of this crew are empty", "up", "--detach", "--dir", dir)
+	}
+	for _, meta := range cluster.Nodes(local.Meta) {
+		check(t, os.RemoveAll(cluster.DataDir(meta)))
+		check(t, os.Rename(filepath.Join(aside, meta.String()), cluster.DataDir(meta)))
+	}
+	saved.verify(t, up(t, dir).MountPath(0))
+	succeeds(t, "down", "--dir", dir)
+
+	check(t, os.RemoveAll(filepath.Join(dir, "data")))
+	saveShot(t, up(t, dir).MountPath(0), "shot")
+	fails(t, "and the caller to "+first, "mount", labtest.Dir(t), "--metas", strings.Join(cluster.MetaAddresses(), ","), "--cluster", first)
+}

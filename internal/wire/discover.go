@@ -1,0 +1,117 @@
+package wire
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
+)
+
+// Discover asks the given meta nodes which cluster they form, until one answers
+// or the context ends. It fails at once if they all refuse for good, or cannot agree.
+//
+// A node that knows its cluster takes no other. It fails with WRONG_CLUSTER if its
+// own does not answer, and other clusters have half of the addresses or more.
+func Discover(ctx context.Context, node *Node, metas []string) (*Router, error) {
+	if len(metas) == 0 {
+		return nil, errors.New("no meta address was given")
+	}
+	for backoff := (Backoff{}); ; {
+		cluster, failures := greet(ctx, node, metas)
+		if cluster != nil {
+			node.SetCluster(cluster.Id)
+			return NewRouter(node, metas, cluster), nil
+		}
+		foreign := slices.DeleteFunc(slices.Clone(failures), func(err error) bool { return !Is(err, pb.Failure_WRONG_CLUSTER) })
+		if 2*len(foreign) >= len(metas) {
+			failures = foreign
+		}
+		hopeful := func(err error) bool { return Passing(err) && !errors.Is(err, syscall.EKEYREJECTED) }
+		if !slices.ContainsFunc(failures, hopeful) || backoff.Wait(ctx) != nil {
+			return nil, fmt.Errorf("reaching the cluster at %s: %w", strings.Join(metas, ", "), errors.Join(failures...))
+		}
+	}
+}
+
+// greet asks them all at once, so that a paused one costs nothing. But the first to answer may be another
+// cluster's, even one that had the very same addresses. So unless most answer alike, all are heard out.
+func greet(ctx context.Context, node *Node, metas []string) (*pb.Cluster, []error) {
+	round, cancel := context.WithTimeout(ctx, LongPoll)
+	defer cancel()
+	answers, failures := make([]*pb.Cluster, len(metas)), make([]error, len(metas))
+	votes := map[uint64]int{}
+	var chosen *pb.Cluster
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for i, address := range metas {
+		calls.Go(func() {
+			cluster, err := askCluster(round, node, address)
+			mu.Lock()
+			defer mu.Unlock()
+			if answers[i], failures[i] = cluster, err; err == nil && chosen == nil {
+				if votes[cluster.Id]++; cluster.Id == node.Cluster() || 2*votes[cluster.Id] > len(metas) {
+					chosen = cluster
+					cancel()
+				}
+			}
+		})
+	}
+	calls.Wait()
+	if chosen != nil || ctx.Err() != nil { // A round that was cut short may have missed a rival.
+		return chosen, failures
+	}
+	chosen, err := choose(metas, answers)
+	if err != nil {
+		return nil, []error{err}
+	}
+	return chosen, failures
+}
+
+func askCluster(ctx context.Context, node *Node, address string) (*pb.Cluster, error) {
+	cluster, err := Hello.Call(ctx, node, address, &pb.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	if own := node.Cluster(); own != 0 && own != cluster.Id { // It has joined that one while the call waited.
+		return nil, Errorf(pb.Failure_WRONG_CLUSTER, "%s belongs to cluster %016x, and not to %016x", address, cluster.Id, own)
+	}
+	return cluster, roster.Check(cluster)
+}
+
+// choose returns the only cluster that has answered, if any has, or else the only one that has most of the addresses.
+func choose(metas []string, answers []*pb.Cluster) (*pb.Cluster, error) {
+	candidates := slices.Clone(answers)
+	for i, cluster := range answers {
+		if cluster != nil && !hasMost(cluster, metas, answers) {
+			candidates[i] = nil
+		}
+	}
+	if cmp.Or(candidates...) == nil {
+		candidates = answers
+	}
+	first := cmp.Or(candidates...)
+	for i, other := range candidates {
+		if other != nil && other.Id != first.Id {
+			return nil, Errorf(pb.Failure_WRONG_CLUSTER, "%s and %s belong to different clusters", metas[slices.Index(candidates, first)], metas[i])
+		}
+	}
+	return first, nil
+}
+
+// hasMost reports whether most of the addresses are in a cluster's roster, or have answered for it.
+func hasMost(cluster *pb.Cluster, metas []string, answers []*pb.Cluster) bool {
+	count := 0
+	for i, address := range metas {
+		if slices.Contains(cluster.Metas, address) || answers[i] != nil && answers[i].Id == cluster.Id {
+			count++
+		}
+	}
+	return 2*count > len(metas)
+}
