@@ -8,17 +8,23 @@
 
 **Seen** In the simulation. One meta of three was dead, and another cluster's meta had its address and answered first. A newcomer took that cluster for its own, so a mount would show its tree and save into it. A store that starts would exit, since its disk is not of that cluster.
 
-**Cause** `Discover` took the first answer.
+The first fix left more open than it admitted. A leftover meta of an earlier cluster on the same addresses won even against two live metas of the right one, with the same results. `status` described whichever cluster came first in `--metas`.
 
-**Fix** A cluster is taken at once if most of the given addresses are in its roster, or have answered for it. Otherwise all answers are awaited, for 2 s at most, and must agree. If they do not, the start fails, and names both addresses (`internal/wire/router.go`).
-At first it went on trying, and then believed the stranger in a last round that its time limit cut short. Such a round now counts for nothing.
+**Cause** `Discover` took the first answer. After the first fix it took the first whose roster had most of the addresses, which a leftover's has.
 
-A stranger that is the only one to answer is still believed. It looks just like a cluster whose other first metas have been removed, and whose mounts must still start from their old lines in fstab. Only a mount that is told its cluster can tell the two apart, and a credential does that.
+**Fix** A cluster is taken at once only if most of the given addresses have answered for it. Otherwise all answers are awaited, for 2 s at most. They must agree, or only one cluster's roster must have most of the addresses.
+If not, the start fails, and names two addresses (`internal/wire/discover.go`). A round that the caller's time limit cut short counts for nothing. `status` describes the cluster for which most have answered.
 
-**Test** `TestANewMountJoinsNoOtherClusterThatAnswersFirst` in `internal/lab/sim/discover_test.go` was seen to fail without the fix. `TestANewMountJoinsNoOtherClusterWhileItsOwnMetasAreDown` is expected to fail.
+A node that knows its cluster takes no other. It waits for its own, and fails only if others have half of the addresses or more. A store knows from its disk. A mount can be told, with `--cluster ID` or `cluster=ID`, and `status` shows the id.
 
-**Cost** A start takes up to 2 s longer if half or more of its addresses are not in the roster under those names, and one is silent. No format changes.
+A mount that is not told still believes a stranger that is the only one to answer. No rule can help it: its arguments and all that it hears are those of a mount of that other cluster, whose other first metas have been removed,
+and whose mounts must still start from their old lines in fstab. The id cannot be required, since `realmfs mount` must keep working as it is.
 
-**Known issue** Without TLS, a mount that starts while none of its own metas answers joins another cluster that has taken one of their addresses. Use TLS, or give each cluster ports of its own.
+**Test** In `internal/lab/sim/discover_test.go`: `TestANewMountJoinsNoOtherClusterThatAnswersFirst`, `TestANewMountJoinsNoEarlierClusterThatHadTheSameAddresses`, `TestAStoreStartsBesideAMetaOfAnEarlierCluster`,
+`TestAMountThatIsToldItsClusterJoinsNoOther` and `TestStatusDescribesTheClusterThatHasMostOfTheMetas`. Each was seen to fail without its fix. `TestANewMountJoinsNoOtherClusterWhileItsOwnMetasAreDown` is expected to fail.
 
-**Attack** Not yet. A meta of an earlier cluster on the same addresses also has most of them in its roster, and is believed if it answers first. It has no majority, so by the code the mount fails, and is not misled.
+**Cost** A mount that is not told its cluster, or a command, starts up to 2 s later if half or more of its addresses do not answer, and one of those is silent. A store whose metas are of another cluster, and mostly down, waits where it used to object and exit. No format changes.
+
+**Known issue** Without TLS, a mount that starts while none of its own metas answers joins another cluster that has taken one of their addresses. Give it `--cluster ID` (`cluster=ID` in fstab), or use TLS.
+
+**Attack** A second reader found the leftover meta. Its fix has not been attacked yet.

@@ -14,22 +14,27 @@ Three stores that are empty too complete the new cluster. So a store that finds 
 (`internal/timeline/objections.go`). They open no session, and `status` says why. One such store is enough for a cluster that has never opened a session. One that has
 needs more of them than it has stores, so a stray disk stops nothing. An operator overrules them by emptying them, or by stopping them and restarting the metas.
 
-If no store that has data is heard before the first mount, all that runs is just as at a first start, which must be served. No fix is possible for that
-but a founding that an operator asks for, once. That changes how every cluster is installed, and was not built.
+If no store that has data is heard before the first mount, all that runs is just as at a first start, which must be served. So the rest takes an operator's word.
+With `--found-on-request`, the first meta draws an id only if its data directory has the file `FOUND`, and removes that once the id is stored (`internal/replica/founding.go`).
+The word is on the disk and not among the flags, so it is lost with the disk. The packaged service has the flag. So have the metas of `realmfs up`, which writes the file only if no server
+runs and every server's directory is empty, and otherwise fails with the metas' reason.
+
+Two cases are left, because they must go on working:
+
+- `realmfs meta` without the flag. Scripts, two of the original reproducers among them, start bare metas and expect a cluster. Each process then has the disk, the arguments and the messages
+  of a first start, so whatever serves the one serves the other. To close this, make the flag the default, and add the step to those scripts. A mount can protect itself [with `--cluster`](bug-new-mount-joins-another-cluster.md).
+- `realmfs up` after the directories of all metas and all stores have gone. It is promised to start nodes "on the data that they have or on none", and to return "once every mount works". No store has data then.
 
 **Test** `TestEmptyMetasServeNothingBesideStoresThatHaveData` in `internal/lab/sim/founding_test.go`, and `TestNothingIsFoundedBesideDataThatWasSetAside` in
 `internal/replica/era_test.go`; both fail without the fix. `TestAnOperatorOverrulesAStoreThatObjectsToANewCluster` and `TestStrayStoresStopAClusterInUseOnlyIfTheyOutnumberItsOwn`
-test the limits. The reproducer says "right". `TestEmptyMetasServeNothingWhileAllStoresThatHaveDataAreDown` is expected to fail.
+test the limits. The reproducer says "right". `TestMetasThatFoundOnRequestServeNothingWhileAllStoresThatHaveDataAreDown`, `TestARequestFoundsOneCluster` in `internal/replica` and
+`TestUpFoundsAClusterOnlyIfEveryDiskIsEmpty` in `internal/e2e` fail if the flag is ignored. `TestEmptyMetasServeNothingWhileAllStoresThatHaveDataAreDown`, which has no flag, is expected to fail.
 
 **Cost** A mount of a new cluster waits for its first three stores, and for an operator if a store of another cluster has called in. One new call in protocol 4.
+Installing the package takes one more step, once. Founding on request changes no format.
 
-**Known issue** If all metas of the first crew and three stores start on empty directories, and a mount starts before any store that has data calls in, a new cluster is founded and that mount sees an empty tree.
-Have the services require their volumes, as with systemd's `RequiresMountsFor=`.
+**Known issue** Only for metas that are run without `--found-on-request`, which the packaged service and `realmfs up` give: if all of the first crew and three stores start on empty directories,
+and a mount starts before any store that has data calls in, a new cluster is founded and that mount sees an empty tree.
 
 **Attack** A second reader added the stores' objections. Sessions that are open when an objection comes go on. A third found that [one stray store could outnumber a cluster](bug-stray-store-stops-new-mounts.md).
-By the code, only who may act as a server can object, and that one can already send Raft's messages. The reproducer still says "right".
-
-**Verdict** Another reader agrees that no rule for the nodes can close the rest: each process that runs has the disk, the arguments and the messages of a first start. A wait before the first mount would only narrow it.
-But one fix is left, and it could lose no data: metas found a cluster only when an operator tells them to, once, and `up` does so only when it makes its directory. It has not been tried.
-Its price is that `realmfs meta` and the packaged service no longer form a cluster by being started, as docs/operations.md has them do, so every script that sets one up must change.
-A note of the cluster's id outside the data volume would need no such step, but covers no more than `RequiresMountsFor=` does, which the packaged services have.
+By the code, only who may act as a server can object, and that one can already send Raft's messages. The reproducer still says "right". Founding on request came after these.

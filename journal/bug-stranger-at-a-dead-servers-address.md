@@ -25,4 +25,4 @@ and so also for a cluster that has been founded anew, until it is stopped (`Test
 (`TestAMetaThatHasJustComeBackIsNotBlamedForAStrangersRefusal`). Both tests failed first. The call to a store is repeated in the same way, without a test of its own. An address would now have to change hands twice within three calls.
 
 These held: a web server, a proxy's error page, another release and a silent program on real sockets, and a meta's own `MALFORMED`, which stays final (`internal/wire/transport/taken_test.go`); and a stranger at a relay's address (`TestACallFindsAnotherWayWhenAStrangerTakesItsRelaysAddress`).
-By reading, an honest refusal is tried again only while the hello or the ping fails. Not tried: another store of the same cluster at a dead store's address answers a read with `LACKS`, which counts as the dead one's word.
+By reading, an honest refusal is tried again only while the hello or the ping fails. Another store of the same cluster at a dead store's address was [a bug of its own](bug-store-answers-for-a-dead-one.md).

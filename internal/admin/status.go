@@ -199,6 +199,11 @@ func settle[R any](ctx context.Context, last answer[R], ask func() answer[R], be
 	return last
 }
 
+// MetaStatus asks one meta node about itself.
+func MetaStatus(ctx context.Context, network wire.Network, address string) (*pb.MetaStatus, error) {
+	return call(ctx, wire.NewNode(network), address, replica.Status, &pb.Empty{}, askLimit)
+}
+
 func (s *survey) askMeta(ctx context.Context, address string) (a answer[pb.MetaStatus]) {
 	a.reply, a.err = call(ctx, s.node, address, replica.Status, &pb.Empty{}, askLimit)
 	return a

@@ -4,17 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/wire"
-	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 const (
@@ -49,6 +46,11 @@ func (c *Cluster) Up(ctx context.Context) error {
 	}
 	if err := c.awaitListening(ctx, servers, Meta); err != nil {
 		return err // Stores and mounts would wait for metas that have exited.
+	}
+	if !slices.ContainsFunc(c.Nodes(Meta), func(node Node) bool { return !slices.Contains(servers, node) }) {
+		if err := c.awaitFounded(ctx); err != nil {
+			return err
+		}
 	}
 	// A running cluster works without a store, so its failure keeps no mount down.
 	failedStores := c.awaitListening(ctx, servers, Store)
@@ -101,27 +103,6 @@ func (c *Cluster) startMissing(kinds ...Kind) ([]Node, error) {
 	return missing, errors.Join(each(missing, c.Start), c.writeTargets())
 }
 
-func (c *Cluster) foundFile() string {
-	return filepath.Join(c.DataDir(Node{Meta, 0}), roster.FoundFile)
-}
-
-// foundIfEmpty lets the metas found a cluster, unless any server's disk may be left from one. None may be running.
-func (c *Cluster) foundIfEmpty() error {
-	for _, node := range c.Nodes(Meta, Store) {
-		entries, err := os.ReadDir(c.DataDir(node))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != "lost+found" }) {
-			return nil
-		}
-	}
-	if err := os.MkdirAll(filepath.Dir(c.foundFile()), 0o755); err != nil {
-		return err
-	}
-	return os.WriteFile(c.foundFile(), nil, 0o644)
-}
-
 func listens(ctx context.Context, address string) error {
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
@@ -138,9 +119,6 @@ func (c *Cluster) awaitColdStart(ctx context.Context, servers []Node) error {
 		if err == nil {
 			if report.Healthy || report.ReplicaGroups > 0 && time.Since(began) > healthLimit {
 				return nil
-			}
-			if i := slices.IndexFunc(report.Problems, func(p string) bool { return strings.Contains(p, c.foundFile()) }); i >= 0 {
-				return errors.New(report.Problems[i]) // Waiting will not help.
 			}
 			err = errors.New(strings.Join(report.Problems, "; "))
 		}

@@ -24,14 +24,12 @@ func TestARequestFoundsOneCluster(t *testing.T) {
 		c.awaitEqualLogs()
 		c.crash(a)
 		c.replaceDisk(a, nil)
-		c.start(a)
 		c.verify(c.all()...)
 
 		c.crash(c.all()...)
 		for _, m := range c.all() {
 			c.replaceDisk(m, nil)
 		}
-		c.start(c.all()...)
 		c.expectWaiting(a, "put their directories back")
 	})
 }
