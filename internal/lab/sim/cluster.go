@@ -32,7 +32,6 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/credential"
-	"github.com/realmfs/realmfs/internal/durable"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/meta"
@@ -133,7 +132,11 @@ func requestFounding(disk *simdisk.Disk) error {
 	if err := disk.MkdirAll("/data", 0o700); err != nil {
 		return err
 	}
-	return durable.WriteFile(disk, "/data", roster.FoundFile, nil)
+	file, err := disk.Create("/data/"+roster.FoundFile, "")
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
 func (c *Cluster) runMeta(ctx context.Context, name string, network wire.Network, disk *simdisk.Disk) error {
