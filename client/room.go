@@ -37,6 +37,7 @@ type credit struct {
 	asking      bool
 	begun       int // How many writes that have begun wait for their turn to ask. They go first.
 	granted     time.Time
+	refused     bool // The stores' latest answer was a refusal.
 }
 
 // limit is how far credit.spent may rise. New writes stop short of the end, so that one
@@ -98,6 +99,9 @@ type roomWait struct {
 	hoped     time.Duration // For how long room has been said to be coming,
 	patience  time.Duration // and for how long it may be.
 }
+
+// count adds the time since a step of the wait began. A pause of this process does not count.
+func (w *roomWait) count(began time.Time) { w.hoped += min(time.Since(began), wire.LongPoll) }
 
 // placeWithRoomLocked is placeLocked, and also waits until the stores are sure to have room. It returns
 // the write's footprint, for the caller to spend.
@@ -193,10 +197,15 @@ func (w *Write) footprint(n *inode) int64 {
 
 // seekRoomLocked makes one attempt to get room, or waits for a while. It gives up Client.mu meanwhile.
 func (c *Client) seekRoomLocked(ctx context.Context, s *session, need pb.ReserveRequest_Need, footprint int64, wait *roomWait) error {
+	began := time.Now()
 	if cr := &s.credit; cr.asking || cr.begun > 0 && need != pb.ReserveRequest_BEGUN {
-		return c.awaitTurnLocked(ctx, cr, need)
+		err := c.awaitTurnLocked(ctx, cr, need)
+		if cr.refused { // Or a write's patience would grow with the queue.
+			wait.count(began)
+		}
+		return err
 	}
-	began, last := time.Now(), wait.committed || s.log.DirtyBytes() == 0
+	last := wait.committed || s.log.DirtyBytes() == 0
 	coming, err := c.reserveLocked(ctx, s, need, footprint, last && need != pb.ReserveRequest_ACCEPTED)
 	refused := errors.Is(err, stores.ErrRefused)
 	switch {
@@ -212,7 +221,7 @@ func (c *Client) seekRoomLocked(ctx context.Context, s *session, need pb.Reserve
 	defer c.mu.Lock()
 	_ = wait.backoff.Wait(ctx)
 	if refused {
-		wait.hoped += min(time.Since(began), wire.LongPoll) // A pause of this process does not count.
+		wait.count(began)
 	}
 	return interrupted(ctx)
 }
@@ -261,7 +270,7 @@ func (c *Client) reserveLocked(
 	c.mu.Unlock()
 	<-done
 	c.mu.Lock()
-	if cr.asking = false; err == nil {
+	if cr.asking, cr.refused = false, errors.Is(err, stores.ErrRefused); err == nil {
 		cr.reserved, cr.granted = limitAt(needed, extra), time.Now()
 		cr.reserved.end = max(cr.reserved.end, kept.end)
 	}

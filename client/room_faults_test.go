@@ -155,6 +155,30 @@ func begunWriteAsksFirst(t *testing.T, stepAside func() (resume func())) {
 	})
 }
 
+// A client's writes ask for room one at a time, so each spends most of its wait in the queue.
+func TestWritesThatQueueForRoomAreRefusedAsSoonAsOneAlone(t *testing.T) {
+	cramped(t, 3, 64*mib, func(w *world) {
+		files := make([]*client.File, 20)
+		for i := range files {
+			files[i] = w.open(w.a, fmt.Sprint(i), create)
+		}
+		w.stintRoom(func(request *pb.ReserveRequest) bool { return request.Need == pb.ReserveRequest_NEW })
+		w.Net.SetConditions(simnet.Conditions{Delay: 20 * time.Millisecond})
+		var all errgroup.Group
+		began := time.Now()
+		for _, f := range files {
+			all.Go(func() error {
+				_, err := f.WriteAt(w.ctx, noise(1, 4*mib), 0)
+				if took := time.Since(began); !errors.Is(err, syscall.ENOSPC) || took < 90*time.Second || took > 110*time.Second {
+					return fmt.Errorf("a write gave %v after %v", err, took)
+				}
+				return nil
+			})
+		}
+		w.ok(all.Wait())
+	})
+}
+
 func TestAWriteThatHasBegunIsFinishedThoughAFullStoreDies(t *testing.T) {
 	cramped(t, 3, 64*mib, func(w *world) {
 		f := w.open(w.a, "f", create)
