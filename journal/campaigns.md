@@ -371,3 +371,77 @@ Its faults pause, cut off, slow and kill nodes, and give servers old or empty di
 
 Runs 28 and 29 (8b6b0cc), 34 and 35 (e654dfa), 36 (1fdff40), and 40 and 41 (6bbb8da) are of scripts that are not in this repository either. Each tries a few fixed cases of one promise on a small cluster, most of them while
 servers are killed or paused, and checks the answers at once. None found a breach. One part of run 34 gave a command a wrong flag; run 36 is that part, mended. One part of run 40 was stopped after 100 s, before its last case; run 41 is that part, with more time.
+
+## The check of afa6f75 to 80a2bac
+
+The checker wrote none of the product's code. Fixes were still landing, so the runs are of several commits, from **afa6f75** to **80a2bac**, and each row below names its own. Most had this check's [changes to the judge](test-changes.md#known-failures-hide-no-new-ones) on top.
+**No run lost a confirmed write, or had a snapshot that lacked one or changed.** These went wrong:
+
+- **Snapshots held part of a `writev`** in many runs with `--wide`, always one made through the mount in a container. That is [what is left of a known bug](bug-mount-write-cut-in-half.md).
+- **All changes through the mount in a container stalled for 5 s at a time** in runs 1 and 30, so that removing a tree took 20 s. That was [a new bug](bug-mount-change-waits-for-the-top-that-it-has-locked.md), which came with a fix, and is fixed.
+  Runs 31 and 12 provoked it as run 30 did, and no longer had it.
+- **`..` from a moved directory gave ESTALE after 32 s** in run 11, in the container, and took 5.1 s in run 12. That too is [what is left of a known bug](bug-mount-dotdot-acts-in-old-parent.md).
+- **On a nearly full cluster with 48 more writers, writes waited up to 225 s** for room or for ENOSPC in runs 2 and 36. No promise bounds that wait, so the judge allows it. It was [a bug](bug-queue-for-room-stretches-the-wait.md) all the same. Calls that write no data took 9 s at most.
+- **The judge was wrong** in runs 22 and 25. It demanded snapshots whose requests had failed, and took a schedule's names to be unique though clocks were set back. [Without those mistakes](test-changes.md#known-failures-hide-no-new-ones), both records pass.
+
+Of the 129 promises, 100 held and 29 were broken.
+
+Every node was a process of its own, on one very busy machine. Runs 1 to 16 had eight cores to themselves, and shared the disk; all others had crowded cores. Each was run once.
+A run's seed is 950000 plus its number, and numbers that are missing were never started. Nothing was run on separate machines, nor were the POSIX suites. Every kind of round was dealt at least once.
+
+These are `realmfs torture`. `ALL` is `--crowds --tls --operator --harsh`, which puts three mounts under budgets, two of them with subtrees, and one as a render node.
+With *remounts*, the kernel was made to drop each mount's unused names every 2 s. The report of run 1 had room for only ten torn writes, so its record was judged again: it has none of another kind.
+
+| Run | Commit | Options | Faults | Snapshots | Violations |
+|--:|---|---|--:|--:|---|
+| 1 | afa6f75 | `--duration 100s --wide ALL --metas 4` | 50 | 839 | 11: ten `writev`, one slow removal |
+| 2 | afa6f75 | `--duration 100s ALL --rounds flood,full,slow-links`, which dealt `full` and `flood` | 2 | 1,617 | 0 |
+| 4 | d5dc4c1 | `--duration 70s ALL --rounds hung-reads,bad-sector`, which dealt only `bad-sector` | 2 | 494 | 0 |
+| 5 | d5dc4c1 | `--duration 90s ALL --rounds clients,long-storm,wake,fences`, which dealt all but `long-storm` | 26 | 407 | 0 |
+| 6 | 5c0c359 | `--duration 75s --metas 6 ALL --wide --rounds one-crew,slow-links`, which dealt only `one-crew` | 1 | 221 | 0 |
+| 7 | 5c0c359 | `--duration 45s --crowds --tls --operator --rounds slow-links` | 1 | 280 | 0 |
+| 8 | 13a0b55 | `--duration 80s --wide ALL --metas 4 --rounds storm,grey,drain,full`, which dealt `storm` and `drain` | 33 | 370 | 0 |
+| 9 | 13a0b55 | `--duration 95s --crowds --tls --operator --rounds hung-store,full-newcomers` | 3 | 864 | 0 |
+| 10 | c29e231 | `--duration 55s ALL --rounds hung-reads` | 1 | 439 | 0 |
+| 11 | c29e231 | `--duration 60s ALL --wide --rounds full,flapping,new-shard` | 28 | 216 | 2: one `writev`, one `..` |
+| 12 | 4f121d2 | `--duration 70s --wide ALL --metas 4`; remounts | 12 | 374 | 8: seven `writev`, one slow `..` |
+| 13 | 4f121d2 | `--duration 60s --metas 6 ALL --wide --rounds forced-recovery,crew-outage` | 15 | 160 | 4: `writev` |
+| 14 | 4f121d2 | `--duration 100s ALL --rounds long-storm,sick` | 50 | 694 | 0 |
+| 15 | ef156b4 | `--duration 45s --wide ALL --metas 4 --rounds storm,full,wake` | 26 | 313 | 0 |
+| 16 | 80a2bac | `--duration 30s --wide ALL --metas 4 --rounds storm,wake` | 29 | 281 | 8: `writev` |
+| 22 | afa6f75 | `--duration 80s --metas 6 --crowds --wide --rounds forced-recovery` | 27 | 219 | 8: the judge's |
+| 25 | d5dc4c1 | `--duration 80s --tls --operator --harsh --rounds storm,rolling,wake`, which dealt no `rolling`; wrong clocks | 47 | 340 | 10: the judge's |
+| 26 | d5dc4c1 | `--duration 70s --metas 6 ALL --rounds forced-recovery,crew-outage` | 15 | 138 | 0 |
+| 28 | 5c0c359 | `--duration 80s ALL --wide --disk-cache --rounds blackout,hard-case,early-mount,new-shard,stuck-drain`, which dealt all but `new-shard` | 8 | 305 | 6: `writev` |
+| 30 | 5c0c359 | `--duration 26s --wide --rounds rolling`; remounts | 9 | 225 | 10: the stall |
+| 31 | c3bb7fe | `--duration 26s --wide --rounds rolling`; remounts | 9 | 265 | 5: `writev` |
+| 32 | 13a0b55 | `--duration 70s --metas 6 ALL --wide --rounds forced-recovery` | 18 | 192 | 0 |
+| 33 | 13a0b55 | `--duration 80s --rounds long-outage` | 2 | 766 | 0 |
+| 36 | c29e231 | `--duration 30s --crowds --tls --operator --rounds flood` | 1 | 1,833 | 0 |
+
+These are of a second, black-box recorder that is not in this repository. It judges reads under leases, descriptors that stay open, large frames and writes, extended attributes and symbolic links.
+Its faults pause, cut off, slow and kill nodes, and give servers old or empty disks.
+
+| Run | Commit | Load, and special faults | Faults | Snapshots | Violations |
+|--:|---|---|--:|--:|--:|
+| 20 | afa6f75 | 80 s of busy libraries and open descriptors, with budgets; split leaders and handovers | 22 | 93 | 0 |
+| 21 | afa6f75 | 80 s of frames of up to 100 MiB and writes of up to 32 MiB, with budgets; power cuts, also of all servers | 21 | 396 | 0 |
+| 23 | d5dc4c1 | 80 s of libraries with read leases; servers' clocks stop in every pause, and wall clocks are wrong | 25 | 177 | 0 |
+| 24 | d5dc4c1 | 100 s of libraries without leases; mounts' clocks stop too, once for over 30 s | 22 | 145 | 0 |
+| 27 | d5dc4c1 | 80 s of frames on 12 mounts with one credential, eleven of them at one address | 19 | 108 | 0 |
+| 29 | 5c0c359 | 80 s on an ordinary user's mounts, which are away for nearly 30 s | 9 | 94 | 0 |
+| 34 | 13a0b55 | 70 s of hot files on 12 stores and 12 mounts, with 1,203 reads through proxies | 17 | 36 | 0 |
+| 35 | c29e231 | The same as 20, with read leases | 33 | 170 | 0 |
+| 37 | 4f121d2 | The same as 23, for 70 s | 21 | 127 | 0 |
+| 38 | 4f121d2 | The same as 21, for 70 s | 14 | 228 | 0 |
+| 39 | ef156b4 | The same as 35, for 70 s | 27 | 107 | 0 |
+
+For faults of clocks, realmfs was built with a Go runtime whose clocks another process can set. A wrong wall clock was up to ten years ahead or behind. A stopped clock showed nothing of a pause, and neither did its timers.
+The kernel's clocks ran on. A mount with `--read-leases` kept a running clock, as [that option demands](../docs/semantics.md).
+
+Runs 40 and 41 (afa6f75), 42 to 44 (d5dc4c1), 45 (13a0b55), 46 (c29e231), 47 to 49 (4f121d2), 53 (ef156b4), 54 (80a2bac) are of scripts that are not in this repository either. Each tries a few fixed cases of one promise on a small cluster, most of them while
+servers are killed or paused, and checks the answers at once. None found a breach. Two use render nodes with a subtree. In one, 16 threads write, rename and link across shards, and each snapshot must be one cut through them all.
+In the other, two mounts keep 1,200 removed files open, leased or locked for a minute.
+
+Runs 51 (d5dc4c1) and 52 (4f121d2) sent the raw requests of 31 cases of `internal/lab/hostile` to real servers with TLS. Meanwhile metas were killed, stores were paused, and a mount saved and took snapshots, which were read at the end.
+Neither found a breach. Two more tests need the simulated network, and were skipped. Run 50 (afa6f75) was a first try, which stopped at once since its clusters had the wrong number of shards.
