@@ -19,6 +19,21 @@ func (config Config) takesReadLeases(root fs.FS) bool {
 	return !config.NoReadLeases && (config.ReadLeases || told || isOnNoHypervisor(root))
 }
 
+// OpenFileFreshness returns what keeps an open file's attributes within MaxAge. Clocks
+// that cannot end a read lease cannot tell how old a record is either.
+func (c *Client) OpenFileFreshness() Freshness {
+	if c.config.NoReadLeases {
+		return Latest
+	}
+	return Recent
+}
+
+// goesByNoClock reports whether each read of an open file must ask its shard, for the same
+// reason. Nobody else changes a snapshot, nor a file whose write lease is here.
+func (c *Client) goesByNoClock(n *inode) bool {
+	return c.config.NoReadLeases && n.node.Snapshot == 0 && n.lease.state != held
+}
+
 // isOnNoHypervisor says no if it cannot tell, as on processors other than x86.
 func isOnNoHypervisor(root fs.FS) bool {
 	if _, err := fs.Stat(root, "sys/hypervisor/type"); err == nil {

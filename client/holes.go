@@ -17,7 +17,7 @@ func (f *File) Find(ctx context.Context, offset uint64, hole bool) (uint64, erro
 	if f.closed {
 		return 0, syscall.EBADF
 	}
-	if !c.isRecent(n) {
+	if !c.isRecent(n) || c.goesByNoClock(n) {
 		if err := c.refresh(ctx, n, min(offset, realm.MaxFileSize)/realm.ObjectSize, false); err != nil {
 			return 0, err
 		}

@@ -58,8 +58,8 @@ type readPlan struct {
 
 // ReadAt reads as pread(2) does: it is short only at the end of the file, which is
 // no error. It sees this client's writes, and others' commits within MaxAge, or at
-// once at the end of the file or after taking a lock. All of it is from one state
-// of the file.
+// once at the end of the file, after taking a lock, or without read leases. All of
+// it is from one state of the file.
 func (f *File) ReadAt(ctx context.Context, p []byte, offset int64) (int, error) {
 	if offset < 0 {
 		return 0, syscall.EINVAL
@@ -94,7 +94,7 @@ func (f *File) plan(ctx context.Context, offset uint64, length int, retry bool) 
 		return nil, errClosed
 	}
 	mayGrow := n.node.Snapshot == 0 && n.lease.state != held
-	stale := retry || !c.isRecent(n) || mayGrow && offset >= n.size()
+	stale := retry || !c.isRecent(n) || c.goesByNoClock(n) || mayGrow && offset >= n.size()
 	run := f.reads.observe(offset, uint64(length))
 	for index := min(offset, realm.MaxFileSize) / realm.ObjectSize; ; stale = true {
 		if f.closed {

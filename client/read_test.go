@@ -56,6 +56,23 @@ func TestRandomReadsFetchLittleAndStreamsReadAhead(t *testing.T) {
 	})
 }
 
+// Its clocks may have stood still, so that any time can have passed since its last read.
+func TestAnOpenReaderWithoutLeasesNoticesCommitsAtOnce(t *testing.T) {
+	runWith(t, sim.Options{Configure: func(config *client.Config) { config.NoReadLeases = true }}, func(w *world) {
+		w.save(w.b, "f", []byte("one"))
+		f, first := w.open(w.a, "f", os.O_RDONLY), make([]byte, 1)
+		w.ok(second(f.ReadAt(w.ctx, first, 0)))
+		w.save(w.b, "f", []byte("two"))
+		w.ok(second(f.ReadAt(w.ctx, first, 0)))
+		w.equal("its first byte", string(first), "t")
+
+		w.save(w.b, "f", []byte("three"))
+		end, err := f.Find(w.ctx, 0, true)
+		w.ok(err)
+		w.equal("its end", end, uint64(5))
+	})
+}
+
 func TestAnOpenReaderNoticesCommits(t *testing.T) {
 	run(t, func(w *world) {
 		w.save(w.b, "f", []byte("one"))

@@ -163,6 +163,8 @@ func (r *request) stat() (client.Attr, error) {
 		return client.Attr{}, errWalkAgain
 	} else if r.node.canMove() {
 		return r.statInPlace()
+	} else if !r.node.id.ReadOnly() && r.table.isOpenFile(r.node) {
+		return r.client.Stat(r.ctx, r.node.id, r.client.OpenFileFreshness())
 	}
 	return r.client.Stat(r.ctx, r.node.id, client.Recent)
 }
