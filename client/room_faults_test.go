@@ -170,7 +170,7 @@ func TestWritesThatQueueForRoomAreRefusedAsSoonAsOneAlone(t *testing.T) {
 			all.Go(func() error {
 				_, err := f.WriteAt(w.ctx, noise(1, 4*mib), 0)
 				if took := time.Since(began); !errors.Is(err, syscall.ENOSPC) || took < 90*time.Second || took > 110*time.Second {
-					return fmt.Errorf("a write gave %v after %v", err, took)
+					return fmt.Errorf("a write ended after %v: %w", took, err)
 				}
 				return nil
 			})

@@ -38,5 +38,7 @@ A full or hung disk delays a grant by 250 ms, which is less than a client's leas
 
 One run of `torture` (seed 1) broke the limit on delays: the removal of a whole tree took 10.5 s, just after the last fault. For 12 s every kind of call was slow on all three mounts, changes by 20 times and listings by 8, with no change of leader.
 Even the load's own pauses between calls were 40% longer. That points to the shared machine, and does not prove it. The seed passed once with the file `reserved` and once without, and the file made no call slower.
+A second look at its record found that those 12 s were also the refill of an emptied store. But writes that only enter the mount's memory were six times slower too, and no server logged a fault.
+A store was emptied twice under the same load on eight cores (seed 970081), though on plain directories. The median rename stayed within 20%, and no removal took 3 s. So the refill alone does not explain it, and the cause is still not proved.
 
 A fault that copies or damages a paused store's disk fails if a file goes meanwhile, and `Pause` waits only for the first thread. A program that did nothing but replace a file was paused 2,230 times, and none went.

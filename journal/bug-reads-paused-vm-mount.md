@@ -9,7 +9,7 @@
 **Fix** No clock in a guest is sure to show a pause. So a client takes leases, and the timeline's promises for `.snap/NAME`, only if it finds that it is on
 no hypervisor, or on the operator's word: `--read-leases` (of `mount`, `up` and fstab), or `REALMFS_READ_LEASES=1`. If it cannot tell, as on ARM, it takes none.
 An operator who is wrong, or a hypervisor that hides its flag, still gets the bug. Renewing before each change was not built: it would put a round
-trip on every save, and leave the reads wrong. The second for which an open descriptor may lag is still counted on the machine's own clocks.
+trip on every save, and leave the reads wrong. The second for which an open descriptor may lag was still counted on the machine's own clocks, which was [another bug](bug-paused-vm-reads-old-bytes.md).
 
 **Test** `TestReadLeasesAreTakenOnlyWhereClocksRunThroughAPause` in `client/clocks_test.go` tests the new choice, so it cannot be run without the fix.
 `TestPromisesHoldWithoutReadLeases` is a fault run of the new default. The reproducer, on a virtual machine, says "right".
