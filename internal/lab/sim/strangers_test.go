@@ -2,14 +2,17 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -163,4 +166,142 @@ func TestACallFindsAnotherWayWhenAStrangerTakesItsRelaysAddress(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The transport makes these of a program that is no node, and of a credential that it does not trust.
+var (
+	errNoNode  = wire.Malformed("no node")
+	errNoTrust = &wire.Error{Errno: syscall.EKEYREJECTED, Message: "no trust"}
+)
+
+// refuseAll kills a meta, and has something else answer every call to its address.
+func (d *depot) refuseAll(meta *Server, refusal error) (leave func()) {
+	meta.Kill()
+	leave, err := d.Net.Node(meta.Name).Listen(meta.Name, func(context.Context, wire.Request) wire.Reply { return wire.Failed(refusal) })
+	d.setUp(err)
+	return leave
+}
+
+// whileAway runs a call while a crew is down, and the first few of its addresses are taken. With twoCrews,
+// the first member of the second leads the root's shard, and the first crew has the timeline and /far.
+func (d *depot) whileAway(crew []*Server, taken int, refusal error, call func(context.Context) error) error {
+	var leaves []func()
+	for i, meta := range crew {
+		if meta.Kill(); i < taken {
+			leaves = append(leaves, d.refuseAll(meta, refusal))
+		}
+	}
+	ctx, cancel := context.WithTimeout(d.ctx, 5*time.Minute)
+	defer cancel()
+	done := make(chan error, 1)
+	go func() { done <- call(ctx) }()
+	time.Sleep(15 * time.Second)
+	for _, leave := range leaves {
+		leave()
+	}
+	for _, meta := range crew {
+		meta.Start()
+	}
+	return <-done
+}
+
+func TestWritesAcrossShardsWaitWhileStrangersHaveAShardsAddresses(t *testing.T) {
+	t.Parallel()
+	inDepot(t, twoCrews, func(d *depot) {
+		fs, frame, paths := d.Connect("renderer").FS(), randomBytes(1, 5000), []string{"/far/frame", "/frame"}
+		d.setUp(fs.Mkdir(d.ctx, "/far", 0o755))
+		var files []*client.File
+		for _, path := range paths {
+			file, err := fs.Open(d.ctx, path, os.O_WRONLY|os.O_CREATE, 0o644)
+			d.setUp(err)
+			files = append(files, file)
+		}
+		err := d.whileAway(d.Metas[3:], 3, errNoNode, func(ctx context.Context) (err error) {
+			for i := range 3 { // Writes that alternate make one step.
+				_, failure := files[i%2].WriteAt(ctx, frame, 0)
+				err = errors.Join(err, failure)
+			}
+			return errors.Join(err, files[0].Close(ctx), files[1].Close(ctx))
+		})
+		if err != nil {
+			d.t.Fatal("the metas are back, but the save failed:", err)
+		}
+		if err := errors.Join(d.read(paths[0], frame, time.Minute), d.read(paths[1], frame, time.Minute)); err != nil {
+			d.t.Error(err)
+		}
+	})
+}
+
+func TestARenameAcrossShardsWaitsWhileAStrangerHasAShardsAddress(t *testing.T) {
+	t.Parallel()
+	for _, refusal := range []error{errNoNode, errNoTrust} {
+		t.Run(refusal.Error(), func(t *testing.T) {
+			inDepot(t, twoCrews, func(d *depot) {
+				renderer, frame := d.Connect("renderer"), randomBytes(1, 5000)
+				fs := renderer.FS()
+				d.setUp(errors.Join(fs.Mkdir(d.ctx, "/far", 0o755), fs.WriteFile(d.ctx, "/far/frame", frame)))
+				far, err := fs.Resolve(d.ctx, "/far")
+				d.setUp(err)
+				err = d.whileAway(d.Metas[3:], 1, refusal, func(ctx context.Context) error {
+					return renderer.Rename(ctx, client.Place{Dir: far, Name: "frame"}, client.Place{Dir: client.Root, Name: "frame"}, 0)
+				})
+				if err != nil {
+					d.t.Fatal("the metas are back, but the rename failed:", err)
+				}
+				if err := d.read("/frame", frame, time.Minute); err != nil {
+					d.t.Error(err)
+				}
+			})
+		})
+	}
+}
+
+func TestACallThatRunsOutOfTimeDoesNotPassOnAStrangersRefusal(t *testing.T) {
+	t.Parallel()
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		_, err := d.Router.Refresh(d.ctx)
+		d.setUp(err)
+		for _, meta := range d.Metas {
+			if meta.Kill(); meta.Name == d.Router.Leader(realm.Timeline) {
+				defer d.refuseAll(meta, errNoNode)()
+			}
+		}
+		ctx, cancel := context.WithTimeout(d.ctx, 5*time.Second)
+		defer cancel()
+		if _, err := d.Router.Refresh(ctx); !wire.Passing(err) {
+			d.t.Error("no meta has answered, but the call has failed for good:", err)
+		}
+	})
+}
+
+func TestAStoreThatCannotLookUpANewShardDoesNotRefuseItsWrites(t *testing.T) {
+	t.Parallel()
+	inDepot(t, Options{Stores: 3, Shards: 1}, func(d *depot) {
+		time.Sleep(2 * time.Second) // The stores have the map by which the client writes.
+		d.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			return simnet.Fate{DropReply: call.Request.Method == wire.Report.ID}
+		})
+		added, _, err := admin.AddShard(d.ctx, d.Net.Node("operator"), Names(d.Metas))
+		d.setUp(err)
+		fs, frame := d.Connect("renderer").FS(), randomBytes(1, 5000)
+		var path string
+		var file *client.File
+		for i := 0; file == nil || realm.Ino(file.Node().Ino).Shard() != added; i++ {
+			d.setUp(fs.Mkdir(d.ctx, fmt.Sprint("/", i), 0o755))
+			path = fmt.Sprint("/", i, "/frame")
+			file, err = fs.Open(d.ctx, path, os.O_WRONLY|os.O_CREATE, 0o644)
+			d.setUp(err)
+		}
+		err = d.whileAway(d.Metas, 3, errNoNode, func(ctx context.Context) error {
+			d.Net.SetHook(nil)
+			_, err := file.WriteAt(ctx, frame, 0)
+			return errors.Join(err, file.Close(ctx))
+		})
+		if err != nil {
+			d.t.Fatal("the metas are back, but the save failed:", err)
+		}
+		if err := d.read(path, frame, time.Minute); err != nil {
+			d.t.Error(err)
+		}
+	})
 }
