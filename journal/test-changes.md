@@ -674,3 +674,9 @@ Clusters of real processes, the fault tests' too, run their metas with `--found-
 [Nobody takes turns at a quota any more](bug-quota-overshot-through-holes.md). `TestAClientThatStallsInItsTurnAtAQuotaHoldsUpNobodyForLong` held back the end of a turn, and demanded that a rival wait between 1 s and 5 s.
 `TestAClientThatStallsAfterALargeTruncationUnderAQuotaHoldsUpNobody` holds back the truncation's commit, and allows the rival 1 s. That the rival counts the stalled growth is demanded by `TestAHoleOfAStalledClientCountsAgainstItsQuota`, which has lost its mark.
 Three other tests in `client/quota_test.go` only lost the word "turn" from their names, and `book_test.go` follows the new key of the accounts.
+
+## The test of rot spoils the names that it reads
+
+`TestMetaThatReadsRotRecoversByItself` overwrote the first half of a meta's table, and read 1,000 names until the meta noticed. With [the digests of commands](bug-raft-old-disks-write-lands-in-other-file.md) in the table,
+the shard's names begin just after its middle. So the reads met no rot, every answer was right, and the test failed in three runs of three. The meta did notice when it next read the whole table, as it stopped.
+The test now overwrites that half and on to the last of the names, which is about 97% of the table. Its load, limits and demands are as before.

@@ -49,7 +49,7 @@ func TestMetaThatReadsRotRecoversByItself(t *testing.T) {
 	}
 	pid, _ := cluster.Process(victim)
 	for _, table := range tables {
-		spoil(t, table)
+		spoil(t, table, names)
 	}
 
 	labtest.Eventually(t, patience, func() error { // It reads the names once it leads again.
@@ -66,14 +66,18 @@ func TestMetaThatReadsRotRecoversByItself(t *testing.T) {
 	eachName(func(tree *client.FS, name string) error { return tree.Rmdir(ctx, name) })
 }
 
-// spoil overwrites the first half of a file.
-func spoil(t *testing.T, path string) {
+// spoil overwrites the first half of a table, and on to the last of the names, since only those will be read.
+func spoil(t *testing.T, path string, names []string) {
 	t.Helper()
+	table, err := os.ReadFile(path)
+	check(t, err)
+	end := len(table) / 2
+	for _, name := range names {
+		end = max(end, bytes.LastIndex(table, []byte(name[len(name)/2:]))) // Keys share their beginnings.
+	}
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	check(t, err)
 	defer file.Close()
-	info, err := file.Stat()
-	check(t, err)
-	_, err = file.WriteAt(bytes.Repeat([]byte{'?'}, int(info.Size()/2)), 0)
+	_, err = file.WriteAt(bytes.Repeat([]byte{'?'}, end), 0)
 	check(t, err)
 }
