@@ -72,6 +72,8 @@ func (l *leader) sign(reply any) {
 		reply.Point = l.sealedPoint()
 	case *pb.JudgeReply:
 		reply.Point = l.sealedPoint()
+	case *pb.NamedReply:
+		reply.Point = l.sealedPoint()
 	}
 }
 

@@ -139,7 +139,7 @@ func (r *rig) found(request *pb.LossRequest) *pb.Empty {
 // named sends small pages, so that every test turns some.
 func (r *rig) named(request *pb.NamedRequest) *pb.NamedReply {
 	r.listings++
-	reply := &pb.NamedReply{Position: uint64(r.cluster.Position)}
+	reply := &pb.NamedReply{Position: uint64(r.cluster.Position), Point: r.point}
 	if first := request.After.GetNumber() + 1; request.Header.Shard == 1 && first <= r.phantoms[request.Group] {
 		last := min(first+uint64(request.Limit)-1, r.phantoms[request.Group])
 		for number := first; number <= last; number++ {

@@ -3475,6 +3475,7 @@ type NamedReply struct {
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Versions      []*Version             `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`
 	More          bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	Point         *LogPoint              `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3528,6 +3529,13 @@ func (x *NamedReply) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *NamedReply) GetPoint() *LogPoint {
+	if x != nil {
+		return x.Point
+	}
+	return nil
 }
 
 // Releasing asks whether the shard is about to release versions that a store may hold.
@@ -5086,12 +5094,13 @@ const file_shard_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12&\n" +
 	"\x05after\x18\x03 \x01(\v2\x10.realmfs.VersionR\x05after\x12\x15\n" +
-	"\x05limit\x18\x96\x01 \x01(\rR\x05limit\"j\n" +
+	"\x05limit\x18\x96\x01 \x01(\rR\x05limit\"\x94\x01\n" +
 	"\n" +
 	"NamedReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12,\n" +
 	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"Q\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12(\n" +
+	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"Q\n" +
 	"\x10ReleasingRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\"$\n" +
@@ -5340,27 +5349,28 @@ var file_shard_proto_depIdxs = []int32{
 	2,  // 78: realmfs.NamedRequest.header:type_name -> realmfs.Header
 	75, // 79: realmfs.NamedRequest.after:type_name -> realmfs.Version
 	75, // 80: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	2,  // 81: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
-	2,  // 82: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	2,  // 83: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	2,  // 84: realmfs.LossRequest.header:type_name -> realmfs.Header
-	75, // 85: realmfs.LossRequest.versions:type_name -> realmfs.Version
-	2,  // 86: realmfs.LossesRequest.header:type_name -> realmfs.Header
-	75, // 87: realmfs.LossesRequest.versions:type_name -> realmfs.Version
-	2,  // 88: realmfs.LocateRequest.header:type_name -> realmfs.Header
-	75, // 89: realmfs.LocateRequest.versions:type_name -> realmfs.Version
-	63, // 90: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
-	2,  // 91: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	64, // 92: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	69, // 93: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
-	72, // 94: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	73, // 95: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	67, // 96: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
-	97, // [97:97] is the sub-list for method output_type
-	97, // [97:97] is the sub-list for method input_type
-	97, // [97:97] is the sub-list for extension type_name
-	97, // [97:97] is the sub-list for extension extendee
-	0,  // [0:97] is the sub-list for field type_name
+	65, // 81: realmfs.NamedReply.point:type_name -> realmfs.LogPoint
+	2,  // 82: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
+	2,  // 83: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	2,  // 84: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	2,  // 85: realmfs.LossRequest.header:type_name -> realmfs.Header
+	75, // 86: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	2,  // 87: realmfs.LossesRequest.header:type_name -> realmfs.Header
+	75, // 88: realmfs.LossesRequest.versions:type_name -> realmfs.Version
+	2,  // 89: realmfs.LocateRequest.header:type_name -> realmfs.Header
+	75, // 90: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	63, // 91: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	2,  // 92: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	64, // 93: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	69, // 94: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
+	72, // 95: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	73, // 96: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	67, // 97: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	98, // [98:98] is the sub-list for method output_type
+	98, // [98:98] is the sub-list for method input_type
+	98, // [98:98] is the sub-list for extension type_name
+	98, // [98:98] is the sub-list for extension extendee
+	0,  // [0:98] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
