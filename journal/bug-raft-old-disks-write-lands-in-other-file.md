@@ -50,6 +50,16 @@ That is no help if the leader changes before any store has spoken, nor to a crew
 A third reader read that attempt for ways to a false recovery, and found none. A point names the store that was told of it, so a new id or a copied disk changes nothing.
 A repeated `Join` is a command of its own, and its point is told like any other. A leader that proposes its reign again draws a new number, before it serves anybody.
 
+A fourth reader read the digests for false alarms, and found none.
+
+- The ring and the running digest are written with the command, in the group's own span, so a replay or a transfer of state keeps them together. Empty entries have no slot, and no point names them.
+- A seed that begins afresh empties the ring, which then proves nothing. A point of another era is not compared.
+- A point is published under the lock that a `View` waits for. A leader serves nobody before its reign has begun, so slots on which upgraded members differ are never asked about with a digest.
+- The seal covers the digest. Taking the digest off spoils the seal.
+- A repeated `Follow` has the point that the timeline has, and a late or failed one costs one more round trip. So does each of a shard that has yet to enter a new era. None can be doubted twice in a row for the same point, unless the shard could not vouch.
+
+A meta's full disk was not tried with the ring. Each request that shows a point now waits for the batch that is being applied. One test [had become weaker](test-changes.md), and is strict again.
+
 **Verdict** The digest was built, and closes the case only for points that are still in the ring. No group of bounded size can close it for all. The restored crew has the same reign, memory and random state, so only the commands tell the histories apart.
 If a group could judge a point of any age, its whole log could be read out of it, by trying each command after those that are known so far. So its state would have to grow with its log.
 

@@ -19,5 +19,11 @@ A shard that had recovered gave one too, to a store that had yet to hear that it
 only its point of the timeline shows the loss, and a list did not make the timeline vouch. With its reports delayed, the store took the short list and freed a last copy.
 
 That is fixed: once it has all lists, a wary store has the timeline vouch, and a shard confirm the era, before it frees anything (`internal/store/wary.go`). `TestACrewThatGoesBackAfterAWaryStoreHasJoinedDoesNotReassureIt` failed first.
-It costs two small calls after a crash, and old space stays in use while the timeline or the first shard is down. Lists do not wait for the timeline, so repair goes on as before.
+It costs two small calls after a crash, and old space stays in use while the timeline or the first shard is down.
 A timeline that goes back alone shortens no list, by reading: the shards keep their snapshots until a recovery, in which stores keep everything.
+
+A fourth reader found that asking at the end comes too late. The store took a short list, the right disks came back before the timeline had answered, and the timeline on those disks vouched. The store then freed a last copy.
+That is fixed too: a list has the shard's point, and a wary store takes none from a new leader until the shard and the timeline have vouched, as with verdicts. `TestAListThatNobodyVouchedForReassuresNoStoreLater` failed first.
+It is part of wire 7. After a shard has changed its leader, a wary store's catching up waits until the timeline answers. The wait at the end is repeated every second, so it ends when the timeline and the first shard are back.
+
+A store that has left a group also takes a member's word that it lacks nothing. Whether a member that is not wary could say so from such a list was not tried.

@@ -19,3 +19,6 @@ An id that has already been repeated is not noticed.
 
 **Attack** A second reader read the first fix, and found no fault. A third tried a first rebuild that cannot read the side segment, and got another version's bytes again. That led to the present fix, which depends on nothing that is read,
 and so covers a silent misreading too. An index that is older than the segment that went was only read about: its replay meets a blob that has moved from a segment that is gone, and so rebuilds.
+
+A fourth reader read the present fix for harm from the gaps, and found none. Segments are kept in a map, nothing counts through their numbers, and a header has room for a blob id of any size.
+A rebuild that is cut short or repeated without a write skips from the same number. Nothing checks that the numbers have run out, which takes 262,144 rebuilds with a write after each.

@@ -646,6 +646,9 @@ A second reader agrees: with no point the stores get none to show, so the rig re
 `TestAShardVouchesForNoPointOfAnotherHistory` has [lost its mark](bug-raft-old-disks-write-lands-in-other-file.md). Its one pair of histories has become three, of which the first also differs in the command after the reign's.
 A new marked test has the old pair, and a point that has left the ring. `TestAPointThatTheTimelineNeverToldBeginsARecovery` has its steps moved to `testify`, unchanged.
 
+A second reader finds the first as strict: its histories `1 9` and `1 8` are the old pair after one common command. The last had become weaker, although its steps were the same.
+Its point kept the digest of another index, so it passed with the leader's memory of what it has told taken out. The point now has no digest, and the test fails again without that memory.
+
 ## A looser judge was not taken
 
 `TestFaults` seed 52 failed while the deletion of a snapshot could [pass writes that have no room](bug-deleting-waits-behind-writes-without-room.md). A change to the judge that excused this was proposed, and its second reader refused it as less strict.

@@ -54,7 +54,7 @@ func TestAPointThatTheTimelineNeverToldBeginsARecovery(t *testing.T) {
 		for i := range 50 {
 			must(fs.Mkdir(ctx, fmt.Sprint("/shot", i), 0o755))
 		}
-		point.Index += 25
+		point.Index, point.Digest = point.Index+25, 0 // Or the digest would give it away.
 		c.testify(ctx, point, must)
 		if status, err := c.status(ctx); err != nil || status.Recovery == nil {
 			t.Errorf("no recovery has begun (%v)", err)
