@@ -362,6 +362,7 @@ func (c *Client) announceLocked(ctx context.Context, s *session, n *inode, size 
 	if n.lease.announcing--; err == nil {
 		n.lease.announced = max(n.lease.announced, size)
 	}
+	n.changed.raise()
 	return bound, err
 }
 

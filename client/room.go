@@ -36,6 +36,7 @@ type credit struct {
 	reservation stores.Reservation // While asking is set, only that caller uses it.
 	asking      bool
 	begun       int // How many writes that have begun wait for their turn to ask. They go first.
+	returning   int // How many writes have sought room, and are on their way back to it through a quota.
 	granted     time.Time
 }
 
@@ -78,8 +79,10 @@ func (c *Client) tendReservationLocked(s *session) {
 	if s.ended || cr.asking || !cr.reservation.Held() || time.Since(cr.granted) < wire.HeartbeatEvery {
 		return
 	}
-	if cr.reserved.new = 0; s.log.SplitWrites() == 0 { // As in allow.
-		cr.reserved.end = 0
+	if cr.returning == 0 { // Questions about a quota can take longer than a heartbeat, each time that a write comes back.
+		if cr.reserved.new = 0; s.log.SplitWrites() == 0 { // As in allow.
+			cr.reserved.end = 0
+		}
 	}
 	c.stores.Shrink(&cr.reservation, s.log.Footprint()+max(cr.reserved.end-cr.spent, 0))
 }
@@ -104,7 +107,7 @@ type roomWait struct {
 func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, footprint int64, err error) {
 	c, n := f.client, f.inode
 	for wait := (roomWait{}); ; {
-		if s, err = f.placePatientlyLocked(ctx, w); err != nil {
+		if s, err = f.placeKeepingRoomLocked(ctx, w, s); err != nil {
 			return nil, 0, err
 		}
 		need, begun := pb.ReserveRequest_NEW, !w.WriteBack && s.log.InSplitWrite(f)
@@ -139,6 +142,15 @@ func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, f
 			return nil, 0, syscall.ENOSPC
 		}
 	}
+}
+
+// placeKeepingRoomLocked is placePatientlyLocked for a write that has sought room in a session, unless that is nil.
+func (f *File) placeKeepingRoomLocked(ctx context.Context, w *Write, sought *session) (*session, error) {
+	if sought != nil && len(f.inode.quotas) > 0 && !w.WriteBack {
+		sought.credit.returning++
+		defer func() { sought.credit.returning-- }()
+	}
+	return f.placePatientlyLocked(ctx, w)
 }
 
 // placePatientlyLocked is placeLocked, but a write-back waits while the shard has no lease to spare. Its

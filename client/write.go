@@ -260,6 +260,9 @@ func (f *File) prepareLocked(ctx context.Context, splits, admitted bool) (*sessi
 			// Whoever was admitted waits for no backlog, with a lease that another client may want.
 			// But any number were admitted at once, and a shard refuses a step that is too heavy.
 			err = c.await(ctx, c.changed.next())
+		case n.lease.announcing > 0 && (n.lease.yield || n.record.LeaseVoid):
+			// Only announcements keep the lease. A change now could be void, or keep it longer by announcing too.
+			err = c.await(ctx, n.changed.next())
 		case n.lease.state == held:
 			return s, nil
 		default:
