@@ -14,4 +14,4 @@
 
 **Cost** One more question after such a race.
 
-**Attack**
+**Attack** A second reader saw both cases of the test fail without the fix, and found no fault by reading. A write that has asked once goes on though a doubt is left, so it cannot ask for ever.

@@ -19,4 +19,5 @@ and `TestATruncationInFlightMakesItsRoomInAQuotaOnlyOnce`. All fail without the 
 
 **Cost** One more question after such a race, and again for as long as other threads' commits under the same quota leave the answer in doubt.
 
-**Attack**
+**Attack** A second reader saw three of the tests fail without the fix, did not run the others so, and found no fault by reading.
+Once the session's commits under the quota have settled, its figure and the answer's bound are the same, so the write is then either accepted or refused.

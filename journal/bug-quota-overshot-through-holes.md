@@ -34,3 +34,7 @@ A refused lock costs no session (`TestAClientThatMayNotLockItsQuotaKeepsItsSessi
 By the code, neither `rmdir` nor a rollback looks at locks, and a lease that is recalled during the wait is given up.
 A fourth read the turns of writes. Each way in which a split write ends also ends its turn, a fence takes the lock with the session, and two files of one mount wait for each other for seconds at most.
 That reader also met [the late answer that gave room back](bug-lanes-overshoot-a-quota.md), and proposed to tie a claim to the file's write lease.
+A fifth attacked the announcements, and found two new bugs, which are fixed: they [kept a lease too long](bug-announcements-keep-a-lease.md), and their questions [outlasted a reservation](bug-reservation-ends-during-questions-about-a-quota.md).
+Of eight rivals that all see each other exactly one gets the room (`TestOfManyRivalsForTheSameRoomExactlyOneGetsIt`), and the early release leaves a mark (`TestAFileStaysUnfinishedWhenItsAnnouncementEnds`). `TestQuotas` passed seeds 1 to 40.
+One `write` of 270 MiB made 4 announcements and 12 questions. Short writes that lengthened a file to 4 GiB made 126 requests for the lease and 126 questions.
+By reading, every way out of a call gives the lease up, a late repeat is refused by its claim, every end of a lease clears the size, and a client whose slots for requests are all taken pauses without its lock.

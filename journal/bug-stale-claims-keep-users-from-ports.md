@@ -11,10 +11,14 @@ On the machine where the same commit had passed, 1,279 of the 1,280 blocks of po
 Every cluster of root's took a block from all other users for good. Where outgoing ports start at 16384 there are only 256 blocks.
 
 **Fix** Each claim has a name of its own, and a block is free if none of its claims has an owner that exists. A stale claim is removed if it can be, and otherwise ignored.
-A claim whose owner the user may not look at still counts, since it may be live. Its maker's next claim of that block removes it.
+A claim whose owner the user may not look at still counts, since it may be live. So whoever claims ports first removes all of its own stale claims, except in blocks that are reserved.
 
 **Test** `TestAnotherUsersClaimsCountOnlyWhileTheirClustersExist` in `internal/local`, which fails without the fix. The test that first showed it was run with every block claimed by root: it fails before the fix and passes after.
+`TestAUserRemovesAllOfItsStaleClaims` fails without that removal.
 
 **Cost** The directory is listed for each run of ports that is tried. Older versions don't see the new claims, so beside one of them a stopped node's port can be taken.
+A cluster whose directory is out of sight during another `up` by its user, as on a disk that is not mounted, loses its claim.
 
-**Attack** None yet.
+**Attack** By reading, two clusters cannot get one block: the list is read under the block's reservation, which lasts until the owner exists, and no name is used twice.
+But users could still be shut out. Stale claims for a private directory, such as a home, count for everybody else, and went only when their maker drew the same block again, which left a new one. So they came to fill all blocks.
+So did those for one directory that was removed and made again, since they all count while it exists. Hence the removal of all of a user's stale claims. The claims of its last clusters still count until it starts another.

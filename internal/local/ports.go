@@ -52,6 +52,7 @@ func claimPorts(count int, owner string, save func(first int) error) error {
 	}
 	defer dir.Close()
 	opened := fmt.Sprint("/proc/self/fd/", dir.Fd())
+	dropStaleClaims(dir, opened)
 	blocks := (count + portBlock - 1) / portBlock
 	outgoing, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // Else it is the usual.
 	for _, start := range rand.Perm(max((endPort(outgoing)-firstPort)/portBlock-blocks+1, 0)) {
@@ -62,6 +63,23 @@ func claimPorts(count int, owner string, save func(first int) error) error {
 	return fmt.Errorf("no run of %d ports is free: remove the directories of the clusters in %s that you no longer need", count, claims)
 }
 
+// dropStaleClaims removes this user's, since other users may not be able to see that their owners are gone.
+func dropStaleClaims(dir *os.File, claims string) {
+	names, _ := dir.Readdirnames(0) // What is missed now goes the next time.
+	for _, name := range names {
+		block, _, _ := strings.Cut(name, ".")
+		port, err := strconv.Atoi(block)
+		var link unix.Stat_t
+		if err != nil || unix.Lstat(filepath.Join(claims, name), &link) != nil || int(link.Uid) != os.Geteuid() {
+			continue
+		}
+		// Its maker has the block reserved until the owner exists, so that is looked at first.
+		if free, err := isUnreserved(dir, port, portBlock); free && err == nil {
+			isClaimed(claims, []string{name}, port)
+		}
+	}
+}
+
 // reserve takes a shared lock on a range of the directory's offsets, and reports whether
 // nobody else has one there. A directory cannot be opened in a way that allows an exclusive lock.
 func reserve(dir *os.File, first, count int) (bool, error) {
@@ -69,7 +87,12 @@ func reserve(dir *os.File, first, count int) (bool, error) {
 	if err := unix.FcntlFlock(dir.Fd(), unix.F_OFD_SETLK, &lock); err != nil {
 		return false, err
 	}
-	lock.Type = unix.F_WRLCK
+	return isUnreserved(dir, first, count)
+}
+
+// isUnreserved does not count the lock that was taken through dir itself.
+func isUnreserved(dir *os.File, first, count int) (bool, error) {
+	lock := unix.Flock_t{Type: unix.F_WRLCK, Start: int64(first), Len: int64(count)}
 	err := unix.FcntlFlock(dir.Fd(), unix.F_OFD_GETLK, &lock)
 	return lock.Type == unix.F_UNLCK, err
 }

@@ -91,6 +91,20 @@ func TestAnotherUsersClaimsCountOnlyWhileTheirClustersExist(t *testing.T) {
 	}
 }
 
+// Other users cannot tell that a claim is stale if its cluster was in a private directory.
+func TestAUserRemovesAllOfItsStaleClaims(t *testing.T) {
+	tmp := t.TempDir()
+	t.Setenv("TMPDIR", tmp)
+	for range 20 {
+		if err := claimPorts(1, filepath.Join(tmp, "removed"), func(int) error { return nil }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if links, _ := os.ReadDir(filepath.Join(tmp, "realmfs-ports")); len(links) != 1 {
+		t.Errorf("%d claims are left, where only the last should be", len(links))
+	}
+}
+
 func TestOnlyItsOwnerCanLockACluster(t *testing.T) {
 	path := t.TempDir()
 	dir, err := os.Open(path) // As any user could.
