@@ -47,6 +47,11 @@ func (c *Cluster) Up(ctx context.Context) error {
 	if err := c.awaitListening(ctx, servers, Meta); err != nil {
 		return err // Stores and mounts would wait for metas that have exited.
 	}
+	if !slices.ContainsFunc(c.Nodes(Meta), func(node Node) bool { return !slices.Contains(servers, node) }) {
+		if err := c.awaitFounded(ctx); err != nil {
+			return err
+		}
+	}
 	// A running cluster works without a store, so its failure keeps no mount down.
 	failedStores := c.awaitListening(ctx, servers, Store)
 	if len(servers) == len(c.Nodes(Meta, Store)) {
@@ -87,6 +92,11 @@ func (c *Cluster) startMissing(kinds ...Kind) ([]Node, error) {
 	missing := slices.DeleteFunc(c.Nodes(kinds...), func(node Node) bool { return !gone(c.Process(node)) })
 	if len(missing) > 0 && missing[0].Kind == Mount {
 		if err := CheckFUSE(); err != nil {
+			return nil, err
+		}
+	}
+	if slices.Equal(missing, c.Nodes(Meta, Store)) {
+		if err := c.foundIfEmpty(); err != nil {
 			return nil, err
 		}
 	}
