@@ -49,11 +49,11 @@ func TestAnnouncementsThatOverlapKeepNoLeaseThatIsRecalled(t *testing.T) {
 		})
 		var threads errgroup.Group
 		var holes atomic.Int64
-		end := time.Now().Add(2 * wire.FenceAfter)
+		var done atomic.Bool
 		for range 4 {
 			f := w.open(w.a, "f", os.O_WRONLY)
 			threads.Go(func() (err error) {
-				for err == nil && time.Now().Before(end) {
+				for err == nil && !done.Load() {
 					_, err = f.WriteAt(w.ctx, []byte("a"), holes.Add(100*mib))
 				}
 				return errors.Join(err, f.Close(w.ctx))
@@ -62,6 +62,7 @@ func TestAnnouncementsThatOverlapKeepNoLeaseThatIsRecalled(t *testing.T) {
 		}
 		other := w.open(w.b, "f", os.O_WRONLY)
 		waited := takes(func() { w.write(other, 0, []byte("b")) })
+		done.Store(true)
 		w.ok(threads.Wait())
 		w.equal(fmt.Sprint("a wait of ", waited, " is short"), waited < 5*time.Second, true)
 	})
