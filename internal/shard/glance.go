@@ -23,7 +23,7 @@ func (l *leader) glance(ctx context.Context, request *pb.GlanceRequest) (*pb.Gla
 			s := scopeOf(ctx, l.machine.records.Read(state))
 			for _, ino := range some {
 				file := s.Inode(realm.Ino(ino), realm.Live)
-				weight += wire.InodeWeight(file)
+				weight += wire.InodeWeight(file) + s.climbWeight(file)
 				if file != nil && s.hasOrWrites(request.Header.Session, file, realm.Live) {
 					reply.Files = append(reply.Files, &pb.GlanceReply_File{Ino: ino, Size: file.Size, Uid: file.Uid, Gid: file.Gid})
 				}
@@ -34,4 +34,21 @@ func (l *leader) glance(ctx context.Context, request *pb.GlanceRequest) (*pb.Gla
 		}
 	}
 	return reply, nil
+}
+
+// climbWeight is for the directories that are read to judge whether a live inode, which may be nil, is inside.
+func (s scope) climbWeight(inode *pb.Inode) (weight int) {
+	if s.all() {
+		return 0
+	}
+	from := inode.GetParents()
+	if realm.Ino(inode.GetIno()).IsDir() {
+		from = []uint64{inode.GetIno()}
+	}
+	for dir := range s.Above(realm.Live, from...) {
+		if weight += wire.AncestorWeight; slices.Contains(s.Subtrees, dir) {
+			break
+		}
+	}
+	return weight
 }

@@ -52,9 +52,9 @@ func TestManyNewOwnersTakeFewThreads(t *testing.T) {
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
 	d := dirs{cluster.MountPath(0), cluster.MountPath(1)}
 	var gifts []func() error
-	var latest *os.File
+	var held []*os.File
 	for i := range files {
-		latest = open(t, fmt.Sprint(d.b, "/", i), os.O_CREATE|os.O_RDONLY)
+		held = append(held, open(t, fmt.Sprint(d.b, "/", i), os.O_CREATE|os.O_RDONLY))
 		gifts = append(gifts, func() error { return os.Chown(fmt.Sprint(d.a, "/", i), newOwner, newOwner) })
 	}
 	pid, _ := cluster.Process(secondMount)
@@ -62,7 +62,14 @@ func TestManyNewOwnersTakeFewThreads(t *testing.T) {
 	together(t, gifts...)
 	check(t, cluster.Resume(secondMount))
 	labtest.Eventually(t, time.Minute, func() (err error) {
-		inBriefThread(func() { err = errors.Join(unix.Setfsuid(newOwner), unix.Fchmod(int(latest.Fd()), 0o600)) })
+		for _, file := range held {
+			var cached unix.Statx_t // This is what the kernel would judge a chmod by.
+			check(t, unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_UID, &cached))
+			if cached.Uid != newOwner {
+				return fmt.Errorf("%s has its former owner", file.Name())
+			}
+		}
+		inBriefThread(func() { err = errors.Join(unix.Setfsuid(newOwner), unix.Fchmod(int(held[files-1].Fd()), 0o600)) })
 		return err
 	})
 	tables, err := filepath.Glob(fmt.Sprint("/proc/", pid, "/task/*/fd"))

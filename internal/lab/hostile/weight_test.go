@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -135,4 +137,45 @@ func TestAnHonestClientsStepsStayLight(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAGlanceAtDeepFilesIsChargedForItsClimbs(t *testing.T) {
+	testChargeForClimbs(t, wire.Glance, func(header *pb.Header, inos []uint64) *pb.GlanceRequest {
+		return &pb.GlanceRequest{Header: header, Inos: inos}
+	})
+}
+
+func TestAReportOfDeepOpenFilesIsChargedForItsClimbs(t *testing.T) {
+	known.Bug(t, "report-of-deep-files-is-undercharged", func(t *testing.T) {
+		testChargeForClimbs(t, wire.Attend, func(header *pb.Header, inos []uint64) *pb.AttendRequest {
+			return &pb.AttendRequest{Header: header, Open: inos, Leaving: true}
+		})
+	})
+}
+
+// To judge an inode for a limited caller, the shard climbs from it to a subtree.
+func testChargeForClimbs[Q, R any](t *testing.T, method wire.Method[Q, R], about func(*pb.Header, []uint64) *Q) {
+	inStudio(t, func(s *studio) {
+		const levels = 200
+		bottom := s.chain(s.ref(shot), "d", levels)[levels-1]
+		file, err := s.owner.Make(s.ctx, at(bottom, "file"), client.Spec{Mode: syscall.S_IFREG | 0o666})
+		s.ok(err)
+		a := s.render()
+		var sent atomic.Pointer[simnet.Call]
+		s.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			if call.Request.Method == method.ID && call.From == "mallory" {
+				sent.Store(&call)
+			}
+			return simnet.Fate{}
+		})
+		for _, ino := range []uint64{file.Node.Ino, bottom.Ino} {
+			s.ok(second(askShard(a, method, about(a.header(ino), slices.Repeat([]uint64{ino}, wire.MaxFilesPerGlance)))))
+			call, meter := *sent.Load(), &workMeter{}
+			call.Request.Meter = meter
+			s.ok(second(s.Net.Replay(s.ctx, call)))
+			if meter.work < wire.MaxFilesPerGlance*levels*100*time.Nanosecond {
+				t.Errorf("the climbs from inode %d were charged as %v", ino, meter.work)
+			}
+		}
+	})
 }
