@@ -39,4 +39,7 @@ a plain one, in a pid namespace, with a peer in another mount namespace, and a l
 A third reader ran the second one's changes. Each of their tests failed with its change taken out. In a pid namespace, 306 rounds of mapping, storing, a change in the top and a snapshot ran beside a remount every 3 ms
 and two threads that opened and closed files under `O_RDWR`. No store was missing, and no change took over 0.2 s. A pin that was made beside a write came once the top was free, and outlasted a remount.
 A change that queued for the top behind a late pin had its stores. A user's mount had them in 6 rounds of 6 beside remounts, and also in a build that could make no user namespace.
-Two things failed: an unbindable mount left the stores out, which is fixed, and so did a write under a locked top, which is marked. The pin in the mount itself has been attacked only by its author.
+Two things failed: an unbindable mount left the stores out, which is fixed, and so did a write under a locked top, which is marked.
+A fourth attacked the pin in the mount itself, on an unbindable mount, after 30 rounds of mapping, storing and closing. A plain unmount right after the close gave EBUSY, as the cost says, and succeeded 50 ms later.
+A lazy one, a forced one and SIGTERM, each with the pin held, ended the mount within 0.1 s of the close. The stores were saved after the plain and the lazy one. Each was run twice.
+By reading, an open is counted before its file can be mapped, and a release forgets the mapping before it ends the pin, so no pin ends while it is needed. A user's mount without a copy was only read.

@@ -657,7 +657,7 @@ The judge is as it was, and the deletion waits again.
 `TestStoresThatNobodyCanCallGetNoGroups` starts its six stores through a helper, with the same settings. `TestACredentialHasAShareOfWaitsForWriters` gives its leader the two live sessions that it speaks of.
 ## Open files no longer take turns to be polled
 
-[The mount asks about all of them](bug-mount-asynchronous-read-ends-early.md) in each round. These changes have had no second reader yet.
+[The mount asks about all of them](bug-mount-asynchronous-read-ends-early.md) in each round.
 
 | Change | Why it is as strict |
 |---|---|
@@ -665,6 +665,11 @@ The judge is as it was, and the deletion waits again.
 | `TestAnAsynchronousReadSeesManyFilesGrowInAContainer` has lost its mark, and gives 600 files 45 s where it gave 100 files 2 s. | It was allowed to fail, and now is not. A limit of 2 s would fail on a busy machine. Turns need 75 s. |
 | The marked `TestANewOwnerCanSoonChmodThroughManyOldDescriptors` is gone. | It passes now, but has the same 2 s. The next test covers it. |
 | `TestManyNewOwnersTakeFewThreads` pauses the mount during the gifts, and sets up no ring. | The ring made one round find all files, and the pause does so now. Without the lock in `pushOwner` it finds over 500 threads. |
+
+A second reader agrees with the first and the last. A pause of 50 s does the last no harm, and its gifts took 0.14 s. The second used 1.4 s of its 45 s on an overloaded machine.
+The next test did not cover the third, since it looked at one file of its 600. It now demands the new owner of every file, and fails if one in a hundred is left out. That addition has had no second reader.
+The removed test passed twice, unchanged. No test now demands the 2 s for many files, of sizes or of owners. The marked ones never made CI fail either.
+
 ## Announcements replace the turns at a quota
 
 [Nobody takes turns at a quota any more](bug-quota-overshot-through-holes.md). `TestAClientThatStallsInItsTurnAtAQuotaHoldsUpNobodyForLong` held back the end of a turn, and demanded that a rival wait between 1 s and 5 s.
