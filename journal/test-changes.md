@@ -670,6 +670,10 @@ A second reader agrees with the first and the last. A pause of 50 s does the las
 The next test did not cover the third, since it looked at one file of its 600. It now demands the new owner of every file, and fails if one in a hundred is left out. That addition has had no second reader.
 The removed test passed twice, unchanged. No test now demands the 2 s for many files, of sizes or of owners. The marked ones never made CI fail either.
 
+## Founding on request
+
+The simulation has a new option, `FoundOnRequest`, which is off in all earlier tests. The stand-in for another cluster's meta in `discover_test.go` now also answers a question about its status.
+Clusters of real processes, the fault tests' too, run their metas with `--found-on-request`, since `realmfs up` does. No limit, timing, workload or seed has changed.
 ## Announcements replace the turns at a quota
 
 [Nobody takes turns at a quota any more](bug-quota-overshot-through-holes.md). `TestAClientThatStallsInItsTurnAtAQuotaHoldsUpNobodyForLong` held back the end of a turn, and demanded that a rival wait between 1 s and 5 s.
