@@ -658,6 +658,7 @@ The judge is as it was, and the deletion waits again.
 
 `sessionOpen` in `internal/lab/sim/renderer_test.go`, and a helper in `client/holdups_test.go`, send a `pb.SessionsRequest` where they sent a `pb.Empty`, since a09cac6 changed the method's type. No limit, timing, workload or seed has changed.
 A second reader finds them as strict as before. An empty request has the same bytes, and asks for the first page. They read no second one, and a session there would pass for ended. But a page ends only after 2 MiB, which is thousands of sessions, and a trial has a few clients.
+
 ## A patch of lost bytes
 
 `TestAPatchOfALostVersionCostsNoOtherFileItsWrites` has lost its mark. Its steps are unchanged, in a helper that a new marked test shares.
