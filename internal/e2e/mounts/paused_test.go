@@ -185,6 +185,7 @@ func TestPausedWriters(t *testing.T) {
 	shot := cluster.MountPath(0) + "/shot"
 	check(t, os.Mkdir(shot, 0o755))
 	long := pauseDirty(t, cluster, 2, "long")
+	longPaused := time.Now()
 	short := pauseDirty(t, cluster, 1, "short")
 	paused := time.Now()
 
@@ -209,7 +210,7 @@ func TestPausedWriters(t *testing.T) {
 	taker := open(t, shot+"/long", os.O_WRONLY)
 	writeAt(t, taker, 5, " taken")
 	check(t, taker.Close())
-	if took := time.Since(paused); took < 29*time.Second || took > 45*time.Second {
+	if took := time.Since(longPaused); took < 29*time.Second || took > 45*time.Second {
 		t.Errorf("the writer was fenced after %v", took)
 	}
 	check(t, cluster.Resume(local.Node{Kind: local.Mount, Index: 2}))
