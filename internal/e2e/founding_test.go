@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -33,4 +34,27 @@ func TestUpFoundsAClusterOnlyIfEveryDiskIsEmpty(t *testing.T) {
 	check(t, os.RemoveAll(filepath.Join(dir, "data")))
 	saveShot(t, up(t, dir).MountPath(0), "shot")
 	fails(t, "and the caller to "+first, "mount", labtest.Dir(t), "--metas", strings.Join(cluster.MetaAddresses(), ","), "--cluster", first)
+}
+
+func TestUpFoundsAClusterOnceTheStoresHaveLostTheirDataToo(t *testing.T) {
+	t.Parallel()
+	for name, stopMetas := range map[string]bool{"metas stopped": true, "metas waiting": false} {
+		t.Run(name, func(t *testing.T) {
+			dir := newDir(t)
+			cluster := up(t, dir, "--stores", "3", "--mounts", "1")
+			check(t, cluster.Stop(mount0))
+			wipe := func(kind local.Kind) {
+				for _, node := range cluster.Nodes(kind) {
+					check(t, errors.Join(cluster.Kill(node), os.RemoveAll(cluster.DataDir(node))))
+				}
+			}
+			wipe(local.Meta)
+			fails(t, "all the meta nodes of this crew are empty", "up", "--detach", "--dir", dir)
+			if stopMetas {
+				succeeds(t, "down", "--dir", dir)
+			}
+			wipe(local.Store)
+			saveShot(t, up(t, dir).MountPath(0), "shot")
+		})
+	}
 }

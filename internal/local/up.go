@@ -47,7 +47,8 @@ func (c *Cluster) Up(ctx context.Context) error {
 	if err := c.awaitListening(ctx, servers, Meta); err != nil {
 		return err // Stores and mounts would wait for metas that have exited.
 	}
-	if !slices.ContainsFunc(c.Nodes(Meta), func(node Node) bool { return !slices.Contains(servers, node) }) {
+	someRan := slices.ContainsFunc(c.Nodes(Meta), func(node Node) bool { return !slices.Contains(servers, node) })
+	if !someRan || c.areEmpty(Store) {
 		if err := c.awaitFounded(ctx); err != nil {
 			return err
 		}
@@ -95,8 +96,8 @@ func (c *Cluster) startMissing(kinds ...Kind) ([]Node, error) {
 			return nil, err
 		}
 	}
-	if slices.Equal(missing, c.Nodes(Meta, Store)) {
-		if err := c.foundIfEmpty(); err != nil {
+	if slices.Equal(missing, c.Nodes(Meta, Store)) && c.areEmpty(Meta, Store) {
+		if err := c.requestFounding(); err != nil {
 			return nil, err
 		}
 	}
