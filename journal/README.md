@@ -302,3 +302,4 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A call that fails as its mount dies may still take effect](bug-mount-death-leaves-a-call-in-doubt.md) | Open |
 | [A rollback or a clone that reported EIO, or was interrupted, might have happened](bug-rollback-with-an-unknown-outcome.md) | Partly fixed |
 | [Once root had started many clusters, other users could start none](bug-stale-claims-keep-users-from-ports.md) | Fixed |
+| [`realmfs up` failed when a removed meta exited](bug-up-fails-when-a-removed-meta-exits.md) | Fixed |

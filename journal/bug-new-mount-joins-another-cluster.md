@@ -27,4 +27,5 @@ and whose mounts must still start from their old lines in fstab. The id cannot b
 
 **Known issue** Without TLS, a mount that starts while none of its own metas answers joins another cluster that has taken one of their addresses. Give it `--cluster ID` (`cluster=ID` in fstab), or use TLS.
 
-**Attack** A second reader found the leftover meta. Its fix has not been attacked yet.
+**Attack** A second reader found the leftover meta. A third read its fix for one and two addresses, a minority up, and every caller's time limit, and found no wrong choice. Commands allow 4 s of silence, which is enough.
+The cost has one more side: with half of the addresses silent, `--connect-timeout` of 2 s or less always runs out. A mount from fstab, whose first try has 1 s, is mounted all the same, and connects at its second.

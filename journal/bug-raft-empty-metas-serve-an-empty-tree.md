@@ -16,8 +16,8 @@ needs more of them than it has stores, so a stray disk stops nothing. An operato
 
 If no store that has data is heard before the first mount, all that runs is just as at a first start, which must be served. So the rest takes an operator's word.
 With `--found-on-request`, the first meta draws an id only if its data directory has the file `FOUND`, and removes that once the id is stored (`internal/replica/founding.go`).
-The word is on the disk and not among the flags, so it is lost with the disk. The packaged service has the flag. So have the metas of `realmfs up`, which writes the file only if no server
-runs and every server's directory is empty, and otherwise fails with the metas' reason.
+The word is on the disk and not among the flags, so it is lost with the disk. The packaged service has the flag. So have the metas of `realmfs up`, which writes the file only if no meta
+has a cluster and every store's directory is empty, and otherwise fails with the metas' reason.
 
 Two cases are left, because they must go on working:
 
@@ -37,4 +37,10 @@ Installing the package takes one more step, once. Founding on request changes no
 and a mount starts before any store that has data calls in, a new cluster is founded and that mount sees an empty tree.
 
 **Attack** A second reader added the stores' objections. Sessions that are open when an objection comes go on. A third found that [one stray store could outnumber a cluster](bug-stray-store-stops-new-mounts.md).
-By the code, only who may act as a server can object, and that one can already send Raft's messages. The reproducer still says "right". Founding on request came after these.
+By the code, only who may act as a server can object, and that one can already send Raft's messages. The reproducer still says "right".
+
+A fourth reader ran `up` on real clusters, and compared with 85a8183. One thing had broken: once empty metas had been refused, their own files counted as data, so after the stores had been emptied too, `up` still failed,
+or waited for two minutes if those metas were running. So it did after a killed first `up` whose first meta was then emptied. `up` now asks the metas (`TestUpFoundsAClusterOnceTheStoresHaveLostTheirDataToo`, seen to fail first).
+These held: the first meta emptied, of three and of five; everything emptied; a single meta; two first `up`s at once; a first `up` killed or interrupted. A removed founder showed [an older bug](bug-up-fails-when-a-removed-meta-exits.md).
+With all metas emptied under running mounts, `up` now fails with the reason, and leaves the metas running; it used to return 0, though no mount could answer. As before, it waits in vain if only the first of two crews
+is emptied, or if a mount has outlived every disk. The package's steps, and a founder's crash after it has stored the id, were only read.

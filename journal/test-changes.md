@@ -655,6 +655,7 @@ The judge is as it was, and the deletion waits again.
 
 The simulation has a new option, `FoundOnRequest`, which is off in all earlier tests. The stand-in for another cluster's meta in `discover_test.go` now also answers a question about its status.
 Clusters of real processes, the fault tests' too, run their metas with `--found-on-request`, since `realmfs up` does. No limit, timing, workload or seed has changed.
+A second reader compared the tests: they only gain cases, and are as strict as before.
 ## A patch of lost bytes
 
 `TestAPatchOfALostVersionCostsNoOtherFileItsWrites` has lost its mark. Its steps are unchanged, in a helper that a new marked test shares.

@@ -60,7 +60,7 @@ func (c *Cluster) explain(report *admin.Report) {
 // Trouble says what is wrong with a node's process and what to do, or nothing.
 func (c *Cluster) Trouble(node Node) string {
 	switch pid, paused := c.Process(node); {
-	case pid == 0 && c.wasRemoved(node):
+	case pid == 0 && node.Kind == Store && c.wasRemoved(node):
 		return fmt.Sprintf("%s has been removed from the cluster: if you empty %s, 'realmfs up' starts it as a new store", node, c.DataDir(node))
 	case pid == 0:
 		return fmt.Sprintf("%s is not running: 'realmfs up --dir %s --detach' starts it", node, c.Dir)

@@ -75,10 +75,10 @@ func (c *Cluster) awaitListening(ctx context.Context, servers []Node, kind Kind)
 	})
 }
 
-// wasRemoved reports whether a store that is not running ended because an operator had removed it.
-// Up starts such a store all the same: with its directory emptied, it joins as a new one.
+// wasRemoved reports whether a server that is not running ended because an operator had removed it.
+// Up starts such a server all the same: with its directory emptied, it joins as a new one.
 func (c *Cluster) wasRemoved(node Node) bool {
-	return node.Kind == Store && strings.Contains(c.LogTail(node, 1), "has been removed from the cluster")
+	return (node.Kind == Meta || node.Kind == Store) && strings.Contains(c.LogTail(node, 1), "has been removed from the cluster")
 }
 
 func (c *Cluster) startMissing(kinds ...Kind) ([]Node, error) {
