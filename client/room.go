@@ -36,7 +36,9 @@ type credit struct {
 	reservation stores.Reservation // While asking is set, only that caller uses it.
 	asking      bool
 	begun       int // How many writes that have begun wait for their turn to ask. They go first.
+	returning   int // How many writes have sought room, and are on their way back to it through a quota.
 	granted     time.Time
+	refused     bool // The stores' latest answer was a refusal.
 }
 
 // limit is how far credit.spent may rise. New writes stop short of the end, so that one
@@ -78,8 +80,10 @@ func (c *Client) tendReservationLocked(s *session) {
 	if s.ended || cr.asking || !cr.reservation.Held() || time.Since(cr.granted) < wire.HeartbeatEvery {
 		return
 	}
-	if cr.reserved.new = 0; s.log.SplitWrites() == 0 { // As in allow.
-		cr.reserved.end = 0
+	if cr.returning == 0 { // Questions about a quota can take longer than a heartbeat, each time that a write comes back.
+		if cr.reserved.new = 0; s.log.SplitWrites() == 0 { // As in allow.
+			cr.reserved.end = 0
+		}
 	}
 	c.stores.Shrink(&cr.reservation, s.log.Footprint()+max(cr.reserved.end-cr.spent, 0))
 }
@@ -99,12 +103,15 @@ type roomWait struct {
 	patience  time.Duration // and for how long it may be.
 }
 
+// count adds the time since a step of the wait began. A pause of this process does not count.
+func (w *roomWait) count(began time.Time) { w.hoped += min(time.Since(began), wire.LongPoll) }
+
 // placeWithRoomLocked is placeLocked, and also waits until the stores are sure to have room. It returns
 // the write's footprint, for the caller to spend.
 func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, footprint int64, err error) {
 	c, n := f.client, f.inode
 	for wait := (roomWait{}); ; {
-		if s, err = f.placePatientlyLocked(ctx, w); err != nil {
+		if s, err = f.placeKeepingRoomLocked(ctx, w, s); err != nil {
 			return nil, 0, err
 		}
 		need, begun := pb.ReserveRequest_NEW, !w.WriteBack && s.log.InSplitWrite(f)
@@ -139,6 +146,15 @@ func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, f
 			return nil, 0, syscall.ENOSPC
 		}
 	}
+}
+
+// placeKeepingRoomLocked is placePatientlyLocked for a write that has sought room in a session, unless that is nil.
+func (f *File) placeKeepingRoomLocked(ctx context.Context, w *Write, sought *session) (*session, error) {
+	if sought != nil && len(f.inode.quotas) > 0 && !w.WriteBack {
+		sought.credit.returning++
+		defer func() { sought.credit.returning-- }()
+	}
+	return f.placePatientlyLocked(ctx, w)
 }
 
 // placePatientlyLocked is placeOnSoundBytesLocked, but a write-back takes any base, and waits while the shard has no
@@ -193,10 +209,15 @@ func (w *Write) footprint(n *inode) int64 {
 
 // seekRoomLocked makes one attempt to get room, or waits for a while. It gives up Client.mu meanwhile.
 func (c *Client) seekRoomLocked(ctx context.Context, s *session, need pb.ReserveRequest_Need, footprint int64, wait *roomWait) error {
+	began := time.Now()
 	if cr := &s.credit; cr.asking || cr.begun > 0 && need != pb.ReserveRequest_BEGUN {
-		return c.awaitTurnLocked(ctx, cr, need)
+		err := c.awaitTurnLocked(ctx, cr, need)
+		if cr.refused { // Or a write's patience would grow with the queue.
+			wait.count(began)
+		}
+		return err
 	}
-	began, last := time.Now(), wait.committed || s.log.DirtyBytes() == 0
+	last := wait.committed || s.log.DirtyBytes() == 0
 	coming, err := c.reserveLocked(ctx, s, need, footprint, last && need != pb.ReserveRequest_ACCEPTED)
 	refused := errors.Is(err, stores.ErrRefused)
 	switch {
@@ -212,7 +233,7 @@ func (c *Client) seekRoomLocked(ctx context.Context, s *session, need pb.Reserve
 	defer c.mu.Lock()
 	_ = wait.backoff.Wait(ctx)
 	if refused {
-		wait.hoped += min(time.Since(began), wire.LongPoll) // A pause of this process does not count.
+		wait.count(began)
 	}
 	return interrupted(ctx)
 }
@@ -261,7 +282,7 @@ func (c *Client) reserveLocked(
 	c.mu.Unlock()
 	<-done
 	c.mu.Lock()
-	if cr.asking = false; err == nil {
+	if cr.asking, cr.refused = false, errors.Is(err, stores.ErrRefused); err == nil {
 		cr.reserved, cr.granted = limitAt(needed, extra), time.Now()
 		cr.reserved.end = max(cr.reserved.end, kept.end)
 	}
