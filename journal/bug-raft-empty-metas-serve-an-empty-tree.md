@@ -44,3 +44,4 @@ or waited for two minutes if those metas were running. So it did after a killed 
 These held: the first meta emptied, of three and of five; everything emptied; a single meta; two first `up`s at once; a first `up` killed or interrupted. A removed founder showed [an older bug](bug-up-fails-when-a-removed-meta-exits.md).
 With all metas emptied under running mounts, `up` now fails with the reason, and leaves the metas running; it used to return 0, though no mount could answer. As before, it waits in vain if only the first of two crews
 is emptied, or if a mount has outlived every disk. The package's steps, and a founder's crash after it has stored the id, were only read.
+Also as before, an `up` that gets SIGKILL between starting a node and writing its pid file leaves a process that `down` does not stop, and that holds its directory against the next `up`.
