@@ -659,6 +659,11 @@ The judge is as it was, and the deletion waits again.
 `sessionOpen` in `internal/lab/sim/renderer_test.go`, and a helper in `client/holdups_test.go`, send a `pb.SessionsRequest` where they sent a `pb.Empty`, since a09cac6 changed the method's type. No limit, timing, workload or seed has changed.
 A second reader finds them as strict as before. An empty request has the same bytes, and asks for the first page. They read no second one, and a session there would pass for ended. But a page ends only after 2 MiB, which is thousands of sessions, and a trial has a few clients.
 
+## Founding on request
+
+The simulation has a new option, `FoundOnRequest`, which is off in all earlier tests. The stand-in for another cluster's meta in `discover_test.go` now also answers a question about its status.
+Clusters of real processes, the fault tests' too, run their metas with `--found-on-request`, since `realmfs up` does. No limit, timing, workload or seed has changed.
+A second reader compared the tests: they only gain cases, and are as strict as before.
 ## A patch of lost bytes
 
 `TestAPatchOfALostVersionCostsNoOtherFileItsWrites` has lost its mark. Its steps are unchanged, in a helper that a new marked test shares.
