@@ -56,8 +56,8 @@ type Write struct {
 	// HoldsUpWriteBack is for a write that cannot step aside, and must not block. It says whether
 	// a write-back waits behind it. The write then gets room as that would.
 	HoldsUpWriteBack func() bool
-	// Insist, if set, is asked before the write is refused for lack of room or by a quota. It is told
-	// how many of the bytes lie within the file. If it agrees, those alone are tried once more.
+	// Insist, if set, is asked before the write is refused for lack of room or of a lease, by a quota, or for bytes that
+	// have been given up. It is told how many of its own lie within the file. If it agrees, those alone are tried once more.
 	Insist func(within int) bool
 	// Caller names the calling thread, for Returned.
 	Caller uint64
@@ -198,9 +198,14 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	return offset, err
 }
 
+// isRefusal reports whether a write has failed by itself, so that its handle and the write-backs go on.
+func isRefusal(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.ENFILE) || errors.Is(err, errGivenUp)
+}
+
 // insistLocked calls Write.Insist after a refusal, without Client.mu, and cuts the write if that agrees.
 func (f *File) insistLocked(w *Write, err error) bool {
-	if w.Insist == nil || !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+	if w.Insist == nil || !isRefusal(err) {
 		return false
 	}
 	within := int(min(int64(len(w.Data)), int64(f.inode.size())-w.Offset))
