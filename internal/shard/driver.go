@@ -142,7 +142,8 @@ func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *an
 		err = l.prepareAll(attempt, plan, decision, request, view.position)
 	}
 	switch errno, refused := errors.AsType[syscall.Errno](err); {
-	case wire.Passing(err): // A shard could not be reached. An errno in that says why, and is no outcome of the step.
+	case wire.Passing(err), wire.Is(err, pb.Failure_WRONG_CLUSTER):
+		// A shard could not be reached. An errno in that, or in another shard's failure, is no outcome of the step.
 	case refused:
 		decision.Errno = uint32(errno)
 	case wire.Is(err, pb.Failure_MALFORMED):

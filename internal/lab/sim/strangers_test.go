@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
@@ -302,6 +304,45 @@ func TestAStoreThatCannotLookUpANewShardDoesNotRefuseItsWrites(t *testing.T) {
 		}
 		if err := d.read(path, frame, time.Minute); err != nil {
 			d.t.Error(err)
+		}
+	})
+}
+
+// The step hears of both failures, of which the first has no errno, and is not one that passes.
+func TestWritesAcrossShardsWaitWhileTwoKindsOfStrangerHaveTheirAddresses(t *testing.T) {
+	t.Parallel()
+	inDepot(t, Options{Metas: 6, Shards: 3}, func(d *depot) {
+		fs, frame := d.Connect("renderer").FS(), randomBytes(1, 5000)
+		files := map[realm.Shard]*client.File{}
+		for i := 0; len(files) < 3; i++ {
+			d.setUp(fs.Mkdir(d.ctx, fmt.Sprint("/", i), 0o755))
+			file, err := fs.Open(d.ctx, fmt.Sprint("/", i, "/frame"), os.O_WRONLY|os.O_CREATE, 0o644)
+			d.setUp(err)
+			files[realm.Ino(file.Node().Ino).Shard()] = file
+		}
+		time.Sleep(10 * time.Second) // The second crew's first two members lead shards 1 and 3.
+		leaves := []func(){
+			d.refuseAll(d.Metas[3], wire.Errorf(pb.Failure_WRONG_CLUSTER, "another cluster")), d.refuseAll(d.Metas[4], errNoTrust),
+		}
+		d.Net.SetHook(func(call simnet.Call) simnet.Fate { // As a rule, the abort of a stalled step comes first.
+			var decision pb.Decision
+			return simnet.Fate{DropRequest: call.Request.Method == wire.Decide.ID && proto.Unmarshal(call.Request.Message, &decision) == nil && decision.Errno == 0}
+		})
+		var err error
+		for _, shard := range []realm.Shard{2, 1, 3, 2, 1, 3} { // Writes that alternate make one step.
+			_, failure := files[shard].WriteAt(d.ctx, frame, 0)
+			err = errors.Join(err, failure)
+		}
+		saved := make(chan error, 1)
+		go func() { saved <- files[2].Close(d.ctx) }()
+		time.Sleep(15 * time.Second)
+		d.Net.SetHook(nil)
+		for i, leave := range leaves {
+			leave()
+			d.Metas[3+i].Start()
+		}
+		if err = errors.Join(err, <-saved); err != nil {
+			d.t.Error("the metas are back, but the save failed:", err)
 		}
 	})
 }
