@@ -177,6 +177,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A refused write under O_SYNC lost the unsaved stores to a mapping that it had covered](bug-refused-write-loses-the-stores-it-covers.md) | Partly fixed |
 | [After a second loss, a directory that had been moved out of a rollback was served half done](bug-second-loss-misses-what-was-moved-out.md) | Fixed |
 | [After a second loss, a recovery repeated a whole rollback, or renamed a whole directory](bug-second-loss-takes-a-whole-rollback-for-torn.md) | Fixed |
+| [A store that had moved to a dead store's address said for that one that it lacked a version](bug-store-answers-for-a-dead-one.md) | Fixed |
 | [After two rebuilds of its index, a store could give one version's bytes for another](bug-store-rebuild-repeats-a-blob-id.md) | Fixed |
 | [A recovery served half of a directory that had been rolled back by its name](bug-torn-rollback-by-name-is-missed.md) | Fixed |
 | [On a full cluster, a snapshot held one page of a write that was waiting for room](bug-write-back-saves-part-of-a-waiting-write.md) | Fixed |
@@ -234,7 +235,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A meta behind a slow link never catches up, and an heir never gets its seat's data](bug-meta-copy-collapses-on-a-slow-link.md) | Fixed |
 | [A `fallocate` and a cached read waited for each other, until the read failed](bug-mount-allocation-and-read-wait-for-each-other.md) | Fixed |
 | [Callers can hang if a mount and its guard are killed together](bug-mount-callers-hang-without-the-guard.md) | Partly fixed |
-| [A change in the top waited for its own lock, 5 s for each mapped file](bug-mount-change-waits-for-the-top-that-it-has-locked.md) | Fixed |
+| [A change in the top waited for its own lock, 5 s for each mapped file](bug-mount-change-waits-for-the-top-that-it-has-locked.md) | Partly fixed |
 | [A `chown` of many open files took a thread of the mount for each](bug-mount-new-owners-take-a-thread-each.md) | Fixed |
 | [On a full cluster, a mount's writes waited for room the longer, the more there were](bug-queue-for-room-stretches-the-wait.md) | Fixed |
 | [A recovery holds every directory in memory](bug-recovery-holds-every-directory.md) | Fixed |

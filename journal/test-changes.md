@@ -418,6 +418,7 @@ errors and the same files. The planted bug `r16-snapshot-holds-half` removes the
 ## CI runs the fault tests alone
 
 They judge time, and used to share the machine with every other package. `scripts/test` and `.ci/run` now run them after the others. The tests themselves are unchanged by that.
+A second reader read both scripts: the package is left out of the ordinary and the heavy part, and is run whole in its own, and once more with the race detector.
 
 ## The output of a script
 
@@ -537,6 +538,7 @@ A second reader found these as strict or stricter, and `TestFullStoresKeepALastC
 ## A seeded bug follows the read that it breaks
 
 `prepared-names-are-read.patch` has one other line of context, since [reads now wait in line](bug-launch-stalls-saves.md). The bug that it plants, and the test that must catch it, are the same.
+A second reader compared the two patches, and agrees.
 
 ## Waiting reads are tested in simulated time
 
@@ -637,6 +639,12 @@ The judge takes a schedule's names to be unique, which they are not if a clock i
 ## The stores' rig can play a shard on old disks
 
 In `internal/store/rig_test.go` the meta now has a point, which is nil unless a test sets it. It answers `Vouch`, and refuses a request to a shard that shows a point which it lacks. No existing test sets one, or was changed.
+A second reader agrees: with no point the stores get none to show, so the rig refuses nothing, and the older tests meet the answers that they did.
+
+## A marked test of two histories now passes
+
+`TestAShardVouchesForNoPointOfAnotherHistory` has [lost its mark](bug-raft-old-disks-write-lands-in-other-file.md). Its one pair of histories has become three, of which the first also differs in the command after the reign's.
+A new marked test has the old pair, and a point that has left the ring. `TestAPointThatTheTimelineNeverToldBeginsARecovery` has its steps moved to `testify`, unchanged.
 
 ## A looser judge was not taken
 
@@ -647,6 +655,20 @@ The judge is as it was, and the deletion waits again.
 
 `TestAPatchOfALostVersionCostsNoOtherFileItsWrites` has lost its mark. Its steps are unchanged, in a helper that a new marked test shares.
 `TestStoresThatNobodyCanCallGetNoGroups` starts its six stores through a helper, with the same settings. `TestACredentialHasAShareOfWaitsForWriters` gives its leader the two live sessions that it speaks of.
+## Open files no longer take turns to be polled
+
+[The mount asks about all of them](bug-mount-asynchronous-read-ends-early.md) in each round. These changes have had no second reader yet.
+
+| Change | Why it is as strict |
+|---|---|
+| `TestEveryOpenFileHasItsTurn` is gone. | So is the function that it tested. |
+| `TestAnAsynchronousReadSeesManyFilesGrowInAContainer` has lost its mark, and gives 600 files 45 s where it gave 100 files 2 s. | It was allowed to fail, and now is not. A limit of 2 s would fail on a busy machine. Turns need 75 s. |
+| The marked `TestANewOwnerCanSoonChmodThroughManyOldDescriptors` is gone. | It passes now, but has the same 2 s. The next test covers it. |
+| `TestManyNewOwnersTakeFewThreads` pauses the mount during the gifts, and sets up no ring. | The ring made one round find all files, and the pause does so now. Without the lock in `pushOwner` it finds over 500 threads. |
+## Founding on request
+
+The simulation has a new option, `FoundOnRequest`, which is off in all earlier tests. The stand-in for another cluster's meta in `discover_test.go` now also answers a question about its status.
+Clusters of real processes, the fault tests' too, run their metas with `--found-on-request`, since `realmfs up` does. No limit, timing, workload or seed has changed.
 ## Announcements replace the turns at a quota
 
 [Nobody takes turns at a quota any more](bug-quota-overshot-through-holes.md). `TestAClientThatStallsInItsTurnAtAQuotaHoldsUpNobodyForLong` held back the end of a turn, and demanded that a rival wait between 1 s and 5 s.
