@@ -29,11 +29,17 @@ Only that read could tell of the first beforehand, and nothing can tell of a bas
 **Test** `TestAPatchOfALostVersionCostsNoOtherFileItsWrites` and `TestARefusedPatchLeavesItsFileToACopyThatTurnsUp` in `internal/lab/sim/given_up_read_test.go`, and `TestOnlyAWriteThatNeedsGivenUpBytesIsRefused` and
 `TestPatchesAskAboutTheirBasesOnlyWhileSomethingIsGivenUp` in `client/lost_test.go`, fail without the fix. `TestAPatchCostsNoOtherFileItsWritesBeforeItsBaseIsGivenUp`, beside the first, is expected to fail.
 
-**Cost** A file that has been given up can no longer be written anew in place, as by `dd conv=notrunc`, unless each write covers all the lost bytes of its objects. It must be truncated first. In place, that had worked only if no commit came in the middle of an object, and cost the session otherwise.
+**Cost** A file that has been given up can no longer be written anew in place, as by `dd conv=notrunc`, unless each write covers all the lost bytes of its objects. The kernel cuts a `write` into pieces of 508 KiB at most, so on a mount none covers a whole object. The file must be truncated first. In place, that had worked only if no commit came in the middle of an object, and cost the session otherwise.
 While a shard names any version that is given up, also in a snapshot, each patch of committed bytes there waits for one call to it, once for each object and commit.
 There is a new field in the answer with a lease, and a new key at the shard. Older data is read, but what was given up in it is not counted.
 
 **Known issue** A write into the middle of data that has no copy left ends its mount's session after 30 s, as a fence does, unless that data was given up before the file was opened: other files lose their unconfirmed writes, with EIO. So does a store to a mapping of it. Delete or truncate the files that fsck names before writing them again.
 
-**Attack** By its author alone. On a real mount, short and long writes under `O_WRONLY`, `O_RDWR`, `O_SYNC` and `O_APPEND` got EIO at once, another open file kept its writes, and a truncating save worked.
-`TestTwoAppendersTakeTurnsBesideALostFile` passes. Not tried: a truncation or a rollback during the question, and a refusal in the middle of a long `write`.
+**Attack** By its author: on a real mount, short and long writes under `O_WRONLY`, `O_RDWR`, `O_SYNC` and `O_APPEND` got EIO at once, another open file kept its writes, and a truncating save worked.
+`TestTwoAppendersTakeTurnsBesideALostFile` passes.
+
+A second reader found that the refusal [lost covered stores to a mapping in silence](bug-patch-of-lost-bytes-hides-lost-stores.md), which is fixed. These held in the simulation, once each, with the shard's answer held back:
+after a truncation the patch landed on what was left; after a fence it gave EIO; after a rollback to lost bytes it was accepted, `close` gave ESTALE, and another file was saved.
+When the third piece of a long write was refused, the first two were committed, and nothing waited for more.
+By reading, a lease that a quota makes brief costs at most one more grant, since no object is asked about twice, and only the shard's verdict on the base itself gives EIO.
+The count decides no command's outcome, so one that is too low only brings back the old behaviour.

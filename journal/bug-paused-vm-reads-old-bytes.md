@@ -32,4 +32,9 @@ It was not kept, since too little was checked. The mount often looks at a record
 
 **Known issue** For a second after a virtual machine resumes from a pause that its clocks did not show, an open descriptor can give a directory's old attributes, or old extended attributes. If the pause got it fenced, it can also read old bytes of a file that it was writing. Open it again.
 
-**Attack** None yet.
+**Attack** A second reader found no harm but the cost. By reading, a read now does every time what it did once a second, so an unlinked, rolled-back or fenced file gives the same answers, only sooner.
+In an outage, reads of cached bytes and `fstat` now wait from its first moment. A write-back that compares a page asks only while the write lease is elsewhere, and waits for nothing but the shard and a commit that has been applied.
+Each read's answer also carries a page of the object map, so the cost grows with the file, up to that page's size.
+
+With leases turned off for all its mounts, these tests of `internal/e2e/mounts` passed once: `TestFencedWriters`, `TestRollbackUnderAWriter`, `TestMappingsLoseNothing`, `TestPageCache`, `TestReadsOfChangingFiles` and `TestCallersCanBeKilledDuringAnOutage`.
+`TestMounts` had begun 94 scenarios without a failure, an unlinked open file among them, when that run's own time limit ended it. Page faults of a running program during an outage were not tried.

@@ -18,4 +18,5 @@ By the code, these hand the file's lease on after each attempt, and wait for it 
 
 **Cost** A write gets ENOSPC after 90 s where a longer wait might have found room. So does the rest of a long write after 15 s, as documented.
 
-**Attack** None yet.
+**Attack** A second reader found nothing by reading, and the test passed five times. A write-back is never refused, whatever it has counted, and no accepted write comes here.
+ENOSPC still needs a refusal of the write's own, after the log has had its chance to commit. A refusal from long ago can make the wait behind one unanswered attempt count, but that attempt ends by itself, and clears it.

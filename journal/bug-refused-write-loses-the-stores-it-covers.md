@@ -16,7 +16,8 @@ as far as the file's end, with room as a write-back gets it, and returns that co
 
 A write whose caller is killed while it waits goes on in the same way. Giving it up would not free the caller, whose `close` waits in the kernel for the write-back of those pages.
 
-Two kinds of write still fail over stores. Their write-back then reports the loss, with EIO from `msync`, `fsync` and `close` (`pages.covered`).
+Three kinds of write still fail over stores. Their write-back then reports the loss, with EIO from `msync`, `fsync` and `close` (`pages.covered`).
+- One that [needs bytes which have been given up](bug-patch-of-lost-bytes-hides-lost-stores.md), or for which the shard has no lease to spare.
 - The rest of a long write that finds even the margins gone. If it kept waiting it would cost a fence, and if it began anew a snapshot could hold half of it.
 - One whose write-back does not come within 2 s, as when 128 others are waiting. The mount cannot tell that from a last page which the write itself keeps locked, and for that it would wait for ever.
   To accept in doubt would let writes that cover nothing use up the margins.
@@ -29,7 +30,7 @@ So did `TestACachedWriteThatIsKilledLosesNoStoreThatItCovers` and `TestARefusedW
 **Cost** Such a write may return a short count, and may take the margins. A refusal takes 2 s longer if the kernel keeps the write's last page locked, and had read that page before.
 So does the end of a killed caller's wait, for which S19 allows 1 s.
 
-**Known issue** If a write under `O_SYNC` (or `O_RDWR` before Linux 6.6) is refused while write-backs are stalled, unsaved stores through a mapping to those same bytes can be lost, and `msync` and `close` then give EIO. Call `msync` before writing over them.
+**Known issue** If a write under `O_SYNC` (or `O_RDWR` before Linux 6.6) is refused while write-backs are stalled, or with EIO or ENFILE, unsaved stores through a mapping to those same bytes can be lost, and `msync` and `close` then give EIO. Call `msync` before writing over them.
 
 **Attack** A second reader stalled 200 write-backs of another file behind a paused mount. The refusal then came after 2 s, and the store was lost with no error from `close`. Hence the report, and that reader also let a killed write go on.
 The report after the rest of a long write takes the same path, and has no test of its own. By reading, only one node of a file can be mapped, an append covers no store, and a short count names just the bytes that were logged.

@@ -24,4 +24,9 @@ The stores' test rig now answers for the roster. `TestBadWritesAreRefused` had t
 
 **Cost** None measured. No format changes.
 
-**Attack** Not yet by a second reader. By its author's reading, a store hides its peers' refusals when it fetches a base, a forwarded write or a map.
+**Attack** By its author's reading, a store hides its peers' refusals when it fetches a base, a forwarded write or a map.
+
+A second reader found one more route. A step that failed to reach two shards, the first for `WRONG_CLUSTER` and the second for lack of trust, still took the second's errno for its outcome.
+As a rule the abort of a stalled step reaches the timeline first, and hides that. With that abort held up, the mount lost its accepted writes every time.
+Such a step is now tried again (`TestWritesAcrossShardsWaitWhileTwoKindsOfStrangerHaveTheirAddresses`, which failed without that).
+By reading, no real refusal is tried for ever: a leader's own `MALFORMED` is final once it answers a hello, a shard's errno comes in a reply and not in a failure, and a shard that a fresh roster lacks is still `MALFORMED`.

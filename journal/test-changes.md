@@ -655,6 +655,9 @@ The judge is as it was, and the deletion waits again.
 
 `TestAPatchOfALostVersionCostsNoOtherFileItsWrites` has lost its mark. Its steps are unchanged, in a helper that a new marked test shares.
 `TestStoresThatNobodyCanCallGetNoGroups` starts its six stores through a helper, with the same settings. `TestACredentialHasAShareOfWaitsForWriters` gives its leader the two live sessions that it speaks of.
+A second reader compared the three with their old forms, and found them as strict.
+
+`TestAGivenUpFrameIsNotSafeToReview` loses its data through a helper, which a new test shares. Its steps are unchanged.
 ## Open files no longer take turns to be polled
 
 [The mount asks about all of them](bug-mount-asynchronous-read-ends-early.md) in each round. These changes have had no second reader yet.
