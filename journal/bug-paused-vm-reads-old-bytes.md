@@ -16,8 +16,8 @@ Nothing cheaper is sound: what the servers sent during the pause arrives only af
 What still goes by the clocks, for a second after such a pause: `fstat` of a directory or through `O_PATH`, the attributes of the mount's top, extended attributes through a descriptor,
 and reads of a file whose write lease the mount had when a pause of over 30 s began, until it hears of its fence.
 
-**Left to try:** to believe no live record at all without leases. That is one line in `isRecent`, and 40 s of busy libraries on an overloaded machine showed no wrong answer with it.
-It was not kept, since too little was checked. The mount often looks at a record just after the answer that brought it, as for `readlink` after a lookup, and would then meet ESTALE for a name that has just been replaced. It also adds a request to each step of a path.
+**Left to try:** to believe no live record at all without leases. That is one line in `isRecent`, and 40 s of busy libraries on an overloaded machine showed no wrong answer with it, and two readings of a tree that took over 5 s (seed 970082).
+It was not kept, since too little was checked. The mount often looks at a record just after the answer that brought it, as for `readlink` after a lookup, and by the code would then meet ESTALE for a name that has just been replaced. It also adds a request to each step of a path.
 
 **Test** `TestAnOpenReaderWithoutLeasesNoticesCommitsAtOnce` in `client/read_test.go`, and `TestAnOpenFileLagsByNoClockWithoutLeases` in `internal/e2e/mounts/clocks_test.go`. Each fails without its part.
 `TestAnOpenDirectoryLagsByNoClockWithoutLeases` beside it is marked. Seed 970062 passed afterwards.
