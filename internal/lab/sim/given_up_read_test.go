@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"syscall"
 	"testing"
@@ -12,7 +13,9 @@ import (
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
 )
 
 // loseFrame takes all copies of a frame away: two disks are replaced, and the third machine is gone.
@@ -142,5 +145,36 @@ func TestAFileCountsAsGivenUpUntilACopyTurnsUp(t *testing.T) {
 		d.setUp(d.read("/frame", frame, time.Minute))
 		time.Sleep(time.Minute)
 		want(false)
+	})
+}
+
+// The write is larger than the session's allowance, so it needs a reservation, and that must outlast its question.
+func TestAPatchKeepsItsRoomAtTheStoresWhileItAsksAboutItsBase(t *testing.T) {
+	t.Parallel()
+	small := func(k int) (string, int64) { return fmt.Sprint("rack", k), 16 << 20 }
+	inDepot(t, Options{Shards: 1, Stores: 3, Place: small}, func(d *depot) {
+		d.loseFrame()
+		d.Stores[2].SwapDisk(simdisk.New(DiskCapacity))
+		d.Stores[2].Start()
+		time.Sleep(time.Minute)
+		d.giveUp()
+		mount := d.Connect("painter").FS()
+		d.setUp(mount.WriteFile(d.ctx, "/sound", randomBytes(2, 4096)))
+		d.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
+			if call.Request.Method == wire.Losses.ID {
+				late := make(chan struct{})
+				time.AfterFunc(2500*time.Millisecond, func() { close(late) })
+				fate.HoldReply = late
+			}
+			return fate
+		})
+		ctx, cancel := context.WithTimeout(d.ctx, time.Minute)
+		defer cancel()
+		file, err := mount.Open(ctx, "/sound", os.O_WRONLY, 0)
+		d.setUp(err)
+		_, err = file.WriteAt(ctx, randomBytes(3, 2<<20), 1000)
+		if err = errors.Join(err, file.Close(ctx)); err != nil {
+			d.t.Error("a patch of sound bytes could not be saved:", err)
+		}
 	})
 }
