@@ -15,4 +15,6 @@ A handle that was opened after a rollback, by a link outside it, wrote under the
 
 **Cost** Such a change waits for one command and one question, which takes 1 s if a shard is down.
 
-**Attack** Only by its author. An announcement waits for nothing in the log, so no cycle of waits is possible, and the last one to end always gets its answer judged.
+**Attack** By its author: an announcement waits for nothing in the log, so no cycle of waits is possible, and the last one to end always gets its answer judged.
+A second reader read it, and found no fault. Whoever waits is woken when an announcement ends, and when the session does. No release can begin during an announcement, so the count cannot be reset under it.
+A write or a truncation that fails after the last announcement reviews the lease before it lets go of the mutex, so a waiter finds a void lease already going.

@@ -22,3 +22,5 @@ A cluster whose directory is out of sight during another `up` by its user, as on
 **Attack** By reading, two clusters cannot get one block: the list is read under the block's reservation, which lasts until the owner exists, and no name is used twice.
 But users could still be shut out. Stale claims for a private directory, such as a home, count for everybody else, and went only when their maker drew the same block again, which left a new one. So they came to fill all blocks.
 So did those for one directory that was removed and made again, since they all count while it exists. Hence the removal of all of a user's stale claims. The claims of its last clusters still count until it starts another.
+Another reader read that removal, and found no way for it to take a claim that is being made: a link is listed only after its block was reserved, and the block is looked at before the owner, whose path is absolute.
+It has one more cost, by reading: making a cluster now looks at the directory of each of the user's other clusters, so it waits if one lies on a file system that hangs.

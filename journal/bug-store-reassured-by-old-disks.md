@@ -26,4 +26,7 @@ A fourth reader found that asking at the end comes too late. The store took a sh
 That is fixed too: a list has the shard's point, and a wary store takes none from a new leader until the shard and the timeline have vouched, as with verdicts. `TestAListThatNobodyVouchedForReassuresNoStoreLater` failed first.
 It is part of wire 7. After a shard has changed its leader, a wary store's catching up waits until the timeline answers. The wait at the end is repeated every second, so it ends when the timeline and the first shard are back.
 
+A fifth reader read that last fix, and found no fault. A store notes a shard's point only in `trust` and `meetLeader`, so no other path lets a new reign pass for vouched. Catching up and the census both list through
+the one function, and the shard signs its answer after it has read the list.
+
 A store that has left a group also takes a member's word that it lacks nothing. Whether a member that is not wary could say so from such a list was not tried.

@@ -197,6 +197,7 @@ Test: `TestWritesThatFindNoRoomWaitAndHoldUpNoOtherClient`.
 **Later.** Waiting for ever is no answer either. Stores now keep slack for such writes, and a write that
 has found no room for 90 s is lost as in a fence. That is twice the simulation's longest full disk, which
 must still lose nothing. Test: `TestWritesThatNeverFindRoomAreLostLoudlyAndDeletingWorksAgain`.
+That loss and its test have since gone: no accepted write is given up for lack of room (R18).
 
 ## A writer's extended attributes lagged without limit
 

@@ -20,6 +20,7 @@
 //	d snapshot               deleted: the last key that trimming has dealt with
 //	v group session number digest
 //	                         how many records name the data version; the top bit is set if it has been given up
+//	g                        how many data versions have been given up
 //	a dir born name          empty: a version of the entry, written in a directory that a snapshot held
 //	L snapshot               empty: an inode with several links has been filed under it
 //	R snapshot               its reach: the newest other snapshot that has held an inode filed under it
