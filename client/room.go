@@ -36,7 +36,7 @@ type credit struct {
 	reservation stores.Reservation // While asking is set, only that caller uses it.
 	asking      bool
 	begun       int // How many writes that have begun wait for their turn to ask. They go first.
-	returning   int // How many writes have sought room, and are on their way back to it through a quota.
+	returning   int // How many writes have sought room, and are on their way back to it through a question.
 	granted     time.Time
 	refused     bool // The stores' latest answer was a refusal.
 }
@@ -80,7 +80,7 @@ func (c *Client) tendReservationLocked(s *session) {
 	if s.ended || cr.asking || !cr.reservation.Held() || time.Since(cr.granted) < wire.HeartbeatEvery {
 		return
 	}
-	if cr.returning == 0 { // Questions about a quota can take longer than a heartbeat, each time that a write comes back.
+	if cr.returning == 0 { // Questions about a quota or a base can take longer than a heartbeat, each time that a write comes back.
 		if cr.reserved.new = 0; s.log.SplitWrites() == 0 { // As in allow.
 			cr.reserved.end = 0
 		}
@@ -150,7 +150,7 @@ func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, f
 
 // placeKeepingRoomLocked is placePatientlyLocked for a write that has sought room in a session, unless that is nil.
 func (f *File) placeKeepingRoomLocked(ctx context.Context, w *Write, sought *session) (*session, error) {
-	if sought != nil && len(f.inode.quotas) > 0 && !w.WriteBack {
+	if asks := len(f.inode.quotas) > 0 || f.inode.lease.losses; sought != nil && asks && !w.WriteBack {
 		sought.credit.returning++
 		defer func() { sought.credit.returning-- }()
 	}

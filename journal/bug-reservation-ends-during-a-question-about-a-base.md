@@ -1,0 +1,18 @@
+# A patch could go back and forth between its base and the stores for ever
+
+**State** Fixed.
+
+**Kind** Hangs and crashes.
+
+**Seen** Suspected by a reader of [the refusal of patches over lost bytes](bug-patch-of-lost-bytes-ends-the-session.md), before any release had it, and then in a test.
+On small stores, and a shard that had given up some version and took 2.5 s to answer, a patch of 2 MiB to a sound file never returned.
+
+**Cause** The same as [with a quota](bug-reservation-ends-during-questions-about-a-quota.md). A write that has reserved room asks about its base again, and a heartbeat gave the unused reservation back meanwhile.
+
+**Fix** The reservation is renewed during that question too.
+
+**Test** `TestAPatchKeepsItsRoomAtTheStoresWhileItAsksAboutItsBase` in `internal/lab/sim`, which fails without the fix.
+
+**Cost** On a shard that has given up a version, others lack that room for as long as the write waits for its answer or its lease.
+
+**Attack** None yet.
