@@ -82,16 +82,9 @@ func (c *Client) CreateSnapshot(ctx context.Context, dir Node, name string, opti
 	c.awaitFinished(ctx)
 	snapshot := &pb.Snapshot{Dir: dir.Ino, Name: []byte(name), Created: time.Now().UnixNano(), Uid: options.UID}
 	reply, err := c.withTicket(AsUser(ctx, options.UID), dir, name, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
-		// A repeat must not start the wait for writers afresh.
-		for until := time.Now().Add(options.Flush); ; {
-			attempt, cancel := context.WithTimeout(ctx, 2*wire.LongPoll)
-			reply, err := ask(attempt, c, wire.CreateSnapshot, realm.Timeline,
-				&pb.CreateSnapshotRequest{Ticket: ticket, Snapshot: snapshot, FlushNanoseconds: int64(max(0, time.Until(until)))})
-			cancel()
-			if !errors.Is(err, syscall.EINTR) || ctx.Err() != nil {
-				return reply, err
-			}
-		}
+		// Each repeat asks for the whole time, since those before may have reached no writer. A leader keeps its first deadline.
+		return ask(ctx, c, wire.CreateSnapshot, realm.Timeline,
+			&pb.CreateSnapshotRequest{Ticket: ticket, Snapshot: snapshot, FlushNanoseconds: int64(options.Flush)})
 	})
 	if err != nil {
 		return Snapshot{}, err

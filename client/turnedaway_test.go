@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -57,27 +56,25 @@ func TestAClientThatServersTurnAwayIsNotFencedByARecall(t *testing.T) {
 
 // The writer's commit takes 3.5 s. Unasked, it begins a second after the write.
 func TestASnapshotThatWasTurnedAwayStillAsksTheWriters(t *testing.T) {
-	known.RacyBug(t, "refused-wait-denies-a-snapshot", func(t *testing.T) {
-		const flush = 4 * time.Second
-		var refused atomic.Uint32
-		options := sim.Options{Configure: func(config *client.Config) { config.Network = crowded{config.Network, &refused} }}
-		runWith(t, options, func(w *world) {
-			w.mkdir(w.b, "shot")
-			w.save(w.b, "shot/frame", []byte("old"))
-			shot, arrived := w.stat(w.a, "shot").Node, make(chan struct{})
-			begin := sync.OnceFunc(func() { time.AfterFunc(3500*time.Millisecond, func() { close(arrived) }) })
-			w.Net.SetHook(func(call simnet.Call) simnet.Fate {
-				if call.From != "b" || call.Request.Method != wire.Commit.ID {
-					return simnet.Fate{}
-				}
-				begin()
-				return simnet.Fate{HoldRequest: arrived}
-			})
-			w.write(w.open(w.b, "shot/frame", os.O_RDWR), 0, []byte("new"))
-			refused.Store(uint32(wire.CreateSnapshot.ID))
-			time.AfterFunc(flush+time.Millisecond, func() { refused.Store(0) })
-			w.ok(second(w.a.CreateSnapshot(w.ctx, shot, "s", client.SnapshotOptions{Flush: flush})))
-			w.holds(w.a, "shot/.snap/s/frame", []byte("new"))
+	const flush = 4 * time.Second
+	var refused atomic.Uint32
+	options := sim.Options{Configure: func(config *client.Config) { config.Network = crowded{config.Network, &refused} }}
+	runWith(t, options, func(w *world) {
+		w.mkdir(w.b, "shot")
+		w.save(w.b, "shot/frame", []byte("old"))
+		shot, arrived := w.stat(w.a, "shot").Node, make(chan struct{})
+		begin := sync.OnceFunc(func() { time.AfterFunc(3500*time.Millisecond, func() { close(arrived) }) })
+		w.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			if call.From != "b" || call.Request.Method != wire.Commit.ID {
+				return simnet.Fate{}
+			}
+			begin()
+			return simnet.Fate{HoldRequest: arrived}
 		})
+		w.write(w.open(w.b, "shot/frame", os.O_RDWR), 0, []byte("new"))
+		refused.Store(uint32(wire.CreateSnapshot.ID))
+		time.AfterFunc(flush+time.Millisecond, func() { refused.Store(0) })
+		w.ok(second(w.a.CreateSnapshot(w.ctx, shot, "s", client.SnapshotOptions{Flush: flush})))
+		w.holds(w.a, "shot/.snap/s/frame", []byte("new"))
 	})
 }

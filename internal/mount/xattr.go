@@ -16,6 +16,15 @@ const capabilityXattr = "security.capability"
 // makes cp and rsync fall back to the mode bits.
 func isACL(name string) bool { return strings.HasPrefix(name, "system.") }
 
+// xattrFreshness is for a node that a call may have reached by no lookup. Any other has just been fetched,
+// and to ask again could fail for a file whose name has since been given to another.
+func (r *request) xattrFreshness() client.Freshness {
+	if !r.node.id.ReadOnly() && (r.node.id.IsDir() || r.table.isOpenFile(r.node)) {
+		return r.client.OpenFileFreshness()
+	}
+	return client.Recent
+}
+
 func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
 	if isACL(name) {
 		return 0, fuse.ENOTSUP
@@ -24,7 +33,7 @@ func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name
 	}
 	r := f.begin(interrupt, in)
 	defer r.end()
-	value, err := f.client.GetXattr(r.ctx, r.node.id, name, client.Recent)
+	value, err := f.client.GetXattr(r.ctx, r.node.id, name, r.xattrFreshness())
 	if err != nil {
 		return 0, r.status(err)
 	}
@@ -34,7 +43,7 @@ func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name
 func (f *fileSystem) ListXAttr(interrupt <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
 	r := f.begin(interrupt, in)
 	defer r.end()
-	names, err := f.client.ListXattrs(r.ctx, r.node.id, client.Recent)
+	names, err := f.client.ListXattrs(r.ctx, r.node.id, r.xattrFreshness())
 	if err != nil {
 		return 0, r.status(err)
 	}

@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
@@ -40,6 +42,26 @@ func TestAnOpenFileLagsByNoClockWithoutLeases(t *testing.T) {
 	info, err := frame.Stat()
 	if check(t, err); info.Mode() != 0o400 {
 		t.Errorf("its mode is %v", info.Mode())
+	}
+}
+
+func TestExtendedAttributesLagByNoClockWithoutLeases(t *testing.T) {
+	t.Parallel()
+	d := withoutLeases(t)
+	write(t, d.a+"/frame", "one")
+	check(t, os.Mkdir(d.a+"/shot", 0o755))
+	for _, name := range []string{"/frame", "/shot", "/"} {
+		fd, buffer := int(open(t, d.b+name, os.O_RDONLY).Fd()), make([]byte, 64)
+		check(t, unix.Setxattr(d.a+name, "user.state", []byte("begun"), 0))
+		size, err := unix.Flistxattr(fd, buffer)
+		if check(t, err); string(buffer[:size]) != "user.state\x00" {
+			t.Errorf("%s lists %q", name, buffer[:size])
+		}
+		check(t, unix.Setxattr(d.a+name, "user.state", []byte("done"), 0))
+		size, err = unix.Fgetxattr(fd, "user.state", buffer)
+		if check(t, err); string(buffer[:size]) != "done" {
+			t.Errorf("%s has %q", name, buffer[:size])
+		}
 	}
 }
 
