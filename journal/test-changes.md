@@ -646,10 +646,18 @@ A second reader agrees: with no point the stores get none to show, so the rig re
 `TestAShardVouchesForNoPointOfAnotherHistory` has [lost its mark](bug-raft-old-disks-write-lands-in-other-file.md). Its one pair of histories has become three, of which the first also differs in the command after the reign's.
 A new marked test has the old pair, and a point that has left the ring. `TestAPointThatTheTimelineNeverToldBeginsARecovery` has its steps moved to `testify`, unchanged.
 
+A second reader finds the first as strict: its histories `1 9` and `1 8` are the old pair after one common command. The last had become weaker, although its steps were the same.
+Its point kept the digest of another index, so it passed with the leader's memory of what it has told taken out. The point now has no digest, and the test fails again without that memory.
+
 ## A looser judge was not taken
 
 `TestFaults` seed 52 failed while the deletion of a snapshot could [pass writes that have no room](bug-deleting-waits-behind-writes-without-room.md). A change to the judge that excused this was proposed, and its second reader refused it as less strict.
 The judge is as it was, and the deletion waits again.
+
+## The list of sessions comes in pages
+
+`sessionOpen` in `internal/lab/sim/renderer_test.go`, and a helper in `client/holdups_test.go`, send a `pb.SessionsRequest` where they sent a `pb.Empty`, since a09cac6 changed the method's type. No limit, timing, workload or seed has changed.
+A second reader finds them as strict as before. An empty request has the same bytes, and asks for the first page. They read no second one, and a session there would pass for ended. But a page ends only after 2 MiB, which is thousands of sessions, and a trial has a few clients.
 
 ## A patch of lost bytes
 
@@ -657,7 +665,7 @@ The judge is as it was, and the deletion waits again.
 `TestStoresThatNobodyCanCallGetNoGroups` starts its six stores through a helper, with the same settings. `TestACredentialHasAShareOfWaitsForWriters` gives its leader the two live sessions that it speaks of.
 ## Open files no longer take turns to be polled
 
-[The mount asks about all of them](bug-mount-asynchronous-read-ends-early.md) in each round. These changes have had no second reader yet.
+[The mount asks about all of them](bug-mount-asynchronous-read-ends-early.md) in each round.
 
 | Change | Why it is as strict |
 |---|---|
@@ -665,6 +673,11 @@ The judge is as it was, and the deletion waits again.
 | `TestAnAsynchronousReadSeesManyFilesGrowInAContainer` has lost its mark, and gives 600 files 45 s where it gave 100 files 2 s. | It was allowed to fail, and now is not. A limit of 2 s would fail on a busy machine. Turns need 75 s. |
 | The marked `TestANewOwnerCanSoonChmodThroughManyOldDescriptors` is gone. | It passes now, but has the same 2 s. The next test covers it. |
 | `TestManyNewOwnersTakeFewThreads` pauses the mount during the gifts, and sets up no ring. | The ring made one round find all files, and the pause does so now. Without the lock in `pushOwner` it finds over 500 threads. |
+
+A second reader agrees with the first and the last. A pause of 50 s does the last no harm, and its gifts took 0.14 s. The second used 1.4 s of its 45 s on an overloaded machine.
+The next test did not cover the third, since it looked at one file of its 600. It now demands the new owner of every file, and fails if one in a hundred is left out. A third reader found that this addition only demands more.
+The removed test passed twice, unchanged. No test now demands the 2 s for many files, of sizes or of owners. The marked ones never made CI fail either.
+
 ## Founding on request
 
 The simulation has a new option, `FoundOnRequest`, which is off in all earlier tests. The stand-in for another cluster's meta in `discover_test.go` now also answers a question about its status.
@@ -674,3 +687,15 @@ Clusters of real processes, the fault tests' too, run their metas with `--found-
 [Nobody takes turns at a quota any more](bug-quota-overshot-through-holes.md). `TestAClientThatStallsInItsTurnAtAQuotaHoldsUpNobodyForLong` held back the end of a turn, and demanded that a rival wait between 1 s and 5 s.
 `TestAClientThatStallsAfterALargeTruncationUnderAQuotaHoldsUpNobody` holds back the truncation's commit, and allows the rival 1 s. That the rival counts the stalled growth is demanded by `TestAHoleOfAStalledClientCountsAgainstItsQuota`, which has lost its mark.
 Three other tests in `client/quota_test.go` only lost the word "turn" from their names, and `book_test.go` follows the new key of the accounts.
+
+## The test of rot spoils the names that it reads
+
+`TestMetaThatReadsRotRecoversByItself` overwrote the first half of a meta's table, and read 1,000 names until the meta noticed. With [the digests of commands](bug-raft-old-disks-write-lands-in-other-file.md) in the table,
+the shard's names begin just after its middle. So the reads met no rot, every answer was right, and the test failed in three runs of three. The meta did notice when it next read the whole table, as it stopped.
+The test now overwrites that half and on to the last of the names, which is about 97% of the table. Its load, limits and demands are as before.
+A second reader found it as strict. The lower limit of 1 s showed only that the turn was heeded, which the test of the stalled hole now demands by its result. The upper limit fell from 5 s to 1 s, and the other tests are otherwise unchanged.
+
+## A paused writer's fence is timed from its own pause
+
+`TestPausedWriters` pauses two mounts, and demands that the first is fenced after 29 to 45 s. It counted from the pause of the second. On an overloaded machine, where that came seconds later, it failed once with 27.3 s.
+It now counts from the pause of the mount that is fenced. The limits are the same, and so are the other two timings, which are about the second mount.
