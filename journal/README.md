@@ -174,7 +174,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A write that fitted its quota could get EDQUOT](bug-question-about-a-quota-refuses-a-write-that-fits.md) | Fixed |
 | [A mount missed a new quota when the answer to its commit was lost](bug-quota-missed-after-a-repeated-commit.md) | Fixed |
 | [Through holes, each mount could take all the room of a quota](bug-quota-overshot-through-holes.md) | Fixed |
-| [A snapshot that had been taken could be answered with EBUSY](bug-refused-wait-denies-a-snapshot.md) | Partly fixed |
+| [A snapshot that had been taken could be answered with EBUSY](bug-refused-wait-denies-a-snapshot.md) | Fixed |
 | [A refused write under O_SYNC lost the unsaved stores to a mapping that it had covered](bug-refused-write-loses-the-stores-it-covers.md) | Partly fixed |
 | [After a second loss, a directory that had been moved out of a rollback was served half done](bug-second-loss-misses-what-was-moved-out.md) | Fixed |
 | [After a second loss, a recovery repeated a whole rollback, or renamed a whole directory](bug-second-loss-takes-a-whole-rollback-for-torn.md) | Fixed |

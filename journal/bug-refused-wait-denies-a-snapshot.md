@@ -1,6 +1,6 @@
 # A snapshot that had been taken could be answered with EBUSY
 
-**State** Partly fixed.
+**State** Fixed.
 
 **Kind** Wrong answers.
 
@@ -11,13 +11,13 @@
 **Cause** The [bound on those waits](bug-security-sessions-fill-every-meta.md) gave a final error that did not go through the log, so a ticket could have two answers.
 
 **Fix** The request is turned away for now, and the client repeats it. The session's own 16 waits are forgotten 2 minutes after their deadlines, whatever its fellows do.
+Each repeat asks for the whole `--flush` time, as a rollback's does. The client cannot know which of its requests reached a writer, and a leader keeps a ticket's first deadline anyway.
 
 **Test** `TestACredentialHasAShareOfWaitsForWriters` in `internal/timeline` demanded EBUSY. It now demands an error that passes, at the same bound, and fails without the fix.
-`TestASnapshotThatWasTurnedAwayStillAsksTheWriters` in `client` shows what remains, and is expected to fail. Its network turns the request away, as a full budget would. Without that it passes.
+`TestASnapshotThatWasTurnedAwayStillAsksTheWriters` in `client` fails if the repeats count the time down. Its network turns the request away, as a full budget would.
 
-**Cost** Such a snapshot can wait for its `--flush` time and 4 s more, and a rollback for 4 minutes, where they failed at once.
+**Cost** Such a snapshot waits until there is room, up to about 2 minutes, and a rollback for 4 minutes, where they failed at once.
+A new leader of the timeline begins the wait for writers afresh, so each change of leader can add the `--flush` time, if a writer does not answer.
 
-**Known issue** A snapshot that the servers turn away for all of its `--flush` time is taken without asking the writers. They then have up to 3 s less to get their unconfirmed writes in. Give `--flush` 3 s more than they need.
-
-**Attack** By reading, the ticket now has one answer. A snapshot's repeats count its `--flush` time down, so one that is turned away for all of that time is taken without asking the writers.
-That takes at least 4 s, and a writer starts to commit within 3 s unasked. So it has up to 3 s less than was asked for, and a commit of 3.5 s misses a snapshot with `--flush 4s`. No fix was tried.
+**Attack** By reading, the ticket now has one answer. A snapshot's repeats counted its `--flush` time down, so one that was turned away for all of that time was taken without asking the writers.
+A commit of 3.5 s missed a snapshot with `--flush 4s`. The countdown is gone. Nobody has attacked that change.
