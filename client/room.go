@@ -110,10 +110,11 @@ func (w *roomWait) count(began time.Time) { w.hoped += min(time.Since(began), wi
 // the write's footprint, for the caller to spend.
 func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, footprint int64, err error) {
 	c, n := f.client, f.inode
-	for wait := (roomWait{}); ; {
-		if s, err = f.placeKeepingRoomLocked(ctx, w, s); err != nil {
+	for wait, losses := (roomWait{}), false; ; {
+		if s, err = f.placeKeepingRoomLocked(ctx, w, s, losses); err != nil {
 			return nil, 0, err
 		}
+		losses = n.lease.losses // The lease may go to another client while the write seeks room.
 		need, begun := pb.ReserveRequest_NEW, !w.WriteBack && s.log.InSplitWrite(f)
 		wait.patience = roomPatience
 		if w.isPressing() {
@@ -149,8 +150,9 @@ func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, f
 }
 
 // placeKeepingRoomLocked is placePatientlyLocked for a write that has sought room in a session, unless that is nil.
-func (f *File) placeKeepingRoomLocked(ctx context.Context, w *Write, sought *session) (*session, error) {
-	if asks := len(f.inode.quotas) > 0 || f.inode.lease.losses; sought != nil && asks && !w.WriteBack {
+// With losses, it expects a question about its base.
+func (f *File) placeKeepingRoomLocked(ctx context.Context, w *Write, sought *session, losses bool) (*session, error) {
+	if asks := len(f.inode.quotas) > 0 || losses; sought != nil && asks && !w.WriteBack {
 		sought.credit.returning++
 		defer func() { sought.credit.returning-- }()
 	}

@@ -9,10 +9,13 @@ On small stores, and a shard that had given up some version and took 2.5 s to an
 
 **Cause** The same as [with a quota](bug-reservation-ends-during-questions-about-a-quota.md). A write that has reserved room asks about its base again, and a heartbeat gave the unused reservation back meanwhile.
 
-**Fix** The reservation is renewed during that question too.
+**Fix** The reservation is renewed during that question too, even if the write must first get its lease back.
 
 **Test** `TestAPatchKeepsItsRoomAtTheStoresWhileItAsksAboutItsBase` in `internal/lab/sim`, which fails without the fix.
+`TestAPatchKeepsItsRoomAtTheStoresWhenItsLeaseGoesElsewhere` beside it fails without its second part.
 
 **Cost** On a shard that has given up a version, others lack that room for as long as the write waits for its answer or its lease.
 
-**Attack** None yet.
+**Attack** A second reader broke the first form of the fix, which read from the file's lease whether the shard had losses. If another client took the lease while the write reserved room, that was forgotten.
+Beside a rival that wrote every 0.1 s, the patch had not returned after a minute. The write now remembers it, and takes 8 s there. Nobody has attacked that change.
+By reading, the count of such writes is undone on every path, and belongs to the session that made the reservation.

@@ -712,3 +712,5 @@ The reader did not run the old test. A chance failure would need all 1,000 names
 `TestPausedWriters` pauses two mounts, and demands that the first is fenced after 29 to 45 s. It counted from the pause of the second. On an overloaded machine, where that came seconds later, it failed once with 27.3 s.
 It now counts from the pause of the mount that is fenced. The limits are the same, and so are the other two timings, which are about the second mount.
 A second reader agrees, by reading: the 30 s are promised from the fenced mount's own silence. The lower limit is easier by the time between the pauses, and the upper one harder by as much.
+
+`TestAPatchKeepsItsRoomAtTheStoresWhileItAsksAboutItsBase` in `internal/lab/sim` now shares its body with a test that has a rival, and its reservations are answered 0.3 s late. Its demand is the same.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"syscall"
+	"sync"
 	"testing"
 	"time"
 
@@ -151,6 +152,25 @@ func TestAFileCountsAsGivenUpUntilACopyTurnsUp(t *testing.T) {
 // The write is larger than the session's allowance, so it needs a reservation, and that must outlast its question.
 func TestAPatchKeepsItsRoomAtTheStoresWhileItAsksAboutItsBase(t *testing.T) {
 	t.Parallel()
+	patchSlowly(t, func(context.Context, *depot) {})
+}
+
+// The lease goes to the rival while the patch reserves room, and with it the word that the shard has losses.
+func TestAPatchKeepsItsRoomAtTheStoresWhenItsLeaseGoesElsewhere(t *testing.T) {
+	t.Parallel()
+	patchSlowly(t, func(ctx context.Context, d *depot) {
+		file, err := d.Connect("rival").FS().Open(ctx, "/sound", os.O_WRONLY, 0)
+		for err == nil && wire.Sleep(ctx, 100*time.Millisecond) == nil {
+			_, err = file.WriteAt(ctx, []byte("x"), 20<<20)
+		}
+		if ctx.Err() == nil {
+			d.t.Error("the rival could not write:", err)
+		}
+	})
+}
+
+// patchSlowly patches a sound file, on a shard with losses, while answers are late and a rival runs.
+func patchSlowly(t *testing.T, rival func(context.Context, *depot)) {
 	small := func(k int) (string, int64) { return fmt.Sprint("rack", k), 16 << 20 }
 	inDepot(t, Options{Shards: 1, Stores: 3, Place: small}, func(d *depot) {
 		d.loseFrame()
@@ -160,18 +180,22 @@ func TestAPatchKeepsItsRoomAtTheStoresWhileItAsksAboutItsBase(t *testing.T) {
 		d.giveUp()
 		mount := d.Connect("painter").FS()
 		d.setUp(mount.WriteFile(d.ctx, "/sound", randomBytes(2, 4096)))
+		delays := map[uint32]time.Duration{uint32(wire.Losses.ID): 2500 * time.Millisecond, uint32(wire.Reserve.ID): 300 * time.Millisecond}
 		d.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
-			if call.Request.Method == wire.Losses.ID {
+			if delay := delays[uint32(call.Request.Method)]; delay > 0 {
 				late := make(chan struct{})
-				time.AfterFunc(2500*time.Millisecond, func() { close(late) })
+				time.AfterFunc(delay, func() { close(late) })
 				fate.HoldReply = late
 			}
 			return fate
 		})
+		var rivals sync.WaitGroup
+		defer rivals.Wait()
 		ctx, cancel := context.WithTimeout(d.ctx, time.Minute)
 		defer cancel()
 		file, err := mount.Open(ctx, "/sound", os.O_WRONLY, 0)
 		d.setUp(err)
+		rivals.Go(func() { rival(ctx, d) })
 		_, err = file.WriteAt(ctx, randomBytes(3, 2<<20), 1000)
 		if err = errors.Join(err, file.Close(ctx)); err != nil {
 			d.t.Error("a patch of sound bytes could not be saved:", err)
