@@ -66,6 +66,7 @@ func newSnapshotCreate(asJSON *bool) *cobra.Command {
 
 It holds every write that close or fsync had confirmed, and waits for no client.
 With --flush it also holds what reachable clients had written and not confirmed.
+The wait for them begins again if the timeline changes its leader meanwhile.
 
 It then takes a short look at the names, and warns of frames that are missing, empty or
 still being written. Only 'realmfs snapshot frames' tells whether it is safe to review.
@@ -98,7 +99,7 @@ it deletes that snapshot and waits again. The exit code is 0 only for a safe sna
 		},
 	}
 	flags := cmd.Flags()
-	flags.DurationVar(&c.flush, "flush", 0, "first let reachable writers flush, for at most this `DURATION`")
+	flags.DurationVar(&c.flush, "flush", 0, "first let reachable writers flush for up to this `DURATION`, 1m at most")
 	flags.BoolVar(&c.whenComplete, "when-complete", false, "wait until every frame is there and whole")
 	flags.DurationVar(&c.timeout, "timeout", 0, "with --when-complete: fail after this `DURATION` (default: never)")
 	flags.Var(&c.wanted, "range", "with --when-complete: the frames to wait for, in place of any declared range")
