@@ -29,9 +29,9 @@ func (c *Client) OpenFileFreshness() Freshness {
 }
 
 // goesByNoClock reports whether each read of an open file must ask its shard, for the same
-// reason. Nobody else changes a snapshot, nor a file whose write lease is here.
+// reason. Nobody changes a snapshot. A write lease is no proof, since a fence may have ended it.
 func (c *Client) goesByNoClock(n *inode) bool {
-	return c.config.NoReadLeases && n.node.Snapshot == 0 && n.lease.state != held
+	return c.config.NoReadLeases && n.node.Snapshot == 0
 }
 
 // isOnNoHypervisor says no if it cannot tell, as on processors other than x86.

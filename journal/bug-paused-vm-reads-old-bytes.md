@@ -10,12 +10,11 @@
 
 **Cause** A record is believed for a second by the mount's own clocks. [The fix for paused virtual machines](bug-reads-paused-vm-mount.md) took away their leases, and left that second.
 
-**Fix** Without read leases, each read and each `SEEK_DATA` or `SEEK_HOLE` of a live file asks its shard, and so does `stat` of a file that is open on the mount (`client/clocks.go`).
+**Fix** Without read leases, each read and each `SEEK_DATA` or `SEEK_HOLE` of a live file asks its shard, even if the mount has its write lease, and so does `stat` of a file that is open on the mount (`client/clocks.go`).
 So do `getxattr` and `listxattr` of such a file, and of any live directory (`xattrFreshness`).
 Nothing cheaper is sound: what the servers sent during the pause arrives only after it, and a read can come first.
 
-What still goes by the clocks, for a second after such a pause: `fstat` of a directory, a file's attributes, extended or not, through `O_PATH`, the attributes of the mount's top,
-and reads of a file whose write lease the mount had when a pause of over 30 s began, until it hears of its fence.
+What still goes by the clocks, for a second after such a pause: `fstat` of a directory, a file's attributes, extended or not, through `O_PATH`, and the attributes of the mount's top.
 
 **Built and not kept.** Each of these gave right answers where it says so below. Each adds requests to ordinary calls, and none has been through the fault tests, whose final reading has little time to spare without leases.
 The times are of `stat` five names deep, from one run each on an overloaded machine. Unchanged, it took 5.1 to 7.7 ms.
@@ -25,15 +24,14 @@ The times are of `stat` five names deep, from one run each on an overloaded mach
 | Believe no live record at all (one line in `isRecent`) | `fstat` of directories is right, but not of the top, which the kernel caches. Every walk takes 10.5 to 10.9 ms. 4,743 `readlink` calls on a link that was being replaced met none of the ESTALE that the code suggests. 40 s of busy libraries showed no wrong answer, and two readings of a tree that took over 5 s (seed 970082). |
 | Ask for each directory that is open on the mount, and let the kernel not cache the top | `fstat` of directories and of the top is right. The kernel's request for a walk looks the same, so a walk through open directories takes 11.5 ms, against 7.4 ms. |
 | The same, but only if procfs shows that the caller is in `fstat` | Right as well, at 7.7 against 5.6 ms. It needs a mount run by root, knew neither `statx` nor `fstatat`, and would add a request to each `opendir` of the C library. |
-| Let a writer's reads ask too (drop the test of the lease in `goesByNoClock`) | The fenced writer reads the new bytes. Each read of a file that the mount is writing then needs its shard. Not timed. |
 
-**Left to try:** the second and the fourth together, under the fault tests.
+**Left to try:** the second, under the fault tests.
 
 **Test** `TestAnOpenReaderWithoutLeasesNoticesCommitsAtOnce` in `client/read_test.go`, and `TestAnOpenFileLagsByNoClockWithoutLeases` in `internal/e2e/mounts/clocks_test.go`. Each fails without its part.
-So does `TestExtendedAttributesLagByNoClockWithoutLeases` there.
-`TestAnOpenDirectoryLagsByNoClockWithoutLeases` beside it is marked, as is `TestAFencedWriterWithoutLeasesReadsByNoClock` in `client`. Seed 970062 passed afterwards.
+So do `TestExtendedAttributesLagByNoClockWithoutLeases` there, and `TestAFencedWriterWithoutLeasesReadsByNoClock` in `client`.
+`TestAnOpenDirectoryLagsByNoClockWithoutLeases` in the former file is marked. Seed 970062 passed afterwards.
 
-**Cost** Large, on a virtual machine without `--read-leases`, and none elsewhere. Each such call is a round trip. Over loopback on a very busy machine, in two runs each:
+**Cost** Large, on a virtual machine without `--read-leases`, and none elsewhere. Each such call is a round trip, and waits in an outage, also in a file that the mount is writing. Over loopback on a very busy machine, in two runs each:
 
 | | Before | After |
 |---|---|---|
@@ -41,10 +39,10 @@ So does `TestExtendedAttributesLagByNoClockWithoutLeases` there.
 | `fstat` | 0.1, 0.1 ms | 1.4, 1.8 ms |
 | Reading 1 MiB for the first time | 3.7, 4.8 ms | 7.7, 10.6 ms |
 
-**Known issue** For a second after a virtual machine resumes from a pause that its clocks did not show, an open descriptor can give a directory's old attributes, or with `O_PATH` a file's. If the pause got it fenced, it can also read old bytes of a file that it was writing. Open it again.
+**Known issue** For a second after a virtual machine resumes from a pause that its clocks did not show, an open descriptor can give a directory's old attributes, or with `O_PATH` a file's. Open it again.
 
 **Attack** A second reader found no harm but the cost. By reading, a read now does every time what it did once a second, so an unlinked, rolled-back or fenced file gives the same answers, only sooner.
-In an outage, reads of cached bytes and `fstat` now wait from its first moment. A write-back that compares a page asks only while the write lease is elsewhere, and waits for nothing but the shard and a commit that has been applied.
+In an outage, reads of cached bytes and `fstat` now wait from its first moment. A write-back that compares a page asks too, and waits for nothing but the shard and a commit that has been applied.
 Each read's answer also carries a page of the object map, so the cost grows with the file, up to that page's size.
 
 With leases turned off for all its mounts, these tests of `internal/e2e/mounts` passed once: `TestFencedWriters`, `TestRollbackUnderAWriter`, `TestMappingsLoseNothing`, `TestPageCache`, `TestReadsOfChangingFiles` and `TestCallersCanBeKilledDuringAnOutage`.
