@@ -12,7 +12,12 @@ A snapshot during the write's wait had 4,096 of its bytes, in three runs of thre
 **Cause** The kernel copies a cached write into its pages before the mount hears of it. The write-back of a page that had been stored to carried those bytes, and the mount took them for stores.
 
 **Fix** Only a direct write lets write-backs pass. A cached one holds them back, as it did before.
-A write-back can still come between the kernel's copy and the mount's taking up the request. That is older. The mount has not yet heard of the write, so it takes those bytes for stores. No fix was tried.
+A write-back can still come between the kernel's copy and the mount's taking up the request. That is older. The mount has not yet heard of the write, so it takes those bytes for stores.
+One fix was built for that, and undone. Under `O_SYNC`, a handle was made direct if it could read too, or if its file might have stores, so that the kernel copies nothing into pages. The marked test passed.
+But no fsync marks the end of a direct write, so each piece is confirmed alone. A snapshot during a stalled write of 4 MiB under `O_RDWR|O_SYNC` then held 2,080,768 bytes of it, where it had held none.
+That needs no mapping, so it is worse. Nor could it help before Linux 6.6, where a direct handle cannot be mapped.
+Two more were only reasoned through. Holding back the direct pieces would let the kernel report them as written under `O_SYNC`, unsaved, if the mount then died (see `pieceOf`).
+Choosing by whether the file is mapped comes too late, since a handle is made direct when it is opened.
 
 **Test** `TestAWriteBackSavesNoPartOfAWriteThatWaitsForRoom` in `internal/e2e`, which fails without the fix.
 `TestAWriteBackSavesNoPartOfAWriteThatIsBeingCopied` in `internal/e2e/mounts` shows what remains, and is expected to fail. It stalls the write's source after one page, and a snapshot then holds that page.

@@ -2,6 +2,7 @@
 //
 // A full lobby never refuses the next caller, or a stranger could keep everybody out by
 // filling it. It closes the oldest connection of the address that has the most instead.
+// If that address keeps on calling, the older half of its connections is left to finish.
 package lobby
 
 import (
@@ -22,6 +23,8 @@ const (
 	turnover = time.Second
 	// catchUp lets a listener make up for pauses that the scheduler has made too long.
 	catchUp = 10 * time.Millisecond
+	// rounds is how many whole lobbies one address may turn out, before that is taken for more than a passing burst.
+	rounds = 4
 )
 
 // Descriptors returns how many files this process may have open. Connections must
@@ -49,6 +52,7 @@ type party struct {
 	address netip.Addr
 	guests  list.List
 	rank    int
+	ousted  int // How many have been turned out while it was more than one machine's.
 }
 
 type guest struct {
@@ -58,6 +62,15 @@ type guest struct {
 }
 
 func (p *party) oldest() guest { return p.guests.Front().Value.(guest) }
+
+// middle is never the newest.
+func (p *party) middle() guest {
+	place := p.guests.Front()
+	for range (p.guests.Len() - 1) / 2 {
+		place = place.Next()
+	}
+	return place.Value.(guest)
+}
 
 // Enter adds a connection. If another has to give way, that one is closed before Enter returns.
 //
@@ -96,12 +109,17 @@ func (l *Lobby) add(conn net.Conn) (evicted net.Conn, pause time.Duration) {
 	if len(l.places) <= l.Size {
 		return nil, 0
 	}
-	if l.largest[0].guests.Len() <= machineLinks {
+	largest := l.largest[0]
+	evicted = largest.oldest().conn
+	if largest.guests.Len() <= machineLinks {
 		now := time.Now()
 		pause = max(l.rested.Sub(now), -catchUp) + turnover/time.Duration(len(l.places))
 		l.rested = now.Add(pause)
+	} else if largest.ousted++; largest.ousted > rounds*l.Size {
+		// This may be a farm behind one address, whose callers dial again and are never
+		// given time to answer. A pause would let one stranger hold up the listener.
+		evicted = largest.middle().conn
 	}
-	evicted = l.largest[0].oldest().conn
 	l.remove(evicted)
 	return evicted, pause
 }

@@ -9,8 +9,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/realmfs/realmfs/internal/lab/known"
 )
 
 type caller struct {
@@ -110,9 +108,23 @@ func TestASlowCrowdBehindOneAddressGetsIn(t *testing.T) {
 	if in := admitted(t, size, callers, callers); in != callers {
 		t.Fatalf("even from an address each, only %d of %d got in", in, callers)
 	}
-	known.Bug(t, "slow-crowd-never-gets-in", func(t *testing.T) {
-		if in := admitted(t, size, callers, 1); in != callers {
-			t.Errorf("%d of %d got in", in, callers)
+	if in := admitted(t, size, callers, 1); in != callers {
+		t.Errorf("%d of %d got in", in, callers)
+	}
+}
+
+func TestALastingFloodLeavesTimeToNewcomersAtItsAddress(t *testing.T) {
+	l, elsewhere := &Lobby{Size: 32}, &caller{from: 1}
+	l.Enter(elsewhere)
+	var flood []*caller
+	for range 1000 {
+		flood = append(flood, &caller{})
+		if pause := l.Enter(flood[len(flood)-1]); pause > 0 || len(l.places) > l.Size {
+			t.Fatalf("the listener is to pause for %v, with %d connections", pause, len(l.places))
 		}
-	})
+		latest := flood[max(0, len(flood)-l.Size/2):]
+		if elsewhere.closed || slices.ContainsFunc(latest, func(c *caller) bool { return c.closed }) {
+			t.Fatalf("arrival %d has turned out a newcomer, or a caller at another address", len(flood))
+		}
+	}
 }
