@@ -242,9 +242,9 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A recovery holds every directory in memory](bug-recovery-holds-every-directory.md) | Fixed |
 | [A write could go back and forth between its quota and the stores for ever](bug-reservation-ends-during-questions-about-a-quota.md) | Fixed |
 | [On a cluster with plenty of room, a write that had to reserve some stalled, or got ENOSPC](bug-reserving-stalls-with-room-free.md) | Fixed |
-| [Slow callers that come all at once turn each other out, and none gets in](bug-slow-crowd-never-gets-in.md) | Partly fixed |
+| [Slow callers that come all at once turn each other out, and none gets in](bug-slow-crowd-never-gets-in.md) | Fixed |
 | [A copy of a store ousted the original while another store was down](bug-store-copy-ousts-the-original.md) | Fixed |
-| [Adding stores that only the servers can call makes old files unreadable](bug-store-that-clients-cannot-call-gets-data.md) | Open |
+| [Adding stores that only the servers can call makes old files unreadable](bug-store-that-clients-cannot-call-gets-data.md) | Partly fixed |
 | [All writes stop while the metas cannot call the stores, though clients can](bug-stores-all-fall-silent.md) | Fixed |
 | [A write waits for a store on a slow link, although other groups could take it](bug-write-waits-for-a-trickling-store.md) | Fixed |
 

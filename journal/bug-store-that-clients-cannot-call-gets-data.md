@@ -1,6 +1,6 @@
 # Adding stores that only the servers can call makes old files unreadable
 
-**State** Open.
+**State** Partly fixed.
 
 **Kind** Hangs and crashes.
 
@@ -10,13 +10,15 @@
 
 **Cause** [Only the metas check that a store can be called](bug-store-unreachable-stores-are-given-the-data.md). A reader asks the members of a group, and waits if none answers, as in any partition.
 
-**Fix** None was built. Taking a store out on the word of clients would let a hostile or a badly connected one take out any store. Reading by way of another store would cure it,
-but a proxy serves only hot data, and its failure says nothing about a version, so that is a new path for reads and for the bases of patches.
+**Fix** If no store of a group has answered in a whole round, though the map has some up, the reader asks other stores to fetch the version as proxies. It goes round all stores, four each time, and stays with one that has served it.
+A proxy's failure says nothing about the version, so the group's error stands. An answer that the version is lacking, or that the store is overloaded, leads to no detour.
+Taking a store out on the word of clients would let a hostile or a badly connected one take out any store. No fix was tried for `status`, for writes, or for a link so slow that a proxy's answer takes over about half a second.
 
-**Test** `TestAddingStoresThatOnlyServersCanCallLeavesFilesReadable` in `internal/lab/sim/unreachable_stores_test.go` is expected to fail.
+**Test** `TestAddingStoresThatOnlyServersCanCallLeavesFilesReadable` in `internal/lab/sim/unreachable_stores_test.go` fails without the fix.
+`TestStatusTellsOfStoresThatAReaderCannotCall`, beside it, is expected to fail.
 
-**Cost** None.
+**Cost** Every such read first waits for its group, up to 10 s. In a real partition, a round of a read takes about 2 s longer, and can make four other stores try to fetch the version.
 
-**Known issue** New stores that the servers can call, but the mounts cannot, are given data all the same. Reads of it then wait, and `status` shows nothing. Open a store's port to the whole farm before you start it.
+**Known issue** New stores that the servers can call, but the mounts cannot, are given data all the same, and `status` shows nothing. Reads of it go by way of another store, up to 10 s late each, and writes can wait. Open a store's port to the whole farm before you start it.
 
-**Attack** There is no fix to attack.
+**Attack** None yet.

@@ -43,6 +43,8 @@ const (
 type Pool struct {
 	StagedObjects, StagedBytes, Moved, FetchedBytes, Hedged atomic.Uint64
 
+	detour atomic.Uint64 // Whose turn it is in readByDetour.
+
 	// GivenUp asks the shard whether a version has been given up. It is set before the first read.
 	GivenUp func(context.Context, *pb.Version) (bool, error)
 

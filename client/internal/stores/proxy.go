@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -20,10 +21,15 @@ const (
 	proxyPatience = 500 * time.Millisecond
 	// minRedirect is the size from which sending a range costs a member more than a new connection does.
 	minRedirect = 256 << 10
+	// detours is how many stores are tried as proxies after a round in which a whole group was silent.
+	detours = 4
 )
 
 // errRedirected means that a member has sent no bytes, because the range is hot.
 var errRedirected = errors.New("the data is hot, and should be read through a proxy")
+
+// errSilent means that no store of a group has answered in a whole round, though some are up.
+var errSilent = errors.New("no store of the group answers this client")
 
 // Read returns up to length bytes of a version, and no fewer than least.
 func (p *Pool) Read(ctx context.Context, version *pb.Version, offset, length, least int) ([]byte, error) {
@@ -36,6 +42,17 @@ func (p *Pool) Read(ctx context.Context, version *pb.Version, offset, length, le
 	}
 	defer transfer.End()
 	ctx = transfer.Follow(ctx)
+	data, err := p.readByBestRoute(ctx, transfer, request, least)
+	if errors.Is(err, errSilent) {
+		if data, ok := p.readByDetour(ctx, request(pb.ReadRequest_PROXY), least); ok {
+			return data, nil
+		}
+	}
+	return data, err
+}
+
+// readByBestRoute asks the group, or the proxy if the data is hot.
+func (p *Pool) readByBestRoute(ctx context.Context, transfer *wire.Transfer, request func(pb.ReadRequest_Route) *pb.ReadRequest, least int) ([]byte, error) {
 	v := p.current.Load()
 	// Among few stores, any three are much of the cluster already.
 	if !v.manyStores() || p.proxyFailedLately() {
@@ -57,6 +74,26 @@ func (p *Pool) Read(ctx context.Context, version *pb.Version, offset, length, le
 		return data, nil
 	}
 	return p.readFromGroup(ctx, transfer, request(pb.ReadRequest_DIRECT), least)
+}
+
+// readByDetour has another store fetch a version, since a firewall may let only the servers call its group.
+// It goes round all the stores, a few each time, and stays with one that has served it.
+func (p *Pool) readByDetour(ctx context.Context, request *pb.ReadRequest, least int) (data []byte, ok bool) {
+	v, turn := p.current.Load(), p.detour.Load()
+	request.MapPosition = uint64(v.Position)
+	for end := turn + detours; turn < end && ctx.Err() == nil; turn++ {
+		store := v.Stores[(p.scatter(1<<33)>>1+turn)%uint64(len(v.Stores))]
+		if !store.Down && !store.Out && !store.Removed {
+			asking, cancel := context.WithTimeout(ctx, proxyPatience+4*p.typical(&p.readTime))
+			data, err := p.ask(asking, store, request, least)
+			if cancel(); err == nil {
+				p.detour.Store(turn)
+				return data, true
+			}
+		}
+		p.detour.CompareAndSwap(turn, turn+1)
+	}
+	return nil, false
 }
 
 // expectsHot also goes by the shards, which see a launch before a client's first read.

@@ -71,6 +71,7 @@ func (p *Pool) readFromGroup(ctx context.Context, transfer *wire.Transfer, reque
 	defer hedge.Stop()
 
 	failure, hope := ErrGone, time.Duration(0)
+	silent := slices.ContainsFunc(sources, func(store uint32) bool { return !v.Store(store).GetDown() })
 	var lines []*wire.Line // Of the sources that have been asked.
 	askNext := func() {
 		if len(lines) < len(sources) {
@@ -86,6 +87,7 @@ func (p *Pool) readFromGroup(ctx context.Context, transfer *wire.Transfer, reque
 		select {
 		case a := <-answers:
 			answered++
+			silent = silent && wire.Is(a.err, pb.Failure_UNAVAILABLE) && !errors.Is(a.err, wire.ErrOverloaded)
 			if a.err == nil {
 				transfer.Succeeded(lines[slices.Index(sources, a.store)])
 				return a.data, nil
@@ -114,7 +116,9 @@ func (p *Pool) readFromGroup(ctx context.Context, transfer *wire.Transfer, reque
 			}
 		}
 	}
-	p.refresh()
+	if p.refresh(); silent {
+		return nil, fmt.Errorf("%w: %w", errSilent, failure)
+	}
 	return nil, failure
 }
 

@@ -80,21 +80,36 @@ func TestStoresThatNobodyCanCallGetNoGroups(t *testing.T) {
 // The new machines' firewalls let the servers in, but not the farm. Which groups move is a matter of chance.
 func TestAddingStoresThatOnlyServersCanCallLeavesFilesReadable(t *testing.T) {
 	t.Parallel()
-	known.RacyBug(t, "store-that-clients-cannot-call-gets-data", func(t *testing.T) {
-		inDepot(t, Options{Stores: 3}, func(d *depot) {
-			fs := d.Connect("render").FS()
-			for i := range 48 {
-				d.setUp(fs.WriteFile(d.ctx, fmt.Sprint("/", i), randomBytes(byte(i), 1000)))
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		fs := d.Connect("render").FS()
+		for i := range 48 {
+			d.setUp(fs.WriteFile(d.ctx, fmt.Sprint("/", i), randomBytes(byte(i), 1000)))
+		}
+		d.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			return simnet.Fate{DropRequest: strings.HasPrefix(call.From, "reader") && strings.HasPrefix(call.Address, "new")}
+		})
+		defer d.addSixStores()()
+		time.Sleep(5 * time.Minute)
+		for i := range 48 {
+			if err := d.read(fmt.Sprint("/", i), randomBytes(byte(i), 1000), time.Minute); err != nil {
+				d.t.Fatalf("%v; status: %q", err, d.status().Problems)
 			}
+		}
+	})
+}
+
+// A detour needs a store that the reader can call. Here it has none, and the servers see no fault.
+func TestStatusTellsOfStoresThatAReaderCannotCall(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "store-that-clients-cannot-call-gets-data", func(t *testing.T) {
+		inDepot(t, Options{Stores: 3}, func(d *depot) {
+			d.setUp(d.Connect("render").FS().WriteFile(d.ctx, "/frame", randomBytes(1, 1000)))
+			d.setUp(d.awaitHealth(time.Minute))
 			d.Net.SetHook(func(call simnet.Call) simnet.Fate {
-				return simnet.Fate{DropRequest: strings.HasPrefix(call.From, "reader") && strings.HasPrefix(call.Address, "new")}
+				return simnet.Fate{DropRequest: strings.HasPrefix(call.From, "reader") && slices.Contains(Names(d.Stores), call.To)}
 			})
-			defer d.addSixStores()()
-			time.Sleep(5 * time.Minute)
-			for i := range 48 {
-				if err := d.read(fmt.Sprint("/", i), randomBytes(byte(i), 1000), time.Minute); err != nil {
-					d.t.Fatalf("%v; status: %q", err, d.status().Problems)
-				}
+			if err := d.read("/frame", randomBytes(1, 1000), time.Minute); err != nil && len(d.status().Problems) == 0 {
+				d.t.Errorf("%v, and status names no problem", err)
 			}
 		})
 	})
