@@ -98,6 +98,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A page whose read an append had put off could lose stores to the appended bytes](bug-mount-page-read-during-an-append-loses-stores.md) | Fixed |
 | [A mount loses its writes if they are below about a thousand quotas](bug-nested-quotas-lose-writes.md) | Fixed |
 | [A write that patches lost bytes costs its whole mount the session](bug-patch-of-lost-bytes-ends-the-session.md) | Partly fixed |
+| [A write that was refused for given-up bytes lost the stores that it covered, in silence](bug-patch-of-lost-bytes-hides-lost-stores.md) | Fixed |
 | [A meta put back on a backup could undo a forced recovery, together with the meta that it abandoned](bug-raft-backup-meets-abandoned-meta.md) | Fixed |
 | [A healthy mount on a slow link is fenced, and loses its accepted writes, when another wants one of its files](bug-recall-fences-a-mount-on-a-slow-link.md) | Fixed |
 | [A crew that misses the end of a recovery has the next one repeat a rollback again](bug-recovery-end-unheard-repeats-a-rollback.md) | Fixed |
@@ -240,6 +241,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A `chown` of many open files took a thread of the mount for each](bug-mount-new-owners-take-a-thread-each.md) | Fixed |
 | [On a full cluster, a mount's writes waited for room the longer, the more there were](bug-queue-for-room-stretches-the-wait.md) | Fixed |
 | [A recovery holds every directory in memory](bug-recovery-holds-every-directory.md) | Fixed |
+| [A patch could go back and forth between its base and the stores for ever](bug-reservation-ends-during-a-question-about-a-base.md) | Fixed |
 | [A write could go back and forth between its quota and the stores for ever](bug-reservation-ends-during-questions-about-a-quota.md) | Fixed |
 | [On a cluster with plenty of room, a write that had to reserve some stalled, or got ENOSPC](bug-reserving-stalls-with-room-free.md) | Fixed |
 | [Slow callers that come all at once turn each other out, and none gets in](bug-slow-crowd-never-gets-in.md) | Fixed |
@@ -277,6 +279,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A client can have the timeline log that an operator fenced it](bug-client-forges-a-fence-in-the-log.md) | Fixed |
 | [Control commands tell a user what modes hide](bug-control-commands-tell-too-much.md) | Fixed |
 | [A user's diffs fill the memory of a shared mount](bug-diffs-fill-a-mounts-memory.md) | Fixed |
+| [A glance at deep files cost a shard twelve times what it was charged](bug-glance-at-deep-files-is-undercharged.md) | Fixed |
 | [A hostile writer can reserve all the room, and write nothing](bug-hostile-reservations-fill-the-cluster.md) | Fixed |
 | [The audit, the list of clients, a diff and a refused deletion tell a limited credential of the outside](bug-limited-credential-learns-of-the-outside.md) | Fixed |
 | [Listing schedules, deeds or snapshots in a deep tree holds up a whole group](bug-lists-of-a-deep-tree-stop-commands.md) | Fixed |
@@ -285,6 +288,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [One credential takes a shard's lines, all running rollbacks, or all schedules](bug-one-credential-takes-a-whole-line.md) | Fixed |
 | [A supervisor of one subtree can use up the numbers of rollbacks and clones](bug-one-supervisor-uses-up-all-rollbacks.md) | Fixed |
 | [One user of a mount takes all the schedules](bug-one-user-takes-all-schedules.md) | Fixed |
+| [A report of deep open files costs a shard far more than it is charged](bug-report-of-deep-files-is-undercharged.md) | Open |
 | [Spilled pins kept other credentials' removed files, and an ended session kept its pins](bug-security-spilled-pins-keep-others-files.md) | Fixed |
 | [A hostile machine can keep the stuck mounts of its credential from being listed or reset](bug-stuck-client-is-not-listed.md) | Open |
 
@@ -304,5 +308,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A write that comes too late for a rollback is in neither the live tree nor the undo snapshot](bug-late-write-is-overwritten-by-a-rollback.md) | Open |
 | [A detached mount held, or unmounted, the file system that had its directory next](bug-mount-acts-on-another-mount-at-its-directory.md) | Fixed |
 | [A call that fails as its mount dies may still take effect](bug-mount-death-leaves-a-call-in-doubt.md) | Open |
+| [`clients reset` succeeds, but a client that is silent just then stays stuck](bug-reset-of-a-silent-client-is-dropped.md) | Open |
 | [A rollback or a clone that reported EIO, or was interrupted, might have happened](bug-rollback-with-an-unknown-outcome.md) | Partly fixed |
 | [Once root had started many clusters, other users could start none](bug-stale-claims-keep-users-from-ports.md) | Fixed |
+| [`realmfs up` failed when a removed meta exited](bug-up-fails-when-a-removed-meta-exits.md) | Fixed |

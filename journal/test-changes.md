@@ -654,13 +654,26 @@ Its point kept the digest of another index, so it passed with the leader's memor
 `TestFaults` seed 52 failed while the deletion of a snapshot could [pass writes that have no room](bug-deleting-waits-behind-writes-without-room.md). A change to the judge that excused this was proposed, and its second reader refused it as less strict.
 The judge is as it was, and the deletion waits again.
 
+## The list of sessions comes in pages
+
+`sessionOpen` in `internal/lab/sim/renderer_test.go`, and a helper in `client/holdups_test.go`, send a `pb.SessionsRequest` where they sent a `pb.Empty`, since a09cac6 changed the method's type. No limit, timing, workload or seed has changed.
+A second reader finds them as strict as before. An empty request has the same bytes, and asks for the first page. They read no second one, and a session there would pass for ended. But a page ends only after 2 MiB, which is thousands of sessions, and a trial has a few clients.
+
+## Founding on request
+
+The simulation has a new option, `FoundOnRequest`, which is off in all earlier tests. The stand-in for another cluster's meta in `discover_test.go` now also answers a question about its status.
+Clusters of real processes, the fault tests' too, run their metas with `--found-on-request`, since `realmfs up` does. No limit, timing, workload or seed has changed.
+A second reader compared the tests: they only gain cases, and are as strict as before.
 ## A patch of lost bytes
 
 `TestAPatchOfALostVersionCostsNoOtherFileItsWrites` has lost its mark. Its steps are unchanged, in a helper that a new marked test shares.
 `TestStoresThatNobodyCanCallGetNoGroups` starts its six stores through a helper, with the same settings. `TestACredentialHasAShareOfWaitsForWriters` gives its leader the two live sessions that it speaks of.
+A second reader compared the three with their old forms, and found them as strict.
+
+`TestAGivenUpFrameIsNotSafeToReview` loses its data through a helper, which a new test shares. Its steps are unchanged.
 ## Open files no longer take turns to be polled
 
-[The mount asks about all of them](bug-mount-asynchronous-read-ends-early.md) in each round. These changes have had no second reader yet.
+[The mount asks about all of them](bug-mount-asynchronous-read-ends-early.md) in each round.
 
 | Change | Why it is as strict |
 |---|---|
@@ -668,6 +681,11 @@ The judge is as it was, and the deletion waits again.
 | `TestAnAsynchronousReadSeesManyFilesGrowInAContainer` has lost its mark, and gives 600 files 45 s where it gave 100 files 2 s. | It was allowed to fail, and now is not. A limit of 2 s would fail on a busy machine. Turns need 75 s. |
 | The marked `TestANewOwnerCanSoonChmodThroughManyOldDescriptors` is gone. | It passes now, but has the same 2 s. The next test covers it. |
 | `TestManyNewOwnersTakeFewThreads` pauses the mount during the gifts, and sets up no ring. | The ring made one round find all files, and the pause does so now. Without the lock in `pushOwner` it finds over 500 threads. |
+
+A second reader agrees with the first and the last. A pause of 50 s does the last no harm, and its gifts took 0.14 s. The second used 1.4 s of its 45 s on an overloaded machine.
+The next test did not cover the third, since it looked at one file of its 600. It now demands the new owner of every file, and fails if one in a hundred is left out. A third reader found that this addition only demands more.
+The removed test passed twice, unchanged. No test now demands the 2 s for many files, of sizes or of owners. The marked ones never made CI fail either.
+
 ## Founding on request
 
 The simulation has a new option, `FoundOnRequest`, which is off in all earlier tests. The stand-in for another cluster's meta in `discover_test.go` now also answers a question about its status.
@@ -677,6 +695,7 @@ Clusters of real processes, the fault tests' too, run their metas with `--found-
 [Nobody takes turns at a quota any more](bug-quota-overshot-through-holes.md). `TestAClientThatStallsInItsTurnAtAQuotaHoldsUpNobodyForLong` held back the end of a turn, and demanded that a rival wait between 1 s and 5 s.
 `TestAClientThatStallsAfterALargeTruncationUnderAQuotaHoldsUpNobody` holds back the truncation's commit, and allows the rival 1 s. That the rival counts the stalled growth is demanded by `TestAHoleOfAStalledClientCountsAgainstItsQuota`, which has lost its mark.
 Three other tests in `client/quota_test.go` only lost the word "turn" from their names, and `book_test.go` follows the new key of the accounts.
+A second reader found it as strict. The lower limit of 1 s showed only that the turn was heeded, which the test of the stalled hole now demands by its result. The upper limit fell from 5 s to 1 s, and the other tests are otherwise unchanged.
 
 ## The test of rot spoils the names that it reads
 
@@ -689,3 +708,13 @@ A second reader found it as strict. The lower limit of 1 s showed only that the 
 
 `TestASlowCrowdBehindOneAddressGetsIn` and `TestAddingStoresThatOnlyServersCanCallLeavesFilesReadable` have lost their marks, and are otherwise unchanged.
 `TestStatusTellsOfStoresThatAReaderCannotCall` is new in `internal/lab/sim`, and is expected to fail.
+
+A second reader found it as strict: it spoils all that it spoiled before, and demands the same. It passed 8 runs of 8 on a crowded machine, and four more that printed where the names lie.
+Copies of them lie from the table's start to 96%, and the last 12 KB stay sound. The test was wrong and not the system, which promises to notice rot when it reads it, or else by a scrub within ten minutes.
+The reader did not run the old test. A chance failure would need all 1,000 names to be missed or cached; the search found every one in the three runs that counted them.
+
+## A paused writer's fence is timed from its own pause
+
+`TestPausedWriters` pauses two mounts, and demands that the first is fenced after 29 to 45 s. It counted from the pause of the second. On an overloaded machine, where that came seconds later, it failed once with 27.3 s.
+It now counts from the pause of the mount that is fenced. The limits are the same, and so are the other two timings, which are about the second mount.
+A second reader agrees, by reading: the 30 s are promised from the fenced mount's own silence. The lower limit is easier by the time between the pauses, and the upper one harder by as much.
