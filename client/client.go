@@ -114,6 +114,7 @@ type Client struct {
 	holdUps     map[*File]*holdUp // What keeps the client stuck.
 	lostSession *session          // The latest that was lost, under which a stuck client is listed.
 	resets      uint64            // How many it has carried out.
+	resetsSaid  uint64            // How many of those the timeline has heard of.
 
 	inodes    map[Node]*inode
 	names     map[name]named

@@ -97,12 +97,12 @@ func (c *Client) refuseIfStuckLocked(ctx context.Context) error {
 }
 
 // sayStuck tells the timeline what holds the client up, if anything does, and carries out an
-// operator's reset. It takes Client.mu.
+// operator's reset. The next report confirms that, even if nothing is left to list. It takes Client.mu.
 func (c *Client) sayStuck(ctx context.Context) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.lostSession
-	if !c.stuckLocked() || s == nil {
+	if s == nil || !c.stuckLocked() && c.resetsSaid == c.resets {
 		return
 	}
 	request := &pb.HeartbeatRequest{
@@ -110,13 +110,18 @@ func (c *Client) sayStuck(ctx context.Context) {
 		HoldUps: c.describeHoldUpsLocked(), Resets: c.resets,
 	}
 	c.mu.Unlock()
-	reply, _ := c.heartbeat(ctx, request) // The next one says the same.
+	reply, err := c.heartbeat(ctx, request)
 	c.mu.Lock()
-	if reply.GetReset_() {
+	if err != nil {
+		return // The next one says the same.
+	}
+	c.resetsSaid = request.Resets
+	if reply.Reset_ {
 		c.resets++
 		c.config.Log.Warn("an operator has reset this client", "held_up_by", c.describeHoldUpsLocked())
 		clear(c.holdUps)
 		c.changed.raise()
+		c.beatSoon()
 	}
 }
 

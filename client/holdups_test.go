@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -52,21 +51,44 @@ func TestALossThatIsReleasedUnheardNeedsAReset(t *testing.T) {
 }
 
 func TestAResetThatSucceedsReachesAClientThatIsSilentForAWhile(t *testing.T) {
-	known.Bug(t, "reset-of-a-silent-client-is-dropped", func(t *testing.T) {
-		run(t, func(w *world) {
-			f, session := w.open(w.a, "frame", create), w.a.Session()
-			w.write(f, 0, []byte("lost"))
-			w.fence(w.a)
-			time.Sleep(3 * time.Second)
-			w.Net.Isolate("a")
-			time.Sleep(time.Second) // No heartbeat is on its way any more.
-			_, err := wire.Reset.Ask(w.ctx, w.Router, realm.Timeline, &pb.ResetRequest{Session: session})
-			time.Sleep(10 * time.Second)
-			w.Net.Heal()
-			if time.Sleep(10 * time.Second); err == nil && w.a.Counters().Stuck {
-				t.Error("the reset has succeeded, and the client is still stuck")
-			}
-		})
+	run(t, func(w *world) {
+		f, session := w.open(w.a, "frame", create), w.a.Session()
+		w.write(f, 0, []byte("lost"))
+		w.fence(w.a)
+		time.Sleep(3 * time.Second)
+		w.Net.Isolate("a")
+		time.Sleep(time.Second) // No heartbeat is on its way any more.
+		_, err := wire.Reset.Ask(w.ctx, w.Router, realm.Timeline, &pb.ResetRequest{Session: session})
+		time.Sleep(10 * time.Second)
+		w.Net.Heal()
+		if time.Sleep(10 * time.Second); err == nil && w.a.Counters().Stuck {
+			t.Error("the reset has succeeded, and the client is still stuck")
+		}
+	})
+}
+
+func TestAResetHasTakenEffectWhenItReturnsAndItsRepeatClearsNoLaterLoss(t *testing.T) {
+	run(t, func(w *world) {
+		first, other := w.open(w.a, "f", create), w.open(w.a, "g", create)
+		request, page := &pb.ResetRequest{Session: w.a.Session()}, client.Write{Data: []byte("page"), WriteBack: true}
+		w.fence(w.a)
+		time.Sleep(3 * time.Second)
+		w.fails(second(first.Write(w.ctx, page)), syscall.EIO)
+		time.Sleep(3 * time.Second)
+		w.ok(second(wire.Reset.Ask(w.ctx, w.Router, realm.Timeline, request)))
+		w.equal("stuck when the reset returns", w.a.Counters().Stuck, false)
+		w.equal("what holds it up", len(w.holdUps()), 0)
+		// There is nothing to reset now, and none is kept for what comes.
+		w.fails(second(wire.Reset.Ask(w.ctx, w.Router, realm.Timeline, &pb.ResetRequest{Session: request.Session, Resets: 1})), syscall.ESRCH)
+
+		w.fails(second(other.Write(w.ctx, page)), syscall.EIO)
+		time.Sleep(3 * time.Second)
+		w.ok(second(wire.Reset.Ask(w.ctx, w.Router, realm.Timeline, request)))
+		time.Sleep(3 * time.Second)
+		w.equal("stuck after the repeat", w.a.Counters().Stuck, true)
+		request.Resets++
+		w.ok(second(wire.Reset.Ask(w.ctx, w.Router, realm.Timeline, request)))
+		w.equal("stuck after a second reset", w.a.Counters().Stuck, false)
 	})
 }
 

@@ -27,6 +27,8 @@ type Client struct {
 	Stuck bool `json:"stuck"`
 	// HeldUpBy names the first few files that it lost those of.
 	HeldUpBy []string `json:"held_up_by,omitempty"`
+
+	resets uint64 // How many a stuck client has carried out.
 }
 
 // Clients lists the live sessions and the stuck clients, oldest first.
@@ -52,7 +54,7 @@ func clients(ctx context.Context, router *wire.Router) ([]Client, error) {
 		session := state.GetSession()
 		client := Client{
 			Session: session.GetId(), Name: session.GetClient(), Opened: time.Unix(0, session.GetOpened()),
-			SilentSeconds: state.GetSilentSeconds(), Stuck: state.GetStuck(), HeldUpBy: state.GetHoldUps(),
+			SilentSeconds: state.GetSilentSeconds(), Stuck: state.GetStuck(), HeldUpBy: state.GetHoldUps(), resets: state.GetResets(),
 		}
 		if holder := session.GetHolder(); holder.GetSerial() != 0 {
 			client.Credential, client.Serial = holder.Name, credential.FormatSerial(holder.Serial)
@@ -77,7 +79,7 @@ func Fence(ctx context.Context, network wire.Network, metas []string, session ui
 }
 
 // Reset lets a stuck client accept changes again, though some program has yet
-// to hear that its writes or locks were lost.
+// to hear that its writes or locks were lost. It succeeds once the client has confirmed that.
 func Reset(ctx context.Context, network wire.Network, metas []string, session uint64) (Client, error) {
 	router, client, err := find(ctx, network, metas, session)
 	if err != nil {
@@ -86,7 +88,9 @@ func Reset(ctx context.Context, network wire.Network, metas []string, session ui
 	if !client.Stuck {
 		return client, fmt.Errorf("session %d is not stuck, so there is nothing to reset", session)
 	}
-	_, err = ask(ctx, router, wire.Reset, realm.Timeline, &pb.ResetRequest{Session: session})
+	if _, err = ask(ctx, router, wire.Reset, realm.Timeline, &pb.ResetRequest{Session: session, Resets: client.resets}); err != nil {
+		err = fmt.Errorf("the client has not confirmed the reset; 'realmfs clients list' shows whether it is still stuck, once it is heard again: %w", err)
+	}
 	return client, err
 }
 

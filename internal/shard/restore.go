@@ -197,10 +197,10 @@ func (u *update) applyEdits(request *pb.EditsRequest) any {
 	return &pb.EditsReply{Applied: job.Applied}
 }
 
-// copyInode names the original's data versions again, so many at most, and returns
-// how many, plus as many as a large inode is worth. The snapshot cannot be deleted meanwhile,
-// so none has been released.
-func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (copied int) {
+// copyInode names the original's data versions again. It looks at so many objects at most, those of
+// other times included, and returns how many, plus as many as a large inode is worth.
+// The snapshot cannot be deleted meanwhile, so no version has been released.
+func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (steps int) {
 	from, at, first := realm.Ino(edit.From), realm.Position(job.Snapshot.Sequence), job.NextObject
 	original := u.Inode(from, at)
 	if job.NextObject = 0; original == nil {
@@ -216,18 +216,18 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (cop
 		inode.LeaseVoid, inode.Cuts, inode.Superseded, inode.Abandoned = false, nil, nil, wire.Unfinished(original)
 		u.totals.Inodes++
 	}
-	for object := range u.Objects(from, first, objectCount(inode.Size), at) {
-		if copied == budget {
-			job.NextObject = object.Index
+	for index, object := range u.ObjectSteps(from, first, objectCount(inode.Size), at) {
+		if steps == budget {
+			job.NextObject = index
 			break
 		}
-		if !records.Hidden(original, object) {
+		if object != nil && !records.Hidden(original, object) {
 			u.SetObject(inode, object)
 		}
-		copied++
+		steps++
 	}
 	u.Put(inode)
-	return copied + wire.InodeWeight(original)/(maxCommandWeight/editBudget)
+	return steps + wire.InodeWeight(original)/(maxCommandWeight/editBudget)
 }
 
 func (u *update) restoreName(job *pb.Restore, edit *pb.Edit_Name) {

@@ -11,8 +11,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/realmfs/realmfs/internal/kv"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -237,27 +238,34 @@ func TestNoCommandFreesManyLargeInodesOfASessionThatHasEnded(t *testing.T) {
 }
 
 func TestACopyOfASparseFileCountsTheObjectsThatItStepsOver(t *testing.T) {
-	known.Bug(t, "listing-a-snapshot-stops-commits", func(t *testing.T) {
-		const filled = 20 * editBudget
-		w := newWorld(t)
-		w.write("/cache")
-		ino := w.ino("/cache")
-		write := func(index uint64) {
-			step, _ := w.writing("/cache")
-			file := step.GetChanges().Files[0]
-			file.Size, file.Objects[0].Object.Index = (filled+1)*realm.ObjectSize, index
-			w.do(step)
-		}
-		write(0)
-		m, job := w.shards[ino.Shard()], &pb.Restore{Number: w.next(), Snapshot: w.snapshot("/")}
-		for index := range uint64(filled) {
-			write(index + 1)
-		}
-		m.restores[job.Number] = job
-		edit := &pb.Edit{What: &pb.Edit_Copy_{Copy: &pb.Edit_Copy{From: uint64(ino), To: uint64(realm.CopyIno(ino, job.Number, 1))}}}
+	const filled = 20 * editBudget
+	w := newWorld(t)
+	w.write("/cache")
+	ino := w.ino("/cache")
+	write := func(index uint64) {
+		step, _ := w.writing("/cache")
+		file := step.GetChanges().Files[0]
+		file.Size, file.Objects[0].Object.Index = (filled+2)*realm.ObjectSize, index
+		w.do(step)
+	}
+	write(0)
+	write(filled + 1)
+	m, job := w.shards[ino.Shard()], &pb.Restore{Number: w.next(), Snapshot: w.snapshot("/")}
+	for index := range uint64(filled) {
+		write(index + 1)
+	}
+	m.restores[job.Number] = job
+	edit := &pb.Edit{What: &pb.Edit_Copy_{Copy: &pb.Edit_Copy{From: uint64(ino), To: uint64(realm.CopyIno(ino, job.Number, 1))}}}
+	commands := 0
+	for ; job.Applied == 0 && commands < filled; commands++ {
 		w.apply(m, &pb.ShardCommand{What: &pb.ShardCommand_Edits{Edits: &pb.EditsRequest{Restore: job.Number, Edits: []*pb.Edit{edit}}}})
-		if job.Applied > 0 {
-			t.Fatalf("one command has stepped over %d objects, with a budget of %d", filled, editBudget)
-		}
-	})
+	}
+	if commands != filled/editBudget+1 {
+		t.Errorf("%d commands have stepped over %d objects, with a budget of %d", commands, filled, editBudget)
+	}
+	want := slices.Collect(w.read(ino).Objects(ino, 0, maxObjects, realm.Position(job.Snapshot.Sequence)))
+	got := slices.Collect(w.read(ino).Objects(realm.Ino(edit.GetCopy().To), 0, maxObjects, realm.Live))
+	if len(want) != 2 || !slices.EqualFunc(got, want, func(a, b *pb.Object) bool { return a.Index == b.Index && proto.Equal(a.Version, b.Version) }) {
+		t.Errorf("the copy has %v, and the snapshot %v", got, want)
+	}
 }

@@ -109,6 +109,9 @@ type stuckClient struct {
 	resets  uint64 // As in pb.HeartbeatRequest.
 }
 
+// freed reports whether the client has only said that it has carried out a reset.
+func (c *stuckClient) freed() bool { return c.resets > 0 && len(c.holdUps) == 0 }
+
 func (l *leader) openSession(ctx context.Context, request *pb.OpenSessionRequest) (*pb.OpenSessionReply, error) {
 	if request.Nonce == 0 || len(request.Client) > maxLabel {
 		return nil, wire.Malformed("a session needs a nonce, and a name of at most %d bytes", maxLabel)
@@ -312,12 +315,12 @@ func (l *leader) sessionsAfter(after realm.Session, caller credential.Holder) (a
 			}
 		}
 		for id, client := range l.stuck {
-			state := &pb.SessionsReply_State{Session: client.session, Stuck: true}
+			state := &pb.SessionsReply_State{Session: client.session, Stuck: true, Resets: client.resets}
 			// The lines name files, which may be anywhere.
 			if len(caller.Subtrees) == 0 || client.session.Holder.GetSerial() == caller.Serial {
 				state.HoldUps = client.holdUps
 			}
-			if id > after {
+			if id > after && !client.freed() {
 				all = append(all, state)
 			}
 		}
@@ -325,13 +328,19 @@ func (l *leader) sessionsAfter(after realm.Session, caller credential.Holder) (a
 	return all
 }
 
+// reset succeeds only once the client has said that it has carried the reset out, since the note
+// of it goes with the client's silence or with this leader. Until then the caller asks again.
+// The request's count keeps such a repeat from clearing a later loss.
 func (l *leader) reset(_ context.Context, request *pb.ResetRequest) (*pb.Empty, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	client := l.stuck[realm.Session(request.Session)]
-	if client == nil {
+	if client != nil && client.resets > request.Resets {
+		return &pb.Empty{}, nil
+	}
+	if client == nil || client.freed() {
 		return nil, wire.Refused(syscall.ESRCH)
 	}
 	client.reset = true
-	return &pb.Empty{}, nil
+	return nil, wire.Unavailable("the client has yet to carry out the reset")
 }

@@ -401,11 +401,23 @@ func cutHiding(file *pb.Inode, object *pb.Object) *pb.Inode_Cut {
 // Objects yields the records of an object map with indexes in [first, end), hidden ones included.
 func (r Reader) Objects(ino realm.Ino, first, end uint64, at realm.Position) iter.Seq[*pb.Object] {
 	return func(yield func(*pb.Object) bool) {
+		for _, object := range r.ObjectSteps(ino, first, end, at) {
+			if object != nil && !yield(object) {
+				return
+			}
+		}
+	}
+}
+
+// ObjectSteps is Objects for a caller that must bound its work. It also yields, with nil,
+// the index of each record that it steps over because the snapshot did not see it.
+func (r Reader) ObjectSteps(ino realm.Ino, first, end uint64, at realm.Position) iter.Seq2[uint64, *pb.Object] {
+	return func(yield func(uint64, *pb.Object) bool) {
 		if first >= end {
 			return
 		}
-		for _, v := range r.scan(objectKind, idOf(ino).Uint(first), idOf(ino).Uint(end), at) {
-			if v != nil && !yield(decode[pb.Object](v)) {
+		for id, v := range r.scan(objectKind, idOf(ino).Uint(first), idOf(ino).Uint(end), at) {
+			if !yield(id.LastUint(), decode[pb.Object](v)) {
 				return
 			}
 		}

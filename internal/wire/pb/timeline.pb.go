@@ -316,7 +316,7 @@ type HeartbeatRequest struct {
 	Stuck         bool     `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	Client        string   `protobuf:"bytes,130,opt,name=client,proto3" json:"client,omitempty"`                  // With `stuck`: as in OpenSessionRequest, which the timeline has forgotten.
 	HoldUps       []string `protobuf:"bytes,270,rep,name=hold_ups,json=holdUps,proto3" json:"hold_ups,omitempty"` // With `stuck`: the files concerned, in words for an operator.
-	Resets        uint64   `protobuf:"varint,271,opt,name=resets,proto3" json:"resets,omitempty"`                 // With `stuck`: how many the client has carried out, so that none counts twice.
+	Resets        uint64   `protobuf:"varint,271,opt,name=resets,proto3" json:"resets,omitempty"`                 // With `stuck`: how many the client has carried out, so that none counts twice. With no `hold_ups`, the client only confirms one.
 	Pass          []byte   `protobuf:"bytes,4,opt,name=pass,proto3" json:"pass,omitempty"`
 	Saves         []byte   `protobuf:"bytes,50,opt,name=saves,proto3" json:"saves,omitempty"` // Since the last heartbeat, one byte each (see package latency).
 	RosterVersion uint64   `protobuf:"varint,10,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
@@ -633,6 +633,7 @@ func (x *SessionsReply) GetResume() uint64 {
 type ResetRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"` // Of a stuck client.
+	Resets        uint64                 `protobuf:"varint,2,opt,name=resets,proto3" json:"resets,omitempty"`   // As it was listed. The reset is done once the client has carried out more.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -670,6 +671,13 @@ func (*ResetRequest) Descriptor() ([]byte, []int) {
 func (x *ResetRequest) GetSession() uint64 {
 	if x != nil {
 		return x.Session
+	}
+	return 0
+}
+
+func (x *ResetRequest) GetResets() uint64 {
+	if x != nil {
+		return x.Resets
 	}
 	return 0
 }
@@ -2215,6 +2223,7 @@ type SessionsReply_State struct {
 	SilentSeconds uint32                 `protobuf:"varint,2,opt,name=silent_seconds,json=silentSeconds,proto3" json:"silent_seconds,omitempty"`
 	Stuck         bool                   `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`                     // Ended, and its client waits to report its losses.
 	HoldUps       []string               `protobuf:"bytes,270,rep,name=hold_ups,json=holdUps,proto3" json:"hold_ups,omitempty"` // As in HeartbeatRequest.
+	Resets        uint64                 `protobuf:"varint,271,opt,name=resets,proto3" json:"resets,omitempty"`                 // As in HeartbeatRequest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2275,6 +2284,13 @@ func (x *SessionsReply_State) GetHoldUps() []string {
 		return x.HoldUps
 	}
 	return nil
+}
+
+func (x *SessionsReply_State) GetResets() uint64 {
+	if x != nil {
+		return x.Resets
+	}
+	return 0
 }
 
 type TimelineStatus_Restore struct {
@@ -2430,17 +2446,19 @@ const file_timeline_proto_rawDesc = "" +
 	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12(\n" +
 	"\x0fallowance_bytes\x18\x98\x02 \x01(\x04R\x0eallowanceBytes\"'\n" +
 	"\x0fSessionsRequest\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\x04R\x05after\"\xf0\x01\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\"\x89\x02\n" +
 	"\rSessionsReply\x128\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1c.realmfs.SessionsReply.StateR\bsessions\x12\x16\n" +
-	"\x06resume\x18\x02 \x01(\x04R\x06resume\x1a\x8c\x01\n" +
+	"\x06resume\x18\x02 \x01(\x04R\x06resume\x1a\xa5\x01\n" +
 	"\x05State\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12%\n" +
 	"\x0esilent_seconds\x18\x02 \x01(\rR\rsilentSeconds\x12\x14\n" +
 	"\x05stuck\x18\x03 \x01(\bR\x05stuck\x12\x1a\n" +
-	"\bhold_ups\x18\x8e\x02 \x03(\tR\aholdUps\"(\n" +
+	"\bhold_ups\x18\x8e\x02 \x03(\tR\aholdUps\x12\x17\n" +
+	"\x06resets\x18\x8f\x02 \x01(\x04R\x06resets\"@\n" +
 	"\fResetRequest\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x04R\asession\"\x88\x01\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
+	"\x06resets\x18\x02 \x01(\x04R\x06resets\"\x88\x01\n" +
 	"\x06Ticket\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
