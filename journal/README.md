@@ -231,7 +231,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A farm that fills its share of a server's memory gets almost no answers](bug-full-share-answers-nobody.md) | Fixed |
 | [With TLS, a busy client's heartbeats waited behind its paced probes and cancellations](bug-heartbeat-waits-behind-a-paced-frame.md) | Fixed |
 | [When thousands of mounts start a job, other nodes' saves stall](bug-launch-stalls-saves.md) | Partly fixed |
-| [Listing a directory in a snapshot holds up commits for all its names of other times](bug-listing-a-snapshot-stops-commits.md) | Partly fixed |
+| [Listing a directory in a snapshot holds up commits for all its names of other times](bug-listing-a-snapshot-stops-commits.md) | Fixed |
 | [Naming the files of a lost version can take all of a meta node's memory](bug-locate-holds-every-use.md) | Fixed |
 | [A meta behind a slow link never catches up, and an heir never gets its seat's data](bug-meta-copy-collapses-on-a-slow-link.md) | Fixed |
 | [A `fallocate` and a cached read waited for each other, until the read failed](bug-mount-allocation-and-read-wait-for-each-other.md) | Fixed |
@@ -304,6 +304,6 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A write that comes too late for a rollback is in neither the live tree nor the undo snapshot](bug-late-write-is-overwritten-by-a-rollback.md) | Open |
 | [A detached mount held, or unmounted, the file system that had its directory next](bug-mount-acts-on-another-mount-at-its-directory.md) | Fixed |
 | [A call that fails as its mount dies may still take effect](bug-mount-death-leaves-a-call-in-doubt.md) | Open |
-| [`clients reset` succeeds, but a client that is silent just then stays stuck](bug-reset-of-a-silent-client-is-dropped.md) | Open |
+| [`clients reset` succeeds, but a client that is silent just then stays stuck](bug-reset-of-a-silent-client-is-dropped.md) | Fixed |
 | [A rollback or a clone that reported EIO, or was interrupted, might have happened](bug-rollback-with-an-unknown-outcome.md) | Partly fixed |
 | [Once root had started many clusters, other users could start none](bug-stale-claims-keep-users-from-ports.md) | Fixed |

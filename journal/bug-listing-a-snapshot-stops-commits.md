@@ -1,6 +1,6 @@
 # Listing a directory in a snapshot holds up commits for all its names of other times
 
-**State** Partly fixed.
+**State** Fixed.
 
 **Kind** Hangs and crashes.
 
@@ -12,14 +12,13 @@ So did a first lookup there, which brings small listings along. If the frames ha
 **Cause** A page was bounded by the names that it has, and not by those that it steps over. And old names were handed out only when a live one turned up that the snapshot also had.
 
 **Fix** The scan reports each name that it steps over. A View steps over 512, and a list goes on in the next. A lookup leaves such a listing out, and a diff counts those names against its page.
+A restore's copy of a sparse file stepped over all the objects written into its holes since the snapshot, in one command. It now counts them against its budget, and goes on in the next command.
 
 **Test** `TestNoViewStepsOverAllThatASnapshotLacks` in `internal/shard`, which fails without the fix. `TestListsAndChangesShowJustWhatEachSnapshotSaw` in `internal/shard/records` checks the new scan against a model, with changes between the Views.
-`TestACopyOfASparseFileCountsTheObjectsThatItStepsOver` in `internal/shard` shows what remains, and is expected to fail: one command steps over 1,280 objects, with a budget of 64.
+`TestACopyOfASparseFileCountsTheObjectsThatItStepsOver` in `internal/shard` checks the commands of such a copy, and its objects. Without the fix, one command steps over 1,280 objects, with a budget of 64.
 
-**Cost** The call for the empty directory takes as long as before, or a little longer. The page of frames now takes 0.4 ms. A diff may need more pages. What Pebble has deleted and not yet compacted is still stepped over unseen.
-
-**Known issue** A rollback or a clone of a sparse file holds up its shard's commits, for longer the more has been written into the file's holes since the snapshot. Copy a huge file of that kind out of `.snap` with `cp`.
+**Cost** The call for the empty directory takes as long as before, or a little longer. The page of frames now takes 0.4 ms. A diff may need more pages, and a copy one more command for each 64 objects that it steps over. What Pebble has deleted and not yet compacted is still stepped over unseen.
 
 **Attack** A second reader compared the old scan with the new on 60 random histories of entries and objects, with nested snapshots, deletions and partial trimming: all 828,011 records agreed.
 By reading: the one caller of ChangedEntries goes on after an empty page; `listOn` runs only after a View that succeeded, so it hides no error; and each of its Views refuses a deleted snapshot, so trimming cannot shorten a page.
-The test fails without the fix. Left as it was: a restore that copies a sparse file steps over all the objects written into its holes since, in one command. `Reader.Objects` hides them from `copyInode`'s budget. The time was not measured, and no fix was tried.
+The test fails without the fix. The reader also found the copy of a sparse file, whose fix came later and was no part of this attack.

@@ -1,6 +1,6 @@
 # `clients reset` succeeds, but a client that is silent just then stays stuck
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Others.
 
@@ -10,10 +10,10 @@ That run kept no log of the client. The cause below was found by reading, and th
 **Cause** The timeline's leader only notes a reset in its list of stuck clients, and answers at once. The client's next heartbeat fetches it. But the list is in memory, and drops a client that has been silent for 5 s (`forgetOldLocked`), with its reset.
 By reading, a change of leader does the same. The client is listed again when it is next heard.
 
-**Fix** None was built. Keeping the reset for longer is unsafe: it could clear a later loss, of which the operator has not heard. The command should wait until the client says that it has carried the reset out, and fail otherwise. That needs a new message from the client.
+**Fix** The client confirms a reset with one more report, which has its new count of resets, and repeats that until it is answered. The leader tells the command to ask again until it has seen that count.
+If it has dropped the client by then, or a new leader has yet to hear of it, the command fails and says that the reset is not confirmed. The request has the count that was listed, so its repeats clear no later loss.
+A client that has only confirmed is not listed, and no reset is kept for it. Keeping a reset for longer would be unsafe: it could clear a later loss, of which the operator has not heard.
 
-**Test** `TestAResetThatSucceedsReachesAClientThatIsSilentForAWhile` in `client/holdups_test.go`, which is marked.
+**Test** `TestAResetThatSucceedsReachesAClientThatIsSilentForAWhile` and `TestAResetHasTakenEffectWhenItReturnsAndItsRepeatClearsNoLaterLoss` in `client/holdups_test.go`. Both fail with the leader's old code. No test changes the leader during a reset.
 
-**Cost** None.
-
-**Known issue** `clients reset` can succeed without effect, if the client is silent for the next 5 s or the timeline's leader changes. If `clients list` still shows the client as stuck after 10 s, reset it again.
+**Cost** The command takes about a second more. It can fail though the client was reset, if the confirmation does not arrive. Wire 7 has two more fields.

@@ -10,7 +10,10 @@
 
 **Cause** Nothing bounds the sessions that have ended, so [their reports have a share](bug-security-sessions-fill-every-meta.md), and a server knows no machine behind a session. A reset is kept in the report.
 
-**Fix** None was built. Dropping the oldest report would drop the honest one as soon, and its reset with it. A reset could be kept apart from the list, but the operator would have to find the session in the mount's log.
+**Fix** Two were built at the leader and run against the marked test. Neither was kept.
+Dropping the credential's oldest report when the share is full: the test still fails, since the hostile reports push the honest one out, and its reset with it.
+Letting an operator's reset make a place for a session that is not listed: the test passes, but the mount is still missing from the list. The operator would have to find the session in the mount's log,
+and the reset would clear losses that the list has never shown. A variant that first lists the named session, and resets it only at a second command, was not built.
 And the same machine can take all of the credential's 16,384 sessions, so that a mount which has been reset gets none. Only a credential of its own ends both.
 
 **Test** `TestAStuckClientCanBeResetThoughAFellowHasTakenTheShare` in `internal/timeline/sessions_test.go` is expected to fail.

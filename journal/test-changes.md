@@ -688,3 +688,7 @@ Three other tests in `client/quota_test.go` only lost the word "turn" from their
 the shard's names begin just after its middle. So the reads met no rot, every answer was right, and the test failed in three runs of three. The meta did notice when it next read the whole table, as it stopped.
 The test now overwrites that half and on to the last of the names, which is about 97% of the table. Its load, limits and demands are as before.
 A second reader found it as strict. The lower limit of 1 s showed only that the turn was heeded, which the test of the stalled hole now demands by its result. The upper limit fell from 5 s to 1 s, and the other tests are otherwise unchanged.
+
+`TestAStuckClientCanBeResetThoughAFellowHasTakenTheShare`, which is marked, now also accepts "ask again" from the leader, since [a reset waits for the client](bug-reset-of-a-silent-client-is-dropped.md).
+It still demands that the next heartbeat fetches the reset, and still fails. `TestACopyOfASparseFileCountsTheObjectsThatItStepsOver` lost its mark, and now also demands the number of commands and the copy's objects.
+No second reader has checked these two.
