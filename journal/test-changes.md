@@ -658,13 +658,19 @@ The judge is as it was, and the deletion waits again.
 
 `sessionOpen` in `internal/lab/sim/renderer_test.go`, and a helper in `client/holdups_test.go`, send a `pb.SessionsRequest` where they sent a `pb.Empty`, since a09cac6 changed the method's type. No limit, timing, workload or seed has changed.
 A second reader finds them as strict as before. An empty request has the same bytes, and asks for the first page. They read no second one, and a session there would pass for ended. But a page ends only after 2 MiB, which is thousands of sessions, and a trial has a few clients.
+
+## Founding on request
+
+The simulation has a new option, `FoundOnRequest`, which is off in all earlier tests. The stand-in for another cluster's meta in `discover_test.go` now also answers a question about its status.
+Clusters of real processes, the fault tests' too, run their metas with `--found-on-request`, since `realmfs up` does. No limit, timing, workload or seed has changed.
+A second reader compared the tests: they only gain cases, and are as strict as before.
 ## A patch of lost bytes
 
 `TestAPatchOfALostVersionCostsNoOtherFileItsWrites` has lost its mark. Its steps are unchanged, in a helper that a new marked test shares.
 `TestStoresThatNobodyCanCallGetNoGroups` starts its six stores through a helper, with the same settings. `TestACredentialHasAShareOfWaitsForWriters` gives its leader the two live sessions that it speaks of.
 ## Open files no longer take turns to be polled
 
-[The mount asks about all of them](bug-mount-asynchronous-read-ends-early.md) in each round. These changes have had no second reader yet.
+[The mount asks about all of them](bug-mount-asynchronous-read-ends-early.md) in each round.
 
 | Change | Why it is as strict |
 |---|---|
@@ -672,6 +678,11 @@ A second reader finds them as strict as before. An empty request has the same by
 | `TestAnAsynchronousReadSeesManyFilesGrowInAContainer` has lost its mark, and gives 600 files 45 s where it gave 100 files 2 s. | It was allowed to fail, and now is not. A limit of 2 s would fail on a busy machine. Turns need 75 s. |
 | The marked `TestANewOwnerCanSoonChmodThroughManyOldDescriptors` is gone. | It passes now, but has the same 2 s. The next test covers it. |
 | `TestManyNewOwnersTakeFewThreads` pauses the mount during the gifts, and sets up no ring. | The ring made one round find all files, and the pause does so now. Without the lock in `pushOwner` it finds over 500 threads. |
+
+A second reader agrees with the first and the last. A pause of 50 s does the last no harm, and its gifts took 0.14 s. The second used 1.4 s of its 45 s on an overloaded machine.
+The next test did not cover the third, since it looked at one file of its 600. It now demands the new owner of every file, and fails if one in a hundred is left out. A third reader found that this addition only demands more.
+The removed test passed twice, unchanged. No test now demands the 2 s for many files, of sizes or of owners. The marked ones never made CI fail either.
+
 ## Founding on request
 
 The simulation has a new option, `FoundOnRequest`, which is off in all earlier tests. The stand-in for another cluster's meta in `discover_test.go` now also answers a question about its status.
@@ -692,3 +703,7 @@ A second reader found it as strict. The lower limit of 1 s showed only that the 
 `TestAStuckClientCanBeResetThoughAFellowHasTakenTheShare`, which is marked, now also accepts "ask again" from the leader, since [a reset waits for the client](bug-reset-of-a-silent-client-is-dropped.md).
 It still demands that the next heartbeat fetches the reset, and still fails. `TestACopyOfASparseFileCountsTheObjectsThatItStepsOver` lost its mark, and now also demands the number of commands and the copy's objects.
 No second reader has checked these two.
+## A paused writer's fence is timed from its own pause
+
+`TestPausedWriters` pauses two mounts, and demands that the first is fenced after 29 to 45 s. It counted from the pause of the second. On an overloaded machine, where that came seconds later, it failed once with 27.3 s.
+It now counts from the pause of the mount that is fenced. The limits are the same, and so are the other two timings, which are about the second mount.
