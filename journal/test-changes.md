@@ -713,6 +713,9 @@ A second reader found it as strict: it spoils all that it spoiled before, and de
 Copies of them lie from the table's start to 96%, and the last 12 KB stay sound. The test was wrong and not the system, which promises to notice rot when it reads it, or else by a scrub within ten minutes.
 The reader did not run the old test. A chance failure would need all 1,000 names to be missed or cached; the search found every one in the three runs that counted them.
 
+`TestAStuckClientCanBeResetThoughAFellowHasTakenTheShare`, which is marked, now also accepts "ask again" from the leader, since [a reset waits for the client](bug-reset-of-a-silent-client-is-dropped.md).
+It still demands that the next heartbeat fetches the reset, and still fails. `TestACopyOfASparseFileCountsTheObjectsThatItStepsOver` lost its mark, and now also demands the number of commands and the copy's objects.
+No second reader has checked these two.
 ## A paused writer's fence is timed from its own pause
 
 `TestPausedWriters` pauses two mounts, and demands that the first is fenced after 29 to 45 s. It counted from the pause of the second. On an overloaded machine, where that came seconds later, it failed once with 27.3 s.
