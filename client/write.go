@@ -56,7 +56,7 @@ type Write struct {
 	// HoldsUpWriteBack is for a write that cannot step aside, and must not block. It says whether
 	// a write-back waits behind it. The write then gets room as that would.
 	HoldsUpWriteBack func() bool
-	// Insist, if set, is asked before the write is refused for lack of room or of a lease, by a quota, or for bytes that
+	// Insist, if set, is asked before the write is refused for lack of room or of a lease, by a quota, for its size, or for bytes that
 	// have been given up. It is told how many of its own lie within the file. If it agrees, those alone are tried once more.
 	Insist func(within int) bool
 	// Caller names the calling thread, for Returned.
@@ -159,6 +159,9 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		return 0, err
 	}
 	s, footprint, err := f.placeWithRoomLocked(ctx, &w)
+	if err == nil && w.Insist != nil && !w.Append && uint64(w.Offset)+uint64(len(w.Data)) > realm.MaxFileSize {
+		err = syscall.EFBIG // Already, since its first bytes may have covered stores.
+	}
 	if f.insistLocked(&w, err) {
 		s, footprint, err = f.placeWithRoomLocked(ctx, &w)
 		copies = nil
@@ -200,7 +203,8 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 
 // isRefusal reports whether a write has failed by itself, so that its handle and the write-backs go on.
 func isRefusal(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.ENFILE) || errors.Is(err, errGivenUp)
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.ENFILE) ||
+		errors.Is(err, syscall.EFBIG) || errors.Is(err, errGivenUp)
 }
 
 // insistLocked calls Write.Insist after a refusal, without Client.mu, and cuts the write if that agrees.

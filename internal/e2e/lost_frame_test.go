@@ -100,3 +100,29 @@ func TestAWriteIntoGivenUpBytesLosesNoStoreInSilence(t *testing.T) {
 		t.Errorf("the file has neither the store nor the write, and close gave %v", told)
 	}
 }
+
+// The write covers a store in the same way, but it is refused for its end.
+func TestAWriteBeyondTheLargestSizeLosesNoStore(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+	name, page := cluster.MountPath(0)+"/sparse", os.Getpagesize()
+	file, err := os.OpenFile(name, os.O_CREATE|os.O_RDWR|os.O_SYNC, 0o644)
+	check(t, err)
+	check(t, file.Truncate(realm.MaxFileSize))
+	memory, err := unix.Mmap(int(file.Fd()), realm.MaxFileSize-int64(page), page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	check(t, err)
+	memory[page-1] = 1
+	if _, err := file.WriteAt(bytes.Repeat([]byte{'w'}, 1+page), realm.MaxFileSize-1); !errors.Is(err, unix.EFBIG) {
+		t.Errorf("the write gave %v, want EFBIG", err)
+	}
+	told := errors.Join(unix.Munmap(memory), file.Close())
+
+	file, err = os.Open(name)
+	check(t, err)
+	defer file.Close()
+	saved := make([]byte, 1)
+	_, err = file.ReadAt(saved, realm.MaxFileSize-1)
+	if check(t, err); saved[0] == 0 && !errors.Is(told, unix.EIO) {
+		t.Errorf("the file has neither the store nor the write, and close gave %v", told)
+	}
+}

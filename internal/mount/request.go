@@ -12,7 +12,7 @@ import (
 )
 
 // These are from linux/fuse.h.
-const opLookup, opRmdir = 1, 11
+const opLookup, opSetAttr, opRmdir, opFsyncDir = 1, 4, 11, 30
 
 // request is one request of the kernel, while it is being answered.
 type request struct {
@@ -27,11 +27,12 @@ type request struct {
 
 func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
 	ctx := &requestContext{fs: f, inner: f.ctx, thread: header.Pid}
-	ctx.mayLockDirs = header.Opcode == opLookup || followsStores(header.Opcode)
 	if header.Opcode == opRmdir { // It may delete a snapshot, which is recorded.
 		ctx.inner = client.AsUser(f.ctx, header.Uid)
 	}
 	r := request{fileSystem: f, ctx: ctx, life: ctx, caller: caller{Caller: header.Caller}, node: f.table.node(header.NodeId)}
+	ctx.mayLockDirs = header.Opcode == opLookup || header.Opcode == opFsyncDir || followsStores(header.Opcode) ||
+		header.Opcode == opSetAttr && r.node.id.IsDir()
 	if followsStores(header.Opcode) {
 		_ = r.awaitStores() // It fails only once ctx has ended, and then so does the operation.
 	}

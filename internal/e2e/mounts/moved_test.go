@@ -345,6 +345,14 @@ func TestTheParentOfAMovedDirectoryIsWaitedForDuringAnOutage(t *testing.T) {
 	for name, change := range map[string]func(top string) error{
 		"a rename elsewhere":         func(top string) error { return os.Rename(top+"/from/frame", top+"/to/frame") },
 		"a change in the new parent": func(top string) error { return os.Mkdir(top+"/sq2/made", 0o755) },
+		"a chmod of the new parent":  func(top string) error { return os.Chmod(top+"/sq2", 0o775) },
+		"an fsync of the old parent": func(top string) error {
+			dir, err := os.Open(top + "/sq1")
+			if err != nil {
+				return err
+			}
+			return errors.Join(dir.Sync(), dir.Close())
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
