@@ -1,6 +1,6 @@
 # A glance at deep files cost a shard twelve times what it was charged
 
-**State** Fixed.
+**State** Fixed. [A file with several links](bug-glance-at-deep-links-is-undercharged.md) still costs more than it is charged.
 
 **Kind** Security.
 
@@ -12,6 +12,7 @@
 
 **Test** `TestAGlanceAtDeepFilesIsChargedForItsClimbs` in `internal/lab/hostile`, which failed first.
 
-**Cost** For a limited caller the shard climbs twice, and charges 0.12 µs for each level.
+**Cost** For a limited caller the shard climbs twice, and charges 0.1 µs for each level.
 
-**Attack** By its author only, with a directory in place of the file. [A report of open files](bug-report-of-deep-files-is-undercharged.md) has the same fault.
+**Attack** Its author tried a directory in place of the file. [A report of open files](bug-report-of-deep-files-is-undercharged.md) has the same fault.
+A second reader saw the test fail without the fix, and measured on a loaded machine. A deep directory cost about what it was charged, but [a file with several links](bug-glance-at-deep-links-is-undercharged.md) cost three to seven times that.

@@ -15,4 +15,5 @@ their cancellations, and since [the fix for paced calls](bug-paced-calls-starve.
 
 **Cost** One more connection to a leader that a heartbeat has probed. The format is the same. The probes are still paced, so a client whose every frame waits for longer than a probe lasts is slow to find a new leader.
 
-**Attack** Nobody else has tried it.
+**Attack** A second reader saw the test fail without either half, and found nothing by reading. The heartbeats' bucket has its own limit, so a client that names that method in its cancellations gains no more than by heartbeats.
+A heartbeat that is larger than `maxHeartbeat` is still paid from the ordinary bucket. No real cluster was paced for this.

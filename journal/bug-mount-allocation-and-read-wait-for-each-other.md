@@ -15,4 +15,6 @@ No release had this: it came with [the drop of old pages before a `fallocate`](b
 
 **Cost** A goroutine for each `fallocate`. If another mount shortens the file again during the call, the kernel may raise its size before the old last page is gone.
 
-**Attack** Nobody else has tried it.
+**Attack** Without the fix, a second reader saw the test fail in three runs of five on a loaded machine. It goes by sleeps, so it can miss the bug. With the fix it passed five times.
+By reading, the watching goroutine ends with the call, and a read that is already waiting ends the wait at its next try. A read that found the size too great just before the `fallocate` can end the wait too,
+and if that comes before the `Stat` has answered, no drop begins. The file was then shorter than the kernel's size, so the zeros are false only if another mount has written there within that moment. That was not provoked.

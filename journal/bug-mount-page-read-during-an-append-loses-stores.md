@@ -15,4 +15,5 @@ But that read had cleared the marks only before its first try, so the page had t
 
 **Cost** None.
 
-**Attack** Nobody else has tried it.
+**Attack** A second reader saw the test fail without the fix, and found nothing by reading. An append marks its bytes before it puts off any read, so the next try comes after the marks.
+One that marks them after a try has begun either puts that try off, or waits to drop its page. A read that gives up leaves no page. It was not tried on a real mount.

@@ -15,4 +15,5 @@ The write gave EIO. The file then had neither the store nor the write, and `munm
 
 **Cost** Such a refusal can take 2 s longer, as one by a quota can.
 
-**Attack** None.
+**Attack** A second reader saw the test fail without the fix. By reading, the second try asks about the lost bytes again, so it lets in no patch that could never be committed.
+Going through the other errors of a write found one more with the same loss, [EFBIG](bug-write-beyond-the-largest-size-loses-stores.md). ENFILE was not run.

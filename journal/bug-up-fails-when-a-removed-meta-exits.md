@@ -14,4 +14,5 @@
 
 **Cost** None.
 
-**Attack** Not yet.
+**Attack** A second reader saw the test fail without the fix. On a real cluster of four metas, the founder was drained, killed and removed, and the cluster was stopped.
+The next `up` succeeded while that meta heard of its removal and exited, and a file was intact. At the `up` after that, the meta joined again as a spare, though nobody had emptied its directory. The cluster was healthy each time.
