@@ -106,6 +106,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A shard on old disks could make a wary store delete a last copy](bug-store-reassured-by-old-disks.md) | Fixed |
 | [Another program at a dead meta's address made mounts drop their accepted writes, or hang](bug-stranger-at-a-dead-servers-address.md) | Fixed |
 | [A long write that waited for room again and again got its mount fenced, or was cut short needlessly](bug-waiting-for-room-costs-a-fence.md) | Fixed |
+| [A write that was refused for passing the largest size lost the stores that it covered, in silence](bug-write-beyond-the-largest-size-loses-stores.md) | Fixed |
 
 | Wrong answers | State |
 |---|---|
@@ -280,6 +281,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [Control commands tell a user what modes hide](bug-control-commands-tell-too-much.md) | Fixed |
 | [A user's diffs fill the memory of a shared mount](bug-diffs-fill-a-mounts-memory.md) | Fixed |
 | [A glance at deep files cost a shard twelve times what it was charged](bug-glance-at-deep-files-is-undercharged.md) | Fixed |
+| [A glance at a deep file with several links costs a shard more than it is charged](bug-glance-at-deep-links-is-undercharged.md) | Open |
 | [A hostile writer can reserve all the room, and write nothing](bug-hostile-reservations-fill-the-cluster.md) | Fixed |
 | [The audit, the list of clients, a diff and a refused deletion tell a limited credential of the outside](bug-limited-credential-learns-of-the-outside.md) | Fixed |
 | [Listing schedules, deeds or snapshots in a deep tree holds up a whole group](bug-lists-of-a-deep-tree-stop-commands.md) | Fixed |
