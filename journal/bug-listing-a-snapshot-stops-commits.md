@@ -21,4 +21,7 @@ A restore's copy of a sparse file stepped over all the objects written into its 
 
 **Attack** A second reader compared the old scan with the new on 60 random histories of entries and objects, with nested snapshots, deletions and partial trimming: all 828,011 records agreed.
 By reading: the one caller of ChangedEntries goes on after an empty page; `listOn` runs only after a View that succeeded, so it hides no error; and each of its Views refuses a deleted snapshot, so trimming cannot shorten a page.
-The test fails without the fix. The reader also found the copy of a sparse file, whose fix came later and was no part of this attack.
+The test fails without the fix. The reader also found the copy of a sparse file, whose fix came later.
+Another reader attacked that with `TestACopyIsExactThoughItsShardWritesTrimsAndRestartsBetweenCommands`: every copy was exact, and ended within its bound. The fix's own test fails without the fix.
+By reading: the scan yields each index once and a budget is at least 1, so a copy always advances, and never stops at index 0, which would mean that it is done.
+What it steps over changes only by commands of the log, trimming included, so replicas stop at the same object. No test compared replicas.

@@ -715,7 +715,8 @@ The reader did not run the old test. A chance failure would need all 1,000 names
 
 `TestAStuckClientCanBeResetThoughAFellowHasTakenTheShare`, which is marked, now also accepts "ask again" from the leader, since [a reset waits for the client](bug-reset-of-a-silent-client-is-dropped.md).
 It still demands that the next heartbeat fetches the reset, and still fails. `TestACopyOfASparseFileCountsTheObjectsThatItStepsOver` lost its mark, and now also demands the number of commands and the copy's objects.
-No second reader has checked these two.
+A second reader found both as strict. "Ask again" is now the right answer at that moment, and any refusal still fails the first test. The second demands 21 commands where it demanded more than one, and fails without the fix.
+
 ## A paused writer's fence is timed from its own pause
 
 `TestPausedWriters` pauses two mounts, and demands that the first is fenced after 29 to 45 s. It counted from the pause of the second. On an overloaded machine, where that came seconds later, it failed once with 27.3 s.
