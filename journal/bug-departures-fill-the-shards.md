@@ -15,4 +15,5 @@ No quota counted those, and a recovery reads them all.
 
 **Cost** One more key for each such trace, and each shard looks for those when any directory is removed. A directory that exists still has one trace for each restore that it has left.
 
-**Attack** None yet.
+**Attack** A second reader saw the test fail with the fix taken out, and looked for a dropped trace that is still needed. A shot left a rolled back show directly, or by way of a directory that was then kept or removed, and one crew went back.
+In three layouts and for each of three crews, the removal made no difference to the shot, and it was never served with both good and bad frames. Where it lay wholly on the crew that went back, it was served as it was before the rollback.

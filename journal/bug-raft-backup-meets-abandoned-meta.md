@@ -18,4 +18,5 @@ A word that lapses would close it only if `force-recovery` also waited that long
 
 **Cost** A restart beside a dead meta stops a crew of three, as at 34e1abb.
 
-**Attack** None. The code that starts a member is again what it was before the attempt.
+**Attack** A second reader read the undoing, and found nothing left of the parting word in the code or the protocol. On the commit before it, the case "copied during the stop" failed and the other two passed.
+With the undoing, all three passed ten times. The earlier forms of the attempt were not run again.

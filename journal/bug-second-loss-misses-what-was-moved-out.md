@@ -15,4 +15,4 @@ the timeline no longer had its mark, so a later move left no trace.
 
 **Cost** One more inode number in each trace.
 
-**Attack** None yet.
+**Attack** A second reader read the marks, the traces and their judgement, and found no fault. Both tests failed with the fix taken out. No further sequence of two losses was run.

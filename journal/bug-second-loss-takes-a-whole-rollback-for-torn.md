@@ -15,4 +15,6 @@ A shot that had been moved out of the show was renamed as half done.
 
 **Cost** None.
 
-**Attack** None yet. Try a rollback that changes something on a shard which its list lacks.
+**Attack** A second reader saw both cases fail with the fix taken out, and looked for a rollback that changes something on a shard which its list lacks.
+The show had a file that was moved in, linked in or moved out, or a directory that was moved in before the snapshot, moved in after it, or moved out.
+Each was rolled back in place and by name, and each of three crews then went back once. The show was whole in all 36 runs. By reading, the list takes in the target's shards both before and after the names switch.

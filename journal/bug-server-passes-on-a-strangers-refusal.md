@@ -30,3 +30,6 @@ A second reader found one more route. A step that failed to reach two shards, th
 As a rule the abort of a stalled step reaches the timeline first, and hides that. With that abort held up, the mount lost its accepted writes every time.
 Such a step is now tried again (`TestWritesAcrossShardsWaitWhileTwoKindsOfStrangerHaveTheirAddresses`, which failed without that).
 By reading, no real refusal is tried for ever: a leader's own `MALFORMED` is final once it answers a hello, a shard's errno comes in a reply and not in a failure, and a shard that a fresh roster lacks is still `MALFORMED`.
+
+A third reader saw that last test fail with its fix taken out, and found no further route by reading. The first of a step's failures still gives the code for all of them,
+but each code that a stranger or a dead shard can cause there is now tried again.

@@ -26,4 +26,6 @@ A fourth reader found that asking at the end comes too late. The store took a sh
 That is fixed too: a list has the shard's point, and a wary store takes none from a new leader until the shard and the timeline have vouched, as with verdicts. `TestAListThatNobodyVouchedForReassuresNoStoreLater` failed first.
 It is part of wire 7. After a shard has changed its leader, a wary store's catching up waits until the timeline answers. The wait at the end is repeated every second, so it ends when the timeline and the first shard are back.
 
-A store that has left a group also takes a member's word that it lacks nothing. Whether a member that is not wary could say so from such a list was not tried.
+A store that has left a group also takes a member's word that it lacks nothing. A fifth reader showed that a member that is not wary could say so from such a list, and the store then freed a last copy.
+So now no store takes a list from a new leader until the shard and the timeline have vouched. `TestAMemberGivesNoWordOnAListThatNobodyVouchedFor` failed first.
+After a shard has changed its leader, every store's catching up therefore waits until the timeline answers, as its verdicts already did. No format changes.

@@ -111,8 +111,9 @@ func (s *store) listNamed(ctx context.Context, after engine.ID, limit int) (*pb.
 	if err == nil && page.More && len(page.Versions) == 0 {
 		return nil, fmt.Errorf("shard %d sent an empty page that is not the last", after.Shard)
 	}
-	if err == nil && s.engine.Wary() {
+	if err == nil {
 		// A list outlasts the crew's disks, so it is too late to ask once all lists are in.
+		// A store that is not wary must ask too, since one that is may take its word.
 		err = s.trust(ctx, after.Shard, page.Point)
 	}
 	return page, err

@@ -173,3 +173,28 @@ func TestAListThatNobodyVouchedForReassuresNoStoreLater(t *testing.T) {
 		r.wantWary(1, false)
 	})
 }
+
+// The members are not wary. They list the group while the crew is on old disks, and the right ones come back.
+func TestAMemberGivesNoWordOnAListThatNobodyVouchedFor(t *testing.T) {
+	inRig(t, func(r *rig) {
+		last := r.write(r.prepare(nil, 70<<10), 1)
+		r.cutPower(1)
+		r.locked(func() { r.point = &pb.LogPoint{Reign: 3, Index: 5} })
+		r.net.SetHook(func(call simnet.Call) simnet.Fate {
+			return simnet.Fate{DropRequest: call.Request.Method == wire.Vouch.ID}
+		})
+		r.setGroup(1, []uint32{2, 3, 4})
+		time.Sleep(10 * time.Second)
+		r.replayMisreading(1)
+		time.Sleep(10 * time.Second)
+
+		r.locked(func() { r.point = &pb.LogPoint{Reign: 5, Index: 9} })
+		r.rule(pb.JudgeReply_NAMED, last)
+		r.net.SetHook(nil)
+		time.Sleep(2 * time.Minute)
+		r.stop(1)
+		r.must(r.disks[1].RemoveAll("/data/store/index"))
+		r.start(1)
+		r.wantHeld(1, true, last)
+	})
+}
