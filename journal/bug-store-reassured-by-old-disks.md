@@ -29,4 +29,6 @@ It is part of wire 7. After a shard has changed its leader, a wary store's catch
 A fifth reader read that last fix, and found no fault. A store notes a shard's point only in `trust` and `meetLeader`, so no other path lets a new reign pass for vouched. Catching up and the census both list through
 the one function, and the shard signs its answer after it has read the list.
 
-A store that has left a group also takes a member's word that it lacks nothing. Whether a member that is not wary could say so from such a list was not tried.
+A store that has left a group also takes a member's word that it lacks nothing. A sixth reader showed that a member that is not wary could say so from such a list, and the store then freed a last copy.
+So now no store takes a list from a new leader until the shard and the timeline have vouched. `TestAMemberGivesNoWordOnAListThatNobodyVouchedFor` failed first.
+After a shard has changed its leader, every store's catching up therefore waits until the timeline answers, as its verdicts already did. No format changes.
