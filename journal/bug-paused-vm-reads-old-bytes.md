@@ -16,7 +16,7 @@ Nothing cheaper is sound: what the servers sent during the pause arrives only af
 
 What still goes by the clocks, for a second after such a pause: `fstat` of a directory, a file's attributes, extended or not, through `O_PATH`, and the attributes of the mount's top.
 
-**Built and not kept.** Each of these gave right answers where it says so below. Each adds requests to ordinary calls, and none has been through the fault tests, whose final reading has little time to spare without leases.
+**Built and not kept.** Each of these gave right answers where it says so below. Each adds requests to ordinary calls, and the fault tests' final reading has little time to spare without leases.
 The times are of `stat` five names deep, from one run each on an overloaded machine. Unchanged, it took 5.1 to 7.7 ms.
 
 | Change | Seen |
@@ -25,7 +25,14 @@ The times are of `stat` five names deep, from one run each on an overloaded mach
 | Ask for each directory that is open on the mount, and let the kernel not cache the top | `fstat` of directories and of the top is right. The kernel's request for a walk looks the same, so a walk through open directories takes 11.5 ms, against 7.4 ms. |
 | The same, but only if procfs shows that the caller is in `fstat` | Right as well, at 7.7 against 5.6 ms. It needs a mount run by root, knew neither `statx` nor `fstatat`, and would add a request to each `opendir` of the C library. |
 
-**Left to try:** the second, under the fault tests.
+The second also went through `TestPromisesHoldWithoutReadLeases`, together with the change by which a writer's reads ask. It passed, but came within a third of two limits, and was left out for that.
+Each column is one run on eight cores of a busy machine, so some of the difference may be chance. A first run with both was stopped by hand during its faults, for too short a time limit of `go test`.
+
+| | Limit | With neither | With both |
+|---|---|---|---|
+| The whole final reading | 120 s | 66 s | 85 s |
+| Its slowest tree | 5 s | 3.0 s | 3.8 s |
+| The slowest other call, outside faults | 5 s | 1.6 s | 3.0 s |
 
 **Test** `TestAnOpenReaderWithoutLeasesNoticesCommitsAtOnce` in `client/read_test.go`, and `TestAnOpenFileLagsByNoClockWithoutLeases` in `internal/e2e/mounts/clocks_test.go`. Each fails without its part.
 So do `TestExtendedAttributesLagByNoClockWithoutLeases` there, and `TestAFencedWriterWithoutLeasesReadsByNoClock` in `client`.
