@@ -26,13 +26,14 @@ The times are of `stat` five names deep, from one run each on an overloaded mach
 | The same, but only if procfs shows that the caller is in `fstat` | Right as well, at 7.7 against 5.6 ms. It needs a mount run by root, knew neither `statx` nor `fstatat`, and would add a request to each `opendir` of the C library. |
 
 The second also went through `TestPromisesHoldWithoutReadLeases`, together with the change by which a writer's reads ask. It passed, but came within a third of two limits, and was left out for that.
-Each column is one run on eight cores of a busy machine, so some of the difference may be chance. A first run with both was stopped by hand during its faults, for too short a time limit of `go test`.
+Each column is one run, which passed, on eight cores of a busy machine. The runs do not show that the change is to blame: the final reading writes nothing, so a writer's reads cannot slow it, and yet it took longest with those alone.
+A first run with both was stopped by hand during its faults, since `go test` had been given too short a time limit.
 
-| | Limit | With neither | With both |
-|---|---|---|---|
-| The whole final reading | 120 s | 66 s | 85 s |
-| Its slowest tree | 5 s | 3.0 s | 3.8 s |
-| The slowest other call, outside faults | 5 s | 1.6 s | 3.0 s |
+| | Limit | With neither | With a writer's reads (kept) | With both |
+|---|---|---|---|---|
+| The whole final reading | 120 s | 66 s | 94 s | 85 s |
+| Its slowest tree | 5 s | 3.0 s | 3.4 s | 3.8 s |
+| The slowest other call, outside faults | 5 s | 1.6 s | 1.8 s | 3.0 s |
 
 **Test** `TestAnOpenReaderWithoutLeasesNoticesCommitsAtOnce` in `client/read_test.go`, and `TestAnOpenFileLagsByNoClockWithoutLeases` in `internal/e2e/mounts/clocks_test.go`. Each fails without its part.
 So do `TestExtendedAttributesLagByNoClockWithoutLeases` there, and `TestAFencedWriterWithoutLeasesReadsByNoClock` in `client`.
