@@ -23,3 +23,6 @@ During a lasting flood, a newcomer at the flood's own address has half as long f
 
 **Attack** A second reader found that the test fails without the fix, and that a slow machine can only help it. By reading, and not tried: the cost is worse with few descriptors. At a limit of 4,096, a stranger with 64 addresses
 holds a listener to 512 connections a second, so honest callers wait about 8 s in a full backlog of 4,096. That was before the rule for one address.
+Another reader attacked that rule by reading, and found no new fault. It changes only which of the largest party's connections goes, so other addresses fare as before, and the lobby holds no more descriptors.
+A flood's older half now stays until its time is up, which at an HTTP port can be minutes. Finding the middle walks up to 2,048 entries for each arrival; that was not timed.
+The older tests of floods on sockets turn out too few to reach the rule, or judge only their first connection. The lobby's tests passed 50 runs with the race detector.

@@ -704,14 +704,15 @@ the shard's names begin just after its middle. So the reads met no rot, every an
 The test now overwrites that half and on to the last of the names, which is about 97% of the table. Its load, limits and demands are as before.
 A second reader found it as strict. The lower limit of 1 s showed only that the turn was heeded, which the test of the stalled hole now demands by its result. The upper limit fell from 5 s to 1 s, and the other tests are otherwise unchanged.
 
+A second reader found it as strict: it spoils all that it spoiled before, and demands the same. It passed 8 runs of 8 on a crowded machine, and four more that printed where the names lie.
+Copies of them lie from the table's start to 96%, and the last 12 KB stay sound. The test was wrong and not the system, which promises to notice rot when it reads it, or else by a scrub within ten minutes.
+The reader did not run the old test. A chance failure would need all 1,000 names to be missed or cached; the search found every one in the three runs that counted them.
+
 ## Two marks removed, and one added
 
 `TestASlowCrowdBehindOneAddressGetsIn` and `TestAddingStoresThatOnlyServersCanCallLeavesFilesReadable` have lost their marks, and are otherwise unchanged.
 `TestStatusTellsOfStoresThatAReaderCannotCall` is new in `internal/lab/sim`, and is expected to fail.
-
-A second reader found it as strict: it spoils all that it spoiled before, and demands the same. It passed 8 runs of 8 on a crowded machine, and four more that printed where the names lie.
-Copies of them lie from the table's start to 96%, and the last 12 KB stay sound. The test was wrong and not the system, which promises to notice rot when it reads it, or else by a scrub within ten minutes.
-The reader did not run the old test. A chance failure would need all 1,000 names to be missed or cached; the search found every one in the three runs that counted them.
+A second reader found both as strict: their loads, limits and demands are the same.
 
 ## A paused writer's fence is timed from its own pause
 

@@ -43,7 +43,8 @@ const (
 type Pool struct {
 	StagedObjects, StagedBytes, Moved, FetchedBytes, Hedged atomic.Uint64
 
-	detour atomic.Uint64 // Whose turn it is in readByDetour.
+	detour       atomic.Uint64 // Whose turn it is in readByDetour.
+	detourFailed atomic.Pointer[time.Time]
 
 	// GivenUp asks the shard whether a version has been given up. It is set before the first read.
 	GivenUp func(context.Context, *pb.Version) (bool, error)

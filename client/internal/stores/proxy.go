@@ -23,6 +23,9 @@ const (
 	minRedirect = 256 << 10
 	// detours is how many stores are tried as proxies after a round in which a whole group was silent.
 	detours = 4
+	// detourRest follows a detour that has failed. A group that has just died refuses at once, and
+	// every reader would otherwise connect to every store before the map tells of the deaths.
+	detourRest = 5 * time.Second
 )
 
 // errRedirected means that a member has sent no bytes, because the range is hot.
@@ -80,11 +83,14 @@ func (p *Pool) readByBestRoute(ctx context.Context, transfer *wire.Transfer, req
 // It goes round all the stores, a few each time, and stays with one that has served it.
 func (p *Pool) readByDetour(ctx context.Context, request *pb.ReadRequest, least int) (data []byte, ok bool) {
 	v, turn := p.current.Load(), p.detour.Load()
+	if failed := p.detourFailed.Load(); len(v.Stores) == 0 || failed != nil && time.Since(*failed) < detourRest {
+		return nil, false
+	}
 	request.MapPosition = uint64(v.Position)
 	for end := turn + detours; turn < end && ctx.Err() == nil; turn++ {
 		store := v.Stores[(p.scatter(1<<33)>>1+turn)%uint64(len(v.Stores))]
 		if !store.Down && !store.Out && !store.Removed {
-			asking, cancel := context.WithTimeout(ctx, proxyPatience+4*p.typical(&p.readTime))
+			asking, cancel := wire.WithSilenceLimit(ctx, proxyPatience+4*p.typical(&p.readTime))
 			data, err := p.ask(asking, store, request, least)
 			if cancel(); err == nil {
 				p.detour.Store(turn)
@@ -93,6 +99,8 @@ func (p *Pool) readByDetour(ctx context.Context, request *pb.ReadRequest, least 
 		}
 		p.detour.CompareAndSwap(turn, turn+1)
 	}
+	now := time.Now()
+	p.detourFailed.Store(&now)
 	return nil, false
 }
 
