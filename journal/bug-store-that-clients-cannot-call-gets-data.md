@@ -27,4 +27,4 @@ Killed stores refuse at once, so a detour followed each quick round: within 3.3 
 And a proxy had a fixed time. On a link of 1 MiB/s, a read of 1 MiB had not ended after two minutes, and had asked for 25 MiB. Only silence counts now, and it takes 11 s.
 Over 23 lengths of a partition, the longest wait after its end was 9.6 s with detours, and 9.8 s without. Reads of given-up versions still fail.
 By reading: a detour never changes a read's error, so it neither brings nor prevents an EIO. A proxy's copy is named by its digest, and checked like any other. A map without stores would have divided by zero, and is now passed over.
-A read whose detours keep failing can use up the turns of the client's other reads. Thousands of mounts were not tried.
+A read whose detours keep failing can use up the turns of the client's other reads. A minute of `realmfs torture` with both corrections found no violation. Thousands of mounts were not tried.
