@@ -706,10 +706,15 @@ A second reader found it as strict: it spoils all that it spoiled before, and de
 Copies of them lie from the table's start to 96%, and the last 12 KB stay sound. The test was wrong and not the system, which promises to notice rot when it reads it, or else by a scrub within ten minutes.
 The reader did not run the old test. A chance failure would need all 1,000 names to be missed or cached; the search found every one in the three runs that counted them.
 
+A second reader found it as strict: it spoils all that it spoiled before, and demands the same. It passed 8 runs of 8 on a crowded machine, and four more that printed where the names lie.
+Copies of them lie from the table's start to 96%, and the last 12 KB stay sound. The test was wrong and not the system, which promises to notice rot when it reads it, or else by a scrub within ten minutes.
+The reader did not run the old test. A chance failure would need all 1,000 names to be missed or cached; the search found every one in the three runs that counted them.
+
 ## Two marks removed, and one added
 
 `TestASlowCrowdBehindOneAddressGetsIn` and `TestAddingStoresThatOnlyServersCanCallLeavesFilesReadable` have lost their marks, and are otherwise unchanged.
 `TestStatusTellsOfStoresThatAReaderCannotCall` is new in `internal/lab/sim`, and is expected to fail.
+A second reader found both as strict: their loads, limits and demands are the same.
 
 `TestAStuckClientCanBeResetThoughAFellowHasTakenTheShare`, which is marked, now also accepts "ask again" from the leader, since [a reset waits for the client](bug-reset-of-a-silent-client-is-dropped.md).
 It still demands that the next heartbeat fetches the reset, and still fails. `TestACopyOfASparseFileCountsTheObjectsThatItStepsOver` lost its mark, and now also demands the number of commands and the copy's objects.
