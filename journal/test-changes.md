@@ -606,6 +606,7 @@ A second reader compared all four with their old forms, and found them as strict
 
 The tests of unread replies, relayed calls and a shared credential in `internal/lab/hostile/attacks` are unchanged, but for their marks and their build tag, which is now `heavy`.
 The calls of `admit` in `budget_test.go` have one more argument, and demand the same.
+
 ## Attacks on a store have lost their marks
 
 `TestWritesThatAreFlattenedStayWithinTheBudget` and `TestRepairGoesOnBesideMadeUpBases` now have the build tag `heavy`, with the same loads and limits. The second fails, where it skipped, if the drain fails.
@@ -636,6 +637,7 @@ No limit, timing, workload or seed has changed. A second reader agrees with all 
 `TestEveryPlantedBugStillApplies` now fails when the code under a patch changes.
 
 The judge takes a schedule's names to be unique, which they are not if a clock is set back. `torture` sets no clock, so that was left. For runs with wrong clocks, each later use of a name was renamed in the record.
+
 ## The stores' rig can play a shard on old disks
 
 In `internal/store/rig_test.go` the meta now has a point, which is nil unless a test sets it. It answers `Vouch`, and refuses a request to a shard that shows a point which it lacks. No existing test sets one, or was changed.
@@ -664,13 +666,15 @@ A second reader finds them as strict as before. An empty request has the same by
 The simulation has a new option, `FoundOnRequest`, which is off in all earlier tests. The stand-in for another cluster's meta in `discover_test.go` now also answers a question about its status.
 Clusters of real processes, the fault tests' too, run their metas with `--found-on-request`, since `realmfs up` does. No limit, timing, workload or seed has changed.
 A second reader compared the tests: they only gain cases, and are as strict as before.
+
 ## A patch of lost bytes
 
 `TestAPatchOfALostVersionCostsNoOtherFileItsWrites` has lost its mark. Its steps are unchanged, in a helper that a new marked test shares.
 `TestStoresThatNobodyCanCallGetNoGroups` starts its six stores through a helper, with the same settings. `TestACredentialHasAShareOfWaitsForWriters` gives its leader the two live sessions that it speaks of.
 A second reader compared the three with their old forms, and found them as strict.
 
-`TestAGivenUpFrameIsNotSafeToReview` loses its data through a helper, which a new test shares. Its steps are unchanged.
+`TestAGivenUpFrameIsNotSafeToReview` loses its data through a helper, which a new test shares. Its steps are unchanged, as a further reader has checked.
+
 ## Open files no longer take turns to be polled
 
 [The mount asks about all of them](bug-mount-asynchronous-read-ends-early.md) in each round.
@@ -690,6 +694,7 @@ The removed test passed twice, unchanged. No test now demands the 2 s for many f
 
 The simulation has a new option, `FoundOnRequest`, which is off in all earlier tests. The stand-in for another cluster's meta in `discover_test.go` now also answers a question about its status.
 Clusters of real processes, the fault tests' too, run their metas with `--found-on-request`, since `realmfs up` does. No limit, timing, workload or seed has changed.
+
 ## Announcements replace the turns at a quota
 
 [Nobody takes turns at a quota any more](bug-quota-overshot-through-holes.md). `TestAClientThatStallsInItsTurnAtAQuotaHoldsUpNobodyForLong` held back the end of a turn, and demanded that a rival wait between 1 s and 5 s.
@@ -702,10 +707,6 @@ A second reader found it as strict. The lower limit of 1 s showed only that the 
 `TestMetaThatReadsRotRecoversByItself` overwrote the first half of a meta's table, and read 1,000 names until the meta noticed. With [the digests of commands](bug-raft-old-disks-write-lands-in-other-file.md) in the table,
 the shard's names begin just after its middle. So the reads met no rot, every answer was right, and the test failed in three runs of three. The meta did notice when it next read the whole table, as it stopped.
 The test now overwrites that half and on to the last of the names, which is about 97% of the table. Its load, limits and demands are as before.
-A second reader found it as strict: it spoils all that it spoiled before, and demands the same. It passed 8 runs of 8 on a crowded machine, and four more that printed where the names lie.
-Copies of them lie from the table's start to 96%, and the last 12 KB stay sound. The test was wrong and not the system, which promises to notice rot when it reads it, or else by a scrub within ten minutes.
-The reader did not run the old test. A chance failure would need all 1,000 names to be missed or cached; the search found every one in the three runs that counted them.
-
 A second reader found it as strict: it spoils all that it spoiled before, and demands the same. It passed 8 runs of 8 on a crowded machine, and four more that printed where the names lie.
 Copies of them lie from the table's start to 96%, and the last 12 KB stay sound. The test was wrong and not the system, which promises to notice rot when it reads it, or else by a scrub within ten minutes.
 The reader did not run the old test. A chance failure would need all 1,000 names to be missed or cached; the search found every one in the three runs that counted them.
