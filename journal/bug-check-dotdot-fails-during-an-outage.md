@@ -23,3 +23,4 @@ The save that waits is another process's. While it was the test's own, programs 
 **Attack** A second reader saw both cases fail without the fix, and broke it. The kernel also keeps a directory locked while it changes its attributes and during its `fsync`, and neither was counted.
 With the stores paused, a `chmod` of the new parent and an `fsync` of the old one each gave the same ESTALE. They are counted now (`begin` in `internal/mount/request.go`), and are two more cases of the test, which failed first.
 By reading, no counted request waits for a move, so none waits for itself. Two stalls are still not counted, and neither was tried: a rename's check of a directory's mode after it has taken the lock, and a listing with a change queued behind it in the kernel.
+A third reader read the counting of `chmod` and `fsync`, ran nothing, and found no fault. The flag is set before the request can first wait, and `SetAttr` never calls `statInPlace`, so it does not wait for itself.

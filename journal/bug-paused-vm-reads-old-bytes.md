@@ -55,3 +55,7 @@ Each read's answer also carries a page of the object map, so the cost grows with
 
 With leases turned off for all its mounts, these tests of `internal/e2e/mounts` passed once: `TestFencedWriters`, `TestRollbackUnderAWriter`, `TestMappingsLoseNothing`, `TestPageCache`, `TestReadsOfChangingFiles` and `TestCallersCanBeKilledDuringAnOutage`.
 `TestMounts` had begun 94 scenarios without a failure, an unlinked open file among them, when that run's own time limit ended it. Page faults of a running program during an outage were not tried.
+
+Another reader read the changes for a writer's reads and for extended attributes, and found no fault. A record that is ahead of uncommitted changes is waited for and not taken in, so a writer still reads its own bytes.
+Extended attributes are asked for only on live directories and open files, and `security.capability` is still answered at once, so writes do not ask for it.
+A write-back that compares pages now pays a round trip for each, and could lose its lease meanwhile. That was tried once, on two real mounts without leases: beside a rival that wrote to another page without rest, ten calls of `msync` took 8 to 416 ms, and none failed.

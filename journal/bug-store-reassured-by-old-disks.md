@@ -32,3 +32,5 @@ the one function, and the shard signs its answer after it has read the list.
 A store that has left a group also takes a member's word that it lacks nothing. A sixth reader showed that a member that is not wary could say so from such a list, and the store then freed a last copy.
 So now no store takes a list from a new leader until the shard and the timeline have vouched. `TestAMemberGivesNoWordOnAListThatNobodyVouchedFor` failed first.
 After a shard has changed its leader, every store's catching up therefore waits until the timeline answers, as its verdicts already did. No format changes.
+A seventh reader read that change, ran nothing, and found no fault. Every list is signed with its point, and a refused one neither advances the review nor frees anything.
+While the timeline is away, each try at such a list holds up the store's other reviews for up to 5 s.

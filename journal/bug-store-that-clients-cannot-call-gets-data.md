@@ -28,3 +28,5 @@ And a proxy had a fixed time. On a link of 1 MiB/s, a read of 1 MiB had not ende
 Over 23 lengths of a partition, the longest wait after its end was 9.6 s with detours, and 9.8 s without. Reads of given-up versions still fail.
 By reading: a detour never changes a read's error, so it neither brings nor prevents an EIO. A proxy's copy is named by its digest, and checked like any other. A map without stores would have divided by zero, and is now passed over.
 A read whose detours keep failing can use up the turns of the client's other reads. A minute of `realmfs torture` with both corrections found no violation. Thousands of mounts were not tried.
+A third reader read the two corrections, ran nothing, and found no new fault. The rest only skips a detour, so the read is repeated with the group's error, and the turn goes on from where it was.
+The limit on silence still ends a call to a proxy that sends nothing. The rest is shared by all of a client's reads, which is how one can use up the turns of others.

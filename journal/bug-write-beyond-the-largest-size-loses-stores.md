@@ -15,4 +15,5 @@ The write gave EFBIG. The file then had neither the store nor the write, and `mu
 
 **Cost** Such a refusal can take 2 s longer, as one by a quota can.
 
-**Attack** Nobody else has tried it.
+**Attack** A second reader read `File.write`, `insistLocked` and the mount's `write`, ran nothing, and found no fault. Only cached writes reach the early check, and `isRefusal` has no other caller.
+A write that covers no store still gets EFBIG. One that is cut ends within the file, and passes the later check.

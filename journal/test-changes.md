@@ -728,3 +728,7 @@ It now counts from the pause of the mount that is fenced. The limits are the sam
 A second reader agrees, by reading: the 30 s are promised from the fenced mount's own silence. The lower limit is easier by the time between the pauses, and the upper one harder by as much.
 
 `TestAPatchKeepsItsRoomAtTheStoresWhileItAsksAboutItsBase` in `internal/lab/sim` now shares its body with a test that has a rival, and its reservations are answered 0.3 s late. Its demand is the same.
+A second reader found it as strict: the stores, the write, the delay of 2.5 s, the limit of a minute and the demand are unchanged, and its rival does nothing. Both tests passed 15 runs.
+Another reader saw both fail with the fix taken out, so the late reservations do not hide the bug.
+
+`TestAWriteKeepsItsRoomAtTheStoresWhileASlowRivalHasItsLease` is new in `internal/lab/sim`, and is expected to fail.
