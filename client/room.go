@@ -36,7 +36,7 @@ type credit struct {
 	reservation stores.Reservation // While asking is set, only that caller uses it.
 	asking      bool
 	begun       int // How many writes that have begun wait for their turn to ask. They go first.
-	returning   int // How many writes have sought room, and are on their way back to it through a question.
+	returning   int // How many writes have sought room, and are on their way back to it.
 	granted     time.Time
 	refused     bool // The stores' latest answer was a refusal.
 }
@@ -80,7 +80,7 @@ func (c *Client) tendReservationLocked(s *session) {
 	if s.ended || cr.asking || !cr.reservation.Held() || time.Since(cr.granted) < wire.HeartbeatEvery {
 		return
 	}
-	if cr.returning == 0 { // Questions about a quota or a base can take longer than a heartbeat, each time that a write comes back.
+	if cr.returning == 0 { // A lease, or a question about a quota or a base, can take longer than a heartbeat, each time that a write comes back.
 		if cr.reserved.new = 0; s.log.SplitWrites() == 0 { // As in allow.
 			cr.reserved.end = 0
 		}
@@ -110,11 +110,10 @@ func (w *roomWait) count(began time.Time) { w.hoped += min(time.Since(began), wi
 // the write's footprint, for the caller to spend.
 func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, footprint int64, err error) {
 	c, n := f.client, f.inode
-	for wait, losses := (roomWait{}), false; ; {
-		if s, err = f.placeKeepingRoomLocked(ctx, w, s, losses); err != nil {
+	for wait := (roomWait{}); ; {
+		if s, err = f.placeKeepingRoomLocked(ctx, w, s); err != nil {
 			return nil, 0, err
 		}
-		losses = n.lease.losses // The lease may go to another client while the write seeks room.
 		need, begun := pb.ReserveRequest_NEW, !w.WriteBack && s.log.InSplitWrite(f)
 		wait.patience = roomPatience
 		if w.isPressing() {
@@ -150,9 +149,9 @@ func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, f
 }
 
 // placeKeepingRoomLocked is placePatientlyLocked for a write that has sought room in a session, unless that is nil.
-// With losses, it expects a question about its base.
-func (f *File) placeKeepingRoomLocked(ctx context.Context, w *Write, sought *session, losses bool) (*session, error) {
-	if asks := len(f.inode.quotas) > 0 || losses; sought != nil && asks && !w.WriteBack {
+// A write-back keeps no room, since it may wait for a lease without end.
+func (f *File) placeKeepingRoomLocked(ctx context.Context, w *Write, sought *session) (*session, error) {
+	if sought != nil && !w.WriteBack {
 		sought.credit.returning++
 		defer func() { sought.credit.returning-- }()
 	}

@@ -243,7 +243,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [On a full cluster, a mount's writes waited for room the longer, the more there were](bug-queue-for-room-stretches-the-wait.md) | Fixed |
 | [A recovery holds every directory in memory](bug-recovery-holds-every-directory.md) | Fixed |
 | [A patch could go back and forth between its base and the stores for ever](bug-reservation-ends-during-a-question-about-a-base.md) | Fixed |
-| [A large write can go back and forth between its lease and the stores while a slow rival writes](bug-reservation-ends-during-a-wait-for-a-lease.md) | Open |
+| [A large write could go back and forth between its lease and the stores while a slow rival writes](bug-reservation-ends-during-a-wait-for-a-lease.md) | Fixed |
 | [A write could go back and forth between its quota and the stores for ever](bug-reservation-ends-during-questions-about-a-quota.md) | Fixed |
 | [On a cluster with plenty of room, a write that had to reserve some stalled, or got ENOSPC](bug-reserving-stalls-with-room-free.md) | Fixed |
 | [Slow callers that come all at once turn each other out, and none gets in](bug-slow-crowd-never-gets-in.md) | Fixed |

@@ -14,6 +14,6 @@
 
 **Cost** Others lack that room for as long as the write waits for its answers or its lease.
 
-**Attack** By its author: write-backs and files without a quota keep no reservation in this way.
+**Attack** By its author: write-backs keep no reservation in this way. Files without a quota did not either, [which was a bug](bug-reservation-ends-during-a-wait-for-a-lease.md).
 A second reader read it, and found no fault. The count falls on every return, and in the session in which it rose. The room that is kept makes no cycle of waits, since a write that waits for room lets its lease go, or fails after 8 s if it has begun.
 The wait for the lease, and so the cost above, can last [30 minutes](bug-claimed-slow-link-keeps-a-lease.md).

@@ -731,4 +731,4 @@ A second reader agrees, by reading: the 30 s are promised from the fenced mount'
 A second reader found it as strict: the stores, the write, the delay of 2.5 s, the limit of a minute and the demand are unchanged, and its rival does nothing. Both tests passed 15 runs.
 Another reader saw both fail with the fix taken out, so the late reservations do not hide the bug.
 
-`TestAWriteKeepsItsRoomAtTheStoresWhileASlowRivalHasItsLease` is new in `internal/lab/sim`, and is expected to fail.
+`TestAWriteKeepsItsRoomAtTheStoresWhileASlowRivalHasItsLease` is new in `internal/lab/sim`. It was marked until its fix, and its steps are unchanged.
