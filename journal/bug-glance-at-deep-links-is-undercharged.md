@@ -4,6 +4,8 @@
 
 **Kind** Security.
 
+**Breaks** T8.
+
 **Seen** A render credential that is limited to a subtree asked 256 times in one `Glance` about a file with links in two directories, 600 levels down. On a loaded machine that took 49 to 90 ms of a processor, and was charged 16 ms.
 At 2,000 levels it took 352 ms, and was charged 50 ms. A directory at the same depth cost about what it was charged.
 

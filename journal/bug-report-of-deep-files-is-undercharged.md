@@ -4,6 +4,8 @@
 
 **Kind** Security.
 
+**Breaks** T8.
+
 **Seen** A render credential that is limited to a subtree made 2,046 levels, and named a file at the bottom 10,000 times in one `Attend`. That took 0.85 s of a processor, and is charged 5 ms. A report may name a hundred times as many.
 
 **Cause** `allowPins` climbs from each file to a subtree, and the call pays only for the length of its list. Commits get their turn after every 32 files.
