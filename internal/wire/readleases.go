@@ -26,8 +26,10 @@ const (
 
 // IsWithin reports whether less than a span lies between two readings of this machine's clocks. It asks
 // both: the monotonic one stands still while the machine is suspended, and the other may be set back.
+// Their order is for the monotonic one alone to say. Otherwise, once the other had been set back, no term that
+// began after a call would count for it.
 func IsWithin(span time.Duration, began, then time.Time) bool {
-	return then.Sub(began) < span && then.Round(0).Sub(began.Round(0)) < span
+	return then.Before(began) || then.Sub(began) < span && then.Round(0).Sub(began.Round(0)) < span
 }
 
 // ReadLease names what one shard promises not to change without telling the holder.
