@@ -17,4 +17,5 @@ Once the wall clock had been set back, every new term seemed by that clock to ha
 
 **Cost** None.
 
-**Attack** Not yet made.
+**Attack** A second reader read both callers. A term begins when its request is sent, so one that is later than the call cannot have been promised before it. An ended term has the zero time, which no call precedes.
+A snapshot's name is judged at the present moment, which is never before its promise. Two runs with wrong or stopped clocks and read leases passed afterwards (F201 and F202 in docs/reliability.md).
