@@ -20,7 +20,8 @@ at a start the data is set aside; while serving or compacting, the damage is rec
 Nothing is deleted. A disk that has gone altogether cannot record the damage, so it keeps its data. So does the only member of a crew, which nobody could refill. A failed write is still no damage, and stops the process.
 
 **Test** `TestAMemberThatStartsOnABadBlockRefillsItself`, for each kind of file, and `TestAMemberThatMeetsABadBlockRefillsItself` in `internal/replica`. Both fail without the fix.
-Beside them are the tests of one failed read, an unplugged disk and the scrub. The original reproducer, on btrfs, now says "right", with no death.
+Beside them are the tests of one failed read, an unplugged disk and the scrub. The original reproducer, on btrfs, said "right", with no death.
+At d46dd00 it cannot tell, since nothing reads the middle block of the table, which it spoils. A copy that spoils the block at three quarters says "right".
 
 **Cost** A start after a refused read may take some seconds more, to ask the others. Beside a dead meta, one with a bad block keeps its data and goes on failing. The new file `UNREADABLE` is ignored by older programs.
 
