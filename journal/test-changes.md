@@ -732,3 +732,10 @@ A second reader found it as strict: the stores, the write, the delay of 2.5 s, t
 Another reader saw both fail with the fix taken out, so the late reservations do not hide the bug.
 
 `TestAWriteKeepsItsRoomAtTheStoresWhileASlowRivalHasItsLease` is new in `internal/lab/sim`. It was marked until its fix, and its steps are unchanged.
+
+## A wary store's test lets a checkpoint finish first
+
+`TestADiskThatIsGivenANewIdKeepsALastCopyThatItMisread` failed in 3% to 4% of runs under the race detector, at 5028421 too. It sleeps for 60 s and then writes, and a checkpoint is due every 20 s.
+If that came just after the write, the index had the version, and nothing was left to misread. In nine failures of nine, the store had rightly not become wary, and it served the version.
+The test now waits for that instant's work before it writes. Its timing and demands are the same, and it passed 512 runs of 512 under the race detector.
+A second reader agrees, by reading: the wait takes no simulated time, and forces the case that the test is named for.

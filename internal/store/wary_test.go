@@ -3,6 +3,7 @@ package store
 import (
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
@@ -64,6 +65,7 @@ func TestAStoreThatHasLeftAGroupKeepsALastCopyThatItMisread(t *testing.T) {
 func TestADiskThatIsGivenANewIdKeepsALastCopyThatItMisread(t *testing.T) {
 	inRig(t, func(r *rig) {
 		time.Sleep(time.Minute) // So that the index has the map's position.
+		synctest.Wait()         // A checkpoint is due at this very instant, and must not take in the next write.
 		last := r.commit(1, 1)
 		r.cutPower(1)
 		r.notify(&pb.Notices{Keep: last}, 2, 3)
