@@ -30,7 +30,7 @@ import (
 	"github.com/realmfs/realmfs/client/internal/diskcache"
 	"github.com/realmfs/realmfs/client/internal/metacache"
 	"github.com/realmfs/realmfs/client/internal/stores"
-	"github.com/realmfs/realmfs/internal/cache"
+	"github.com/realmfs/realmfs/internal/process/cache"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"syscall"
 
-	"github.com/realmfs/realmfs/internal/compare"
+	"github.com/realmfs/realmfs/internal/snapshot/compare"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 

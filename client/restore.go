@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client/internal/writelog"
-	"github.com/realmfs/realmfs/internal/compare"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/snapshot/compare"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )

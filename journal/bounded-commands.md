@@ -69,7 +69,7 @@ The test that our own client stays below the limit found a bug that needed no at
 ## Sweeping
 
 The last two rows could not stay. Refusing a large truncation would lose an honest client's writes, and doing it in parts would let a
-snapshot see a size that nobody set. So a command drops 256 objects, and the leader sweeps up the rest (`internal/shard/sweep.go`).
+snapshot see a size that nobody set. So a command drops 256 objects, and the leader sweeps up the rest (`internal/meta/shard/sweep.go`).
 
 We first meant to leave the objects beyond the file's end, and to make a file that grows again wait for the sweep. But one commit can both
 cut a file and extend it, which is what `O_TRUNC` and a write do. So each object record now has the generation of the file that wrote it, and

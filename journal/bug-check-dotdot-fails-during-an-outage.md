@@ -15,7 +15,7 @@ A change in the new parent that waits for the servers did the same, since the sh
 **Fix** The mount counts the lookups and changes that have waited for 0.5 s, since the kernel may hold those locks for them. While there is one, a failed move does not count, and the caller waits.
 To count every rename that is under way, as first proposed, would keep a caller waiting for ever on a mount that is only busy.
 
-**Test** `TestTheParentOfAMovedDirectoryIsWaitedForDuringAnOutage` in `internal/e2e/mounts/moved_test.go`. Its cases all failed without the fix. The run of `torture` was not repeated.
+**Test** `TestTheParentOfAMovedDirectoryIsWaitedForDuringAnOutage` in `internal/lab/e2e/mounts/moved_test.go`. Its cases all failed without the fix. The run of `torture` was not repeated.
 The save that waits is another process's. While it was the test's own, programs that other tests started waited to close their copies of the file, and `TestPageCache` failed.
 
 **Cost** If the move cannot be made for another reason, its ESTALE comes only once no such request is stalled. A caller whose paths are not known, as on a user's mount, waits too, though it may not climb.

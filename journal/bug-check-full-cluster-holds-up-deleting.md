@@ -8,7 +8,7 @@
 deletions, renames and snapshots. Each stall began and ended with one `pwrite` to a mapped file. The judge excuses delays on a full cluster, so it reported none of this. Nothing was lost.
 
 **Cause** Two fixes meet. [A write waits while room is coming](bug-mount-full-cluster-loses-accepted-writes.md), and on a cluster where anything is being deleted, some always is. And
-[each change first has the kernel write back its user's mappings](bug-mount-mapped-store-missing-before-done.md) (`awaitStoresTo` in internal/mount/stores.go). That write-back waited for `pages.order`, which the write held for all of its wait.
+[each change first has the kernel write back its user's mappings](bug-mount-mapped-store-missing-before-done.md) (`awaitStoresTo` in internal/mount/mappings.go). That write-back waited for `pages.order`, which the write held for all of its wait.
 The reproducer's deletion takes 30 s. It takes none without the `pwrite`, or at fd6abf4.
 
 **Fix** A write lets go of its file while it waits for room (`Write.StepAside`), and afterwards begins again as if its request had only just come. Write-backs pass it, and may take the stores' margins.
@@ -17,7 +17,7 @@ A cached write does not let go, since [that tore it](bug-write-back-saves-part-o
 So once a write-back waits behind it, it asks for room as that write-back would, and may take the margins (`Write.HoldsUpWriteBack`). The rest of a write that has begun still gives up after keeping others waiting for 8 s, or it would cost a fence.
 If even the margins are gone, the write-back could not go on by itself either: that is [another bug](bug-deleting-waits-behind-writes-without-room.md).
 
-**Test** `TestAWriteThatWaitsForRoomHoldsUpNoDeletion` in `internal/e2e`, which fails without the fix. The first reproducer's deletion now takes no time.
+**Test** `TestAWriteThatWaitsForRoomHoldsUpNoDeletion` in `internal/lab/e2e`, which fails without the fix. The first reproducer's deletion now takes no time.
 For cached writes there are `TestACachedWriteThatWaitsForRoomHoldsUpNoDeletion` beside it, and `TestAWriteThatHoldsUpAWriteBackGetsRoomAsThatWould` and `TestAWriteThatHasBegunCostsNoFenceThoughItHoldsUpAWriteBack`
 in `client/room_faults_test.go`. Each fails without its part.
 

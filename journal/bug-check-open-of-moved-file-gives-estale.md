@@ -9,7 +9,7 @@
 **Fix** The mount remembers which thread it has sent back, and that thread's lookups give the usual inode. Stand-ins protect only renames and removals, and that thread is opening.
 A mount that cannot tell its callers apart does this for all of them, for 10 s.
 
-**Test** `TestRacesWithTheKernelsCache` ("names that are exchanged can be opened") in `internal/e2e/mounts/races_test.go`. It fails without the fix. The reproducer says "right".
+**Test** `TestRacesWithTheKernelsCache` ("names that are exchanged can be opened") in `internal/lab/e2e/mounts/races_test.go`. It fails without the fix. The reproducer says "right".
 
 **Cost** The first open under a new name of any file that is open here walks its path twice. In those 10 s, a mount in a container is without what stand-ins give:
 a rename may report success if another mount makes the very same one meanwhile, and a removal may wait behind a waiting writer.

@@ -46,8 +46,8 @@ Procfs cannot replace the clock. It says only "running" of a thread that is pree
 
 The mount answers `copy_file_range` itself (`copy.go`), which takes `cp` off the cache, unless the target is mapped, has `O_SYNC`, or [has bytes in the pages that the copy touches](bug-mount-copy-loses-mapped-stores.md).
 
-**Test** `TestRacesWithTheKernelsCache` ("a file that is saved again has no zeros") in `internal/e2e/mounts/races_test.go`. It fails without direct reads. Its case "and beside writes" ends with a `sendfile`, which has
-3,996 zeros without the first rule. `internal/mount/length_test.go` has both rules. The reproducer says "right". `TestCachedReadsOfShrinkingFiles` in `internal/e2e/mounts/known_test.go` marks what is left.
+**Test** `TestRacesWithTheKernelsCache` ("a file that is saved again has no zeros") in `internal/lab/e2e/mounts/races_test.go`. It fails without direct reads. Its case "and beside writes" ends with a `sendfile`, which has
+3,996 zeros without the first rule. `internal/mount/length_test.go` has both rules. The reproducer says "right". `TestCachedReadsOfShrinkingFiles` in `internal/lab/e2e/mounts/known_test.go` marks what is left.
 
 **Cost** In a trial of direct reads alone, a warm render task went from 760 to 920 ms, a cached 4 KiB read from 1.5 to 75 µs, and large reads from 4.6 to 1.9 GB/s.
 Each `mmap` of a live file, and so each start of a program, drops that file's pages. The last page of a file that has shrunk takes a few lookups more, and a write to the file, or word of its growing

@@ -13,8 +13,8 @@ measured that the kernel has the new size. Before, the truncating thread was tak
 turn to zeros, as they do on a local disk. The mount cannot take that page away first. During the request the kernel holds back write-backs, so dropping a page that has stores would never end, and
 a clean page can be read again between the drop and the kernel's clearing. A file that is written again after the truncation also meets the race with a growing size that the other entry describes.
 
-**Test** `TestRacesWithTheKernelsCache` ("nor has one that is truncated") in `internal/e2e/mounts/races_test.go`. It fails without direct reads. The reproducer says "right".
-`TestPagesEndShortOnlyWhereTheKernelsSizeHasBeenMeasured` has a truncation whose caller sleeps for an hour. `TestSplicedBytesOutlastATruncation` in `internal/e2e/mounts/known_test.go` is expected to fail,
+**Test** `TestRacesWithTheKernelsCache` ("nor has one that is truncated") in `internal/lab/e2e/mounts/races_test.go`. It fails without direct reads. The reproducer says "right".
+`TestPagesEndShortOnlyWhereTheKernelsSizeHasBeenMeasured` has a truncation whose caller sleeps for an hour. `TestSplicedBytesOutlastATruncation` in `internal/lab/e2e/mounts/known_test.go` is expected to fail,
 and `TestCachedReadsOfShrinkingFiles` marks the race, which has not shown.
 
 **Cost** That of direct reads, and of measuring the kernel's size once after a truncation, if the last page is read through the cache.

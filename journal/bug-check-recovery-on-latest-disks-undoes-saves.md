@@ -10,9 +10,9 @@
 In the simulation, a file that is saved meanwhile is gone from the live shot afterwards. By the code it is then only in the snapshot `before-recovery-ERA-N`. 719a76f does the same.
 
 **Cause** A crew that fails at the end of a rollback has made all its edits, but has not heard the event that ends it. The other crews have, and take saves again for as long as the outage lasts.
-`hasAllOf` (internal/timeline/repeat.go) counted a shard's part as whole only if the shard had heard that event before its loss. So the recovery took the rollback for torn.
+`hasAllOf` (internal/meta/timeline/torn_repeat.go) counted a shard's part as whole only if the shard had heard that event before its loss. So the recovery took the rollback for torn.
 
-**Fix** The ending event says how many edits each shard was sent. A shard hears it at the latest before the new era begins, and marks its trace `whole` if it has applied just so many (`hasWholePart` in internal/shard/recovery.go).
+**Fix** The ending event says how many edits each shard was sent. A shard hears it at the latest before the new era begins, and marks its trace `whole` if it has applied just so many (`hasWholePart` in internal/meta/shard/recovery.go).
 A rollback has no edits for what is right already, so the shard must also not have gone back to before the undo snapshot. For a clone it must have had some edits. A restore that a recovery gives up carries no counts, and is never whole.
 A shard that cannot hear the end, because its disks are older than the timeline's oldest event, is judged as before.
 

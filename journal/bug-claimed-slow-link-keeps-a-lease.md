@@ -20,7 +20,7 @@ It does what `TestAClientThatIsSendingOverASlowLinkIsNotFencedByARecall` in `cli
 
 **Known issue** A client on a slow link, or a hostile one that claims to be, can keep a file from its next writer for up to 30 minutes. `realmfs clients fence` ends the wait.
 
-**Attack** A second reader agrees, from the code (`shard/guests.go`, `shard/leases.go`, `client/attend.go`). A link can slow down after the writes were accepted, so no bound on the log helps, and P5 allows a fence only for a client that cannot be reached.
+**Attack** A second reader agrees, from the code (`shard/open_files.go`, `shard/leases.go`, `client/poll.go`). A link can slow down after the writes were accepted, so no bound on the log helps, and P5 allows a fence only for a client that cannot be reached.
 Only those who need the file's lease wait. A snapshot asks no client, `--flush` waits only for as long as its caller says, and a reader sees what is committed.
 A holder that sends nothing cannot be caught to any purpose: the shard sees no commit from an honest one either, and a liar would only have to trickle. It may overwrite the file in any case.
 docs/semantics.md still promised 30 s, and now says which promise won.

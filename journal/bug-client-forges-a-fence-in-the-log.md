@@ -10,7 +10,7 @@
 
 **Fix** It names the credential, or the timeline.
 
-**Test** `TestTheLogSaysWhoHasFencedASession` in `internal/timeline`, which fails without the fix.
+**Test** `TestTheLogSaysWhoHasFencedASession` in `internal/meta/timeline`, which fails without the fix.
 
 **Cost** None.
 

@@ -13,7 +13,7 @@ took each snapshot that was added for the newest, and for one that they had neve
 be added late, as when an earlier recovery had deleted it with its directory. So the table of snapshots keeps its order, and a snapshot that returns is no longer trimmed.
 
 **Test** `TestARecoverysSnapshotThatWasDeletedOnPurposeStaysDeleted` in `internal/lab/sim/repeat_test.go`. `TestAnOlderSnapshotThatIsAddedLateHidesNoNewerOne` and
-`TestASnapshotThatReturnsBeforeItIsTrimmedKeepsItsRecords` in `internal/shard/records/trim_test.go`. All three failed first.
+`TestASnapshotThatReturnsBeforeItIsTrimmedKeepsItsRecords` in `internal/meta/shard/records/trim_test.go`. All three failed first.
 
 **Cost** Each group keeps a key for good for each such snapshot that is deleted, and a shard's standing lists them.
 

@@ -8,12 +8,12 @@
 
 **Cause** The desk counted folders, and not bytes. It dropped expired ones only at the next diff, rollback or clone.
 
-**Fix** A comparison reports its memory as it grows: the replies that it keeps, and a path for each name (`internal/compare/memory.go`). Bounding only finished results would not do,
+**Fix** A comparison reports its memory as it grows: the replies that it keeps, and a path for each name (`internal/snapshot/compare/memory.go`). Bounding only finished results would not do,
 since a single diff of a deep tree with long names can take gigabytes while it runs. The diffs of all users may take an eighth of the machine's memory, and a user as much of that as she leaves free.
 A diff beyond that ends with ENOMEM and no result, and the command says what to do. The comparison with which a rollback begins counts too, and is refused before anything has changed.
 Root and the mount's own user are not counted, so any diff can still be had. A timer drops a folder a minute after its last use.
 
-**Test** `TestAUsersDiffsTakeNoMoreMemoryThanTheyLeave` and `TestADiffIsKeptOnlyWhileItIsBeingFetched` in `internal/control`, and `TestADiffStopsWhenItsMemoryIsRefusedUnlessItIsRoots` and
+**Test** `TestAUsersDiffsTakeNoMoreMemoryThanTheyLeave` and `TestADiffIsKeptOnlyWhileItIsBeingFetched` in `internal/mount/control`, and `TestADiffStopsWhenItsMemoryIsRefusedUnlessItIsRoots` and
 `TestARollbackChangesNothingIfTheMemoryForItsDiffIsRefused` in `internal/mount`.
 
 **Cost** A changed name counts as 1 to 2 KiB, hidden ones too. So on a machine with 64 GiB an ordinary user's diff or rollback may have about two million, and a larger one takes root, a mount of her own, or one for each subdirectory.

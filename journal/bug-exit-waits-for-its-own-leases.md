@@ -15,7 +15,7 @@ By reading, 128 waiting write-backs also take all of the mount's background requ
 The wait remains when that share of 524,288 is used up, or when write-backs have taken the further 65,536. It ends if any other program of the credential, or in the second case of the mount, closes a file that it wrote.
 The share cannot be passed in the same way, since it bounds a shard's memory. Refusing the write-back would lose the store, and giving up a lease without a mark would let a snapshot call a half-written file finished. Neither was built.
 
-**Test** `TestAWriteBackDoesNotWaitForTheClosesOfItsOwnMount` in `internal/lab/hostile` (heavy) has the real client at the real limit, but no kernel. `TestWriteBacksHaveAsManyLeasesAgainAsTheirSession` is in `internal/shard`. Both fail without the fix.
+**Test** `TestAWriteBackDoesNotWaitForTheClosesOfItsOwnMount` in `internal/lab/hostile` (heavy) has the real client at the real limit, but no kernel. `TestWriteBacksHaveAsManyLeasesAgainAsTheirSession` is in `internal/meta/shard`. Both fail without the fix.
 `TestAWriteBackGetsALeaseThoughItsSessionHasUsedUpTheShare`, beside the second, is expected to fail.
 
 **Cost** A session can have 131,072 files open for writing on a shard. One more field in wire 6 and in the log of meta disk 8.

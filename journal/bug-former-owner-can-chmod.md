@@ -16,7 +16,7 @@ So when [the poll of open files](bug-mount-asynchronous-read-ends-early.md) find
 No fix can close the time until that poll, short of giving up `default_permissions` and doing every check in the mount, which is not told a caller's groups or capabilities.
 Directories, and files that are open only for writing, are not polled. They could be, but what is left is a refusal that loses nothing.
 
-**Test** The last case of `internal/e2e/mounts/testdata/users.sh`, in `TestMounts`, and `TestWhatAnotherMountHasGivenAway`. Both failed without their fixes. The reproducer of the race said "right", and has given way to the latter, which needs no race.
+**Test** The last case of `internal/lab/e2e/mounts/testdata/users.sh`, in `TestMounts`, and `TestWhatAnotherMountHasGivenAway`. Both failed without their fixes. The reproducer of the race said "right", and has given way to the latter, which needs no race.
 `TestANewOwnerCanChmodThroughAnOldDescriptor` fails without the mount's own `stat`. `TestANewOwnerCanChmodThroughAnOldDescriptorOfADirectory` is expected to fail.
 Files no longer take turns to be polled, so 64 new owners could all `fchmod` after 2 s. `TestManyNewOwnersTakeFewThreads` has 600.
 

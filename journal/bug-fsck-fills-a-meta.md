@@ -14,7 +14,7 @@ Only the versions of at most 100 wrong sums are compared one by one, which is a 
 An audit still holds the shard's snapshots, a bounded cache of the tree, and a number and a flag for each of the shard's directories. Forgetting those would make a deep tree cost a climb for each.
 The command itself holds four replica groups at a time, and each copy that it suspects. An audit is still one call, for which `fsck` waits ten minutes. We have not tried whether a shard of the studio's size fits in that.
 
-**Test** `TestAnAuditDoesNotHoldEveryVersionInMemory` and `TestAnAuditNamesEachWrongCount` in `internal/shard/records`.
+**Test** `TestAnAuditDoesNotHoldEveryVersionInMemory` and `TestAnAuditNamesEachWrongCount` in `internal/meta/shard/records`.
 
 **Cost** A shard with a wrong count has its objects and counts read twice. Several wrong counts in one sum hide each other with a chance of about 2^-47; a single one always shows. Of more than 100, each audit lists other ones.
 

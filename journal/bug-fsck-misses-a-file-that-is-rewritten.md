@@ -11,7 +11,7 @@ So `fsck` could leave damaged files out of its list, which is what an operator s
 
 **Fix** The live records come first. No record moves the other way.
 
-**Test** `TestPagesMissNoSnapshotOfAFileThatIsRewrittenMeanwhile` in `internal/shard/records`, which fails without the fix.
+**Test** `TestPagesMissNoSnapshotOfAFileThatIsRewrittenMeanwhile` in `internal/meta/shard/records`, which fails without the fix.
 
 **Cost** Such a record's places may be named twice. `fsck` joins equal ranges, so its report has each once.
 

@@ -8,7 +8,7 @@
 
 **Cause** It came with [the poll of all open files](bug-mount-asynchronous-read-ends-early.md). To judge a file for a limited caller, the shard climbs from it to a subtree, and only the inode was charged.
 
-**Fix** Each directory of the climb is charged too (`climbWeight` in `internal/shard/glance.go`).
+**Fix** Each directory of the climb is charged too (`climbWeight` in `internal/meta/shard/glance.go`).
 
 **Test** `TestAGlanceAtDeepFilesIsChargedForItsClimbs` in `internal/lab/hostile`, which failed first.
 

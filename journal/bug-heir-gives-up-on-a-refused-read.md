@@ -11,7 +11,7 @@ So the [second copy that a drain is to keep](bug-raft-drain-drops-second-copy.md
 
 **Fix** Only a file that is missing or too short is refused. After any other error the heir asks again, as it does for the list of files.
 
-**Test** `TestARefusedReadIsNoLossOfALegacy` in `internal/replica/refill_test.go` now asks for pieces too, and fails without the fix.
+**Test** `TestARefusedReadIsNoLossOfALegacy` in `internal/meta/replica/refill_test.go` now asks for pieces too, and fails without the fix.
 
 **Cost** With a lasting bad sector in the legacy, the crew has one member less for `--replace-after`, until the timeline lets the heir do without.
 

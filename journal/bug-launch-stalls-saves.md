@@ -28,7 +28,7 @@ Clients that each read a *different* inode are still all let in, and that does s
 The median save of another client took 1.1 and 1.2 s, in two runs. We built one more line, 16 wide, for all readers whom nobody waits behind. The median was then 1.6 and 1.2 s, and a quarter fewer reads were answered, so we took it out again.
 A save begins with lookups, and each of those waits for the whole line. The leader cannot tell them from the launch's. Letting recent writers go first would not do: a render node saves once in many minutes, and one that starts a task has often just saved.
 
-**Test** `TestALaunchKeepsFewReadersAheadOfACommit` in `internal/shard` counts the readers who hold the state at once. `TestAReaderInLineIsNotAnsweredByADeposedLeader` and `TestALaunchRunsFewReadsAtOnceAndOthersGoPastIt` are beside it.
+**Test** `TestALaunchKeepsFewReadersAheadOfACommit` in `internal/meta/shard` counts the readers who hold the state at once. `TestAReaderInLineIsNotAnsweredByADeposedLeader` and `TestALaunchRunsFewReadsAtOnceAndOthersGoPastIt` are beside it.
 `TestALaunchOverManyDirectoriesKeepsFewReadersAheadOfACommit` shows what is left, and is expected to fail.
 
 **Cost** A shard's crowded reads use one core, and one that misses the cache delays the others. 256 clients without leases that stat one path made 11,500 and 19,200 calls of `Stat` a second, against 15,200 and 14,900 before, with the servers on four cores.

@@ -12,21 +12,21 @@
 Each start, it took the shard back and died at the next read of that block. The others went on serving, so nothing was lost, but the crew has no failure to spare until an operator empties the disk.
 With the same bytes changed but readable (`CONTROL=1`), it refills itself.
 
-**Cause** Only Pebble's `DataCorruption` event records damage (internal/replica/disk.go:110), and EIO is none. So `must` (internal/kv/kv.go:132) panics with nothing recorded.
-The scrub would call it rot, but first runs ten minutes after a start (internal/replica/repair.go:22). By the code, EIO while opening (disk.go:132) or in a compaction also ends the process for ever, with nothing recorded. (Line numbers are those of 34e1abb.)
+**Cause** Only Pebble's `DataCorruption` event records damage (internal/meta/replica/disk.go:110), and EIO is none. So `must` (internal/meta/kv/kv.go:132) panics with nothing recorded.
+The scrub would call it rot, but first runs ten minutes after a start (internal/meta/replica/repair.go:22). By the code, EIO while opening (disk.go:132) or in a compaction also ends the process for ever, with nothing recorded. (Line numbers are those of 34e1abb.)
 
-**Fix** A read, an open or a listing that fails with EIO, or with a file system's word for a wrong checksum, is made once more. If it fails again it is damage (internal/replica/watch.go), and is treated as rot is:
+**Fix** A read, an open or a listing that fails with EIO, or with a file system's word for a wrong checksum, is made once more. If it fails again it is damage (internal/meta/replica/disk_watchdog.go), and is treated as rot is:
 at a start the data is set aside; while serving or compacting, the damage is recorded and the program starts anew; in the scrub, the member waits until the others can do without it.
 Nothing is deleted. A disk that has gone altogether cannot record the damage, so it keeps its data. So does the only member of a crew, which nobody could refill. A failed write is still no damage, and stops the process.
 
-**Test** `TestAMemberThatStartsOnABadBlockRefillsItself`, for each kind of file, and `TestAMemberThatMeetsABadBlockRefillsItself` in `internal/replica`. Both fail without the fix.
+**Test** `TestAMemberThatStartsOnABadBlockRefillsItself`, for each kind of file, and `TestAMemberThatMeetsABadBlockRefillsItself` in `internal/meta/replica`. Both fail without the fix.
 Beside them are the tests of one failed read, an unplugged disk and the scrub. The original reproducer, on btrfs, said "right", with no death.
 At d46dd00 it cannot tell, since nothing reads the middle block of the table, which it spoils. A copy that spoils the block at three quarters says "right".
 
 **Cost** A start after a refused read may take some seconds more, to ask the others. Beside a dead meta, one with a bad block keeps its data and goes on failing. The new file `UNREADABLE` is ignored by older programs.
 
 **Attack** A passing fault of two or three disks at once made all of them set their data aside, and stopped the crew until an operator came. Before the fix they had only restarted.
-Now a refused read costs a member its data only while a majority without it has theirs (internal/replica/refill.go). Otherwise it goes on with what it has, or exits if it cannot open that.
+Now a refused read costs a member its data only while a majority without it has theirs (internal/meta/replica/refill.go). Otherwise it goes on with what it has, or exits if it cannot open that.
 `TestDisksThatRefuseReadsTogetherKeepTheCrewsData` failed before. A refused read also made a drained node tell its heir that the seat's data was lost; the heir now tries again, as it did before the fix. `TestARefusedReadIsNoLossOfALegacy` fails without that.
 
 A third reader attacked that rule, by reading and in the simulation. Two members cannot rely on each other: of any that give their data up, the last to ask gets no answer from the rest. Rot that is kept

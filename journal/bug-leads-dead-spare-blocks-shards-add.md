@@ -11,7 +11,7 @@
 **Seen** In the simulation, every time. With another spare up, `shards add` still waited after six times `--replace-after`. `metas remove`, which status advises, waits too, and so does a second `shards add`.
 `force-recovery` refuses, since the crew holds no data. The cluster stays unhealthy, and no shard can be added. If the machine dies just after the command, all is well.
 
-**Cause** A crew is founded only when all its members are up (internal/replica/recovery.go:224). `canSpare` (internal/wire/roster/change.go:178) gives a seat away only if the others have recovered, which they cannot. Each waits for the other. (Line numbers are those of 34e1abb.)
+**Cause** A crew is founded only when all its members are up (internal/meta/replica/recovery.go:224). `canSpare` (internal/wire/roster/change.go:178) gives a seat away only if the others have recovered, which they cannot. Each waits for the other. (Line numbers are those of 34e1abb.)
 
 **Fix** In a crew that is not founded, `Replace` gives a dead member's seat to a spare that starts empty, once a majority of the first members is up. They need not have recovered.
 If the crew has formed before the roster says so, that is one lost disk, which R15 covers: the spare polls the others before it counts.

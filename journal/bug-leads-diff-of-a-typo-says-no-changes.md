@@ -9,7 +9,7 @@
 **Fix** When a diff of one name is empty, the command looks for the name on both sides, and fails unless it finds it. `Client.Diff` is unchanged: no
 other caller takes a name from a person.
 
-**Test** `TestMounts`, which runs `internal/e2e/mounts/testdata/diff-of-a-typo.sh`. It fails without the fix, and the original reproducer passes.
+**Test** `TestMounts`, which runs `internal/lab/e2e/mounts/testdata/diff-of-a-typo.sh`. It fails without the fix, and the original reproducer passes.
 
 **Cost** An empty diff of a file needs the right to search its directory in the snapshot.
 

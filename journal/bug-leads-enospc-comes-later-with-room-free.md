@@ -12,7 +12,7 @@
 
 **Fix** A write-back [is never refused for lack of room](bug-mount-full-cluster-drops-mapped-stores.md), so the kernel has no such error to keep. It was never told of an EIO.
 
-**Test** `TestStoresThroughAMappingAreSavedOnAFullCluster` in `internal/e2e/full_test.go`. Without the fix, a new descriptor's read got ENOSPC. The original reproducer passes.
+**Test** `TestStoresThroughAMappingAreSavedOnAFullCluster` in `internal/lab/e2e/full_test.go`. Without the fix, a new descriptor's read got ENOSPC. The original reproducer passes.
 
 **Cost** That of the other fix.
 

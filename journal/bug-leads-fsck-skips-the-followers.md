@@ -10,7 +10,7 @@
 
 **Seen** Real processes, every time. With a table spoilt on both followers, fsck exited 0, and status still said Healthy ten seconds later.
 
-**Cause** `audit` (internal/admin/fsck.go:232) asks only each shard's leader. The metas have a method for just this, `replica.Scrub` (internal/replica/host.go:53), but fsck never calls it. Nothing compares the members' states either. (Line numbers are those of 34e1abb.)
+**Cause** `audit` (internal/admin/fsck.go:232) asks only each shard's leader. The metas have a method for just this, `replica.Scrub` (internal/meta/replica/host.go:53), but fsck never calls it. Nothing compares the members' states either. (Line numbers are those of 34e1abb.)
 
 **Fix** `fsck` first checks every meta that has a seat (internal/admin/fsck_metas.go). It must answer, must within `--patience` have applied all that any member knew to be committed
 when the check began, and must then read all its files. A refusal, a silence or a hung disk is a problem. The reading has no time limit: fsck waits for as long as the node and its disk answer.

@@ -10,12 +10,12 @@
 
 **Seen** Real processes, every time. fsck lists the frame, and reading it gives EIO. `snapshot frames` calls the sequence complete, and exits 0.
 
-**Cause** The check reads only the start and the end of a frame (internal/frames/images/images.go:35), and nothing tells it which versions were given up. (Line numbers are those of 34e1abb.)
+**Cause** The check reads only the start and the end of a frame (internal/snapshot/frames/images/images.go:35), and nothing tells it which versions were given up. (Line numbers are those of 34e1abb.)
 
 **Fix** Before it reads a picture, the check asks whether any of its versions has been given up (`File.GivenUp`, and the shards' new method `Losses`). If so the picture counts as damaged, in the command and in the console.
 The answer is never cached, since a version can turn up again.
 
-**Test** `TestAGivenUpFrameIsNotSafeToReview` in `internal/e2e`, which was seen to fail without the fix, and `TestAFileCountsAsGivenUpUntilACopyTurnsUp` in `internal/lab/sim`. The original reproducer passes.
+**Test** `TestAGivenUpFrameIsNotSafeToReview` in `internal/lab/e2e`, which was seen to fail without the fix, and `TestAFileCountsAsGivenUpUntilACopyTurnsUp` in `internal/lab/sim`. The original reproducer passes.
 
 **Cost** For each picture, one more message to the mount, and a call to its shard. The protocol between commands and mounts is now control 6. Any credential may call `Losses`, of a file that it may see, or with names that it must already know.
 The check still reads only the ends of a picture, so it does not notice a loss in the middle that nobody has given up yet.

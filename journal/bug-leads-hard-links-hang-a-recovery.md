@@ -8,7 +8,7 @@
 
 **Fix** A page also ends once it has looked at 1 MiB of records. That is checked after each, so a page has at least one.
 
-**Test** `TestEveryPageOfASurveyFitsInAMessage` in `internal/shard/survey_test.go` fails without the fix. The reproducer passes.
+**Test** `TestEveryPageOfASurveyFitsInAMessage` in `internal/meta/shard/survey_test.go` fails without the fix. The reproducer passes.
 
 **Cost** None known.
 

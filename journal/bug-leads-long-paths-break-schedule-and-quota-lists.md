@@ -10,7 +10,7 @@
 
 **Seen** Real processes, every time. All three commands give root "input/output error", also for an unrelated shot. So no schedule can be ended, not even those that cause it.
 
-**Cause** As in snap-list-all-fails-on-long-paths, replies carry whole paths of up to 512 KiB and pass the limit of 8 MiB. Schedules (internal/timeline/keeping.go:144) have no pages, and quotas (internal/shard/quotas.go:45) have pages of 64 by count. Removing a schedule lists them all first. (Line numbers are those of 34e1abb.)
+**Cause** As in snap-list-all-fails-on-long-paths, replies carry whole paths of up to 512 KiB and pass the limit of 8 MiB. Schedules (internal/meta/timeline/holds_schedules.go:144) have no pages, and quotas (internal/meta/shard/quotas.go:45) have pages of 64 by count. Removing a schedule lists them all first. (Line numbers are those of 34e1abb.)
 
 **Fix** Schedules come in pages, and pages of schedules and of quotas end once their paths have 1 MiB. That includes the quotas above a directory.
 A client that only asks for its room gets no paths. A mount asks for one page for each answer to a command, where it used to fetch the whole list each time.

@@ -8,7 +8,7 @@
 
 **Fix** That of [the open of a moved file](bug-check-open-of-moved-file-gives-estale.md): the second lookup never gives a stand-in.
 
-**Test** `TestReadsOfChangingFiles` ("every link of a mapped file can be opened") in `internal/e2e/mounts/reads_test.go`. It fails without the fix. The reproducer says "right".
+**Test** `TestReadsOfChangingFiles` ("every link of a mapped file can be opened") in `internal/lab/e2e/mounts/reads_test.go`. It fails without the fix. The reproducer says "right".
 
 **Cost** None known.
 

@@ -7,7 +7,7 @@
 **Cause** The shard's leader took 33 s of silence for a fence, in three places: for pins, for files opened under a read lease, and for sessions that a new leader had not heard from.
 
 **Fix** All three now last until the session has ended in the shard's own state. An idle session has no reason to report to a new leader, and must neither hold up the reaping nor be fenced.
-So after 5 s the leader has the timeline call on it, in the answer to its heartbeat (`internal/shard/rollcall.go`). One that keeps orphans waiting for 90 s, outages apart, is fenced.
+So after 5 s the leader has the timeline call on it, in the answer to its heartbeat (`internal/meta/shard/open_files_ask.go`). One that keeps orphans waiting for 90 s, outages apart, is fenced.
 
 **Test** `TestOpenRemovedFilesOutliveASplitThatFencesNobody` and its neighbours in `client/orphans_test.go`. The first two fail with the old limits. The original reproducer failed before, and passes now.
 

@@ -9,7 +9,7 @@
 **Seen** Real processes. One file of 32 MiB was rewritten on stores of 512 MiB, with no snapshot. About the 13th rewrite got ENOSPC, and 3 s later there was room again.
 Several long xfstests (074, 192, 344, 551) fail in this way on a cluster of 1.2 GB.
 
-**Cause** A replaced version is released only after `releaseGrace` (internal/shard/notices.go:19), and then awaits compaction. The stores count it as used and say that they are full, and the client refuses at once (client/write.go:120). (Line numbers are those of 34e1abb.)
+**Cause** A replaced version is released only after `releaseGrace` (internal/meta/shard/notices.go:19), and then awaits compaction. The stores count it as used and say that they are full, and the client refuses at once (client/write.go:120). (Line numbers are those of 34e1abb.)
 
 **Fix** A `write` that the stores refuse now waits while room is on its way back ([the fix of a full cluster](bug-mount-full-cluster-loses-accepted-writes.md)). A store counts versions that were staged lately, what the shards
 are about to release (queued releases, deleted snapshots, truncations, removed files that nobody has open), and garbage that it can compact. After a refusal it compacts as if it were full, and keeps no spare segments.

@@ -10,11 +10,11 @@
 
 **Seen** Real processes, every time. `quota get` shows 0 B and 0%. Each new file beside them may then be as large as the whole quota: six were saved, and it still showed 0 B. With 16 such files it shows 16 PiB, and refuses.
 
-**Cause** Usage is a signed sum of 64 bits (internal/shard/quota/meter.go:28), which passes 2^63, and `encode` (book.go:69) turns a negative sum into 0. (Line numbers are those of 34e1abb.)
+**Cause** Usage is a signed sum of 64 bits (internal/meta/shard/quota/meter.go:28), which passes 2^63, and `encode` (book.go:69) turns a negative sum into 0. (Line numbers are those of 34e1abb.)
 
 **Fix** A sum counts how often it has wrapped, so it is exact in both directions. Only what is reported stops at 2^63 - 1, which is the highest limit.
 
-**Test** `TestUsageBeyond64BitsStaysOverTheLimit` in internal/shard/quota. The original reproducer passes.
+**Test** `TestUsageBeyond64BitsStaysOverTheLimit` in internal/meta/shard/quota. The original reproducer passes.
 
 **Cost** None known.
 

@@ -8,7 +8,7 @@
 
 **Fix** The mount remembers each handle's last accepted piece. An error counts only if its piece cannot continue that one. `Write.More` would not do, since the kernel also cuts a `writev` of many buffers, a cached write and a `sendfile` into pieces that are not full. So for a piece that follows the last one, the mount looks at the system call (`beginsWrite`). The next error counts, unless the call splices.
 
-**Test** `TestAShortWriteReportsNoLoss` in `internal/e2e/mounts/fence_test.go`, which fails when every error counts; `TestOnlyTheFirstPieceOfACallIsSureToDeliverItsError` in `internal/mount/reports_test.go`. The original reproducer failed before, and passes now.
+**Test** `TestAShortWriteReportsNoLoss` in `internal/lab/e2e/mounts/fence_test.go`, which fails when every error counts; `TestOnlyTheFirstPieceOfACallIsSureToDeliverItsError` in `internal/mount/reports_test.go`. The original reproducer failed before, and passes now.
 
 **Cost** Where the mount cannot see the call, a sequential writer that exits after its first EIO leaves the mount needing a reset. Each piece takes one more uncontended lock; that was not measured.
 

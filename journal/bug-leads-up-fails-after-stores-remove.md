@@ -15,7 +15,7 @@
 **Fix** `up` passes over a store whose last words are that it has been removed, at a cold start too, and its note on that store says how to use it again. That also covers one that was removed while it was down.
 It is still started each time, and no mark is kept, so that emptying its directory brings it back as before. If a store of a running cluster fails for another reason, `up` starts the mounts, and reports the failure afterwards.
 
-**Test** `TestUpPassesOverARemovedStore` and `TestUpRestartsAMountThoughAStoreFails` in `internal/e2e`. Both failed without the fix. The original reproducer now says "right".
+**Test** `TestUpPassesOverARemovedStore` and `TestUpRestartsAMountThoughAStoreFails` in `internal/lab/e2e`. Both failed without the fix. The original reproducer now says "right".
 
 **Cost** None.
 

@@ -14,8 +14,8 @@ So did a first lookup there, which brings small listings along. If the frames ha
 **Fix** The scan reports each name that it steps over. A View steps over 512, and a list goes on in the next. A lookup leaves such a listing out, and a diff counts those names against its page.
 A restore's copy of a sparse file stepped over all the objects written into its holes since the snapshot, in one command. It now counts them against its budget, and goes on in the next command.
 
-**Test** `TestNoViewStepsOverAllThatASnapshotLacks` in `internal/shard`, which fails without the fix. `TestListsAndChangesShowJustWhatEachSnapshotSaw` in `internal/shard/records` checks the new scan against a model, with changes between the Views.
-`TestACopyOfASparseFileCountsTheObjectsThatItStepsOver` in `internal/shard` checks the commands of such a copy, and its objects. Without the fix, one command steps over 1,280 objects, with a budget of 64.
+**Test** `TestNoViewStepsOverAllThatASnapshotLacks` in `internal/meta/shard`, which fails without the fix. `TestListsAndChangesShowJustWhatEachSnapshotSaw` in `internal/meta/shard/records` checks the new scan against a model, with changes between the Views.
+`TestACopyOfASparseFileCountsTheObjectsThatItStepsOver` in `internal/meta/shard` checks the commands of such a copy, and its objects. Without the fix, one command steps over 1,280 objects, with a budget of 64.
 
 **Cost** The call for the empty directory takes as long as before, or a little longer. The page of frames now takes 0.4 ms. A diff may need more pages, and a copy one more command for each 64 objects that it steps over. What Pebble has deleted and not yet compacted is still stepped over unseen.
 

@@ -13,7 +13,7 @@ We reproduced that with a record of `realmfs torture --duration 45s` from one ma
 the judge found a stale listing with `--skew 10ms`, and none with `--skew 31ms`.
 
 Read leases do not depend on clocks agreeing. `LeaseClaim` and `Leases` carry counters and no time. A client counts its term from its own sending of a request (`client/internal/metacache/terms.go`), and
-the leader counts a longer one on its own clock, from a later moment (`internal/shard/readlease/table.go`). So only the clocks' rates matter, and [their stopping](bug-reads-paused-vm-mount.md).
+the leader counts a longer one on its own clock, from a later moment (`internal/meta/shard/readlease/table.go`). So only the clocks' rates matter, and [their stopping](bug-reads-paused-vm-mount.md).
 
 **Fix** None in the system or the judge. docs/reliability.md now says to measure the skew.
 

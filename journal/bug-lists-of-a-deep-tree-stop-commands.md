@@ -14,7 +14,7 @@ A rollback or a clone searched all snapshots of any directory as it was applied,
 A client credential has two such reads running in each group, and waits for its barrier or its snapshot before it takes a turn.
 The calls take as long as before. They are not charged by that time, so a credential can keep two processors of each leader busy.
 
-**Test** `TestCommandsGoOnWhileAListIsRead` in `internal/timeline`, which fails without the fix for all but Deeds, where it cannot see the old fault. `TestOneViewJudgesFewSnapshotsForALimitedCaller` and `TestACredentialRunsFewSearchesAtOnce` in `internal/shard`
+**Test** `TestCommandsGoOnWhileAListIsRead` in `internal/meta/timeline`, which fails without the fix for all but Deeds, where it cannot see the old fault. `TestOneViewJudgesFewSnapshotsForALimitedCaller` and `TestACredentialRunsFewSearchesAtOnce` in `internal/meta/shard`
 test the new code, and don't compile without it. `TestALimitedClientsListOfSnapshotsIsWhole` in `internal/lab/hostile` checks that nothing is skipped. No test shows that applying a restore takes no search.
 
 **Cost** A frozen state for each of these calls, and for each poll of a restore. With TLS, the diffs of machines that share a credential go two pages at a time on each shard. Neither was timed.

@@ -10,7 +10,7 @@
 
 **Fix** Only the places after the last page are kept, and at most two pages of those. Once it has so many, the search leaves out later snapshots.
 
-**Test** `TestAPageOfUsesIsNotBuiltFromAllOfThem` in `internal/shard/records`, which fails without the fix. `TestPagesNameEachUseOnce` checks that nothing is skipped.
+**Test** `TestAPageOfUsesIsNotBuiltFromAllOfThem` in `internal/meta/shard/records`, which fails without the fix. `TestPagesNameEachUseOnce` checks that nothing is skipped.
 
 **Cost** None: such a page takes about 0.1 s. `fsck` itself still holds every place, since its report names them all.
 

@@ -10,7 +10,7 @@
 
 **Fix** These limits count only silence, [as those of reads do](bug-store-read-collapses-on-a-slow-link.md).
 
-**Test** `TestAStateTransferGoesAtTheSpeedOfASlowLink` and `TestAnHeirCopiesItsSeatOverASlowLink` in `internal/replica/slow_link_test.go`. Neither was tried on a real link.
+**Test** `TestAStateTransferGoesAtTheSpeedOfASlowLink` and `TestAnHeirCopiesItsSeatOverASlowLink` in `internal/meta/replica/slow_link_test.go`. Neither was tried on a real link.
 
 **Cost** A slow follower keeps the leader's two places for transfers until it is done, where it gave them up by failing.
 

@@ -8,7 +8,7 @@
 
 **Fix** It returns no stale error.
 
-**Test** `TestAMarkWithoutALogDoesNotStopAStart` in `internal/replica/stamp_test.go`; it fails without the fix.
+**Test** `TestAMarkWithoutALogDoesNotStopAStart` in `internal/meta/replica/stamp_test.go`; it fails without the fix.
 
 **Cost** None known.
 

@@ -11,7 +11,7 @@ No release had this: it came with [the drop of old pages before a `fallocate`](b
 
 **Fix** The `fallocate` stops waiting once a read finds the kernel's size too great (`refreshBelowAllocation`). The drop goes on by itself.
 
-**Test** `TestAnAllocationDoesNotWaitForAReadThatWaitsForIt` in `internal/e2e/mounts/gaps_test.go`.
+**Test** `TestAnAllocationDoesNotWaitForAReadThatWaitsForIt` in `internal/lab/e2e/mounts/gaps_test.go`.
 
 **Cost** A goroutine for each `fallocate`. If another mount shortens the file again during the call, the kernel may raise its size before the old last page is gone.
 

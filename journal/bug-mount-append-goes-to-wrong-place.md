@@ -17,7 +17,7 @@ but then the kernel takes no size from an answer at all.) `fuse_write_flags` pas
 An answer cannot make the kernel start again: errors from 512 on, such as ERESTARTSYS, are refused, and a count of 0 reaches the program. Pushing sizes on a timer only narrows the gap, since the other append can come just before.
 The flags of an io_uring or `io_submit` request lie in the caller's memory, which it may reuse once they are submitted, and nothing ties a request of FUSE to one of them.
 
-**Test** `TestAWriteAppendsAsItsOwnFlagsSay` in `internal/e2e/mounts/stores_test.go`. It fails without the fix, and so does its case "from a 32-bit program". `TestTheOffsetAfterAnAppendIsTheEnd` in `internal/e2e/mounts/known_test.go` is expected to fail.
+**Test** `TestAWriteAppendsAsItsOwnFlagsSay` in `internal/lab/e2e/mounts/stores_test.go`. It fails without the fix, and so does its case "from a 32-bit program". `TestTheOffsetAfterAnAppendIsTheEnd` in `internal/lab/e2e/mounts/known_test.go` is expected to fail.
 The reproducer still says "WRONG", for the offset alone.
 
 **Cost** Each write that is not at the end reads one file in procfs.

@@ -23,9 +23,9 @@ FUSE allows nothing but pushing. `fuse_direct_IO` returns 0 at or beyond the ker
 
 **Judgement:** direct reads stay. The old bug gave wrong bytes to ordinary reads. What is left of this one gives an old end, to few programs, and any `stat` of the file ends it.
 
-**Test** `TestAnAsynchronousReadSeesAFileGrow`, `TestAnAsynchronousReadSeesAFileGrowInAContainer` and `TestAnAsynchronousReadSeesManyFilesGrowInAContainer` in `internal/e2e/mounts/async_test.go`.
+**Test** `TestAnAsynchronousReadSeesAFileGrow`, `TestAnAsynchronousReadSeesAFileGrowInAContainer` and `TestAnAsynchronousReadSeesManyFilesGrowInAContainer` in `internal/lab/e2e/mounts/async_test.go`.
 The last fails if the files take turns. So did its marked predecessor, which passes now with 1 s in place of its 2 s. No test uses io_uring. `TestAGlanceShowsNoHiddenFile` is in `internal/lab/hostile`.
-`TestAnAsynchronousReadWaitsForAMountThatIsPaused` in `internal/e2e/mounts/known_test.go` is expected to fail.
+`TestAnAsynchronousReadWaitsForAMountThatIsPaused` in `internal/lab/e2e/mounts/known_test.go` is expected to fail.
 
 **Cost** Wire 7. A mount makes two calls a second to each shard at which it has live files open for reading, read leases or not. On an overloaded machine, a meta used 2.1% of a core with one such file, 2.2% with 500 and 7.3% with 5,000.
 That is 5 µs for each file and round, or about four cores in all for 4,000 mounts with 100 files each, besides the calls themselves. A file that keeps growing costs each of its readers' mounts two `Stat`s a second.

@@ -17,7 +17,7 @@ For notifications no fix is possible. The thread is inside a write to the device
 Sending them from another process, through a clone of the device, would not help: that clone keeps the connection too, and with it the requests that nobody has read. So the only cure is to drop no pages, and nothing else takes an old page out of a mapping.
 On 7.3 a trace showed such a thread in `invalidate_inode_pages2_range_killable`, and a kill freed it. By the code, raising a size and taking a name away still wait there for a lock, and no signal ends that.
 
-**Test** `internal/e2e/mounts/guard_test.go` has the mount's own lookup and its own write-back. Both fail without the fix. `TestThreadsApartLackTheProcesssDescriptorsAndKeepTheRuntimes` runs the collector on such threads.
+**Test** `internal/lab/e2e/mounts/guard_test.go` has the mount's own lookup and its own write-back. Both fail without the fix. `TestThreadsApartLackTheProcesssDescriptorsAndKeepTheRuntimes` runs the collector on such threads.
 `TestAMountThatDiesWithItsGuardFreesItsCallers` is expected to fail on older kernels only (`scripts/old-kernel`).
 
 **Cost** Each of the mount's calls to itself changes threads. It keeps as many such threads as it has ever needed at once.

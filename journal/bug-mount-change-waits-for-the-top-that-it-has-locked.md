@@ -24,7 +24,7 @@ and leaves a goroutine until the lookup is over. Each change waits 5 s and goes 
 | Not waiting for a lookup that is late already | A change could then get the top's lock first, and leave stores out where it now has them. |
 | Refusing the change | Every write of that user would fail for as long as the top is stalled, where servers that are away should only make calls wait. |
 
-**Test** `TestStoresPrecedeAChangeInTheTopAfterTheKernelHasDroppedItsNames` and `TestAChangeWaitsOnlyOnceForAMountThatCannotReachItself` in `internal/e2e/mounts/mappers_test.go`. Both fail without the fix.
+**Test** `TestStoresPrecedeAChangeInTheTopAfterTheKernelHasDroppedItsNames` and `TestAChangeWaitsOnlyOnceForAMountThatCannotReachItself` in `internal/lab/e2e/mounts/mappers_test.go`. Both fail without the fix.
 So does `TestStoresPrecedeAChangeInTheTopOfAMountThatCannotBeCopied`. `TestStoresPrecedeAWriteWhileTheTopStaysLocked` in `known_test.go` is expected to fail.
 
 **Cost** The first page of a file that can be mapped takes a few more requests, unless the directory is pinned. Opening, mapping and closing a file took under 2 ms before and after.

@@ -8,7 +8,7 @@
 
 **Fix** A FLUSH is never answered with EINTR, whatever ended its wait, and the end of the mount gives no call EINTR. Both give EIO.
 
-**Test** `TestACloseThatTheEndOfTheMountCutsShortGivesNoEINTR` in `internal/e2e/mounts/fence_test.go`, which fails without the fix. The original reproducer failed before, and passes now.
+**Test** `TestACloseThatTheEndOfTheMountCutsShortGivesNoEINTR` in `internal/lab/e2e/mounts/fence_test.go`, which fails without the fix. The original reproducer failed before, and passes now.
 
 **Cost** Such a `close` fails although the mount's last commit may still save its data.
 

@@ -15,7 +15,7 @@
 **Fix** The giving up is deleted, for `fsync`, for locks and for the `close` after them. A caller that the mount cannot see may be alive, so it waits for the servers. A signal still ends a wait for another's lock.
 Two promises conflict here, and the card's wins: a fault may cost time, but never a right answer (B12).
 
-**Test** `TestASignalEndsNoStalledSaveInAContainer` in `internal/e2e/mounts/waits_test.go`, which fails without the fix. The original reproducer passes unchanged.
+**Test** `TestASignalEndsNoStalledSaveInAContainer` in `internal/lab/e2e/mounts/waits_test.go`, which fails without the fix. The original reproducer passes unchanged.
 
 **Cost** On such a mount, a caller that is killed in `fsync` or in a lock request [now waits for the servers too](bug-mount-container-killed-caller-hangs.md).
 

@@ -9,7 +9,7 @@ The mount left the copy to the kernel if a mapping was in use, but one can come 
 
 **Fix** The mount copies only to whole pages at or beyond the target's end, as `cp` asks. So the discarded pages have none of the file's other bytes. A store to the very bytes that a call is copying may still lose to it.
 
-**Test** `TestCopiesWithinAMount` ("a store beside the range stays") in `internal/e2e/mounts/copy_test.go`. It fails without the fix. A loss in the range's last page has a much shorter window, and was not seen.
+**Test** `TestCopiesWithinAMount` ("a store beside the range stays") in `internal/lab/e2e/mounts/copy_test.go`. It fails without the fix. A loss in the range's last page has a much shorter window, and was not seen.
 
 **Cost** Other copies go through the kernel's pages again, and can get zeros from a shrinking source as rarely as `sendfile` does.
 

@@ -8,7 +8,7 @@
 
 **Fix** While a mappable file has pages, both report all of it as data.
 
-**Test** `TestMappingsLoseNothing` ("stores are no holes") in `internal/e2e/mounts/stores_test.go`. It fails without the fix. The reproducer says "right".
+**Test** `TestMappingsLoseNothing` ("stores are no holes") in `internal/lab/e2e/mounts/stores_test.go`. It fails without the fix. The reproducer says "right".
 
 **Cost** A copy of such a file is not sparse.
 

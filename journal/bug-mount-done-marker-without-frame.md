@@ -9,7 +9,7 @@
 **Fix** A release reports nothing (`File.Release`). The mount stays stuck, `realmfs clients` names the file, and a reset frees it. Two cases are spared the reset:
 
 - The process that last wrote, which is no shell, received EIO from `close`, and let go of no duplicate after that. The mount reads `/proc/PID/syscall` to tell `close` from an exit,
-  an exec or a `dup2` (`internal/mount/reports.go`). "Any living caller" would not do: a shell closes spare duplicates without looking, and ends a redirection with `dup2`.
+  an exec or a `dup2` (`internal/mount/fenced.go`). "Any living caller" would not do: a shell closes spare duplicates without looking, and ends a redirection with `dup2`.
   A program that ignores the error of its own last `close` is like one that does so on a local disk.
 - The file has no name, and its last handle has gone. Nobody can miss its bytes.
 
@@ -18,7 +18,7 @@ A writer that was killed, or exited with a failure, is not spared: `timeout 60 s
 Stores through a mapping had the same hole, since their loss shows only at the write-back. A write-back that is refused because of a fence now makes the mount stuck too, even in a later session.
 The kernel is told that it succeeded, or it would fail the next `msync` or `close` by itself, and the mount could not see that a program has heard. The client fails those calls.
 
-**Test** `TestAnErrorThatNoProgramReceivesReportsNoLoss` in `internal/e2e/mounts/fence_test.go`; `TestALossThatIsReleasedUnheardNeedsAReset` and its neighbours in `client/holdups_test.go`. The first two fail when a release counts again. The original reproducer failed before, and passes now.
+**Test** `TestAnErrorThatNoProgramReceivesReportsNoLoss` in `internal/lab/e2e/mounts/fence_test.go`; `TestALossThatIsReleasedUnheardNeedsAReset` and its neighbours in `client/holdups_test.go`. The first two fail when a release counts again. The original reproducer failed before, and passes now.
 
 **Cost** Availability: a fence that costs a program's unconfirmed writes, even to its log, leaves the mount refusing changes until a reset if that program exits or is killed without another call on the file. A mount that may not read its callers' `/proc/PID/syscall` (in a container, or an ordinary user's under Yama) needs the reset after a failed `close` too. An exec by a fenced writer waits 5 s for each such file. Each open for writing reads one file in procfs; that was not measured. Wire 4.
 

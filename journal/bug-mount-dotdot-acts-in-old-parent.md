@@ -35,7 +35,7 @@ What is left:
 - A directory that was moved and then removed, with no call in it between, keeps its old parent. The shard has forgotten the new one, and `fstat` must succeed there.
 - The kernel's check for loops can still refuse a legal rename, if the moved directory is above the one where the path starts.
 
-**Test** `TestDirectoriesThatAnotherMountHasMoved` and `TestAParentThatCannotBeReachedGivesAnError` in `internal/e2e/mounts/moved_test.go`, which fail without the fix, and `TestMounts/container`. The original reproducer passes unchanged.
+**Test** `TestDirectoriesThatAnotherMountHasMoved` and `TestAParentThatCannotBeReachedGivesAnError` in `internal/lab/e2e/mounts/moved_test.go`, which fail without the fix, and `TestMounts/container`. The original reproducer passes unchanged.
 `TestGetcwdSeesAnotherMountsMove` and `TestWorkGoesOnInAContainersDirectoryThatCannotBeFollowed` are expected to fail. The other leftovers have no test.
 
 **Cost** Each directory on a path takes a second request of the kernel. Without a read lease, root's mount also looks in procfs, and any other asks a shard.

@@ -11,7 +11,7 @@ An error on the descriptor is not enough, because the program would clean up in 
 
 A writer without a lock that has had EIO may still remove its frame by name, though another node has finished it. That is a new call by a program that has been told, and is not changed.
 
-**Test** `TestAFenceThatLosesALockStopsAllChangesUntilItsOwnerLetsGo` in `client/locks_test.go`, which fails when a lost lock holds nothing up; `TestAFencedLockHolderChangesNothing` in `internal/e2e/mounts/fence_test.go`. The original reproducer failed before, and passes now.
+**Test** `TestAFenceThatLosesALockStopsAllChangesUntilItsOwnerLetsGo` in `client/locks_test.go`, which fails when a lost lock holds nothing up; `TestAFencedLockHolderChangesNothing` in `internal/lab/e2e/mounts/fence_test.go`. The original reproducer failed before, and passes now.
 
 **Cost** Availability: after a fence, a daemon that keeps a lock for ever stops its mount's changes until it is restarted or the mount is reset.
 

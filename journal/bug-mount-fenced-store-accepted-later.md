@@ -8,7 +8,7 @@
 
 **Fix** Whatever the reason for a refusal, those pages are left out of all write-backs until the kernel has read them again, and are dropped as soon as it has its answer.
 
-**Test** `TestARefusedStoreIsNotSavedLater` in `internal/e2e/mounts/stores_test.go`. It fails without the fix. The reproducer says "right".
+**Test** `TestARefusedStoreIsNotSavedLater` in `internal/lab/e2e/mounts/stores_test.go`. It fails without the fix. The reproducer says "right".
 
 **Cost** None known.
 

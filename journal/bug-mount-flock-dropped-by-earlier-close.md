@@ -8,7 +8,7 @@
 
 **Fix** The owner of a `flock` is the handle's number, which is never used again.
 
-**Test** `TestMounts/a_flock_outlasts_the_close_of_an_earlier_descriptor` in `internal/e2e/mounts/locks_test.go`. It fails without this and [the fix for other locks](bug-leads-ofd-lock-dropped-by-earlier-close.md). The original reproducer failed before, and passes now.
+**Test** `TestMounts/a_flock_outlasts_the_close_of_an_earlier_descriptor` in `internal/lab/e2e/mounts/locks_test.go`. It fails without this and [the fix for other locks](bug-leads-ofd-lock-dropped-by-earlier-close.md). The original reproducer failed before, and passes now.
 
 **Cost** The new holder waits for the old handle's release, where it used to share its lock.
 

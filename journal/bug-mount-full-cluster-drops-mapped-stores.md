@@ -9,12 +9,12 @@
 **Seen** Every time. No call on the frame failed, and the snapshot had `done` beside a frame of zeros.
 
 **Cause** A write-back is refused as soon as the stores say that they are full (client/write.go:120), although they still have their margin.
-`refuseWriteBackLocked` (client/loss.go:73) fails the file's handles, but does not make the mount stuck, and `munmap` has no result. (Line numbers are those of 34e1abb.)
+`refuseWriteBackLocked` (client/fenced.go:73) fails the file's handles, but does not make the mount stuck, and `munmap` has no result. (Line numbers are those of 34e1abb.)
 
 **Fix** A write-back is never refused for lack of room. It may reserve all of the margin, and beyond that it waits, outside the log ([the fix of a full cluster](bug-mount-full-cluster-loses-accepted-writes.md)). That removes the limit on B14 for mappings.
 `fallocate` still reserves nothing: every overwrite takes new space, so no amount would be enough.
 
-**Test** `TestStoresThroughAMappingAreSavedOnAFullCluster` in `internal/e2e/full_test.go`, and `TestAWriteBackIsNeverRefusedForLackOfRoom` in `client/room_test.go`. They failed without the fix. The original reproducer passes.
+**Test** `TestStoresThroughAMappingAreSavedOnAFullCluster` in `internal/lab/e2e/full_test.go`, and `TestAWriteBackIsNeverRefusedForLackOfRoom` in `client/room_test.go`. They failed without the fix. The original reproducer passes.
 
 **Cost** A program that stores more than the margin on a full cluster waits in `msync`, `munmap`, `close` or its exit until room is made or the mount is fenced. The kernel does not let a signal end that.
 The changes that those stores precede wait too, so room may have to be made through another mount.

@@ -8,7 +8,7 @@
 
 **Fix** A write-back ends only with the mount.
 
-**Test** `TestAKilledReaderCostsAMappingNothing` in `internal/e2e/mounts/stores_test.go`. It fails without the fix. The reproducer says "right".
+**Test** `TestAKilledReaderCostsAMappingNothing` in `internal/lab/e2e/mounts/stores_test.go`. It fails without the fix. The reproducer says "right".
 
 **Cost** A killed process whose close finds dirty pages waits for the servers, and so does a write to that file behind it.
 

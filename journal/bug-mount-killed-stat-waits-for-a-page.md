@@ -8,7 +8,7 @@
 
 **Fix** Such a caller gets EINTR.
 
-**Test** `TestCallersThatWaitForAPageCanBeKilled` in `internal/e2e/mounts/stores_test.go`. It fails without the fix.
+**Test** `TestCallersThatWaitForAPageCanBeKilled` in `internal/lab/e2e/mounts/stores_test.go`. It fails without the fix.
 
 **Cost** None known. The kernel also drops pages in the caller when only the mtime has changed. That case was not tried, and this does not change it.
 

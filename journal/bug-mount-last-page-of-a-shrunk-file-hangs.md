@@ -11,7 +11,7 @@ An answer with a smaller size has the true mtime, so the kernel keeps it.
 
 An earlier fix gave the page after 250 ms to a caller that procfs showed in a page fault. That left the hang in containers and on users' mounts, and left zeros for `sendfile`.
 
-**Test** `TestRacesWithTheKernelsCache` ("a shrunk file's last page can be loaded beside stats", "and beside writes") and `TestAShrunkFilesLastPageBesideWritesInAContainer`, in `internal/e2e/mounts/races_test.go`.
+**Test** `TestRacesWithTheKernelsCache` ("a shrunk file's last page can be loaded beside stats", "and beside writes") and `TestAShrunkFilesLastPageBesideWritesInAContainer`, in `internal/lab/e2e/mounts/races_test.go`.
 The last hung in three of four runs with the earlier fix. `TestAFileThatHasShrunkCanBeMappedOnADetachedMount` covers a mount that cannot reach itself.
 
 **Cost** A write can wait 250 ms. After `umount -l` the mount cannot reach itself, and gives that page at once, so `sendfile` can find [its zeros](bug-check-read-beside-overwrite-gives-zeros.md) there.

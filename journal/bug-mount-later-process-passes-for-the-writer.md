@@ -9,7 +9,7 @@ Conversely, a program's own `close` did not count if a thread that had ended had
 
 **Fix** It knows the writer by its process.
 
-**Test** `TestACloseInAScriptReportsNoLoss/successors`, and the case of `TestFencedWriters` with a synchronous write, in `internal/e2e/mounts/fence_test.go`. Both fail without the fix.
+**Test** `TestACloseInAScriptReportsNoLoss/successors`, and the case of `TestFencedWriters` with a synchronous write, in `internal/lab/e2e/mounts/fence_test.go`. Both fail without the fix.
 
 **Cost** One look at procfs whenever another thread than the last writes through a handle; that was not measured.
 

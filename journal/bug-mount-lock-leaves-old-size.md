@@ -10,7 +10,7 @@
 first and then fails to fetch it, so no store is asked and no dirty byte is replaced. Linux 6.1 and 7.3 do it in that order; the test would show one that does not.
 Sending the true byte made `stat` wait for the stores. The other way round, a write-back is cut off at the file's true end.
 
-**Test** `TestReadsOfChangingFiles` ("a lock brings the new length") in `internal/e2e/mounts/reads_test.go`. It fails without the fix. So does "another mount's truncation stays" of `TestMappingsLoseNothing`. The reproducer says "right".
+**Test** `TestReadsOfChangingFiles` ("a lock brings the new length") in `internal/lab/e2e/mounts/reads_test.go`. It fails without the fix. So does "another mount's truncation stays" of `TestMappingsLoseNothing`. The reproducer says "right".
 
 **Cost** Two notifications when an open file has grown. If a page is being read or written back just then, `stat` waits for that too, and can be killed.
 

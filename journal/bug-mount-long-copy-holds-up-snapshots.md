@@ -9,7 +9,7 @@ and a rename waits for that with the directory locked.
 
 **Fix** A call copies at most 8 MiB, so it holds the lock no longer than a `write` of that size.
 
-**Test** `TestCopiesWithinAMount` ("a long copy lets go of its target") in `internal/e2e/mounts/copy_test.go`. It fails without the fix. It checks the bound, and not the time.
+**Test** `TestCopiesWithinAMount` ("a long copy lets go of its target") in `internal/lab/e2e/mounts/copy_test.go`. It fails without the fix. It checks the bound, and not the time.
 
 **Cost** A program must call again after a short count, as the manual demands and `cp` does.
 

@@ -7,7 +7,7 @@ got EIO from a write, and the client took changes again.
 
 **Cause** [A process may hear of such a loss through any of its handles](bug-mount-lost-store-is-reported-to-the-wrong-process.md), and is known only by its id. An exec keeps that, and a later process can get it again.
 
-**Fix** An error on another handle of the process counts only if that handle is older than the first write-back that may have held the lost stores (`noteWriteBackLocked` in `client/loss.go`).
+**Fix** An error on another handle of the process counts only if that handle is older than the first write-back that may have held the lost stores (`noteWriteBackLocked` in `client/fenced.go`).
 The kernel writes a mapping back before an exec or an exit ends (`fuse_vma_close`), so no later program has opened such a handle. Going by the moment of the loss would not do: the later program can begin before the fence.
 
 **Test** `TestALaterProgramWithTheSameProcessIDDoesNotHearForTheStorer` in `client/holdups_test.go`. Both cases fail without the fix.

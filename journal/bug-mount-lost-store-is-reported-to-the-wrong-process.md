@@ -10,7 +10,7 @@ Conversely, a process that had mapped a file twice had EIO from `msync`, and the
 **Fix** It is held against every handle of the file that could be mapped. A process that has an error on one of them has heard for all of its own (`File.MappedBy`).
 A mount that cannot see its callers, as in a container, still goes by the one handle.
 
-**Test** `TestTheLossOfAStoreIsReportedToEachProcessThatMayHaveMadeIt` in `internal/e2e/mounts/fence_test.go`. Both cases fail without the fix.
+**Test** `TestTheLossOfAStoreIsReportedToEachProcessThatMayHaveMadeIt` in `internal/lab/e2e/mounts/fence_test.go`. Both cases fail without the fix.
 
 **Cost** A process that has the file open for reading and writing must have an error too, though it has mapped nothing.
 

@@ -12,7 +12,7 @@
 
 **Cause** The mount hears of a store only at write-back (internal/mount/data.go:124), and nothing asks the kernel for it before a later write is committed. (Line numbers are those of 34e1abb.)
 
-**Fix** Before a write, a truncation, a change of a name or an attribute, or a snapshot enters the log, the mount has the kernel write back the files that the caller's user has mapped, or all of them for root (`internal/mount/stores.go`).
+**Fix** Before a write, a truncation, a change of a name or an attribute, or a snapshot enters the log, the mount has the kernel write back the files that the caller's user has mapped, or all of them for root (`internal/mount/mappings.go`).
 It opens each and calls `sync_file_range`, which drops no page. Root's mount tries `/proc/PID/map_files` first. If that fails or takes 2 ms, and on any other mount, it opens the file by [a secret name](bug-check-read-beside-overwrite-gives-zeros.md),
 which needs no sight of the mapper. The change waits before it holds anything in the log. Waiting at the commit, as first proposed, would let two mounts wait for each other's leases.
 
@@ -28,9 +28,9 @@ What remains:
 - Before Linux 6.16, stores whose write-backs the kernel holds back for another process's `fsync`, `close` or truncation of that file.
 - The order among stores. The kernel does not record it, so no fix is possible for that.
 
-**Test** "mapped stores precede later changes" in `TestMounts`, `internal/e2e/mounts/mappers_test.go`, and `TestAUsersMountKeepsTheOrderOfStoresAndFinishesAFileThatIsClosedLast`. Those of the order fail without their parts of the fix,
+**Test** "mapped stores precede later changes" in `TestMounts`, `internal/lab/e2e/mounts/mappers_test.go`, and `TestAUsersMountKeepsTheOrderOfStoresAndFinishesAFileThatIsClosedLast`. Those of the order fail without their parts of the fix,
 `TestManyStoresPrecedeAChange` only under `scripts/old-kernel`. The original reproducer passes unchanged.
-`internal/e2e/reproducers/testdata/mount-mapped-store-missing-before-done/run` now makes its marker by truncating a mapped file, and is expected to fail.
+`internal/lab/e2e/reproducers/testdata/mount-mapped-store-missing-before-done/run` now makes its marker by truncating a mapped file, and is expected to fail.
 
 **Cost** While a user has files mapped for writing, each of that user's changes, and each of root's, opens them all and saves their dirty pages, one change at a time for each file. So a user who maps much can slow down root's changes on that mount.
 A file that is open with `O_RDWR` and has been in the kernel's pages counts as mapped, and costs a few more requests for each change. Before Linux 6.6 any read of it does that.

@@ -12,7 +12,7 @@ saves only the bytes that differ (`internal/mount/writeback.go`). Beyond 256 MiB
 A store of the value that the page already shows cannot be seen, by any means that FUSE has. The other client's byte then stays. A lock before the store avoids that.
 Holding the write lease while pages are mapped was rejected: each page fault would take it from the other mounts, and drop all their pages.
 
-**Test** `TestMappingsLoseNothing` ("another mount's bytes stay") in `internal/e2e/mounts/stores_test.go`. It fails without the fix. So does "a page that cannot be merged gives an error" in `internal/e2e/mounts/races_test.go`. The reproducer says "right".
+**Test** `TestMappingsLoseNothing` ("another mount's bytes stay") in `internal/lab/e2e/mounts/stores_test.go`. It fails without the fix. So does "a page that cannot be merged gives an error" in `internal/lab/e2e/mounts/races_test.go`. The reproducer says "right".
 
 **Cost** Up to 256 MiB for each mount, and by estimate 2% of the mappable pages that have been touched, until the file's last `O_RDWR` descriptor and mapping are gone. Before Linux 6.6, reads count too.
 

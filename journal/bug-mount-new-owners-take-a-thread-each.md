@@ -10,7 +10,7 @@
 
 **Fix** They take turns (`internal/mount/owner.go`).
 
-**Test** `TestManyNewOwnersTakeFewThreads` in `internal/e2e/mounts/owner_test.go`, which fails without the fix.
+**Test** `TestManyNewOwnersTakeFewThreads` in `internal/lab/e2e/mounts/owner_test.go`, which fails without the fix.
 
 **Cost** A `stat` that waits puts off the other files' new owners.
 

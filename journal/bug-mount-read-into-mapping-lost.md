@@ -20,8 +20,8 @@ was negotiated. And the source may be a file with `O_DIRECT` on any other file s
 Tried: cached handles for writers too, once the mapping is in use. The marked test then passed in its one run, and so did the tests of mappings. It was taken out again. The first writer's handle must be chosen before any `mmap`,
 so its next `mmap`, or a resize, still loses the bytes. And the kernel cuts a cached `write` at places that the mount must guess, so ordinary programs that share a mapped file would pay with a weaker promise of whole writes.
 
-**Test** `TestRacesWithTheKernelsCache` ("a read into a mapping stays beside a stat") in `internal/e2e/mounts/races_test.go`. It fails without the fix. The reproducer says "right".
-`TestAReadIntoAMappingStaysBesideAnotherMmap` in `internal/e2e/mounts/known_test.go` is expected to fail.
+**Test** `TestRacesWithTheKernelsCache` ("a read into a mapping stays beside a stat") in `internal/lab/e2e/mounts/races_test.go`. It fails without the fix. The reproducer says "right".
+`TestAReadIntoAMappingStaysBesideAnotherMmap` in `internal/lab/e2e/mounts/known_test.go` is expected to fail.
 
 **Cost** Those cached readers can get [zeros](bug-check-read-beside-overwrite-gives-zeros.md) if the file shrinks, as rarely as `sendfile` does.
 

@@ -8,7 +8,7 @@
 
 **Fix** It goes to `fsync` and `close` of every handle that was open then.
 
-**Test** `TestFencedWriters`, "a reader's fsync or close confirms no store that was refused", in `internal/e2e/mounts/fence_test.go`. It fails without the fix.
+**Test** `TestFencedWriters`, "a reader's fsync or close confirms no store that was refused", in `internal/lab/e2e/mounts/fence_test.go`. It fails without the fix.
 
 **Cost** Every reader that has the file open at that moment gets EIO from its `close`.
 

@@ -6,10 +6,10 @@
 
 **Cause** The writer's own `close` counted as the report. A shell throws that error away, and a script has no way to see it.
 
-**Fix** The close of a shell never counts. The mount knows the usual shells by the name of their program (`isShell` in `internal/mount/reports.go`).
+**Fix** The close of a shell never counts. The mount knows the usual shells by the name of their program (`isShell` in `internal/mount/fenced.go`).
 One of another name is like any program that ignores the error of its `close`.
 
-**Test** `TestACloseInAScriptReportsNoLoss` in `internal/e2e/mounts/fence_test.go`, whose cases "numbered" and "explicit" fail without the fix.
+**Test** `TestACloseInAScriptReportsNoLoss` in `internal/lab/e2e/mounts/fence_test.go`, whose cases "numbered" and "explicit" fail without the fix.
 
 **Cost** Such a script leaves the mount needing a reset, as does any program that is a part of BusyBox.
 

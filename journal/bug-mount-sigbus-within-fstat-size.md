@@ -8,7 +8,7 @@
 
 **Fix** A greater size of an open file is [pushed](bug-mount-lock-leaves-old-size.md) before any answer tells it, and after the old last page has been dropped.
 
-**Test** `TestRacesWithTheKernelsCache` ("a file can be mapped as far as fstat says") in `internal/e2e/mounts/races_test.go`. It fails without the fix. The reproducer says "right".
+**Test** `TestRacesWithTheKernelsCache` ("a file can be mapped as far as fstat says") in `internal/lab/e2e/mounts/races_test.go`. It fails without the fix. The reproducer says "right".
 
 **Cost** That of the push.
 

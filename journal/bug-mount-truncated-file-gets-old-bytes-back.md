@@ -9,7 +9,7 @@
 **Fix** No write-back lengthens a file, and after such an open none is saved of a page that was read before it. Letting the kernel truncate by a separate request was rejected:
 that names no handle, so an empty file would be committed and count as finished.
 
-**Test** `TestRacesWithTheKernelsCache` ("O_TRUNC is not undone") in `internal/e2e/mounts/races_test.go`. It fails without the fix. The reproducer says "right".
+**Test** `TestRacesWithTheKernelsCache` ("O_TRUNC is not undone") in `internal/lab/e2e/mounts/races_test.go`. It fails without the fix. The reproducer says "right".
 
 **Cost** None known.
 

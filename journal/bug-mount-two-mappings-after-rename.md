@@ -8,7 +8,7 @@
 
 **Fix** Any open file keeps its inode. An open for reading and writing is also checked as it is counted, and sent back if another inode of the file has such a handle.
 
-**Test** `TestMappingsLoseNothing` ("untouched mappings share their pages after a rename") in `internal/e2e/mounts/stores_test.go`. It fails without the fix. The reproducer says "right".
+**Test** `TestMappingsLoseNothing` ("untouched mappings share their pages after a rename") in `internal/lab/e2e/mounts/stores_test.go`. It fails without the fix. The reproducer says "right".
 
 **Cost** None known.
 

@@ -17,8 +17,8 @@ whose half of a frame would count as finished. An open descriptor of the top wou
 
 inotify tells anybody of a last close, but does so after `umount -f` too, and not which came first. What remains is a false alarm, and loses nothing.
 
-**Test** `TestAnUnmountRightAfterACloseLeavesTheFileFinished` in `internal/e2e/mounts/unmount_test.go`. It fails without the fix, as `TestAUsersMountKeepsTheOrderOfStoresAndFinishesAFileThatIsClosedLast` does without the copy. `TestAForcedUnmountUnderAWriterLeavesTheFileUnfinished` guards the other side.
-`TestAnUnmountRightAfterACloseOnAMountThatHasMoved` in `internal/e2e/mounts/known_test.go` is expected to fail.
+**Test** `TestAnUnmountRightAfterACloseLeavesTheFileFinished` in `internal/lab/e2e/mounts/unmount_test.go`. It fails without the fix, as `TestAUsersMountKeepsTheOrderOfStoresAndFinishesAFileThatIsClosedLast` does without the copy. `TestAForcedUnmountUnderAWriterLeavesTheFileUnfinished` guards the other side.
+`TestAnUnmountRightAfterACloseOnAMountThatHasMoved` in `internal/lab/e2e/mounts/known_test.go` is expected to fail.
 
 **Cost** An open for writing takes one more system call and its release another, unless another file is open for writing. On a user's mount it takes a shell, if no file has been open for writing for a second.
 That open took 60 to 100 ms on an overloaded machine, against 2 ms for root's.

@@ -10,7 +10,7 @@
 
 **Fix** The lookup comes before the piece (`internal/mount/data.go`). If the file is first opened with `O_RDWR` during the write, the lookup is made beside it.
 
-**Test** `TestAWriteThatWaitsForTheTopIsNotCutInHalf` and `TestAWriteDoesNotPauseWhenItsFileBecomesMappable` in `internal/e2e/mounts/mappers_test.go`. Each fails without its half of the fix.
+**Test** `TestAWriteThatWaitsForTheTopIsNotCutInHalf` and `TestAWriteDoesNotPauseWhenItsFileBecomesMappable` in `internal/lab/e2e/mounts/mappers_test.go`. Each fails without its half of the fix.
 
 **Cost** None.
 

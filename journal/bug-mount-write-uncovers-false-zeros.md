@@ -28,7 +28,7 @@ If a reader has locked one of those by then, the write waits for the read, and t
 
 So what is left ends only with [the kernel's copying for `sendfile`](bug-check-read-beside-overwrite-gives-zeros.md).
 
-**Test** `TestAWriteThatLengthensAFileShowsNoZerosForAnotherMountsBytes` in `internal/e2e/mounts/gaps_test.go`. Its cases fail without their parts of the fix, but for "O_SYNC in the same page", which an earlier rule covers. They pass on Linux 6.1 too. `internal/mount/length_test.go` has the rule for appends.
+**Test** `TestAWriteThatLengthensAFileShowsNoZerosForAnotherMountsBytes` in `internal/lab/e2e/mounts/gaps_test.go`. Its cases fail without their parts of the fix, but for "O_SYNC in the same page", which an earlier rule covers. They pass on Linux 6.1 too. `internal/mount/length_test.go` has the rule for appends.
 The case "appends" of `TestCachedReadsOfShrinkingFiles` marks what is left.
 
 **Cost** Such a write waits for the drop, if another client has changed a file of which the kernel has pages. An append that a truncation has overtaken can wait 250 ms more.

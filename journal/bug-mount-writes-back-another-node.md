@@ -8,9 +8,9 @@
 
 **Cause** Procfs gives both nodes the same inode number, and [the mount](bug-mount-mapped-store-missing-before-done.md) wrote back whichever came first. By the code, before Linux 6.16 it then waited for the other node's release, and so did every later change of that user.
 
-**Fix** Only a writable mapping counts, and all of those belong to one node. The release is known by its handle, so the wait ends whichever node was opened, and also if two are under way (`internal/mount/stores.go`).
+**Fix** Only a writable mapping counts, and all of those belong to one node. The release is known by its handle, so the wait ends whichever node was opened, and also if two are under way (`internal/mount/mappings.go`).
 
-**Test** `TestStoresPrecedeChangesIfTheFileIsMappedAsTwoNodes` in `internal/e2e/mounts/mappers_test.go`, which fails without the fix. It passes on Linux 6.1 too, where it was not run without the fix.
+**Test** `TestStoresPrecedeChangesIfTheFileIsMappedAsTwoNodes` in `internal/lab/e2e/mounts/mappers_test.go`, which fails without the fix. It passes on Linux 6.1 too, where it was not run without the fix.
 
 **Cost** None.
 

@@ -10,7 +10,7 @@
 **Cause** A departure is traced only for the latest restore. [The check for earlier ones](bug-moved-out-of-an-earlier-torn-rollback.md) passed over clones, and over rollbacks that the shard had not seen switch names.
 Those have changed no old directory, but they have half made the new ones.
 
-**Fix** A directory's number says which restore made it. It is set aside if one of its shards has a trace of that restore, and may lack some of its part (`lacksSomeOfCopy` in `internal/timeline/departures.go`).
+**Fix** A directory's number says which restore made it. It is set aside if one of its shards has a trace of that restore, and may lack some of its part (`lacksSomeOfCopy` in `internal/meta/timeline/torn_moved_out.go`).
 
 **Test** `TestARecoverySetsAsideACopyThatWasMovedOutOfALaterRollback` in `internal/lab/sim/moved_rollback_test.go`. Both cases fail without the fix.
 

@@ -9,7 +9,7 @@ The recovery repeated the rollback, and `/final` had one good frame and one bad,
 
 **Cause** A repeat and the renaming reach only what is at the target when the recovery runs.
 
-**Fix** The timeline marks the top of each restore. A directory that is moved out from under a mark takes it along, and leaves a trace of its own at the shards (`internal/timeline/departures.go`).
+**Fix** The timeline marks the top of each restore. A directory that is moved out from under a mark takes it along, and leaves a trace of its own at the shards (`internal/meta/timeline/torn_moved_out.go`).
 A recovery renames it `NAME.half-done-ERA` if its shards have some of the restore and not all, unless a repeat has made it whole. Only the latest restore is traced, so it is also renamed if its shards have all lost that, but went back by different amounts. The result of a rollback by name is found by its inode, as that of a clone is.
 
 **Test** `TestARecoverySetsAsideWhatWasMovedOutOfAHalfDoneRestore` in `internal/lab/sim/moved_rollback_test.go`, which fails without the fix, as does the one with two rollbacks. `TestARecoveryLeavesAloneWhatWasMovedOutWhole` covers the other side.

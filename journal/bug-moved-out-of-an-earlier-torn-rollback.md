@@ -8,7 +8,7 @@
 
 **Cause** [A directory that is moved out](bug-moved-out-of-a-torn-rollback.md) is traced only for the latest restore. If all its shards had lost that, it was taken for whole unless they had gone back by different amounts. One shard cannot differ from itself, but can have half of an earlier rollback.
 
-**Fix** It is also set aside if one of its shards went back into the middle of any rollback (`wentBackIntoARollback` in `internal/timeline/departures.go`).
+**Fix** It is also set aside if one of its shards went back into the middle of any rollback (`wentBackIntoARollback` in `internal/meta/timeline/torn_moved_out.go`).
 
 **Test** `TestARecoverySetsAsideWhatWasMovedOutOfARollbackThatItsOnlyCrewWentBackInto` in `internal/lab/sim/moved_rollback_test.go`, which fails without the fix. Its control goes back to before both, and keeps its name.
 

@@ -13,7 +13,7 @@ A supervisor of one subtree could keep all 64 places for rollbacks and clones bu
 A credential that is limited to subtrees never has more restores or schedules than it leaves free. The leader puts its serial in the command, so older commands are applied as they were.
 Rights are still checked in the turn, since that takes the same View as the read. Machines that share a credential share its turns.
 
-**Test** `TestAFloodOfReadsHoldsUpNoOtherCredential` in `internal/shard`, and `TestALimitedSupervisorLeavesRoomForOthersRollbacks` and `TestALimitedSupervisorLeavesSchedulesForTheOthers` in `internal/timeline`. Each fails without the fix.
+**Test** `TestAFloodOfReadsHoldsUpNoOtherCredential` in `internal/meta/shard`, and `TestALimitedSupervisorLeavesRoomForOthersRollbacks` and `TestALimitedSupervisorLeavesSchedulesForTheOthers` in `internal/meta/timeline`. Each fails without the fix.
 
 **Cost** A limited credential alone runs 32 restores at once, and has 128 schedules. A read allocates a little more, which was not timed. Three may read one inode at once if they have different credentials.
 

@@ -20,7 +20,7 @@ Former parents that only a deleted snapshot held are climbed again for each move
 
 A cure has to serve all who climb from a file's links: the holders, the quotas, a credential's subtrees, a frozen tree and the voiding of leases.
 
-**Test** `TestOneChangeToAFileStaysWithinABudgetHoweverManyDirectoriesAreAboveIt` in `internal/shard/records/search_test.go`. It is expected to fail.
+**Test** `TestOneChangeToAFileStaysWithinABudgetHoweverManyDirectoriesAreAboveIt` in `internal/meta/shard/records/search_test.go`. It is expected to fail.
 
 **Known issue** Each change to a file that has hard links below hundreds of thousands of different directories holds up its shard, for longer the more there are. Only intent builds such a file; remove its links.
 

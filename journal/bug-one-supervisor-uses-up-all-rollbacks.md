@@ -13,7 +13,7 @@ A supervisor without limits, who may destroy every snapshot anyway, can still us
 Ending that would take a restore that has only as many inode numbers as it needs, which changes how every shard, and a recovery, tells whose copy an inode is. That was not built.
 What is left breaks no promise: T1 to T4 are about render credentials, which can begin no restore, no row promises restores without end, and the refusal is a clear error that changes nothing (S36).
 
-**Test** `TestALimitedSupervisorCannotUseUpTheNumbersOfRollbacks` in `internal/timeline`, which fails without the fix. It has lost its mark, and now demands the exact shares.
+**Test** `TestALimitedSupervisorCannotUseUpTheNumbersOfRollbacks` in `internal/meta/timeline`, which fails without the fix. It has lost its mark, and now demands the exact shares.
 
 **Cost** One limited credential can begin 7.3 million, and must then be replaced. One small record for each. Older data is read, and the counts begin at 0.
 

@@ -11,7 +11,7 @@ The write gave EIO. The file then had neither the store nor the write, and `munm
 
 **Fix** It also looks before this refusal, and before ENFILE, which leaves the write-backs working too (`isRefusal` in `client/write.go`). If the second try fails as well, `msync`, `fsync` and `close` report the loss with EIO.
 
-**Test** `TestAWriteIntoGivenUpBytesLosesNoStoreInSilence` in `internal/e2e/lost_frame_test.go` failed without the fix. ENFILE takes the same path, and has no test.
+**Test** `TestAWriteIntoGivenUpBytesLosesNoStoreInSilence` in `internal/lab/e2e/lost_frame_test.go` failed without the fix. ENFILE takes the same path, and has no test.
 
 **Cost** Such a refusal can take 2 s longer, as one by a quota can.
 

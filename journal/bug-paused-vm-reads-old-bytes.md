@@ -35,7 +35,7 @@ A first run with both was stopped by hand during its faults, since `go test` had
 | Its slowest tree | 5 s | 3.0 s | 3.4 s | 3.8 s |
 | The slowest other call, outside faults | 5 s | 1.6 s | 1.8 s | 3.0 s |
 
-**Test** `TestAnOpenReaderWithoutLeasesNoticesCommitsAtOnce` in `client/read_test.go`, and `TestAnOpenFileLagsByNoClockWithoutLeases` in `internal/e2e/mounts/clocks_test.go`. Each fails without its part.
+**Test** `TestAnOpenReaderWithoutLeasesNoticesCommitsAtOnce` in `client/read_test.go`, and `TestAnOpenFileLagsByNoClockWithoutLeases` in `internal/lab/e2e/mounts/clocks_test.go`. Each fails without its part.
 So do `TestExtendedAttributesLagByNoClockWithoutLeases` there, and `TestAFencedWriterWithoutLeasesReadsByNoClock` in `client`.
 `TestAnOpenDirectoryLagsByNoClockWithoutLeases` in the former file is marked. Seed 970062 passed afterwards.
 
@@ -53,7 +53,7 @@ So do `TestExtendedAttributesLagByNoClockWithoutLeases` there, and `TestAFencedW
 In an outage, reads of cached bytes and `fstat` now wait from its first moment. A write-back that compares a page asks too, and waits for nothing but the shard and a commit that has been applied.
 Each read's answer also carries a page of the object map, so the cost grows with the file, up to that page's size.
 
-With leases turned off for all its mounts, these tests of `internal/e2e/mounts` passed once: `TestFencedWriters`, `TestRollbackUnderAWriter`, `TestMappingsLoseNothing`, `TestPageCache`, `TestReadsOfChangingFiles` and `TestCallersCanBeKilledDuringAnOutage`.
+With leases turned off for all its mounts, these tests of `internal/lab/e2e/mounts` passed once: `TestFencedWriters`, `TestRollbackUnderAWriter`, `TestMappingsLoseNothing`, `TestPageCache`, `TestReadsOfChangingFiles` and `TestCallersCanBeKilledDuringAnOutage`.
 `TestMounts` had begun 94 scenarios without a failure, an unlinked open file among them, when that run's own time limit ended it. Page faults of a running program during an outage were not tried.
 
 Another reader read the changes for a writer's reads and for extended attributes, and found no fault. A record that is ahead of uncommitted changes is waited for and not taken in, so a writer still reads its own bytes.

@@ -9,7 +9,7 @@ that made changes while others had the kernel evict inodes. By the code, the pro
 
 **Fix** `GetAttr` repeats what the lookup said.
 
-**Test** `testProofs` of `TestMounts`, in `internal/e2e/mounts/proofs_test.go`, forces the question. It failed without the fix. The load of 20 threads passes with it.
+**Test** `testProofs` of `TestMounts`, in `internal/lab/e2e/mounts/proofs_test.go`, forces the question. It failed without the fix. The load of 20 threads passes with it.
 
 **Cost** None known.
 

@@ -7,7 +7,7 @@
 **Seen** In the round `flood`, with 16 writers on each mount. A `write` should get ENOSPC once the room that comes back has not been enough for 90 s. They waited up to 225 s (seeds 950002 and 950036), and 254 s (seed 970021).
 The judge excuses delays on a full cluster. Nothing was lost.
 
-**Cause** A mount's writes ask the stores for room one at a time. Each counted only its own attempts towards the 90 s, and not its time in that queue (`seekRoomLocked` in `client/room.go`).
+**Cause** A mount's writes ask the stores for room one at a time. Each counted only its own attempts towards the 90 s, and not its time in that queue (`seekRoomLocked` in `client/space.go`).
 
 **Fix** Time in the queue counts too, while the stores' latest answer is a refusal. Time in which they do not answer still does not count, and a write is still refused only after an attempt of its own.
 A first version added up the lengths of the others' refused attempts. It counted some time twice, and gave ENOSPC after 87.6 s.

@@ -14,7 +14,7 @@ Later B is put back on that copy, and can reach A but not C. A has neither resta
 **Fix** The attempt is undone, so B waits for C again. Checking B's disk against the word shut out only an empty disk and an older one. With this copy, A and B see exactly what they see when B restarts beside a dead C.
 A word that lapses would close it only if `force-recovery` also waited that long, which must be more than a reboot takes.
 
-**Test** `TestR15ACleanStopDoesNotLetAnOldDiskUndoAForcedRecovery` in `internal/replica`. Each of its three cases failed with some form of the attempt.
+**Test** `TestR15ACleanStopDoesNotLetAnOldDiskUndoAForcedRecovery` in `internal/meta/replica`. Each of its three cases failed with some form of the attempt.
 
 **Cost** A restart beside a dead meta stops a crew of three, as at 34e1abb.
 

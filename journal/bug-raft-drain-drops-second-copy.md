@@ -6,7 +6,7 @@
 
 **Cause** The seat moved to an empty spare, and the drained node deleted its data as soon as it heard of that.
 
-**Fix** The heir takes over the drained node's very disk (`internal/replica/heir.go`). It copies the state's tables while that node works on, and only then does the seat
+**Fix** The heir takes over the drained node's very disk (`internal/meta/replica/drain_target.go`). It copies the state's tables while that node works on, and only then does the seat
 move. The node stops and keeps its files. The heir fetches the pieces that differ, and only then sits down, with all that the node ever acknowledged. That needs no
 leader, so it goes on through the loss of another disk. A node that loses its seat, for any reason, keeps its data until the new occupant has caught up.
 

@@ -11,11 +11,11 @@ still draw an id, but nothing is served or confirmed under it. They found nothin
 that is refused now says to put the metas' directories back.
 
 Three stores that are empty too complete the new cluster. So a store that finds its metas in another cluster now tells them, whether it is running or starting
-(`internal/timeline/objections.go`). They open no session, and `status` says why. One such store is enough for a cluster that has never opened a session. One that has
+(`internal/meta/timeline/objections.go`). They open no session, and `status` says why. One such store is enough for a cluster that has never opened a session. One that has
 needs more of them than it has stores, so a stray disk stops nothing. An operator overrules them by emptying them, or by stopping them and restarting the metas.
 
 If no store that has data is heard before the first mount, all that runs is just as at a first start, which must be served. So the rest takes an operator's word.
-With `--found-on-request`, the first meta draws an id only if its data directory has the file `FOUND`, and removes that once the id is stored (`internal/replica/founding.go`).
+With `--found-on-request`, the first meta draws an id only if its data directory has the file `FOUND`, and removes that once the id is stored (`internal/meta/replica/founding.go`).
 The word is on the disk and not among the flags, so it is lost with the disk. The packaged service has the flag. So have the metas of `realmfs up`, which writes the file only if no meta
 has a cluster and every store's directory is empty, and otherwise fails with the metas' reason.
 
@@ -26,9 +26,9 @@ Two cases are left, because they must go on working:
 - `realmfs up` after the directories of all metas and all stores have gone. It is promised to start nodes "on the data that they have or on none", and to return "once every mount works". No store has data then.
 
 **Test** `TestEmptyMetasServeNothingBesideStoresThatHaveData` in `internal/lab/sim/founding_test.go`, and `TestNothingIsFoundedBesideDataThatWasSetAside` in
-`internal/replica/era_test.go`; both fail without the fix. `TestAnOperatorOverrulesAStoreThatObjectsToANewCluster` and `TestStrayStoresStopAClusterInUseOnlyIfTheyOutnumberItsOwn`
-test the limits. The reproducer says "right". `TestMetasThatFoundOnRequestServeNothingWhileAllStoresThatHaveDataAreDown`, `TestARequestFoundsOneCluster` in `internal/replica` and
-`TestUpFoundsAClusterOnlyIfEveryDiskIsEmpty` in `internal/e2e` fail if the flag is ignored. `TestEmptyMetasServeNothingWhileAllStoresThatHaveDataAreDown`, which has no flag, is expected to fail.
+`internal/meta/replica/era_test.go`; both fail without the fix. `TestAnOperatorOverrulesAStoreThatObjectsToANewCluster` and `TestStrayStoresStopAClusterInUseOnlyIfTheyOutnumberItsOwn`
+test the limits. The reproducer says "right". `TestMetasThatFoundOnRequestServeNothingWhileAllStoresThatHaveDataAreDown`, `TestARequestFoundsOneCluster` in `internal/meta/replica` and
+`TestUpFoundsAClusterOnlyIfEveryDiskIsEmpty` in `internal/lab/e2e` fail if the flag is ignored. `TestEmptyMetasServeNothingWhileAllStoresThatHaveDataAreDown`, which has no flag, is expected to fail.
 
 **Cost** A mount of a new cluster waits for its first three stores, and for an operator if a store of another cluster has called in. One new call in protocol 4.
 Installing the package takes one more step, once. Founding on request changes no format.

@@ -11,11 +11,11 @@ shards on which the target lies. If some have a part and not all have the whole,
 One that is whole, or wholly lost, is left alone, since a repeat also takes back later work.
 
 Where the snapshot is lost too, or the repeat is refused or given up, no whole state is left to serve. The same goes for a clone of which a shard has lost its part. Before anybody is served, the recovery then
-renames the target `NAME.half-done-ERA` in its own directory, and `status` says so (`internal/timeline/aside.go`). The old path gives ENOENT, also after the recovery is accepted, and nothing is deleted. For the root, each entry is renamed.
+renames the target `NAME.half-done-ERA` in its own directory, and `status` says so (`internal/meta/timeline/torn_rename.go`). The old path gives ENOENT, also after the recovery is accepted, and nothing is deleted. For the root, each entry is renamed.
 To close the target until the acceptance was the other way. That would have held up the snapshots of all its ancestors, and the operator could not have looked at it or mended it.
 
 The shards once kept only the last 1,024 traces. They now keep all, and hand them over in pages. The recovery's list is no longer part of its record, which goes to every store, but has keys of its own,
-is filled in batches, and is cut short in `status` (`internal/timeline/stopped.go`). To drop a trace once every shard has its end would not do, since a crew may go back to disks of any age. To fail safe when traces
+is filled in batches, and is cut short in `status` (`internal/meta/timeline/torn_list.go`). To drop a trace once every shard has its end would not do, since a crew may go back to disks of any age. To fail safe when traces
 are missing would mean renaming everything.
 
 **Test** `TestARecoveryRepeatsAHalfDoneRollback` in `internal/lab/sim/half_rollback_test.go`, whose first form was expected to fail until this fix.

@@ -10,7 +10,7 @@
 No earlier copy has it, and a kept member that restarts just then still does. Any other disk is set aside, but only once a member of the era has answered its own poll:
 a message alone may be the last of an era whose disks are gone.
 
-**Test** `TestR15ADiskThatAnEraDidNotKeepNeverVotesInIt` in `internal/replica/era_test.go`, and `TestCopiesAreNumberedAboveThoseOfEveryLostEra`, now without the sleep
+**Test** `TestR15ADiskThatAnEraDidNotKeepNeverVotesInIt` in `internal/meta/replica/era_test.go`, and `TestCopiesAreNumberedAboveThoseOfEveryLostEra`, now without the sleep
 that hid this. Both fail without the fix. `TestAKeptMemberThatRestartsBeforeItHearsOfTheEraKeepsItsData` guards the other side. The reproducer says "right".
 
 **Cost** One more poll in `force-recovery`, and protocol version 4. A kept member that had not yet heard of an era when the cluster was upgraded sets its data aside.

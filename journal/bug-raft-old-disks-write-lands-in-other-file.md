@@ -16,14 +16,14 @@ The timeline is a witness too. It gives a shard's new leader no event until that
 point before a snapshot counts as applied, and otherwise once a second, so a change of its own leader forgets nothing that a snapshot depends on.
 
 A crew that is put back with its *memory* keeps its reign, and has the lost indexes again as soon as it has applied as many commands. So a point also has a running digest of its reign's commands, and each group keeps
-the digests of its last 262,144 in a ring (`internal/replica/digests.go`). A point whose digest differs proves a loss. One that has left the ring is judged by its reign and index alone, so age never begins a recovery.
+the digests of its last 262,144 in a ring (`internal/meta/replica/digests.go`). A point whose digest differs proves a loss. One that has left the ring is judged by its reign and index alone, so age never begins a recovery.
 The digests are made where commands are applied, and begin afresh with each reign, so all members have the same. The timeline no longer takes a later index of the same reign as proof:
 each request of a shard names the point of its last, and the shard must vouch if the timeline has any other.
 
 **Test** `TestAWriteToALostFileReachesNoOther` and `TestAShardOnOldDisksAppliesNoSnapshotAgain` in `internal/lab/sim/old_disks_test.go` fail without the fix.
 `TestAForgedPointBeginsNoRecovery` covers the seal. The reproducer passes.
 
-For the digests, `TestAShardVouchesForNoPointOfAnotherHistory` in `internal/shard` has lost its mark, and three tests in `internal/lab/sim/digests_test.go` play a client, the timeline and a store who have another history's point.
+For the digests, `TestAShardVouchesForNoPointOfAnotherHistory` in `internal/meta/shard` has lost its mark, and three tests in `internal/lab/sim/digests_test.go` play a client, the timeline and a store who have another history's point.
 All four fail if digests are not compared. The simulation cannot put memory back, so once, by hand, shards were made to draw the same reign every time, and 20 more files were saved in `TestAWriteToALostFileReachesNoOther`.
 Without digests the write landed in the other file. With them a recovery began.
 No false alarm came in 315 seeds of `TestFaults`, `TestRecoveries`, `TestGrowth` and `TestLanes`, in a torture of 60 s, or when real metas that had been killed were upgraded and then paused in turn.
@@ -36,7 +36,7 @@ The digests make it wire 7, and disks are read as they are. They cost a SHA-256 
 
 **Known issue** If the virtual machines of a whole crew are put back with their *memory*, the loss can still go unnoticed, and numbers of lost files are then used again. That needs those who know of it to stay silent while a group applies 262,144 commands, or to have asked just before the loss. Boot such machines afresh.
 
-`TestAShardVouchesForNoOldPointOfAnotherHistory` in `internal/shard/witness_test.go` shows the first, and is expected to fail. The timeline hears from each shard every 2 s, and each store from the timeline every second, so a loss of more than a few seconds
+`TestAShardVouchesForNoOldPointOfAnotherHistory` in `internal/meta/shard/witness_test.go` shows the first, and is expected to fail. The timeline hears from each shard every 2 s, and each store from the timeline every second, so a loss of more than a few seconds
 has witnesses that speak at once. What is left is the last moment, of which only an idle or paused client knows, or all witnesses being away. The second way is by reading: a client gives its point up for a later index of the same reign
 in the answer to a request that was made before it had that point, and so does a store for a shard's notice.
 

@@ -11,7 +11,7 @@
 **Seen** In the simulation, every time. With two sound metas and a spare up, nothing is served. `status` advises `force-recovery`, which fences every mount.
 If the lost meta comes back on an empty or an old disk, the cluster returns by itself with all that was confirmed (the four controls).
 
-**Cause** internal/replica/recovery.go:231. A restarted member needs both others, since its own disk may be old. No spare can be seated while the timeline is down. (Line numbers are those of 34e1abb.)
+**Cause** internal/meta/replica/recovery.go:231. A restarted member needs both others, since its own disk may be old. No spare can be seated while the timeline is down. (Line numbers are those of 34e1abb.)
 
 **Fix** None is left in. In the attempt (ff0eebe), a meta that was stopped by a signal told one other member the ends of its logs, and its next run needed only that member. That survived a clean restart.
 But it could [undo a forced recovery](bug-raft-backup-meets-abandoned-meta.md), and so lose confirmed changes, in a case that the two members cannot tell from this one. That case is far rarer, but this bug loses nothing, so the fix was undone.

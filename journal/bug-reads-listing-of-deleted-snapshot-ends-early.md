@@ -11,8 +11,8 @@ nothing, and exited with 0.
 directory was removed. In a snapshot, after the first page, and on a limited mount, which is not told whether a directory was removed or moved out, it
 gives ESTALE.
 
-**Test** `testListingOfDeletedSnapshot` in `internal/e2e/mounts/listings_test.go`, and `TestWhatHasLeftAMountsSubtreeIsNotTakenForAbsent` in
-`internal/e2e/subtrees_test.go`. Both fail without the fix, and the original reproducer passes.
+**Test** `testListingOfDeletedSnapshot` in `internal/lab/e2e/mounts/listings_test.go`, and `TestWhatHasLeftAMountsSubtreeIsNotTakenForAbsent` in
+`internal/lab/e2e/subtrees_test.go`. Both fail without the fix, and the original reproducer passes.
 
 **Cost** A directory that another mount removes between two pages, or on a limited mount between the open and the first read, gives ESTALE where a
 local disk would end the listing.

@@ -12,7 +12,7 @@ also from the cache. If the number differs from the first page's, the mount give
 Other changes disturb no listing, and nor does the rollback of one name, which is in one page. Fetching all pages at once would only make the error
 rarer, and would make the first name of a large directory slow.
 
-**Test** `testListingBesideRollback` in `internal/e2e/mounts/listings_test.go`, and `TestReadDirStartsAgainAfterARollback` in
+**Test** `testListingBesideRollback` in `internal/lab/e2e/mounts/listings_test.go`, and `TestReadDirStartsAgainAfterARollback` in
 `client/rollback_listing_test.go`. Both fail without the fix, and the original reproducer passes.
 
 **Cost** A new field in directories' inodes, within wire 4 and meta disk 7. Such a listing fails, and must be repeated.

@@ -8,7 +8,7 @@
 
 **Fix** A direct read needs no size. For seeks and cached reads, a greater size is [pushed](bug-mount-lock-leaves-old-size.md) before it is told, so nothing rests on the answer.
 
-**Test** `TestReadsOfChangingFiles` ("a call by name leaves no old length") in `internal/e2e/mounts/reads_test.go`. It fails without the fix. The reproducer says "right".
+**Test** `TestReadsOfChangingFiles` ("a call by name leaves no old length") in `internal/lab/e2e/mounts/reads_test.go`. It fails without the fix. The reproducer says "right".
 
 **Cost** That of [the read of a file that is saved again](bug-check-read-beside-overwrite-gives-zeros.md).
 

@@ -9,7 +9,7 @@
 **Fix** No attributes of live files are cached, which covers `chmod` and the like too. A file that is open keeps its inode when it moves. Where a truncation
 still comes through another inode, the pages of the open ones are dropped before it returns.
 
-**Test** `TestReadsOfChangingFiles` ("a truncation under a new name reaches old descriptors") in `internal/e2e/mounts/reads_test.go`. It fails without the fix. The reproducer says "right".
+**Test** `TestReadsOfChangingFiles` ("a truncation under a new name reaches old descriptors") in `internal/lab/e2e/mounts/reads_test.go`. It fails without the fix. The reproducer says "right".
 
 **Cost** Each `fstat` of a live file is a request to the mount.
 

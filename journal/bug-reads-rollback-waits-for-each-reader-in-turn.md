@@ -11,7 +11,7 @@ with a read-only credential and a session for each directory. By the code, it ca
 
 **Seen** In the simulation, every time, with one shard, 40 readers and 5,120 names. The rollback took 7.2 s instead of 0.13, and a snapshot of one shot 7.2 s instead of 0.18.
 
-**Cause** `recallFor` (internal/restore/sender.go:104) sends the edits in batches of 128, one after another, and `recallAhead` (internal/shard/readleases.go:139) waits for each batch's holders.
+**Cause** `recallFor` (internal/meta/timeline/restore/sender.go:104) sends the edits in batches of 128, one after another, and `recallAhead` (internal/meta/shard/readleases.go:139) waits for each batch's holders.
 A holder whose lease has not been recalled yet goes on renewing its term, so each batch can find one with a fresh term. (Line numbers are those of 34e1abb.)
 
 **Fix** A shard only queues the recalls for each batch, and a last call waits for them all. The recalled leases are granted to nobody until the restore is over, which also covers a file whose first link is outside the tree.

@@ -11,7 +11,7 @@ is outside the subtree at present.
 **Fix** The kernel keeps an absence only if the shard has said that the name is absent. After ESTALE, from the directory's shard or the file's, the
 answer is the error ENOENT, which it does not keep.
 
-**Test** `TestWhatHasLeftAMountsSubtreeIsNotTakenForAbsent` in `internal/e2e/subtrees_test.go`. It fails without the fix, and the original reproducer
+**Test** `TestWhatHasLeftAMountsSubtreeIsNotTakenForAbsent` in `internal/lab/e2e/subtrees_test.go`. It fails without the fix, and the original reproducer
 passes.
 
 **Cost** Each lookup inside a deleted snapshot asks a shard again.

@@ -9,7 +9,7 @@
 **Seen** In the simulation, with three crews. One goes back to old disks, and the recovery repeats a rollback. That crew then fails in the moment before it hears that the recovery is over. A file is saved in the shot on another crew.
 The failed crew is forced to recover again, on its latest disks. The rollback is repeated once more, and the file is gone from the live shot. By the code it is then only in the snapshot `before-recovery-ERA-N`.
 
-**Cause** Only the event that ends a recovery clears a shard's `Intact`, and drops the traces of torn rollbacks. A shard that is lost again ignores that event (`recovered` in internal/shard/recovery.go). So the next recovery judges it by the first loss, in two ways.
+**Cause** Only the event that ends a recovery clears a shard's `Intact`, and drops the traces of torn rollbacks. A shard that is lost again ignores that event (`recovered` in internal/meta/shard/recovery.go). So the next recovery judges it by the first loss, in two ways.
 The repeat began after `Intact`, so it looked torn. And if the old disks were from the middle of the original rollback, the shard still has that trace, which the others have dropped.
 
 **Fix** A shard that is not lost when it hears a repeat's end takes its part for whole, whatever `Intact` says (`hasWholePart`).

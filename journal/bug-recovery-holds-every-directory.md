@@ -12,15 +12,15 @@ We did not run a meta out of memory. Had one died so, the next leader would have
 **Cause** `mend.Job` decided what can be reached by walking the whole tree from the root. It held each directory five times: as the timeline has it, as an entry, as an inode, in its plan, and in one group's copy of the tree.
 It also held the entry and the inode of each file that a clone or a rollback has made, or that has a name on another shard (`records.Survey`). Those were not measured.
 
-**Fix** The job holds only what is in doubt (`internal/mend/doubts.go`). In a first pass each name adds hashes of the records that should match it to a table of fixed size, and each record takes its own away.
+**Fix** The job holds only what is in doubt (`internal/meta/timeline/mend/doubts.go`). In a first pass each name adds hashes of the records that should match it to a table of fixed size, and each record takes its own away.
 What is left marks the inodes about which the groups disagree, and a few others. A second pass keeps those, with all their names, and the timeline supplies the sound directories above them.
 The code that decides what becomes of names is unchanged, and runs on that part. A sound branch stays wherever its parent goes, so leaving it out changes nothing.
 The one difference is that a sound branch below a loop is no longer taken out of it when it has the lowest number.
 
 Smaller records would only have moved the limit. A scratch database needs disk on a meta that has just lost some.
 
-**Test** `TestARecoverysMemoryDoesNotGrowWithTheTree` in `internal/mend`, which failed before. `TestAJobThatLeavesOutSoundBranchesMendsTheSame` damages random trees, and demands the very commands that a job with the whole tree in hand commits. It passed on 20,000 seeds.
-`TestPagesListEachDirectoryOnce` in `internal/timeline` covers the reading of its tree.
+**Test** `TestARecoverysMemoryDoesNotGrowWithTheTree` in `internal/meta/timeline/mend`, which failed before. `TestAJobThatLeavesOutSoundBranchesMendsTheSame` damages random trees, and demands the very commands that a job with the whole tree in hand commits. It passed on 20,000 seeds.
+`TestPagesListEachDirectoryOnce` in `internal/meta/timeline` covers the reading of its tree.
 
 **Cost** 16 MiB for the table. Every record is read twice, and names and inodes a third time if a directory has lost its inode but not its names. That was not timed.
 Memory still grows with the loss, at about 1 KB for each inode in doubt and each directory above one, and with the number of snapshots.

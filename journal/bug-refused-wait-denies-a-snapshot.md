@@ -13,7 +13,7 @@
 **Fix** The request is turned away for now, and the client repeats it. The session's own 16 waits are forgotten a minute after their deadlines, whatever its fellows do.
 Each repeat asks for the whole `--flush` time, as a rollback's does. The client cannot know which of its requests reached a writer, and a leader keeps a ticket's first deadline anyway.
 
-**Test** `TestACredentialHasAShareOfWaitsForWriters` in `internal/timeline` demanded EBUSY. It now demands an error that passes, at the same bound, and fails without the fix.
+**Test** `TestACredentialHasAShareOfWaitsForWriters` in `internal/meta/timeline` demanded EBUSY. It now demands an error that passes, at the same bound, and fails without the fix.
 `TestASnapshotThatWasTurnedAwayStillAsksTheWriters` in `client` fails if the repeats count the time down. Its network turns the request away, as a full budget would.
 
 **Cost** Such a snapshot waits until there is room, up to about 2 minutes, and a rollback for 4 minutes, where they failed at once.

@@ -24,7 +24,7 @@ Three kinds of write still fail over stores. Their write-back then reports the l
 
 The mount never hears of a request that the kernel withdraws because its caller has been killed. By reading, the write-back then saves that write's bytes in place of the stores, unless the page is read again first.
 
-**Test** `TestACachedWriteWithoutRoomLosesNoStoreThatItCovers` and `TestACachedWriteBeyondAQuotaLosesNoStoreThatItCovers` in `internal/e2e` failed without the fix.
+**Test** `TestACachedWriteWithoutRoomLosesNoStoreThatItCovers` and `TestACachedWriteBeyondAQuotaLosesNoStoreThatItCovers` in `internal/lab/e2e` failed without the fix.
 So did `TestACachedWriteThatIsKilledLosesNoStoreThatItCovers` and `TestARefusedWriteLosesNoStoreInSilence`. `TestARefusedWriteLosesNoStoreBehindOtherWriteBacks` is expected to fail.
 
 **Cost** Such a write may return a short count, and may take the margins. A refusal takes 2 s longer if the kernel keeps the write's last page locked, and had read that page before.

@@ -8,7 +8,7 @@
 Beside another client that wrote to the same file every 0.1 s, a write of 2 MiB had not returned after a minute. There was no quota, and no loss.
 
 **Cause** A write that is larger than its session's allowance lets its lease go while it reserves room. If the lease takes longer than a heartbeat to come back, the unused reservation is given back, and the write starts again.
-`placeKeepingRoomLocked` in `client/room.go` kept the room only under a quota, or on a shard with losses. The write has not been accepted, so nothing is lost.
+`placeKeepingRoomLocked` in `client/space.go` kept the room only under a quota, or on a shard with losses. The write has not been accepted, so nothing is lost.
 
 **Fix** That condition is gone, so every write that has sought room keeps it until it is back. A write-back still does not, since it may wait for a lease without end.
 By reading, one could go round in the same way; that was not tried.

@@ -8,7 +8,7 @@
 
 **Cause** The answer to a ticket went with its session.
 
-**Fix** The timeline keeps the answers to the last 4,096 rollbacks and clones apart from the sessions (`internal/timeline/receipts.go`). A fenced client gets its own. If there is none, and none has been forgotten since it first asked,
+**Fix** The timeline keeps the answers to the last 4,096 rollbacks and clones apart from the sessions (`internal/meta/timeline/restore_answers.go`). A fenced client gets its own. If there is none, and none has been forgotten since it first asked,
 the request never began and now never will, and the client asks again in its next session. The guess from the undo snapshot is gone. It also took a rollback that a recovery had given up for a success.
 
 The rest cannot be fixed. A caller that is killed, or whose mount is, must be let go within a second even if no server answers (S19, S24). Its mount cannot tell a lost request from a lost reply, and whatever further message

@@ -7,7 +7,7 @@
 **Cause** The test gave the pipe for a script's output one second to close, which does not depend on the script alone. A child that another scenario starts at that moment inherits the pipe, and closes it only
 after the files that the test has open on a mount, each of which may wait for the servers. The test's own threads can also stall that long, on a page of a mount. The run does not show which of the two it was.
 
-**Fix** The output goes to a file, through a pipe that the shell makes and no other scenario can inherit (`shell` in `internal/e2e/mounts/main_test.go`). The system is unchanged.
+**Fix** The output goes to a file, through a pipe that the shell makes and no other scenario can inherit (`shell` in `internal/lab/e2e/mounts/main_test.go`). The system is unchanged.
 
 **Test** `TestMounts` itself. No test forces the old failure.
 

@@ -9,7 +9,7 @@
 **Fix** No such pipe's reader leaves early now, in seven scripts of the mounts' tests, the controls of three reproducers, and `scripts/cephfs`, `old-kernel` and `capped-link`.
 The reproducers' other pipes into `head` or `grep -m` remain, since nothing uses their status. The three in `scripts/` were not run.
 
-**Test** `TestNoScriptLeavesAPipeEarly` in `internal/e2e/mounts` refuses such a pipe. It fails on the old scripts.
+**Test** `TestNoScriptLeavesAPipeEarly` in `internal/lab/e2e/mounts` refuses such a pipe. It fails on the old scripts.
 
 **Cost** None known.
 

@@ -10,7 +10,7 @@
 
 **Seen** In every run `realmfs fsck`, `realmfs snapshot list-all` and the console's list of shots fail for the whole cluster: "a *pb.CatalogReply of 10244909 bytes is over the limit". Nothing says which directory is to blame.
 
-**Cause** internal/timeline/overview.go:44 ends a page after 256 snapshots, however long their paths are. One path can have 512 KiB. The list of schedules (internal/timeline/keeping.go:138) has no pages at all, and removing a schedule lists them first; that was not run. (Line numbers are those of 34e1abb.)
+**Cause** internal/meta/timeline/overview.go:44 ends a page after 256 snapshots, however long their paths are. One path can have 512 KiB. The list of schedules (internal/meta/timeline/holds_schedules.go:138) has no pages at all, and removing a schedule lists them first; that was not run. (Line numbers are those of 34e1abb.)
 
 **Fix** The same as for [`list-all`](bug-snap-list-all-fails-on-long-paths.md). `fsck` and the console read the same pages.
 

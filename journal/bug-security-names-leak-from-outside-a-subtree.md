@@ -10,7 +10,7 @@
 
 **Seen** In every run. Catalog gave the name of a hidden directory's snapshot. The caller chooses where a page starts, so it should be able to walk through nearly all of them. The outcome of an empty SetAttr gave the name of the hidden link, which Stat hides.
 
-**Cause** internal/timeline/overview.go:45 returns the next key, which has the snapshot's name, before the check of line 49. internal/shard/driver.go:60 returns outcomes without `scope.shown`. (Line numbers are those of 34e1abb.)
+**Cause** internal/meta/timeline/overview.go:45 returns the next key, which has the snapshot's name, before the check of line 49. internal/meta/shard/cross_shard.go:60 returns outcomes without `scope.shown`. (Line numbers are those of 34e1abb.)
 
 **Fix** A page of the catalog ends behind a snapshot that it has shown, so the place to resume tells nothing new. The server reads on until it has one to show, a few at a time.
 The outcomes of a commit pass through `shown`, as copies. That now also hides the name of a file's only link, if the file was moved out under its writer.

@@ -14,11 +14,11 @@ of its 256 objects. The leader weighs commands by today's tree, and saw neither 
   the widest span for each end of a span was built before, and is defeated by directories that move between snapshots.
 - A command searches once for all the objects of a file that died together. After 8 MiB of such searches it leaves further files to trimming,
   or keeps an object that a cut hides for a snapshot that does not need it.
-- Apply counts its work (`internal/shard/records/work.go`). Commits, batches of events, edits, discards, sweeps of sessions and trimming end at a budget. A step of several files cannot be split, and
+- Apply counts its work (`internal/meta/shard/records/work.go`). Commits, batches of events, edits, discards, sweeps of sessions and trimming end at a budget. A step of several files cannot be split, and
   refusing it would lose writes. So if its searches are too much, earlier commands store its files unchanged, which deals with their past (`settle`).
   The count does not depend on caches that outlast a command, nor on the order of maps.
 
-**Test** `TestSharedAncestorsAreSearchedOnce` in `internal/realm`, `TestTheObjectsOfAFileShareOneSearch` in `internal/shard/records`, and in `internal/shard/work_test.go`
+**Test** `TestSharedAncestorsAreSearchedOnce` in `internal/realm`, `TestTheObjectsOfAFileShareOneSearch` in `internal/meta/shard/records`, and in `internal/meta/shard/work_test.go`
 `TestACommitEndsWhenItsSearchesHaveSpentItsBudget`, `TestAStepOfManyCostlyFilesIsSettledInSeveralCommands`, `TestASaveLeavesSearchesBeyondItsBudgetToTrimming` and
 `TestABatchOfEventsEndsWhenItsSearchesHaveSpentItsBudget`. Each failed with its part of the fix taken out. `TestASaveBeyondItsBudgetKeepsHiddenObjectsForTheSnapshotsThatNeedThem` checks the objects that are kept.
 The original reproducer says "right": the save and the snapshot took under a second.

@@ -10,7 +10,7 @@
 directory that has come below it since the snapshot she must be able to make each change by hand. The client makes the same check first, so that a refusal costs writers nothing.
 
 "It was below hers in the snapshot" is not enough, since she could borrow a tree for one snapshot, put it back, and move it in again weeks later. And two snapshots cannot tell a directory that a render
-made below hers from one that she moved in. So the timeline remembers each directory's latest move (`internal/timeline/arrivals.go`). A rollback of one name removes the whole directory that has it, so that must have been made
+made below hers from one that she moved in. So the timeline remembers each directory's latest move (`internal/meta/timeline/arrivals.go`). A rollback of one name removes the whole directory that has it, so that must have been made
 there since the snapshot.
 
 What others write below her directory after the snapshot, she may still roll back, as the documents promise. That includes a tree which she had moved in before.

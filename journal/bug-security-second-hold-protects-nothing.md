@@ -8,7 +8,7 @@
 
 **Fix** A snapshot keeps a hold for each user. A holder's release names her own, and the timeline judges it as it applies it. Root and the directory's owner release all. The command says who still holds the snapshot.
 
-**Test** `TestMounts/several-holds` in `internal/e2e/mounts`, which failed without the fix. The original reproducer failed at 34e1abb, and passes unchanged.
+**Test** `TestMounts/several-holds` in `internal/lab/e2e/mounts`, which failed without the fix. The original reproducer failed at 34e1abb, and passes unchanged.
 
 **Cost** Protocol, and a new field in snapshots; old ones are read as they are. The 65th user to hold one snapshot gets an error.
 

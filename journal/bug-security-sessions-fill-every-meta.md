@@ -10,13 +10,13 @@
 
 **Seen** In every run 750 sessions, with one commit of about 90 bytes each, left about 870 MiB of live heap on each of the three metas, and 1.7 GiB resident. No call was in progress. The limit of 16,384 sessions would give 19 GiB live for each shard in the subtree. That was not run.
 
-**Cause** A shard remembers each session's last answer, with whole inodes, in the replicated session record (internal/shard/commit.go:84, machine.go:283). Nine empty SetAttr steps on a file with 126 KiB of extended attributes make that 1.1 MiB. It stays until the session's next commit or its end, and is loaded again at a restart. Budgets count only calls in progress. (Line numbers are those of 34e1abb.)
+**Cause** A shard remembers each session's last answer, with whole inodes, in the replicated session record (internal/meta/shard/commit.go:84, machine.go:283). Nine empty SetAttr steps on a file with 126 KiB of extended attributes make that 1.1 MiB. It stays until the session's next commit or its end, and is loaded again at a restart. Budgets count only calls in progress. (Line numbers are those of 34e1abb.)
 
 **Fix** A session's record in memory now has a fixed size. Its last answer and its claims are records of their own, which are on disk only, and are read for a repeat or for a request for a lease.
 The remembered answer keeps 64 KiB of inodes, and those that the commit made. The client does without the rest, as it does without those of other shards. Filling in the inodes when answering was rejected:
 they may have gone, or left the caller's subtrees, and they would not be the state that the step made.
 
-The rest of the class is counted by `internal/share`. Each session has a few things of its own, and beyond those draws on a stock of its credential, so a greedy machine cannot leave its fellows with nothing.
+The rest of the class is counted by `internal/meta/share`. Each session has a few things of its own, and beyond those draws on a stock of its credential, so a greedy machine cannot leave its fellows with nothing.
 The event that opens a session names its credential, and the count is worked out from the replicated state, so all replicas refuse alike.
 
 - Write leases and marks (ENFILE), and files with locks (ENOLCK). The files of an ended session count until they are swept. A file that has its mark can always be leased again.
@@ -29,7 +29,7 @@ The event that opens a session names its credential, and the count is worked out
 docs/security.md has the table. A server knows no machine behind a session, so one machine can still take its credential's sessions and common stock.
 
 **Test** `TestSessionsHoldNoMoreThanABudget` in `internal/lab/hostile/attacks` (heavy): each meta now holds 2 MiB more, where it held 870. The original reproducer passes unchanged.
-`internal/shard/sessions_test.go` and `internal/timeline/sessions_test.go` have the bounds, with small limits and restarts. `client/repeats_test.go` has the real client with shortened answers, and the flush.
+`internal/meta/shard/sessions_test.go` and `internal/meta/timeline/sessions_test.go` have the bounds, with small limits and restarts. `client/repeats_test.go` has the real client with shortened answers, and the flush.
 
 **Cost** Wire 6 and meta disk 8. A commit writes one more small record, and two if it gives up a lease. A request for a lease reads one more. The effect on the main job was not measured.
 A file with links in more than four directories may miss a pushed context, which costs a correction. A credential's 16,384 sessions can still keep 1 GiB of answers on a shard's disk, besides copies of the inodes that they made last.

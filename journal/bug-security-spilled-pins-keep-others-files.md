@@ -13,7 +13,7 @@
 
 **Fix** A credential's bits keep only the orphans that it could name in a report, or that are leased. A session's pins go a poll after its end, whatever it sends, and so do those that it makes later.
 
-**Test** `TestSpilledPinsKeepNoFileOutsideTheCredentialsSubtrees` and `TestASessionThatHasEndedCannotKeepItsPinsByMakingMore` in `internal/shard`. Each fails without its fix.
+**Test** `TestSpilledPinsKeepNoFileOutsideTheCredentialsSubtrees` and `TestASessionThatHasEndedCannotKeepItsPinsByMakingMore` in `internal/meta/shard`. Each fails without its fix.
 
 **Cost** The leader reads an orphan's inode whenever it finds its bit set.
 

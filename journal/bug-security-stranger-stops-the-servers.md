@@ -19,8 +19,8 @@ The `--http` listeners did the same, and the budget of 131,072 client connection
 
 A flood of handshakes still competes with other new connections in the kernel's queue. Callers that are connected go on.
 
-**Test** `TestStrangersPushOutOnlyEachOther` and the three after it in `internal/wire/transport`, `TestStrangersCannotTakeANodesDescriptors` in `internal/monitor`,
-and `TestTheOldestOfTheLargestPartyGivesWay`. The original reproducer is `internal/e2e/reproducers/testdata/fixed/security-stranger-stops-the-servers/run`.
+**Test** `TestStrangersPushOutOnlyEachOther` and the three after it in `internal/wire/transport`, `TestStrangersCannotTakeANodesDescriptors` in `internal/cli/monitor`,
+and `TestTheOldestOfTheLargestPartyGivesWay`. The original reproducer is `internal/lab/e2e/reproducers/testdata/fixed/security-stranger-stops-the-servers/run`.
 
 **Cost** One credential may have a quarter of a server's descriptors, so a farm on one credential needs a limit of four times its connections. The systemd units give 1,048,576.
 A burst of handshakes has half of the processors, where it had all.

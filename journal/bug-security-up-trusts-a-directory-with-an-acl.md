@@ -10,11 +10,11 @@
 
 **Seen** In every run `up` succeeded, and the other user could then rename `log`, and so any name in the directory. She could put links there for root's servers to follow; that was not run. Mode 777 is refused.
 
-**Cause** With an ACL, the group's bits are the mask. internal/private/private.go:115 excuses them if the group is the owner's own, and never looks at the ACL, nor at that group's other members. `--cache-dir` uses the same check for the way to its directory. (Line numbers are those of 34e1abb.)
+**Cause** With an ACL, the group's bits are the mask. internal/process/private/private.go:115 excuses them if the group is the owner's own, and never looks at the ACL, nor at that group's other members. `--cache-dir` uses the same check for the way to its directory. (Line numbers are those of 34e1abb.)
 
 **Fix** The group's write bit is excused only if the directory has no ACL, and this machine's own files show the owner as the group's only member. Root's group is never excused, since containers run in it.
 
-**Test** `TestADirectoryIsSharedIfItsACLLetsAnotherUserWrite` and `TestAGroupIsTheOwnersOnlyIfNobodyElseIsInIt` in `internal/private`. The first fails without the fix. The original reproducer says "right".
+**Test** `TestADirectoryIsSharedIfItsACLLetsAnotherUserWrite` and `TestAGroupIsTheOwnersOnlyIfNobodyElseIsInIt` in `internal/process/private`. The first fails without the fix. The original reproducer says "right".
 
 **Cost** A directory of mode 775 is now refused if its group is root's, or comes from a directory service. `chmod g-w` cures that.
 

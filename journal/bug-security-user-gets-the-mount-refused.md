@@ -10,7 +10,7 @@
 
 **Seen** In every run the mount logged "lost the session: a step may change at most 2048 files". Another user's open frame gave EIO, and stayed half written. Without the links both save. By the rules for a loss, the mount then refuses all changes for as long as she keeps a descriptor open and unused.
 
-**Cause** The client weighs a step without the files' ancestors, and allows for one chain of them (client/internal/writelog/log.go:39, change.go:120). The shard counts the ancestors of every link (internal/shard/weight.go:71), and refuses the step for good (line 165). Links and attributes that another client adds meanwhile count too, since they need no lease. (Line numbers are those of 34e1abb.)
+**Cause** The client weighs a step without the files' ancestors, and allows for one chain of them (client/internal/writelog/log.go:39, change.go:120). The shard counts the ancestors of every link (internal/meta/shard/weight.go:71), and refuses the step for good (line 165). Links and attributes that another client adds meanwhile count too, since they need no lease. (Line numbers are those of 34e1abb.)
 
 **Fix** A shard refuses no step of up to 256 files (`wire.SureStepFiles`) for what those files weigh, and the client never makes a larger one. Only the counts of files and objects remain, which the client chooses.
 To keep such a step short, files with several links share one climb of the tree for each command (`records.Writer.chainOf`). So the search visits each directory once, as it does for one file. A search of the tree's past is still spread over several commands.

@@ -21,7 +21,7 @@ Writes that cross shards still wait for the local commits before them, and hold 
 The refused work measured the longest removal at 5.3 s before and 3.1 s after. We did not repeat that on separate machines. On one machine, in one run each of `torture load --crowds` with 90 removals,
 the longest took 0.75 s before and 0.49 s after, and the median stayed at 0.19 s. A removal is many calls, so an overloaded machine can still take it past 5 s, as it did in later runs of that work.
 
-**Test** `client/crossing_test.go` and `internal/shard/lanes_test.go`. `TestASaveDoesNotWaitForAnotherThreadsRenameAcrossShards` failed before the fix.
+**Test** `client/crossing_test.go` and `internal/meta/shard/lanes_test.go`. `TestASaveDoesNotWaitForAnotherThreadsRenameAcrossShards` failed before the fix.
 `TestAnotherLaneCannotGiveUpWhatPreparedWritesRelyOn` and `TestALateAnswerDoesNotHideAChangeInAnotherLane` each failed with its guard taken out. The others check repeats, late prepares, a restart, a fence and markers.
 
 **Cost** Wire 6 and meta disk 8. Older data is refused and left as it is. A session can have five remembered answers and five prepared parts on a shard, where it had one.

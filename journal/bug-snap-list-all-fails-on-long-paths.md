@@ -11,8 +11,8 @@ It hides their snapshots, and all others, from the command with which an operato
 
 **Seen** On a real cluster, every time: "a *pb.CatalogReply of 10240850 bytes is over the limit of 8388608". Before that the command works.
 
-**Cause** internal/timeline/overview.go:42-54 ends a page after 256 snapshots, whatever its size. Each directory comes with its whole path, of up to 512 KiB.
-The replies to Schedules (timeline/keeping.go:149-155) and Quotas (shard/quotas.go:45) carry whole paths in the same way, and a writer can move those directories down. Those two were not run. (Line numbers are those of 34e1abb.)
+**Cause** internal/meta/timeline/overview.go:42-54 ends a page after 256 snapshots, whatever its size. Each directory comes with its whole path, of up to 512 KiB.
+The replies to Schedules (timeline/holds_schedules.go:149-155) and Quotas (shard/quotas.go:45) carry whole paths in the same way, and a writer can move those directories down. Those two were not run. (Line numbers are those of 34e1abb.)
 
 **Fix** A page of the catalog also ends once its paths have 1 MiB. Paths stay whole, since an operator needs them to delete a snapshot.
 

@@ -13,8 +13,8 @@ A script that takes a snapshot for each frame gets there by accident at about 20
 **Seen** On a real cluster, every time. Uid 4711 takes 33,000 snapshots of the top in about 30 s. In another user's shot, `ls .snap`, `snapshot diff`, `snapshot clone` and `snapshot rollback` then all give EIO.
 Before that, all four work.
 
-**Cause** internal/shard/reads.go:328-341 answers Snapshots with all holders in one message, and wire.go:220 refuses a reply above 8 MiB. A directory's holders include all its ancestors' snapshots.
-The whole list is fetched just to check one sequence in client/diff.go:57, internal/mount/restore.go:38 and internal/restore/restore.go:91, and for a test of emptiness in client/restore.go:91. (Line numbers are those of 34e1abb.)
+**Cause** internal/meta/shard/reads.go:328-341 answers Snapshots with all holders in one message, and wire.go:220 refuses a reply above 8 MiB. A directory's holders include all its ancestors' snapshots.
+The whole list is fetched just to check one sequence in client/diff.go:57, internal/mount/control_restore.go:38 and internal/meta/timeline/restore/restore.go:91, and for a test of emptiness in client/restore.go:91. (Line numbers are those of 34e1abb.)
 
 **Fix** A shard answers in pages of 256 KiB, by age. Diffs, clones, rollbacks and the console ask for one sequence, and a rollback asks whether a directory has any of its own. `snapshot list` asks the shard for just the page
 that it passes on. A listing of `.snap` fetches the list once, and sorts it by name.

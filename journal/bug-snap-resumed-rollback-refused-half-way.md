@@ -9,7 +9,7 @@
 **Fix** The check asks about the one snapshot (`SnapshotsRequest.sequence`), and only while the restore is building. The timeline rejects a refusal of a restore that is switching,
 and the leader tries again. Every other refusal is now an abort, which discards whatever an earlier leader has built.
 
-**Test** `TestARollbackThatIsSwitchingIsNeverRefused` in `internal/lab/sim/resumed_refusal_test.go`, and `TestARefusalDoesNotEndARestoreThatIsSwitching` in `internal/timeline/restore_test.go`.
+**Test** `TestARollbackThatIsSwitchingIsNeverRefused` in `internal/lab/sim/resumed_refusal_test.go`, and `TestARefusalDoesNotEndARestoreThatIsSwitching` in `internal/meta/timeline/restore_test.go`.
 Both failed without the fix. The original reproducer failed at 34e1abb, and passes unchanged.
 
 **Cost** Protocol. A restore that is refused after it has begun stays in `status`, as aborted, until every shard has been asked to discard its copies. Meanwhile it counts among the 64 that may run.

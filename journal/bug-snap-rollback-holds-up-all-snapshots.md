@@ -11,9 +11,9 @@ common in a studio, though thousands of links are not. If a shard of that rollba
 
 **Seen** On a real cluster, every time. A snapshot of an unrelated directory takes 19 s, against 0.02 s before. In one run with 32,000 links, no snapshot could be taken for more than 107 s, and the file then had 63,999 links.
 
-**Cause** internal/timeline/restore.go:39 delays every snapshot while a job with Wide is switching, and internal/restore/restore.go:235 sets Wide without saying where the other names are.
-internal/restore/plan.go:123-130 sends one edit for each link, and each decodes and rewrites the whole list of parents (internal/shard/part.go:180-198). So the switch is quadratic.
-restoreLink (internal/shard/restore.go:275) does not check the limit on links. (Line numbers are those of 34e1abb.)
+**Cause** internal/meta/timeline/restore.go:39 delays every snapshot while a job with Wide is switching, and internal/meta/timeline/restore/restore.go:235 sets Wide without saying where the other names are.
+internal/meta/timeline/restore/plan.go:123-130 sends one edit for each link, and each decodes and rewrites the whole list of parents (internal/meta/shard/part.go:180-198). So the switch is quadratic.
+restoreLink (internal/meta/shard/restore.go:275) does not check the limit on links. (Line numbers are those of 34e1abb.)
 
 **Fix** While it builds, a rollback tells the timeline which directories outside have names of the files whose link counts it changes. The timeline marks those and their ancestors, and a marked directory that
 moves takes the mark to its new ancestors. Only snapshots of marked directories wait for the switch, since only they could show half of it. A shard stores such a file once for each command, not once for each link.

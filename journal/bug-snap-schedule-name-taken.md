@@ -11,7 +11,7 @@
 **Seen** In the simulation, every time. A schedule that is due each minute saves a new frame 0 times in 5 minutes, against 5 times in the control. Only the leader's log warns.
 `.snap` meanwhile shows snapshots with just the expected names, and they hold the state from before the night's work. The node can then delete that work, and no snapshot has it.
 
-**Cause** internal/schedule/clock.go:159 makes the name from the time alone. internal/timeline/keeping.go:104-106 refuses the whole chore on EEXIST, so nothing expires either.
+**Cause** internal/snapshot/schedule/clock.go:159 makes the name from the time alone. internal/meta/timeline/holds_schedules.go:104-106 refuses the whole chore on EEXIST, so nothing expires either.
 The retry after 5 s (clock.go:83) uses the name of its own second, which is taken too. (Line numbers are those of 34e1abb.)
 
 **Fix** The timeline chooses the name as it applies the chore. If somebody else has the usual one, it adds the nanoseconds of the command, which nobody can foresee, and counts on from there if it must.

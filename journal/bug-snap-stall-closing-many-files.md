@@ -9,7 +9,7 @@
 **Fix** A command takes marks away until its budget is spent, and the leader sends the rest again. A snapshot's command has 32 MiB for that, and the sessions take turns in it, each from its
 latest mark back. Draining all marks first would make every snapshot on the shard wait for them.
 
-**Test** `TestACommandTakesAwayOnlyTheMarksThatItsBudgetCovers` in `internal/shard/work_test.go` failed without the budget. `TestOneSessionsManyClosesDoNotKeepAnothersFromASnapshot` checks the turns.
+**Test** `TestACommandTakesAwayOnlyTheMarksThatItsBudgetCovers` in `internal/meta/shard/work_test.go` failed without the budget. `TestOneSessionsManyClosesDoNotKeepAnothersFromASnapshot` checks the turns.
 The original reproducer says "right": the snapshot took 0.23 s, and the slowest save 0.46 s.
 
 **Cost** If more than about 15,000 ordinary files of a shard, or 330 at depth 2,000, have been closed and not yet noted, a snapshot shows the others as still being written. It never errs the other way.

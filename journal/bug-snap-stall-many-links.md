@@ -8,7 +8,7 @@
 
 **Fix** That of [the truncation that stopped a shard for good](bug-security-one-truncation-stops-a-shard.md).
 
-**Test** `TestSharedAncestorsAreSearchedOnce` in `internal/realm` (300 steps at most, against 10,298 before) and `TestTheObjectsOfAFileShareOneSearch` in `internal/shard/records`.
+**Test** `TestSharedAncestorsAreSearchedOnce` in `internal/realm` (300 steps at most, against 10,298 before) and `TestTheObjectsOfAFileShareOneSearch` in `internal/meta/shard/records`.
 Both failed without the fix. The original reproducer says "right": the slowest save took 0.02 s.
 
 **Cost** None beyond that fix's.

@@ -7,12 +7,12 @@
 **Cause** One event voided all the leases, since the very next one was the undo snapshot. Besides, the leader climbed from every leased file when it looked for the writers to flush,
 and from each of their directories when it pushed contexts, while commands waited.
 
-**Fix** The timeline freezes the target, the shards void its leases in commands of 1 MiB (`internal/shard/void.go`), and a further entry takes the undo snapshot. That is from [the refused work](refused-work.md), with
+**Fix** The timeline freezes the target, the shards void its leases in commands of 1 MiB (`internal/meta/shard/void.go`), and a further entry takes the undo snapshot. That is from [the refused work](refused-work.md), with
 the budget moved into Apply. A frozen tree grants no lease, so one pass finds them all. A write that is confirmed meanwhile lands before the undo snapshot, and that snapshot
 aborts the attempts across shards that were prepared before it. Voiding after the snapshot would be wrong, since the plan reads from it which leases are void.
 The leader's two searches now climb from each directory once (`Below`, `HoldersSince`).
 
-**Test** `TestARollbackVoidsLeasesInCommandsOfBoundedWork` in `internal/shard/work_test.go` failed without the budget. `internal/lab/sim/void_test.go` acts between the freeze and the undo snapshot.
+**Test** `TestARollbackVoidsLeasesInCommandsOfBoundedWork` in `internal/meta/shard/work_test.go` failed without the budget. `internal/lab/sim/void_test.go` acts between the freeze and the undo snapshot.
 `TestQuestionsThatShareAClimbGetTheirOwnAnswers` checks the leader's searches for their answers, and not for their cost. The original reproducer says "right": the slowest save took 0.11 s.
 
 **Cost** Wire 4 and meta disk 7. A rollback takes one more round to its shards and one more entry of the timeline. A recovery from lost metadata in that moment cancels it, and the tree stays as it was.

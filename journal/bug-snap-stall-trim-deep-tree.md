@@ -8,7 +8,7 @@
 
 **Fix** A record counts once more for each 16 KiB of the work that it took, so a command passes its budget by one record at each end at most. The idea is from [the refused work](refused-work.md).
 
-**Test** `TestTrimmingCountsADeepRecordAsSeveralWhateverIsCached` in `internal/shard/work_test.go`. It failed without the fix, and also compares a replica that has
+**Test** `TestTrimmingCountsADeepRecordAsSeveralWhateverIsCached` in `internal/meta/shard/work_test.go`. It failed without the fix, and also compares a replica that has
 empty caches with one that has not. The original reproducer says "right": the slowest save took 0.06 s.
 
 **Cost** Such a tree takes more commands to trim. Meta disk format 7.

@@ -13,7 +13,7 @@
 **Cause** A review lists a group's shards in order, and repeats a page until it succeeds (internal/store/reconcile.go:91 to 96). So it never gets past the first shard that is away.
 Each try also holds the only reconciling loop for 5 s. (Line numbers are those of 34e1abb.)
 
-**Fix** A review keeps a place for each shard. A shard that has once not answered in 5 s is *away*: questions to it fail at once, and a loop of its own waits for it (`internal/store/away.go`). That frees the loops that repair and judge, too.
+**Fix** A review keeps a place for each shard. A shard that has once not answered in 5 s is *away*: questions to it fail at once, and a loop of its own waits for it (`internal/store/silent_shards.go`). That frees the loops that repair and judge, too.
 A review with only such shards left stays open, so its group still counts as behind. It lists the other shards again whenever a new review would have.
 
 **Test** `TestRepairGoesOnForTheShardsThatAreUp` in `internal/lab/sim`, and `TestAShardThatIsAwayHoldsUpOnlyItsOwnVersions` in `internal/store`. Both were seen to fail without the fix. The original reproducer passes.

@@ -18,7 +18,7 @@ A shard that had recovered gave one too, to a store that had yet to hear that it
 **Attack** A second reader read the fix, and found no fault in it. A third tried a crew that goes back after the wary store has joined, and found a hole. If the store has heard nothing from the shard since the old disks were copied,
 only its point of the timeline shows the loss, and a list did not make the timeline vouch. With its reports delayed, the store took the short list and freed a last copy.
 
-That is fixed: once it has all lists, a wary store has the timeline vouch, and a shard confirm the era, before it frees anything (`internal/store/wary.go`). `TestACrewThatGoesBackAfterAWaryStoreHasJoinedDoesNotReassureIt` failed first.
+That is fixed: once it has all lists, a wary store has the timeline vouch, and a shard confirm the era, before it frees anything (`internal/store/census.go`). `TestACrewThatGoesBackAfterAWaryStoreHasJoinedDoesNotReassureIt` failed first.
 It costs two small calls after a crash, and old space stays in use while the timeline or the first shard is down.
 A timeline that goes back alone shortens no list, by reading: the shards keep their snapshots until a recovery, in which stores keep everything.
 

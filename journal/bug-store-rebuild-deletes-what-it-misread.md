@@ -7,7 +7,7 @@
 **Cause** What is no record may be padding or a torn tail, so the rebuild passes over it. The segment then looks like garbage.
 
 **Fix** After a rebuild the engine is *wary*, also across restarts: it neither removes nor compacts a segment that it found at its start (`engine/wary.go`). Until that ends, removing `index` has everything read again.
-It ends when every group of which the store may have missed something is accounted for (`internal/store/wary.go`), and no recovery awaits acceptance:
+It ends when every group of which the store may have missed something is accounted for (`internal/store/census.go`), and no recovery awaits acceptance:
 
 - A member that has caught up has accounted for its group.
 - A member that is out of room or lacks a source takes a *census*, and so does a former member. It lists what the shards name, and finds each version in its own index or in a peer's. That needs no room, and one page of memory.

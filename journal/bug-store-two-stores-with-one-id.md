@@ -11,10 +11,10 @@
 **Seen** In the simulation, every run: 79 restarts in two minutes, and status said Healthy 120 times of 120.
 By the code, a store too large to list in 1.5 s never catches up then, and each join aborts the commits across shards that are under way.
 
-**Cause** A blank disk takes the id of its address (internal/timeline/stores.go:30), and the old disk keeps that id too. Each join ends the other's incarnation (line 41), and the other joins again after a second (internal/store/store.go:73). (Line numbers are those of 34e1abb.)
+**Cause** A blank disk takes the id of its address (internal/meta/timeline/stores.go:30), and the old disk keeps that id too. Each join ends the other's incarnation (line 41), and the other joins again after a second (internal/store/store.go:73). (Line numbers are those of 34e1abb.)
 
 **Fix** If a store joins from another address than the map has, the timeline's leader first calls the old one. If a store with that id answers there, the newcomer joins as a blank disk would, under another id,
-and is listed as a former member of the groups that it holds (`runsElsewhere` in `internal/timeline/stores.go`). If nobody answers it keeps the id, and the other disk gets a new one when it returns.
+and is listed as a former member of the groups that it holds (`runsElsewhere` in `internal/meta/timeline/stores.go`). If nobody answers it keeps the id, and the other disk gets a new one when it returns.
 So running disks never share an id, and none is locked out. Recording each disk's salt was not needed, and would not have told a copy from its original.
 
 **Test** `TestAnOldDiskAndItsSuccessorDoNotFight`, `TestAnOldDiskBringsBackALastCopyBesideItsSuccessor` and `TestAMovedDiskKeepsItsIdAndASecondCopyGetsAnother` in `internal/lab/sim`.

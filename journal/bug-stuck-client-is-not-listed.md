@@ -16,7 +16,7 @@ Letting an operator's reset make a place for a session that is not listed: the t
 and the reset would clear losses that the list has never shown. A variant that first lists the named session, and resets it only at a second command, was not built.
 And the same machine can take all of the credential's 16,384 sessions, so that a mount which has been reset gets none. Only a credential of its own ends both.
 
-**Test** `TestAStuckClientCanBeResetThoughAFellowHasTakenTheShare` in `internal/timeline/sessions_test.go` is expected to fail.
+**Test** `TestAStuckClientCanBeResetThoughAFellowHasTakenTheShare` in `internal/meta/timeline/sessions_test.go` is expected to fail.
 
 **Cost** None.
 

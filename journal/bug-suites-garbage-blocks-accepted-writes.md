@@ -10,7 +10,7 @@
 During the wait each store held 16 committed versions and 42 uncommitted ones. The clients still wanted only 4 of those 42. With 12 mounts and stores of 128 MiB nothing was lost.
 
 **Cause** A deadlock: the stuck write needs room, and the garbage that has the room can go only after the stuck write. A client frees abandoned versions by one number, `Settled`, below which it needs nothing.
-A stuck job keeps that at its first number (client/internal/writelog/commit.go:74), so all that is abandoned afterwards stays `committable` (internal/shard/guard.go:71). That includes the copy which a failed try leaves on one store, since each try has a new number (client/internal/stores/stage.go:187).
+A stuck job keeps that at its first number (client/internal/writelog/commit.go:74), so all that is abandoned afterwards stays `committable` (internal/meta/shard/guard.go:71). That includes the copy which a failed try leaves on one store, since each try has a new number (client/internal/stores/stage.go:187).
 Not even the garbage below the floor goes: `tend` is silent unless all of it is below (log.go:260), and its entry would queue behind the stuck one. (Line numbers are those of 34e1abb.)
 
 **Fix** Under [the fix of a full cluster](bug-mount-full-cluster-loses-accepted-writes.md), each version that a write can cause is charged before the write is accepted, and one that was cancelled counts until it must have arrived. So no job is stuck, the floor moves, and the garbage goes.

@@ -11,7 +11,7 @@ By hand, a second way: one file of 32 MiB, overwritten at full speed on stores o
 
 **Cause** A busy store leaves a segment alone until half of it is garbage, and lowers that bar only once it is full (internal/store/engine/compact.go:161). But "full" is also what makes clients refuse writes (client/write.go:120).
 So compaction begins only when programs are failing, and stops as soon as they no longer are. `stats` (space.go:141) counts garbage as used.
-In the second way, overwritten data stays for `releaseGrace` (internal/shard/notices.go:19) and a few seconds more, and nothing slows a writer meanwhile. (Line numbers are those of 34e1abb.)
+In the second way, overwritten data stays for `releaseGrace` (internal/meta/shard/notices.go:19) and a few seconds more, and nothing slows a writer meanwhile. (Line numbers are those of 34e1abb.)
 
 **Fix** A `write` that the stores refuse now waits while room is on its way back ([the fix of a full cluster](bug-mount-full-cluster-loses-accepted-writes.md)). A store counts versions that were staged lately, what the shards
 are about to release (queued releases, deleted snapshots, truncations, removed files that nobody has open), and garbage that it can compact. After a refusal it compacts as if it were full, and keeps no spare segments.

@@ -10,11 +10,11 @@
 
 **Seen** Every time. `frames` prints "complete (contents not checked)" and "Safe to review", and exits with 0. `create --when-complete` takes the snapshot and exits with 0 with no remark at all, so docs/examples/last-task.sh says "Ready for dailies". A cut PNG is caught.
 
-**Cause** internal/frames/images/images.go:30 knows three formats. internal/frames/report.go:87 ignores `Sequence.Checked`. (Line numbers are those of 34e1abb.)
+**Cause** internal/snapshot/frames/images/images.go:30 knows three formats. internal/snapshot/frames/report.go:87 ignores `Sequence.Checked`. (Line numbers are those of 34e1abb.)
 
 **Fix** DPX and Cineon are held to the size in their headers, and TIFF and BigTIFF to their directories, strips and tiles. Any other format gets the new verdict `unchecked`, which exits with 1, and `--when-complete` fails on it at once.
 
-**Test** `TestCutDPXAndTIFF` and `TestCineonIsHeldToTheSizeInItsHeader` in internal/frames/images, `TestEveryPictureIsAccountedFor` in internal/frames, and frames.sh in internal/e2e/mounts. That script used to demand that unchecked frames are called safe. The original reproducer passes.
+**Test** `TestCutDPXAndTIFF` and `TestCineonIsHeldToTheSizeInItsHeader` in internal/snapshot/frames/images, `TestEveryPictureIsAccountedFor` in internal/snapshot/frames, and frames.sh in internal/lab/e2e/mounts. That script used to demand that unchecked frames are called safe. The original reproducer passes.
 
 **Cost** A shot with a sequence of another format (TGA, or caches and numbered logs) is no longer called safe until that lies in an ignored directory. A DPX whose writer never states its size counts as damaged. The JSON report has a new verdict, and `unchecked`.
 

@@ -9,7 +9,7 @@
 **Fix** Deletions, holds and releases carry the expected sequence, and the timeline refuses another. The commands use a message in place of `rmdir`. A rollback is sent only through a descriptor of the directory that was
 shown. A check of frames, which reads through the snapshot's name, fails if that has changed hands meanwhile.
 
-**Test** `TestMounts/answers-to-questions` in `internal/e2e/mounts`, and `TestAChangeToOneSnapshotSparesTheNextOfItsName` in `internal/lab/sim/holds_test.go`. Both failed without the fix.
+**Test** `TestMounts/answers-to-questions` in `internal/lab/e2e/mounts`, and `TestAChangeToOneSnapshotSparesTheNextOfItsName` in `internal/lab/sim/holds_test.go`. Both failed without the fix.
 So did `testSurveyOfAMovingTarget` of `TestMounts`, which renews the snapshot during a check of frames. The original reproducer failed at 34e1abb, and passes unchanged.
 
 **Cost** Protocol. A check of frames makes one more call.

@@ -11,11 +11,11 @@
 **Seen** Every time, in all three. With `depth.0001`, `depth.0002`, `depth.3` and `depth.4` it prints "depth.####.png complete", though two such names do not exist.
 In the other two the depth pass, with two of four frames (one of them empty in the second), is not mentioned at all. The link leads out of the snapshot, so what is reviewed through it can also change.
 
-**Cause** internal/frames/survey.go:195 groups by number and ignores the number of digits. Line 175 drops every name whose last number follows a `v`, pictures too. A link without a number in its name falls through the same switch in silence. (Line numbers are those of 34e1abb.)
+**Cause** internal/snapshot/frames/survey.go:195 groups by number and ignores the number of digits. Line 175 drops every name whose last number follows a `v`, pictures too. A link without a number in its name falls through the same switch in silence. (Line numbers are those of 34e1abb.)
 
 **Fix** Files that are padded differently are different sequences, each held to the range. A picture's frame number is its last number that is no version. A picture without a number is checked too, and a symbolic link that may lead out of the tree gives the verdict `unchecked`.
 
-**Test** `TestEveryPictureIsAccountedFor` in internal/frames, and frame-ranges.sh in internal/e2e/mounts. The original reproducer passes.
+**Test** `TestEveryPictureIsAccountedFor` in internal/snapshot/frames, and frame-ranges.sh in internal/lab/e2e/mounts. The original reproducer passes.
 
 **Cost** Stills are read as well as frames. Any link that leads out of the shot withholds "safe", even one to a script, since the snapshot does not say what it led to. The JSON report has `bad_stills`.
 

@@ -9,7 +9,7 @@
 **Fix** It refuses, and the command lists the candidates with their directories and their `_NAME_INODE` forms. A snapshot that lacks the directory, but has its path, is a candidate too. A directory's own snapshot
 still wins, so that nobody can block its name. When an ancestor's is used, the command says whose on standard error.
 
-**Test** `TestMounts/ambiguous-names` in `internal/e2e/mounts`, which failed without the fix. The original reproducer failed at 34e1abb, and passes unchanged.
+**Test** `TestMounts/ambiguous-names` in `internal/lab/e2e/mounts`, which failed without the fix. The original reproducer failed at 34e1abb, and passes unchanged.
 
 **Cost** Whoever may write to an ancestor can make a short name ambiguous, and a script that uses it then fails. Finding an inherited name takes two or three more calls for each ancestor.
 

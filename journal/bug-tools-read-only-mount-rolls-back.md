@@ -9,7 +9,7 @@
 **Fix** The kernel vouches, as it does for groups: before a change, the command opens a made-up file in the directory's `.snap` for writing, and the mount refuses every operation but the reading ones without that
 proof. It holds for one user, one directory and one message. A flag in the mount would have missed read-only bind mounts and remounts.
 
-**Test** `TestMounts/read-only` in `internal/e2e/mounts`, through a bind mount. It failed without the fix. The original reproducer failed at 34e1abb, and passes unchanged.
+**Test** `TestMounts/read-only` in `internal/lab/e2e/mounts`, through a bind mount. It failed without the fix. The original reproducer failed at 34e1abb, and passes unchanged.
 
 **Cost** The version of the commands' messages. Each changing command makes two more lookups and an open. Setting a quota and removing a schedule now need the right to search the directory that is given.
 

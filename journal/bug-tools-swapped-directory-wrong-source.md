@@ -10,7 +10,7 @@
 a file or a directory below the swapped one are covered too. A directory that was only renamed still works. `_NAME_INODE` means the present directory, as it does in its `.snap`. To get back what had the path,
 move the directory aside and roll the path back.
 
-**Test** `TestMounts/swapped-directories` in `internal/e2e/mounts`, which failed without the fix. The original reproducer failed at 34e1abb, and passes unchanged.
+**Test** `TestMounts/swapped-directories` in `internal/lab/e2e/mounts`, which failed without the fix. The original reproducer failed at 34e1abb, and passes unchanged.
 
 **Cost** The calls that [the ambiguous names](bug-tools-name-picks-another-snapshot.md) cost.
 

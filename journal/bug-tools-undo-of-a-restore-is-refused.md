@@ -9,7 +9,7 @@
 **Fix** The cluster now removes such a name, with the usual preview, rights and undo snapshot. The client asks for that only if the snapshot's name
 starts with `before-rollback-`, so that a mistyped snapshot with `--yes` removes nothing. A name that is absent on both sides is still refused.
 
-**Test** `TestMounts`, which runs `internal/e2e/mounts/testdata/undo-of-a-return.sh`, as root and as the owner. It fails without the fix, and the
+**Test** `TestMounts`, which runs `internal/lab/e2e/mounts/testdata/undo-of-a-return.sh`, as root and as the owner. It fails without the fix, and the
 original reproducer passes.
 
 **Cost** None known.

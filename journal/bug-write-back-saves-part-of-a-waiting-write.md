@@ -19,8 +19,8 @@ That needs no mapping, so it is worse. Nor could it help before Linux 6.6, where
 Two more were only reasoned through. Holding back the direct pieces would let the kernel report them as written under `O_SYNC`, unsaved, if the mount then died (see `pieceOf`).
 Choosing by whether the file is mapped comes too late, since a handle is made direct when it is opened.
 
-**Test** `TestAWriteBackSavesNoPartOfAWriteThatWaitsForRoom` in `internal/e2e`, which fails without the fix.
-`TestAWriteBackSavesNoPartOfAWriteThatIsBeingCopied` in `internal/e2e/mounts` shows what remains, and is expected to fail. It stalls the write's source after one page, and a snapshot then holds that page.
+**Test** `TestAWriteBackSavesNoPartOfAWriteThatWaitsForRoom` in `internal/lab/e2e`, which fails without the fix.
+`TestAWriteBackSavesNoPartOfAWriteThatIsBeingCopied` in `internal/lab/e2e/mounts` shows what remains, and is expected to fail. It stalls the write's source after one page, and a snapshot then holds that page.
 
 **Cost** The delay of the other bug was back for cached writes, until they were given room as the write-back would be.
 

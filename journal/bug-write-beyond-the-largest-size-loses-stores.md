@@ -11,7 +11,7 @@ The write gave EFBIG. The file then had neither the store nor the write, and `mu
 
 **Fix** For a cached write it is checked before (`File.write` in `client/write.go`). A write that covers stores is then taken as far as the file's end, and returns that count.
 
-**Test** `TestAWriteBeyondTheLargestSizeLosesNoStore` in `internal/e2e/lost_frame_test.go` failed without the fix.
+**Test** `TestAWriteBeyondTheLargestSizeLosesNoStore` in `internal/lab/e2e/lost_frame_test.go` failed without the fix.
 
 **Cost** Such a refusal can take 2 s longer, as one by a quota can.
 

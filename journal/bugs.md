@@ -614,7 +614,7 @@ judged as a delay. They touch only a new fault and a new call.
 **Symptom.** Calls waited 25 to 32 s while one meta was half alive (`torture --rounds sick --seed 22 --duration 7m`). No answer was wrong.
 **Cause.** Raft keeps a leader for as long as its heartbeats arrive. They did arrive from one that lost only packets of over
 1,400 bytes, and from one that was stopped 95% of the time, in short spells.
-**Fix.** (`replica/limp.go`) Each second or two a batch is padded to 10 KiB, so the first kind falls silent. A member whose ticks keep coming
+**Fix.** (`replica/slow_leader.go`) Each second or two a batch is padded to 10 KiB, so the first kind falls silent. A member whose ticks keep coming
 late says so, hands its groups to one that does not, and is not given them back meanwhile. Our first measure, late for longer than
 the tick itself, missed an idle member that was held up 99% of the time.
 

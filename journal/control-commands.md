@@ -1,6 +1,6 @@
 # What a user can do with a mount's control commands
 
-Every operation of `internal/control` was read for what an ordinary user of a shared mount can learn, change or use up. Nothing was run.
+Every operation of `internal/mount/control` was read for what an ordinary user of a shared mount can learn, change or use up. Nothing was run.
 
 **Change.** No way was found to change anything without the right. Each change needs the proof of a writable mount, for that very directory, and checks the directory's latest mode or owner.
 A user owns the made-up file of such a proof, but it has the node of a `.snap` or of a snapshot, so `chmod`, `truncate` and `link` refuse it. Proofs and the desk's folders are kept by user.

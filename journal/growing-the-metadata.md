@@ -3,7 +3,7 @@
 At first every meta process hosted every Raft group. Each commit then cost every machine a log
 write and an apply, so more shards could not mean more saves a second, and a dead machine could
 be replaced only by one at the same address. The code is `internal/wire/roster`,
-`internal/replica/seat.go`, `internal/timeline/{crews,seed}.go` and `internal/shard/seed.go`.
+`internal/meta/replica/seat.go`, `internal/meta/timeline/{crews,seed}.go` and `internal/meta/shard/seed.go`.
 
 ## Crews
 

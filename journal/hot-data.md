@@ -33,7 +33,7 @@ A client learns of heat in three ways. A member marks a reply as hot. A proxy do
 range. And a shard that [sees a crowd](job-launch.md#the-stores-collapse) makes a client start with its proxy. For a range of 256 KiB or more, a member sends only the
 hint, because the bytes would cost it more than the client's new connection costs the proxy.
 
-`internal/cache` was the client's memory cache. It already fetched each piece once however many waited, so a proxy needed no library.
+`internal/process/cache` was the client's memory cache. It already fetched each piece once however many waited, so a proxy needed no library.
 
 ## The counts
 

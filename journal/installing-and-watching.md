@@ -31,7 +31,7 @@ check that every metric which the rules and the dashboard name is served.
 1. Fail, or retry in the background and mount later. A job could then write frames into the bare directory.
 2. Mount, and read no request until connected. But then `stat` and `umount` hang, and a boot uses them.
 3. Let the client start without a cluster. All its code assumes a roster and a session.
-4. A thin layer that holds requests back (`internal/mount/lobby.go`). Chosen: before there is a client the
+4. A thin layer that holds requests back (`internal/mount/early.go`). Chosen: before there is a client the
    kernel knows only the root, so few kinds of request can come.
 
 It answers `statfs`, and root's `stat`. Only root's, since the kernel judges permissions by that answer: a

@@ -29,7 +29,7 @@ kernel walks the path again, asking for each name. It does that once, so the who
 second try succeed. `internal/mount/check.go` has the rules. Every lookup goes to a shard, except those
 of [an expired path](the-whole-farm.md#the-second-round), whose second runs from the asking: two cannot add up.
 
-We took each rule out in turn and ran the tests in `internal/e2e/mounts`:
+We took each rule out in turn and ran the tests in `internal/lab/e2e/mounts`:
 
 | Without | What happens |
 |---|---|
@@ -62,7 +62,7 @@ open shows by which name it came. But a lookup for `O_EXCL` looks just like one 
 cached EEXIST. With one kernel inode for each name, hard links would not share their pages or mappings.
 
 We had tested the cases that we had thought of. A comparison of random calls with a local disk
-(`internal/e2e/mounts/random_test.go`) found in three minutes a wrong `link` that four campaigns of faults had not.
+(`internal/lab/e2e/mounts/random_test.go`) found in three minutes a wrong `link` that four campaigns of faults had not.
 It should have come first.
 
 ## From guessing to looking

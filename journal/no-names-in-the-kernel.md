@@ -24,7 +24,7 @@ answer was lost 1,645 times in 2,000, and it waits for the directory's lock.
 
 ## What asking every time does not cure
 
-Each of these is a thing that the kernel decides by itself. `internal/e2e/mounts` has a test for each.
+Each of these is a thing that the kernel decides by itself. `internal/lab/e2e/mounts` has a test for each.
 
 | The kernel | So the mount |
 |---|---|

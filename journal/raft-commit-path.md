@@ -25,7 +25,7 @@ A save commits twice (create, close), so this path is in its p99 twice.
 
 ## Figures
 
-`go test -bench . ./internal/replica`: three members in one process, gRPC on loopback without
+`go test -bench . ./internal/meta/replica`: three members in one process, gRPC on loopback without
 TLS, one shared disk, 6 groups, commands of 256 bytes, on a shared 32-core machine. One run, so
 take them as rough.
 

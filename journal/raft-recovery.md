@@ -2,7 +2,7 @@
 
 Raft assumes that a member remembers its votes and its log. Ours may come back on an empty
 disk, or on last week's copy of its own, and nothing on that disk says so. So every start is
-a recovery. The code is `internal/replica/recovery.go` and `link.go`.
+a recovery. The code is `internal/meta/replica/recovery.go` and `link.go`.
 
 ## Taking the newest log without copying it
 

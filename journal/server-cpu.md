@@ -35,13 +35,13 @@ One run each, of 3 s. CPU is in ms for a file.
 | files a second | | 5,554, 5,158 | 5,402 | 5,032 | | 3,730 |
 
 That is more than the scheduler's own share. We take the rest for cold caches, and did not prove it. So a server now
-has twice the processors that it keeps busy (`internal/tuning/processors.go`): at least 3 for a meta and 2 for a store,
+has twice the processors that it keeps busy (`internal/process/tuning/processors.go`): at least 3 for a meta and 2 for a store,
 which leaves one beside a flush. It adds them within 250 ms, doubling at most, and gives them up after 5 s.
 
 The main job's p99 did not notice. On 8 cores it was 11.8, 10.7 and 10.7 ms with those floors, 13.5 and 11.5 with
 all 8, and 13.8, 12.7 and 10.3 with 2 for both. (One cluster did not start, for a port in use.)
 
-**Waiting for the disk gives up the processor at once** (`internal/durable`), and a write and its sync are one wait.
+**Waiting for the disk gives up the processor at once** (`internal/process/durable`), and a write and its sync are one wait.
 Otherwise Go's monitor thread polls until it can take the processor, and a store with two would stand still meanwhile.
 This needs no privilege, unlike the [timer slack](small-files-and-the-tail.md#cpu) that it replaces. The monitor is
 still woken after a wait, which is 4 to 12% of a server that is seldom busy.

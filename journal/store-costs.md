@@ -51,7 +51,7 @@ The engine alone, with 40 MiB of caches, writing tiny versions, on a busy machin
 | one malloc arena, two runs | 64, 65 | 67, 67 | 69 (and 74 after 4) |
 
 Go's share stayed near 25 MiB. The rest was Pebble's freed blocks, spread over an arena for each
-thread. `internal/tuning/malloc.go` sets the limit.
+thread. `internal/process/tuning/malloc.go` sets the limit.
 
 ## Disk use
 

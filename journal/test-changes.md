@@ -250,13 +250,13 @@ In `TestFsckFindsRotInASnapshotAndTheStoreRepairsIt`, the store's first scrub, 5
 
 ## Planted bugs that follow the voiding of leases and the postponing of changes
 
-`r16-leases-survive` follows the code into `internal/shard/void.go`, and still leaves every writer in the tree its lease. `refused-change-recalls` and `no-margin-for-drift` follow the lines around them.
+`r16-leases-survive` follows the code into `internal/meta/shard/void.go`, and still leaves every writer in the tree its lease. `refused-change-recalls` and `no-margin-for-drift` follow the lines around them.
 `change-does-not-wait` now also removes the postponement, which is the other way in which a change waits. `held-change-is-not-postponed` is new.
 A second reader found each to plant the same bug as before, and saw the simulation's four caught. `r16-leases-survive` was only read.
 
 ## Tests of stalls and of the scrub, once their bugs were fixed
 
-The four `snap-stall-*` scripts, which were expected to fail, gave way to tests that count a command's work (`internal/shard/work_test.go`). A second reader found those stricter for what is applied,
+The four `snap-stall-*` scripts, which were expected to fail, gave way to tests that count a command's work (`internal/meta/shard/work_test.go`). A second reader found those stricter for what is applied,
 since no fast machine can hide a missing budget. They do not measure the leader's own searches before a rollback, which only the scripts' timing showed; the scripts were run once more by hand, and passed.
 `TestScrubReachesEverythingDespiteRestarts` had been deleted, and is back with its workload unchanged. A failed set-up now fails it.
 The same reader found the test of rot as strict, since the second flip must be reported exactly, and `users.sh` only gained a case.
@@ -287,7 +287,7 @@ A second reader checked each of these, and found them as strict, with these rema
   after a fence, and a reset needs about 2 s of the timeline. Of the rounds in CI only `wake` fences, and that faults no meta and is over in about 14 s. In a long campaign,
   an outage that covers the whole 20 s would be reported as a violation. Several rounds of `wake` and `fences` had none.
 - The refreshed `p1-loss-is-silent` was planted and run, and the judge reported P1.
-- `fenceAll` in `internal/e2e/mounts` also fenced sessions that had ended, and would have failed if one left the list just then. It now skips them. One case there
+- `fenceAll` in `internal/lab/e2e/mounts` also fenced sessions that had ended, and would have failed if one left the list just then. It now skips them. One case there
   waits for the mount to take changes, and no longer counts on a release coming within 1 s; a mount that stayed stuck would still fail it.
 
 Another reader checked the three changes among those remarks, by reading:
@@ -464,7 +464,7 @@ The test of short pages leaves out a mount that cannot measure, which still goes
 | `TestAPacedClientsCallsAreAnsweredInTurn` loses its mark, and `FuzzConnection` builds its waiting call with the new type. | | Neither demands anything else. |
 
 A second reader found the throttle, the test of call numbers and the two small changes as strict. The other replacements are not: the simulated link has its own idea of a move, so they measure nothing of
-`transport/place.go` over TCP, and a real link [showed a fault](bug-store-read-collapses-on-a-slow-link.md) that they pass. So the three scripts are back, unchanged but for a path, in `internal/e2e/reproducers/testdata/fixed`.
+`transport/place.go` over TCP, and a real link [showed a fault](bug-store-read-collapses-on-a-slow-link.md) that they pass. So the three scripts are back, unchanged but for a path, in `internal/lab/e2e/reproducers/testdata/fixed`.
 They judge time, and are run by hand: CI does not run them. All three pass.
 
 That reader also added cases at 128 KiB/s, and made `Throttle` count a call's message as well as its file data, which a meta's chunks need. That only makes the link slower, and a third reader agrees.

@@ -27,7 +27,7 @@ moves to the oldest. If that goes too, it moves to the newest again.
 ## What it gives
 
 Visits for each record freed, with 20 snapshots, each trimmed before the next is deleted
-(`go test -v -run InProportion ./internal/shard`):
+(`go test -v -run InProportion ./internal/meta/shard`):
 
 | Rewritten between two snapshots | Oldest first | At random | Newest first |
 |---|--:|--:|--:|

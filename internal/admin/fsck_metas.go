@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/realmfs/realmfs/internal/replica"
+	"github.com/realmfs/realmfs/internal/meta/replica"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"

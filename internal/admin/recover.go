@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/realmfs/realmfs/internal/mend"
+	"github.com/realmfs/realmfs/internal/meta/replica"
+	"github.com/realmfs/realmfs/internal/meta/timeline/mend"
 	"github.com/realmfs/realmfs/internal/realm"
-	"github.com/realmfs/realmfs/internal/replica"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/realmfs/realmfs/internal/frames"
+	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
 func TestWaitingEndsOnlyForUncheckedFilesThatStay(t *testing.T) {

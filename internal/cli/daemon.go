@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/realmfs/realmfs/internal/monitor"
+	"github.com/realmfs/realmfs/internal/cli/monitor"
 )
 
 // daemonFlags are shared by the nodes of a cluster.

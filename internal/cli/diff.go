@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/control"
-	"github.com/realmfs/realmfs/internal/frames"
+	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
 // changeReport is a change in --json, where nothing is folded.

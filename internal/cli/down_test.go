@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/realmfs/realmfs/internal/local"
-	"github.com/realmfs/realmfs/internal/private"
+	"github.com/realmfs/realmfs/internal/process/private"
 )
 
 func TestDownRefusesADirectoryThatOthersCanChange(t *testing.T) {

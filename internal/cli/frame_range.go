@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/realmfs/realmfs/internal/control"
-	"github.com/realmfs/realmfs/internal/frames"
+	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
 // inheritRange is the argument that removes a directory's own range.

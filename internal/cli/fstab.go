@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/realmfs/realmfs/internal/fstab"
+	"github.com/realmfs/realmfs/internal/cli/fstab"
 )
 
 func newMountHelper() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/control"
+	"github.com/realmfs/realmfs/internal/mount/control"
 )
 
 func newSnapshotHold(asJSON *bool) *cobra.Command {

@@ -12,11 +12,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/realmfs/realmfs/internal/cli/monitor"
 	"github.com/realmfs/realmfs/internal/local"
 	"github.com/realmfs/realmfs/internal/meta"
-	"github.com/realmfs/realmfs/internal/monitor"
+	"github.com/realmfs/realmfs/internal/process/tuning"
 	"github.com/realmfs/realmfs/internal/realm"
-	"github.com/realmfs/realmfs/internal/tuning"
 )
 
 func newMeta() *cobra.Command {

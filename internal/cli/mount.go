@@ -17,9 +17,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/monitor"
+	"github.com/realmfs/realmfs/internal/cli/monitor"
 	"github.com/realmfs/realmfs/internal/mount"
-	"github.com/realmfs/realmfs/internal/tuning"
+	"github.com/realmfs/realmfs/internal/process/tuning"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 

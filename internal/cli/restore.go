@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/control"
+	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/realm"
 )
 

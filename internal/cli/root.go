@@ -16,7 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/realmfs/realmfs/internal/fstab"
+	"github.com/realmfs/realmfs/internal/cli/fstab"
 )
 
 // Main runs the command line, the program's name included, and returns the exit code.

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/control"
-	"github.com/realmfs/realmfs/internal/schedule"
+	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/snapshot/schedule"
 )
 
 // scheduleReport is a schedule in --json.

@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/realmfs/realmfs/internal/monitor"
+	"github.com/realmfs/realmfs/internal/cli/monitor"
+	"github.com/realmfs/realmfs/internal/process/tuning"
 	"github.com/realmfs/realmfs/internal/store"
-	"github.com/realmfs/realmfs/internal/tuning"
 )
 
 func newStore() *cobra.Command {

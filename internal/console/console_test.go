@@ -20,9 +20,9 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/console"
-	"github.com/realmfs/realmfs/internal/frames"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
+	"github.com/realmfs/realmfs/internal/snapshot/frames"
 	"github.com/realmfs/realmfs/internal/wire/transport"
 )
 

@@ -8,7 +8,7 @@ import (
 	"syscall"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/frames"
+	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
 // maxSurveyed is as many names as a page can show.

@@ -8,10 +8,10 @@ import (
 	"testing/synctest"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/frames"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/snapshot/frames"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )

@@ -5,7 +5,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"github.com/realmfs/realmfs/internal/private"
+	"github.com/realmfs/realmfs/internal/process/private"
 )
 
 // A cluster's processes write, mount and run with their user's rights, by path, for as long

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/realmfs/realmfs/internal/private"
+	"github.com/realmfs/realmfs/internal/process/private"
 )
 
 func TestUpRefusesWhatAnotherUserControls(t *testing.T) {

@@ -18,10 +18,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/realmfs/realmfs/internal/meta/replica"
+	"github.com/realmfs/realmfs/internal/meta/shard"
+	"github.com/realmfs/realmfs/internal/meta/timeline"
 	"github.com/realmfs/realmfs/internal/realm"
-	"github.com/realmfs/realmfs/internal/replica"
-	"github.com/realmfs/realmfs/internal/shard"
-	"github.com/realmfs/realmfs/internal/timeline"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"

@@ -6,7 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/control"
+	"github.com/realmfs/realmfs/internal/mount/control"
 )
 
 // Ioctl answers package control. The kernel has checked that the caller may read

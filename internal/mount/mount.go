@@ -22,7 +22,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/control"
+	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/mount/device"
 )
 
@@ -68,7 +68,7 @@ type fileSystem struct {
 	pushingOwner sync.Mutex // Each push takes a thread, and Go ends a process that has 10,000 (owner.go).
 
 	lingering sync.Map // Has the result of Linger for the number of each file that is open for writing.
-	audiences sync.Map // Has an *audience for the number of each open file (reports.go).
+	audiences sync.Map // Has an *audience for the number of each open file (fenced.go).
 }
 
 // Run mounts the file system and serves it, until ctx ends or somebody unmounts

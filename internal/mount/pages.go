@@ -58,7 +58,7 @@ type access struct {
 	mappable bool // It allows a shared mapping that can be stored to.
 	reads    bool
 
-	opener, user uint32 // The process that has opened it and its user, if it is mappable (stores.go).
+	opener, user uint32 // The process that has opened it and its user, if it is mappable (mappings.go).
 }
 
 // accessFor makes a live file's handle direct, with three exceptions. Before Linux 6.6 the kernel

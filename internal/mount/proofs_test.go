@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/control"
+	"github.com/realmfs/realmfs/internal/mount/control"
 )
 
 // A directory may be bound read-only below a writable one, whose snapshots then hold it too.

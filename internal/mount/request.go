@@ -22,7 +22,7 @@ type request struct {
 	caller caller
 	node   *node
 
-	holdsUpStores bool // The kernel cannot write the node's pages back until the answer (stores.go).
+	holdsUpStores bool // The kernel cannot write the node's pages back until the answer (mappings.go).
 }
 
 func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {

@@ -6,7 +6,7 @@ import (
 	"io"
 	"strconv"
 
-	"github.com/realmfs/realmfs/internal/durable"
+	"github.com/realmfs/realmfs/internal/process/durable"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )

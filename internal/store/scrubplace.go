@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/realmfs/realmfs/internal/durable"
+	"github.com/realmfs/realmfs/internal/process/durable"
 	"github.com/realmfs/realmfs/internal/store/engine"
 )
 

@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/realmfs/realmfs/internal/private"
+	"github.com/realmfs/realmfs/internal/process/private"
 	"github.com/realmfs/realmfs/internal/realm"
 )
 

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"github.com/realmfs/realmfs/internal/private"
+	"github.com/realmfs/realmfs/internal/process/private"
 )
 
 // ownDir holds all that the cache writes or removes, so other files in the given directory

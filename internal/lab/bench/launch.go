@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/realmfs/realmfs/internal/control"
+	"github.com/realmfs/realmfs/internal/mount/control"
 )
 
 // callsFigure begins the names of the figures that count a client's calls to servers.

@@ -9,9 +9,9 @@ import (
 	"syscall"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/control"
 	"github.com/realmfs/realmfs/internal/lab/bench"
 	"github.com/realmfs/realmfs/internal/lab/history"
+	"github.com/realmfs/realmfs/internal/mount/control"
 )
 
 // files is one client, through the library or a mount.

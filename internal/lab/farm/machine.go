@@ -17,8 +17,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/realmfs/realmfs/internal/control"
 	"github.com/realmfs/realmfs/internal/lab/history"
+	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 

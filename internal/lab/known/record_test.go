@@ -39,7 +39,7 @@ func TestMarksJournalAndReadmeNameTheSameBugs(t *testing.T) {
 			open[strings.TrimSuffix(bug, ".md")] = true
 		case strings.HasSuffix(name, "_test.go"):
 			add(marked, mark, read(t, name))
-		case path.Dir(path.Dir(name)) == "internal/e2e/reproducers/testdata" && path.Base(name) == "run":
+		case path.Dir(path.Dir(name)) == "internal/lab/e2e/reproducers/testdata" && path.Base(name) == "run":
 			marked[path.Base(path.Dir(name))] = true
 		}
 		return err

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/control"
-	"github.com/realmfs/realmfs/internal/frames"
 	"github.com/realmfs/realmfs/internal/lab/history"
+	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
 // Requests is a load.Restorer and a load.Keeper.

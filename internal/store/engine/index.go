@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
-	"github.com/realmfs/realmfs/internal/durable"
+	"github.com/realmfs/realmfs/internal/process/durable"
 )
 
 func (e *Engine) openIndex() error {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/realmfs/realmfs/internal/durable"
+	"github.com/realmfs/realmfs/internal/process/durable"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/realmfs/realmfs/internal/durable"
+	"github.com/realmfs/realmfs/internal/process/durable"
 )
 
 // A rebuild cannot follow the log's order, as a replay does. Compaction moves a blob

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/realmfs/realmfs/internal/durable"
+	"github.com/realmfs/realmfs/internal/process/durable"
 )
 
 // Clients have accepted writes against their reservations, so a store that restarts must not give that

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/realmfs/realmfs/internal/durable"
+	"github.com/realmfs/realmfs/internal/process/durable"
 )
 
 // A rebuild or a replay may have missed records: a failing disk can give wrong bytes without a word,

@@ -1,0 +1,169 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// closeGrace is how long a change waits for the Release that may follow a Flush. The
+// kernel sends that only after close(2) has returned, so a program that saw the
+// error and tries again can get here first.
+const closeGrace = time.Second
+
+// holdUp is a handle's reason for keeping the client stuck (fenced.go).
+type holdUp struct {
+	// It has lost writes, or may have lost stores, and no program has heard. Otherwise its inode has lost locks of it.
+	writes, stores bool
+	storedAt       uint64 // The tick of the first write-back that may have had those stores.
+	path           string // Found when it is first needed.
+}
+
+func (h *holdUp) unheard() bool { return h.writes || h.stores }
+
+// holdUpLocked returns a handle's reason, for the caller to fill in.
+func (c *Client) holdUpLocked(f *File) *holdUp {
+	if c.holdUps[f] == nil {
+		c.holdUps[f] = &holdUp{}
+		c.beatSoon()
+	}
+	return c.holdUps[f]
+}
+
+// heardLocked notes that a program knows of the writes that a handle has lost.
+func (f *File) heardLocked() {
+	f.heard = f.heard || f.failureLocked() != nil
+	if h := f.client.holdUps[f]; h != nil {
+		h.writes, h.stores = false, false
+		f.reviewHoldUpLocked()
+	}
+	for other, h := range f.client.holdUps {
+		// An exec keeps a process's id, and a later process can get it again. But the kernel writes a
+		// mapping back before either, so a handle that is older than the write-back is no later program's.
+		if other.inode == f.inode && other.process == f.process && f.process != 0 && f.openedAt < h.storedAt {
+			h.stores = false
+			other.reviewHoldUpLocked()
+		}
+	}
+}
+
+// reviewHoldUpLocked forgets the handle's reason if that has ended.
+func (f *File) reviewHoldUpLocked() {
+	c := f.client
+	if h := c.holdUps[f]; h != nil && !h.unheard() && !f.inode.locks.lost.through(f) {
+		delete(c.holdUps, f)
+		c.changed.raise()
+		c.beatSoon()
+	}
+}
+
+// HoldsUp reports whether the client refuses changes because of what this handle has lost.
+func (f *File) HoldsUp() bool {
+	f.client.mu.Lock()
+	defer f.client.mu.Unlock()
+	return f.client.holdUps[f] != nil
+}
+
+// stuckLocked reports whether changes are refused because of a loss.
+func (c *Client) stuckLocked() bool { return len(c.holdUps) > 0 }
+
+// refuseIfStuckLocked returns errStuck if the client is stuck. If every handle that keeps it so
+// may have just had its last close(2), it first waits for their Release, with Client.mu held.
+func (c *Client) refuseIfStuckLocked(ctx context.Context) error {
+	if !c.stuckLocked() {
+		return nil
+	}
+	grace, cancel := context.WithTimeout(ctx, closeGrace)
+	defer cancel()
+	for c.stuckLocked() {
+		for f := range c.holdUps {
+			if f.closed || time.Since(f.toldKernel) >= closeGrace {
+				return errStuck
+			}
+		}
+		if c.await(grace, c.changed.next()) != nil && c.stuckLocked() {
+			return errStuck
+		}
+	}
+	return nil
+}
+
+// sayStuck tells the timeline what holds the client up, if anything does, and carries out an
+// operator's reset. The next report confirms that, even if nothing is left to list. It takes Client.mu.
+func (c *Client) sayStuck(ctx context.Context) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := c.lostSession
+	if s == nil || !c.stuckLocked() && c.resetsSaid == c.resets {
+		return
+	}
+	request := &pb.HeartbeatRequest{
+		Session: uint64(s.id), Pass: s.pass, Stuck: true, Client: c.config.Name,
+		HoldUps: c.describeHoldUpsLocked(), Resets: c.resets,
+	}
+	c.mu.Unlock()
+	reply, err := c.heartbeat(ctx, request)
+	c.mu.Lock()
+	if err != nil {
+		return // The next one says the same.
+	}
+	c.resetsSaid = request.Resets
+	if reply.Reset_ {
+		c.resets++
+		c.config.Log.Warn("an operator has reset this client", "held_up_by", c.describeHoldUpsLocked())
+		clear(c.holdUps)
+		c.changed.raise()
+		c.beatSoon()
+	}
+}
+
+// describeHoldUpsLocked names open files first, so that nobody resets a client in the belief that no program is left to tell.
+func (c *Client) describeHoldUpsLocked() (lines []string) {
+	all := slices.SortedFunc(maps.Keys(c.holdUps), func(a, b *File) int { return cmp.Compare(a.openedAt, b.openedAt) })
+	files := slices.Concat(
+		slices.DeleteFunc(slices.Clone(all), func(f *File) bool { return f.closed }),
+		slices.DeleteFunc(all, func(f *File) bool { return !f.closed }))
+	for _, f := range files[:min(len(files), wire.MaxHoldUps)] {
+		h := c.holdUps[f]
+		if h.path == "" {
+			h.path = c.lastPathLocked(f.inode)
+		}
+		switch {
+		case f.closed:
+			lines = append(lines, h.path+" lost writes, and was closed with no program told: it needs a reset")
+		case h.unheard():
+			lines = append(lines, h.path+" lost writes, and its writer has yet to be told")
+		default:
+			lines = append(lines, h.path+" lost a lock, and its holder has yet to let go")
+		}
+	}
+	return lines
+}
+
+// lastPathLocked says where the client last saw a file, as far as it remembers. That is for people.
+func (c *Client) lastPathLocked(n *inode) string {
+	places := make(map[Node]name, len(c.names))
+	for at, to := range c.names {
+		places[to.node] = at
+	}
+	if _, known := places[n.node]; !known && len(n.record.GetParents()) > 0 && len(n.record.Name) > 0 {
+		places[n.node] = name{Node{Ino: n.record.Parents[len(n.record.Parents)-1]}, string(n.record.Name)}
+	}
+	below := ""
+	for node, depth := n.node, 0; node != Root; depth++ {
+		at, known := places[node]
+		if !known || depth > realm.MaxDepth { // Old names can form a circle.
+			return path.Join(fmt.Sprintf("(inode %d)", node.Ino), below)
+		}
+		node, below = at.dir, path.Join(at.name, below)
+	}
+	return "/" + below
+}

@@ -1,0 +1,96 @@
+package records
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/realmfs/realmfs/internal/meta/kv"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// A tally adds up the data that deleting one of some snapshots would release. It
+// asks of each record what Trim would, and looks ahead of the work that is under
+// way: at records under deleted snapshots, and at the objects of removed files.
+type tally struct {
+	Reader
+	*pb.ExclusiveReply
+	wanted []uint64
+	budget int
+}
+
+// inOrphans starts the places to resume that come after all filed records:
+//
+//	| snapshot | the rest of a filed key |
+//	| inOrphans | the rest of an orphan's key | object index |
+const inOrphans = 0xff
+
+// Exclusive answers a request, from so many records at most. The keys under orphans
+// end in the numbers of files that have no name.
+func (r Reader) Exclusive(request *pb.ExclusiveRequest, orphans kv.Key, budget int) *pb.ExclusiveReply {
+	t := &tally{r, &pb.ExclusiveReply{Bytes: make([]uint64, len(request.Snapshots))}, request.Snapshots, budget}
+	resume := kv.Key(request.Resume)
+	if len(resume) > 8 && resume[0] == inOrphans {
+		t.Resume = t.addOrphans(orphans, resume[1:len(resume)-8], resume.LastUint())
+	} else if t.Resume = t.addFiled(resume); t.Resume == nil {
+		t.Resume = t.addOrphans(orphans, nil, 0)
+	}
+	return t.ExclusiveReply
+}
+
+func (t *tally) addFiled(resume kv.Key) kv.Key {
+	files := slices.Clone(t.deleted)
+	for _, sequence := range t.wanted {
+		files = append(files, realm.Position(sequence))
+	}
+	slices.Sort(files)
+	start := t.prefix.Byte(filedKeys).Bytes(resume)
+	for _, file := range slices.Compact(files) {
+		objects := t.filedKeys(file).Byte(byte(objectKind) - oldShift)
+		if t.filed[file] == 0 || bytes.Compare(start, objects.End()) >= 0 {
+			continue
+		}
+		if bytes.Compare(start, objects) < 0 {
+			start = objects
+		}
+		for key := range kv.Range(t.state, start, objects.End()) {
+			if t.budget--; t.budget < 0 {
+				return bytes.Clone(key[len(t.prefix)+1:])
+			}
+			ino, died := realm.Ino(key.UintAt(len(objects))), realm.Position(key.LastUint())
+			kv.Read(t.state, t.prefix.Bytes(key[len(objects)-1:]), func(v []byte) { t.add(ino, v, died) })
+		}
+	}
+	return nil
+}
+
+func (t *tally) addOrphans(orphans, from kv.Key, first uint64) kv.Key {
+	for key := range kv.Range(t.state, orphans.Bytes(from), orphans.End()) {
+		ino, rest := realm.Ino(key.LastUint()), key[len(orphans):]
+		if !bytes.Equal(rest, from) {
+			first = 0
+		}
+		for id, v := range t.scan(objectKind, idOf(ino).Uint(first), idOf(ino+1), realm.Live) {
+			if t.budget--; t.budget < 0 {
+				return kv.Key{inOrphans}.Bytes(rest).Uint(id.LastUint())
+			}
+			t.add(ino, v, realm.Forever)
+		}
+	}
+	return nil
+}
+
+// add weighs an object record that was current until a position.
+func (t *tally) add(ino realm.Ino, v value, died realm.Position) {
+	holder := t.objectHolder(ino, realm.Span{Born: v.born(), Died: died})
+	index := slices.Index(t.wanted, uint64(holder))
+	if holder != 0 && (index < 0 || t.objectHolder(ino, realm.Span{Born: v.born(), Died: holder - 1}) != 0) {
+		return
+	}
+	object := decode[pb.Object](v)
+	if records := kv.GetUint(t.state, t.versionKey(object.Version)) &^ givenUp; records > 1 {
+		t.Shares = append(t.Shares, &pb.ExclusiveReply_Share{Snapshot: uint64(holder), Version: object.Version, Length: object.Length, Records: records})
+	} else if holder != 0 {
+		t.Bytes[index] += uint64(object.Length)
+	}
+}

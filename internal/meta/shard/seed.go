@@ -1,0 +1,50 @@
+package shard
+
+import (
+	"bytes"
+
+	"github.com/realmfs/realmfs/internal/meta/kv"
+	"github.com/realmfs/realmfs/internal/meta/replica"
+	"github.com/realmfs/realmfs/internal/meta/saved"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// seed takes in a page of a new shard's starting state, if it is the next. The
+// shard stays at position 0, and so serves nobody, until the last.
+func (u *update) seed(page *pb.Seed) {
+	at := u.totals.Seeded
+	switch {
+	case u.totals.Position != 0:
+		return
+	case len(page.From.Key) == 0:
+		kv.DeleteUnder(u.state, replica.Prefix(u.id))
+	case page.From.Position != at.GetPosition() || !bytes.Equal(page.From.Key, at.GetKey()):
+		return
+	}
+	// Memory is left alone until the end, so that beginning again has nothing to undo.
+	u.Now = realm.Position(page.To.Position)
+	for _, move := range page.Dirs {
+		u.Move(move)
+	}
+	for _, snapshot := range page.Snapshots {
+		u.StoreSnapshot(snapshot)
+	}
+	for _, session := range page.Sessions {
+		kv.Put(u.state, u.keys.sessions.Uint(session.Id), &pb.ShardSession{Decided: session.Decided, Credential: session.Credential})
+	}
+	for _, quota := range page.Quotas {
+		kv.Put(u.state, u.keys.quotas.Uint(quota.Dir), quota)
+	}
+	for _, record := range page.Map {
+		saved.Change(u.state, u.keys.cluster, record)
+	}
+	if u.totals.Seeded = page.To; len(page.To.Key) == 0 {
+		u.totals.Position, u.totals.Seeded = page.To.Position, nil
+		u.totals.Joined = page.To.Position
+		u.totals.Era, u.totals.Serial = page.Era, page.Era
+		u.totals.Lost, u.totals.Intact = false, nil // It had nothing to lose.
+		kv.Put(u.state, u.keys.totals, u.totals)
+		u.load(u.state)
+	}
+}

@@ -1,0 +1,92 @@
+package timeline
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/lab/known"
+	"github.com/realmfs/realmfs/internal/meta/share"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+func TestACredentialHasAShareOfStuckClients(t *testing.T) {
+	l := &leader{stuck: map[realm.Session]*stuckClient{}, stuckShare: share.Ledger{Common: 2}}
+	stuck := func(session, serial uint64) error {
+		_, err := l.noteStuckLocked(credential.Holder{Serial: serial}, &pb.HeartbeatRequest{Session: session})
+		return err
+	}
+	if err := errors.Join(stuck(1, 7), stuck(2, 7), stuck(2, 7), stuck(3, 8)); err != nil || !errors.Is(stuck(4, 7), syscall.EUSERS) {
+		t.Errorf("%d clients are listed: %v", len(l.stuck), err)
+	}
+	for range 6 * wire.HeartbeatEvery / tick {
+		l.forgetOldLocked()
+	}
+	if err := stuck(4, 7); err != nil {
+		t.Errorf("after the others fell silent: %v", err)
+	}
+}
+
+// A machine keeps the share full with sessions of its own that have ended.
+func TestAStuckClientCanBeResetThoughAFellowHasTakenTheShare(t *testing.T) {
+	known.Bug(t, "stuck-client-is-not-listed", func(t *testing.T) {
+		l := &leader{stuck: map[realm.Session]*stuckClient{}, stuckShare: share.Ledger{Common: 2}}
+		beat := func() (reset bool) { // The last session is the honest one.
+			for session := range uint64(3) {
+				reset, _ = l.noteStuckLocked(credential.Holder{Serial: 7}, &pb.HeartbeatRequest{Session: session + 1})
+			}
+			return reset
+		}
+		beat()
+		beat()
+		if _, err := l.reset(t.Context(), &pb.ResetRequest{Session: 3}); err != nil && !wire.Passing(err) || !beat() {
+			t.Errorf("the client has not been reset: %v", err)
+		}
+	})
+}
+
+// leaderWithSessions lets each have one wait for writers, and their credential one more.
+func leaderWithSessions(ids ...realm.Session) *leader {
+	m := &Machine{totals: &pb.TimelineTotals{Position: 100}, sessions: map[realm.Session]*pb.TimelineSession{}}
+	for _, id := range ids {
+		m.sessions[id] = &pb.TimelineSession{}
+	}
+	return &leader{Service: &Service{machine: m}, flushes: map[[2]uint64]flushWait{}, flushShare: share.Ledger{Own: 1, Common: 1}}
+}
+
+func TestAnEndedSessionsWaitsForWritersAreForgotten(t *testing.T) {
+	l := leaderWithSessions(1, 2)
+	for _, ticket := range []*pb.Ticket{{Session: 1, Number: 1}, {Session: 1, Number: 2}, {Session: 2, Number: 1}} {
+		if _, err := l.flushDeadline(credential.Holder{Serial: 7}, ticket, maxFlush); err != nil {
+			t.Fatal(err)
+		}
+	}
+	delete(l.machine.sessions, 1)
+	l.forgetOldLocked()
+	if _, kept := l.flushes[[2]uint64{2, 1}]; !kept || len(l.flushes) != 1 || l.flushShare.Drawn(7) != 0 {
+		t.Errorf("only the live session's wait should be left: %v", l.flushes)
+	}
+}
+
+func TestACredentialHasAShareOfWaitsForWriters(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := leaderWithSessions(1, 2)
+		wait := func(session, number uint64) error {
+			_, err := l.flushDeadline(credential.Holder{Serial: 7}, &pb.Ticket{Session: session, Number: number}, time.Second)
+			return err
+		}
+		if err := errors.Join(wait(1, 1), wait(1, 2), wait(1, 2), wait(2, 1)); err != nil || !wire.Is(wait(1, 3), pb.Failure_UNAVAILABLE) {
+			t.Errorf("%d waits are remembered: %v", len(l.flushes), err)
+		}
+		time.Sleep(2 * maxFlush)
+		l.forgetOldLocked()
+		if err := wait(1, 3); err != nil {
+			t.Errorf("after the others were over: %v", err)
+		}
+	})
+}

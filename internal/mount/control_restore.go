@@ -1,0 +1,127 @@
+package mount
+
+import (
+	"os"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/control"
+)
+
+func (r controlled) UID() uint32 { return r.caller.Uid }
+
+func (r controlled) at(name string) client.Place { return client.Place{Dir: r.node.id, Name: name} }
+
+// dir returns the directory's attributes, if it is live and the caller has this access.
+func (r controlled) dir(want uint32) (client.Attr, error) {
+	if r.node.id.ReadOnly() {
+		return client.Attr{}, syscall.EROFS
+	}
+	attr, err := r.client.Stat(r.ctx, r.node.id, client.Latest)
+	if err == nil && !mayAccess(r.caller, attr, want) {
+		err = syscall.EACCES
+	}
+	return attr, err
+}
+
+func (r controlled) FindSnapshot(name string) (client.Snapshot, error) {
+	if _, err := r.dir(fuse.X_OK); err != nil {
+		return client.Snapshot{}, err
+	}
+	return r.client.FindSnapshot(r.ctx, r.node.id, name)
+}
+
+// snapshot returns one that holds the directory, if the caller may see the directory in it.
+func (r controlled) snapshot(sequence uint64) (client.Snapshot, error) {
+	snapshot, err := r.client.SnapshotBySequence(r.ctx, r.node.id, sequence)
+	if err == nil {
+		err = r.checkGuards(snapshot)
+	}
+	return snapshot, err
+}
+
+// metered leaves out root and the mount's own user, who could end the mount anyway. So no diff is too large for them.
+func (r controlled) metered(reserve func(int) error) func(int) error {
+	if r.isRootOr(uint32(os.Geteuid())) {
+		return nil
+	}
+	return reserve
+}
+
+func (r controlled) Diff(name string, from, to uint64, options client.DiffOptions) ([]client.Change, error) {
+	if _, err := r.dir(fuse.X_OK); err != nil {
+		return nil, err
+	}
+	for _, sequence := range []uint64{from, to} {
+		if sequence == 0 || r.caller.Uid == 0 {
+			continue
+		}
+		if _, err := r.snapshot(sequence); err != nil {
+			return nil, err
+		}
+	}
+	options.Reserve = r.metered(options.Reserve)
+	if r.caller.Uid != 0 {
+		known := map[[3]uint32]bool{} // Looking up the caller's groups is slow.
+		options.MayList = func(dir client.Attr) bool {
+			key := [3]uint32{dir.Mode, dir.UID, dir.GID}
+			if _, ok := known[key]; !ok {
+				known[key] = mayAccess(r.caller, dir, fuse.R_OK|fuse.X_OK)
+			}
+			return known[key]
+		}
+	}
+	return r.client.Diff(r.ctx, r.at(name), from, to, options)
+}
+
+// Rollback takes more than the right to write, since it changes everyone's files.
+func (r controlled) Rollback(name string, to uint64, progress func(uint64), reserve func(int) error) (client.Snapshot, error) {
+	dir, err := r.dir(fuse.X_OK)
+	if err != nil {
+		return client.Snapshot{}, err
+	} else if r.caller.Uid != 0 && r.caller.Uid != dir.UID {
+		return client.Snapshot{}, syscall.EPERM
+	}
+	snapshot, err := r.snapshot(to)
+	if err != nil {
+		return client.Snapshot{}, err
+	}
+	defer r.forgetAttr(r.node)
+	return r.client.Rollback(r.ctx, r.at(name), snapshot, client.RestoreOptions{
+		UID: r.caller.Uid, Limited: r.caller.Uid != 0, Groups: append([]uint32{r.caller.Gid}, r.caller.groups...),
+		Flush: client.RollbackFlush, Progress: progress, Reserve: r.metered(reserve),
+	})
+}
+
+// Offer asks for what reading the source through .snap would. The clone keeps all
+// owners and modes, so it shows nobody more than the snapshot does.
+func (r controlled) Offer(name string, from uint64) (source control.Source, err error) {
+	if _, err := r.dir(fuse.X_OK); err != nil {
+		return source, err
+	}
+	if source.Snapshot, err = r.snapshot(from); err != nil {
+		return source, err
+	}
+	then, err := r.client.Stat(r.ctx, client.Node{Snapshot: from, Ino: r.node.id.Ino}, client.Latest)
+	if err == nil && !mayAccess(r.caller, then, fuse.X_OK) {
+		err = syscall.EACCES
+	}
+	source.At, source.Attr = r.at(name), then
+	if err == nil && name != "" {
+		source.Attr, err = r.client.Lookup(r.ctx, client.Place{Dir: then.Node, Name: name})
+	}
+	return source, err
+}
+
+func (r controlled) Clone(source control.Source, name string, progress func(uint64)) error {
+	dir, err := r.dir(fuse.W_OK | fuse.X_OK)
+	if err != nil {
+		return err
+	} else if !mayPlant(r.caller, source.Attr, dir) {
+		return syscall.EPERM
+	}
+	defer r.forgetAttr(r.node)
+	return r.client.Clone(r.ctx, source.At, source.Snapshot, r.at(name), client.RestoreOptions{UID: r.caller.Uid, Progress: progress})
+}

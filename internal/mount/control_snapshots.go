@@ -1,0 +1,206 @@
+package mount
+
+import (
+	"os"
+	"path"
+	"slices"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/snapshot/frames"
+)
+
+func (r controlled) here() client.Node { return r.node.id }
+
+func (r controlled) isRootOr(uid uint32) bool { return r.caller.Uid == 0 || r.caller.Uid == uid }
+
+// DeleteSnapshot asks for what rmdir in .snap does.
+func (r controlled) DeleteSnapshot(name string, sequence uint64) error {
+	dir, err := r.dir(fuse.W_OK | fuse.X_OK)
+	if err != nil {
+		return err
+	} else if dir.Mode&syscall.S_ISVTX != 0 && !r.isRootOr(dir.UID) {
+		return syscall.EPERM
+	}
+	return r.client.DeleteSnapshot(client.OnlySnapshot(client.AsUser(r.ctx, r.caller.Uid), sequence), r.here(), name)
+}
+
+func (r controlled) Hold(name string, sequence uint64) (client.Snapshot, error) {
+	if _, err := r.dir(fuse.W_OK | fuse.X_OK); err != nil {
+		return client.Snapshot{}, err
+	}
+	return r.client.Hold(client.OnlySnapshot(r.ctx, sequence), r.here(), name, r.caller.Uid)
+}
+
+// Release takes more than the right to write, or a hold would keep nobody from deleting.
+func (r controlled) Release(name string, sequence uint64) (client.Snapshot, error) {
+	dir, err := r.dir(fuse.X_OK)
+	if err != nil {
+		return client.Snapshot{}, err
+	}
+	ctx := client.OnlySnapshot(r.ctx, sequence)
+	if r.isRootOr(dir.UID) {
+		return r.client.Release(client.AsUser(ctx, r.caller.Uid), r.here(), name)
+	}
+	return r.client.ReleaseOwn(ctx, r.here(), name, r.caller.Uid)
+}
+
+func (r controlled) AddSchedule(s client.Schedule) (client.Schedule, error) {
+	dir, err := r.dir(fuse.W_OK | fuse.X_OK)
+	if err != nil {
+		return client.Schedule{}, err
+	} else if s.Pattern != "" && !r.isRootOr(dir.UID) {
+		return client.Schedule{}, syscall.EPERM
+	}
+	s.UID = r.caller.Uid
+	return r.client.AddSchedule(r.ctx, r.here(), s)
+}
+
+func (r controlled) RemoveSchedule(id uint64) error {
+	s, err := r.NextSchedule(id - 1)
+	if err != nil {
+		return err
+	}
+	if s.ID == id && r.isRootOr(s.UID) {
+		return r.client.RemoveSchedule(client.AsUser(r.ctx, r.caller.Uid), id)
+	}
+	return syscall.EPERM
+}
+
+// hiddenPath stands for the path of a user's own schedule, if that user can no longer walk it.
+const hiddenPath = "(hidden)"
+
+// NextSchedule leaves out those of other users whose paths the caller could not walk.
+func (r controlled) NextSchedule(after uint64) (client.Schedule, error) {
+	for finder := r.newPathFinder(); ; {
+		page, more, err := r.client.SchedulesAfter(r.ctx, after)
+		for _, s := range page {
+			dir := s.Path
+			if s.Pattern == "" {
+				dir = path.Dir(dir)
+			}
+			if s.Path == "" || finder.maySearch(dir) {
+				return s, nil
+			} else if s.UID == r.caller.Uid {
+				s.Path, s.Pattern = hiddenPath, ""
+				return s, nil
+			}
+			after = s.ID
+		}
+		if !more {
+			return client.Schedule{}, err
+		}
+	}
+}
+
+// Exclusive answers for the snapshots that the caller can list here. Any other gets 0, like
+// one that has just been deleted.
+func (r controlled) Exclusive(sequences []uint64) ([]uint64, error) {
+	listed, err := r.listedAmong(sequences)
+	if err != nil {
+		return nil, err
+	}
+	found, err := r.client.Exclusive(r.ctx, listed)
+	if err != nil {
+		return nil, err
+	}
+	bytes := make([]uint64, len(sequences))
+	for i, sequence := range sequences {
+		if at, ok := slices.BinarySearch(listed, sequence); ok {
+			bytes[i] = found[at]
+		}
+	}
+	return bytes, nil
+}
+
+// listedAmong returns them in order. It reads only those pages of the list that may have one.
+func (r controlled) listedAmong(sequences []uint64) (listed []uint64, _ error) {
+	for rest := slices.Sorted(slices.Values(sequences)); len(rest) > 0; {
+		page, more, err := r.Snapshots(max(rest[0], 1)-1, len(rest))
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range page {
+			if slices.Contains(rest, s.Sequence) {
+				listed = append(listed, s.Sequence)
+			}
+			rest = slices.DeleteFunc(rest, func(sequence uint64) bool { return sequence <= s.Sequence })
+		}
+		if !more {
+			break
+		}
+	}
+	return listed, nil
+}
+
+// SetQuota is for root, and for the user of a mount that serves nobody else. The
+// timeline also demands that the mount has an administrator's credential.
+func (r controlled) SetQuota(bytes, files uint64) error {
+	if !r.isRootOr(uint32(os.Geteuid())) {
+		return syscall.EPERM
+	}
+	return r.client.SetQuota(r.ctx, r.here(), bytes, files)
+}
+
+func (r controlled) QuotasAbove(after uint64) ([]client.Quota, bool, error) {
+	return r.client.QuotasAbove(r.ctx, r.node.id, after)
+}
+
+// QuotasBelow leaves out those whose paths the caller could not walk. It returns an empty
+// page only at the end, since the caller goes on from the last quota that it was shown.
+func (r controlled) QuotasBelow(after uint64) ([]client.Quota, bool, error) {
+	for finder := r.newPathFinder(); ; {
+		page, more, err := r.client.QuotasBelow(r.ctx, r.node.id, after)
+		if len(page) > 0 {
+			after = page[len(page)-1].Dir
+		}
+		page = slices.DeleteFunc(page, func(q client.Quota) bool { return !finder.maySearch(path.Dir(q.Path)) })
+		if len(page) > 0 || !more || err != nil {
+			return page, more, err
+		}
+	}
+}
+
+// List asks for what stat would.
+func (r controlled) FrameRange(sequence uint64) (declared []byte, err error) {
+	var snapshot client.Snapshot
+	_, err = r.dir(fuse.X_OK)
+	if err == nil && sequence != 0 {
+		snapshot, err = r.snapshot(sequence)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r.client.InheritedXattr(r.ctx, r.node.id, snapshot, frames.RangeAttribute)
+}
+
+// GivenUp asks for what reading the file would.
+func (r controlled) GivenUp(name string) (bool, error) {
+	if dir, err := r.client.Stat(r.ctx, r.here(), client.Recent); err != nil {
+		return false, err
+	} else if !mayAccess(r.caller, dir, fuse.X_OK) {
+		return false, syscall.EACCES
+	}
+	readable := func(_ *client.File, attr client.Attr) error {
+		if !mayAccess(r.caller, attr, fuse.R_OK) {
+			return syscall.EACCES
+		}
+		return nil
+	}
+	file, err := r.client.Open(r.ctx, client.Place{Dir: r.here(), Name: name}, client.OpenOptions{Check: readable})
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = file.Close(r.ctx) }() // Nothing was written.
+	return file.GivenUp(r.ctx)
+}
+
+func (r controlled) List(after string, limit int) (client.Page, error) {
+	page, err := r.client.List(r.ctx, r.here(), after, limit, true)
+	if err == nil && !mayAccess(r.caller, page.Dir, fuse.X_OK) {
+		return client.Page{}, syscall.EACCES
+	}
+	return page, err
+}
