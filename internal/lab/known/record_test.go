@@ -29,7 +29,7 @@ func add(set map[string]bool, pattern *regexp.Regexp, text string) {
 	}
 }
 
-func TestMarksJournalAndReadmeNameTheSameBugs(t *testing.T) {
+func TestMarksJournalAndKnownIssuesNameTheSameBugs(t *testing.T) {
 	marked, open, listed := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	mark, state := regexp.MustCompile(`known\.(?:Racy)?Bug\(t, "([^"]+)"`), regexp.MustCompile(`\*\*State\*\* (Open|Partly)`)
 	err := fs.WalkDir(root, ".", func(name string, _ fs.DirEntry, err error) error {
@@ -47,16 +47,15 @@ func TestMarksJournalAndReadmeNameTheSameBugs(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, issues, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n## ")
-	add(listed, regexp.MustCompile(`\(journal/bug-(.+?)\.md\)`), issues)
+	issues, _, _ := strings.Cut(read(t, "docs/known-issues.md"), "\n## Limits\n")
+	add(listed, regexp.MustCompile(`\(\.\./journal/bug-(.+?)\.md\)`), issues)
 
 	all := maps.Clone(marked)
 	maps.Copy(all, open)
 	maps.Copy(all, listed)
 	for _, bug := range slices.Sorted(maps.Keys(all)) {
 		if !marked[bug] || !open[bug] || !listed[bug] {
-			t.Errorf("%s: a test is marked: %v; open in the journal: %v; a known issue in the README: %v", bug, marked[bug], open[bug], listed[bug])
+			t.Errorf("%s: a test is marked: %v; open in the journal: %v; in docs/known-issues.md: %v", bug, marked[bug], open[bug], listed[bug])
 		}
 	}
 }
