@@ -23,14 +23,8 @@ func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) err
 		return err
 	}
 	handle := r.files.add(file)
-	// Without its release, the file would count as unfinished for good. This
-	// comes first, so that the pin lasts for as long as the file can be mapped.
-	if flags&openFlags != syscall.O_RDONLY {
-		r.lingering.Store(handle, r.kernel.Linger())
-	}
 	if out.OpenFlags, err = r.admit(handle, flags, attr); err != nil {
 		r.kernel.Relieve()
-		r.endLingering(handle)
 		return cmp.Or(r.files.take(handle).Close(r.fileSystem.ctx), err)
 	}
 	out.Fh = handle
@@ -88,13 +82,6 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	f.noteRelease(in.Fh, file)
 	if err := file.Release(f.ctx); err != nil && f.ctx.Err() == nil {
 		f.log.Warn("releasing a file", "inode", n.id.Ino, "error", err)
-	}
-	f.endLingering(in.Fh)
-}
-
-func (f *fileSystem) endLingering(handle uint64) {
-	if over, found := f.lingering.LoadAndDelete(handle); found {
-		over.(func())()
 	}
 }
 

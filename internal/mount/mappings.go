@@ -21,7 +21,7 @@ import (
 // that is issued after the store must not get into the log before it (P2). So the change first
 // has the kernel write back what its user has mapped. FUSE has no request for that which spares the
 // pages, so the mount opens the file itself: by way of procfs if it is root's and sees who has the file
-// mapped, and otherwise by a secret name (gauge.go).
+// mapped, and otherwise by a secret name (self.go).
 //
 // Other users' mappings are left alone, or any user could hold up all the others. A truncation or a
 // cached write() of a file that may itself be mapped cannot wait, since it holds up that file's write-backs.
@@ -83,9 +83,9 @@ func (r *request) noteMapper(mayWait bool) {
 		return
 	}
 	if isNew := r.mappings.of(r.node) == nil; isNew && mayWait {
-		r.prepareSecrets() // First, or the holder of the top's lock could be waiting for this file.
+		r.self.prepare() // First, or the holder of the top's lock could be waiting for this file.
 	} else if isNew {
-		go r.prepareSecrets()
+		go r.self.prepare()
 	}
 	r.mappings.note(r.node, r.caller.Caller)
 }
@@ -243,7 +243,7 @@ func (f *fileSystem) find(n *node, m *mapping, processes []uint32, unreachable *
 		m.link, path = f.mappings.search(m.link, inodeNumber(n.id), processes)
 		return path
 	})
-	ways, ask := 2, sync.OnceFunc(func() { try(m.asking, func() int { return f.secrets.pathOf(n) }) })
+	ways, ask := 2, sync.OnceFunc(func() { try(m.asking, func() int { fd, _ := f.self.open(n); return fd }) })
 	if unreachable.Load() {
 		ways, ask = 1, func() {}
 	}

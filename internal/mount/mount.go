@@ -46,18 +46,18 @@ type Config struct {
 type fileSystem struct {
 	fuse.RawFileSystem
 
-	ctx     context.Context // Ends with the mount.
-	dir     string          // Where it is mounted.
-	client  *client.Client
-	kernel  *device.Device
-	log     *slog.Logger
-	table   *table
-	secrets *secrets
-	desk    control.Desk
-	proofs  proofs
-	files   handles[client.File]
-	dirs    handles[listing]
-	copies  allowance // For originals.
+	ctx    context.Context // Ends with the mount.
+	dir    string          // Where it is mounted.
+	client *client.Client
+	kernel *device.Device
+	log    *slog.Logger
+	table  *table
+	self   *self
+	desk   control.Desk
+	proofs proofs
+	files  handles[client.File]
+	dirs   handles[listing]
+	copies allowance // For originals.
 
 	mappings mappings
 	symlinks symlinks
@@ -67,7 +67,6 @@ type fileSystem struct {
 
 	pushingOwner sync.Mutex // Each push takes a thread, and Go ends a process that has 10,000 (owner.go).
 
-	lingering sync.Map // Has the result of Linger for the number of each file that is open for writing.
 	audiences sync.Map // Has an *audience for the number of each open file (fenced.go).
 }
 
@@ -91,7 +90,7 @@ func Run(ctx context.Context, config Config) error {
 		table:         newTable(),
 		shells:        make(chan struct{}, guidesAtOnce),
 	}
-	f.secrets = f.table.newSecrets(dir)
+	f.self = f.table.newSelf(dir, func() bool { return f.files.count()+f.dirs.count() > 0 })
 	f.copies.Store(maxOriginals)
 	entrance := &lobby{f, make(chan struct{})}
 	if len(config.Client) > 0 {
@@ -100,6 +99,8 @@ func Run(ctx context.Context, config Config) error {
 	if f.kernel, err = device.Mount(dir, entrance, options(config), config.Log); err != nil {
 		return fmt.Errorf("cannot mount %s (that takes /dev/fuse, and root or fusermount3): %w", dir, err)
 	}
+	f.self.kernel = f.kernel
+	f.self.keepCopy(serving, &owned, config.Log)
 	f.mappings.device, f.mappings.files = deviceOf(dir), map[*node]*mapping{}
 	owned.Go(func() { f.prune(config.TableBytes) })
 	owned.Go(f.followGrowth)
@@ -176,4 +177,10 @@ func (h *handles[T]) take(number uint64) *T {
 	value := h.open[number]
 	delete(h.open, number)
 	return value
+}
+
+func (h *handles[T]) count() int {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return len(h.open)
 }

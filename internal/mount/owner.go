@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/mount/device"
 )
 
 // enterFresh answers a lookup, and makes sure that the kernel goes on with no older attributes.
@@ -61,10 +60,7 @@ func (r *request) pushOwner(n *node) {
 		if !f.table.isOpenWithOtherOwner(n, attr) {
 			return
 		}
-		if path := f.secrets.pathOf(n); path >= 0 {
-			device.Apart(func() { _ = unix.Stat(fmt.Sprint("/proc/self/fd/", path), new(unix.Stat_t)) })
-			_ = unix.Close(path) // It is only a path.
-		}
+		_ = f.self.call(n, func(path string) error { return unix.Stat(path, new(unix.Stat_t)) }) // The next poll tries again.
 	}()
 }
 

@@ -23,10 +23,13 @@ var idle = make(chan func(table string))
 // It has one thread throughout, and can use no descriptor that it has not opened.
 func Apart(call func()) { apart(func(string) { call() }) }
 
-// OpenPath is open(2) with O_PATH and O_NOFOLLOW, for a path in this process's mount.
-func OpenPath(path string) (fd int, err error) {
+// PathOf returns a path by which a call in Apart reaches one of the process's ordinary descriptors.
+func PathOf(fd int) string { return "/proc/self/fd/" + strconv.Itoa(fd) }
+
+// OpenApart is Apart for a call that returns an O_PATH descriptor, which it turns into an ordinary one.
+func OpenApart(open func() (int, error)) (fd int, err error) {
 	apart(func(table string) {
-		if fd, err = unix.Open(path, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0); err != nil || table == "" {
+		if fd, err = open(); err != nil || table == "" {
 			return
 		}
 		private, reopened := fd, make(chan struct{})

@@ -33,7 +33,7 @@ func TestThreadsApartLackTheProcesssDescriptorsAndKeepTheRuntimes(t *testing.T) 
 				time.Sleep(time.Millisecond)
 			})
 			var stat unix.Stat_t
-			fd, err := OpenPath(dir)
+			fd, err := OpenApart(func() (int, error) { return unix.Open(dir, unix.O_PATH, 0) })
 			if err != nil || unix.Fstat(fd, &stat) != nil || stat.Mode&unix.S_IFMT != unix.S_IFDIR || unix.Close(fd) != nil {
 				t.Errorf("the directory was opened as %d with mode %o, and %v", fd, stat.Mode, err)
 			}

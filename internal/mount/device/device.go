@@ -67,7 +67,6 @@ type Device struct {
 
 	mapsDirect atomic.Bool
 	copies     atomic.Bool // See CopiesWriteBacks.
-	lingering  lingering
 	writeBacks writeBacks
 
 	workers sync.WaitGroup
@@ -110,7 +109,6 @@ func (d *Device) Serve(abandon func()) error {
 	abandon()
 	close(d.turn)
 	d.workers.Wait()
-	d.lingering.end()
 	d.dismiss()
 	// The poller knows of no other error here than the end of the connection.
 	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != unix.ENODEV {

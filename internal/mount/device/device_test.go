@@ -97,11 +97,9 @@ func TestAnotherFileSystemAtTheDirectoryIsLeftAlone(t *testing.T) {
 	if err := unix.Mount("other", dir, "tmpfs", 0, ""); err != nil {
 		t.Fatal(err)
 	}
-	over := d.Linger()
-	if d.lingering.held {
+	if _, err := d.PrivateCopy(); err == nil {
 		t.Error("it would outlast its own unmount")
 	}
-	over()
 	var stat unix.Statfs_t
 	if err := errors.Join(d.Leave(), unix.Statfs(dir, &stat)); err != nil || stat.Type != unix.TMPFS_MAGIC {
 		t.Fatalf("it has been unmounted: %v", err)

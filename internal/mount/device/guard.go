@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"runtime"
 	"syscall"
 
@@ -17,9 +16,7 @@ import (
 // ends the connection: the callers would hang for ever. The guard is a small process that
 // aborts the connection when this one begins to die.
 //
-// It is a shell because that is always there and takes little memory. The kernel sends it
-// SIGHUP when the thread that started it ends. Descriptor 3 is the connection's abort file.
-const guardScript = `trap 'echo 1 >&3; exit' HUP; trap '' INT TERM; echo; read line`
+// The kernel sends it SIGHUP when the thread that started it ends. child.go has its code.
 
 // guard starts the guard of a new mount, and returns a function that ends it.
 func guard(dir string) (dismiss func(), err error) {
@@ -28,8 +25,8 @@ func guard(dir string) (dismiss func(), err error) {
 		return nil, err
 	}
 	defer abort.Close()
-	command := exec.Command("/bin/sh", "-c", guardScript)
-	command.Dir, command.Env, command.ExtraFiles = "/", []string{}, []*os.File{abort}
+	command := childCommand()
+	command.ExtraFiles = []*os.File{abort}
 	// In a session of its own, it is spared a signal to the mount's process group.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGHUP, Setsid: true}
 	input, err := command.StdinPipe()
@@ -46,7 +43,7 @@ func guard(dir string) (dismiss func(), err error) {
 		runtime.LockOSThread() // The thread must last for as long as the guard does.
 		defer runtime.UnlockOSThread()
 		started <- command.Start()
-		_ = command.Wait() // The shell's status says nothing.
+		_ = command.Wait() // Its status says nothing.
 	}()
 	dismiss = func() {
 		_ = input.Close() // Wait may have closed it.
@@ -57,7 +54,7 @@ func guard(dir string) (dismiss func(), err error) {
 	}
 	if _, err := output.Read(make([]byte, 1)); err != nil {
 		dismiss()
-		return nil, fmt.Errorf("the shell did not start: %w", err)
+		return nil, fmt.Errorf("the guard did not start: %w", err)
 	}
 	return dismiss, nil
 }

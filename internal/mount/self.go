@@ -1,0 +1,244 @@
+package mount
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/mount/device"
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+const (
+	// idlePoll is how often a mount that has been unmounted checks whether its last file has been released.
+	idlePoll = 10 * time.Millisecond
+	// prepareLimit bounds a request's wait for the top's lock, whose holder may be waiting for that request.
+	prepareLimit = 2 * time.Second
+)
+
+// self gives the mount descriptors of its own nodes, for what only a system call can make the kernel do.
+//
+// The mount looks up a secret name, and answers that lookup with the node. Each name is random and is answered once,
+// since it leads past the permissions of directories. The names lie in a made-up directory at the top. That is
+// opened at the start in a private copy of the mount, so a lookup needs no server and no other directory's lock, and
+// works when the mount has been covered, moved or detached. Without a copy, lookups go by way of the mount point.
+//
+// The copy also keeps the connection after an unmount. The kernel sends a file's release after close(2) has returned,
+// and would discard it if the unmount came first. The file would then count as unfinished.
+type self struct {
+	kernel     *device.Device
+	mountPoint string
+	inUse      func() bool // Whether any file or directory is open.
+
+	dir     *node
+	name    string   // Of dir.
+	secrets sync.Map // Has a secret for each name that is being looked up.
+
+	top, pinned heldPath   // The copy's top, and dir.
+	pinning     sync.Mutex // So that one thread at most waits for the top's lock.
+}
+
+// secret is what a lookup is to be answered with.
+type secret struct {
+	node *node
+	attr *client.Attr // Nil if the kernel is to take no attributes.
+}
+
+func (t *table) newSelf(mountPoint string, inUse func() bool) *self {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	attr := client.Attr{Node: client.Root, Mode: syscall.S_IFDIR | syscall.S_IXUSR, UID: uint32(os.Geteuid()), GID: uint32(os.Getegid()), Links: 1}
+	dir := t.newNodeLocked(attr)
+	dir.claim, dir.attr, dir.lookups = &control.Claim{}, kernelAttr(attr), 1 // It is never forgotten.
+	return &self{mountPoint: mountPoint, inUse: inUse, dir: dir, name: ".realmfs-" + rand.Text()}
+}
+
+// keepCopy makes the private copy. It lets go when ctx ends, or when the mount has been unmounted and nothing is open.
+func (s *self) keepCopy(ctx context.Context, owner *sync.WaitGroup, log *slog.Logger) {
+	top, err := s.kernel.PrivateCopy()
+	if err != nil {
+		log.Warn("this mount has no private copy, so a file that is closed just before its unmount may count as unfinished", "cause", err)
+		return
+	}
+	s.top.set(top)
+	go s.pin() // It ends with the connection at the latest.
+	owner.Go(func() {
+		s.kernel.AwaitUnmount(ctx)
+		s.awaitIdle(ctx)
+		s.top.close()
+		s.pinned.close()
+	})
+}
+
+func (s *self) awaitIdle(ctx context.Context) {
+	for s.inUse() && wire.Sleep(ctx, idlePoll) == nil {
+	}
+}
+
+// prepare is for a request after which a change may need open while it has the top locked.
+// It has work to do only if there is no copy.
+func (s *self) prepare() {
+	if !s.pinned.isOpen() {
+		s.kernel.Relieve()
+		within(prepareLimit, func() (struct{}, bool) { s.pin(); return struct{}{}, true })
+	}
+}
+
+// pin opens the directory of secret names. Without a copy that makes the mount busy, so it lasts only while the mount is in use.
+func (s *self) pin() {
+	s.pinning.Lock()
+	defer s.pinning.Unlock()
+	if s.pinned.isOpen() {
+		return
+	}
+	top, done := s.top.pathOr(s.mountPoint)
+	defer done()
+	fd, err := device.OpenApart(func() (int, error) { return openPath(unix.AT_FDCWD, top+"/"+s.name) })
+	if err != nil {
+		return
+	}
+	s.pinned.set(fd)
+	if !s.top.isOpen() {
+		go func() {
+			s.awaitIdle(context.Background())
+			s.pinned.close()
+		}()
+	}
+}
+
+// open returns an O_PATH descriptor of a node. The kernel's attributes of the node stay as they are.
+func (s *self) open(n *node) (fd int, err error) { return s.lookUp(secret{node: n}) }
+
+// call gives a path of a node to a function, which may make system calls that wait for this mount. See device.Apart.
+func (s *self) call(n *node, do func(path string) error) error {
+	fd, err := s.open(n)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	device.Apart(func() { err = do(device.PathOf(fd)) })
+	return err
+}
+
+func (s *self) lookUp(answer secret) (fd int, err error) {
+	s.kernel.Relieve()
+	dir, done := s.pinned.pathOr(s.mountPoint + "/" + s.name)
+	defer done()
+	name := rand.Text()
+	s.secrets.Store(name, answer)
+	fd, err = device.OpenApart(func() (int, error) {
+		defer func() { _ = unix.Access(dir+"/"+name, unix.F_OK) }() // It is refused, so the kernel forgets the name.
+		return openPath(unix.AT_FDCWD, dir+"/"+name)
+	})
+	if _, unasked := s.secrets.LoadAndDelete(name); unasked && err == nil {
+		err = errors.Join(unix.EXDEV, unix.Close(fd)) // Another file system covers the mount, and has every name.
+	}
+	if err != nil {
+		return -1, fmt.Errorf("the mount cannot reach itself: %w", err)
+	}
+	return fd, nil
+}
+
+// openPath returns a descriptor that is only a path, for which the kernel sends no open and no release.
+func openPath(dir int, path string) (fd int, err error) {
+	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+		fd, err = unix.Openat(dir, path, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	}
+	return fd, err
+}
+
+// heldPath is an O_PATH descriptor that can be closed while it is in use. The zero value is closed.
+type heldPath struct {
+	mu   sync.Mutex
+	fd   int
+	open bool
+}
+
+func (h *heldPath) set(fd int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.fd, h.open = fd, true
+}
+
+func (h *heldPath) isOpen() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.open
+}
+
+func (h *heldPath) close() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.open {
+		h.open, _ = false, unix.Close(h.fd) // It is only a path.
+	}
+}
+
+// pathOr returns a path that is valid until done is called. If the descriptor is closed, that is the given one.
+func (h *heldPath) pathOr(other string) (path string, done func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.open {
+		if fd, err := unix.FcntlInt(uintptr(h.fd), unix.F_DUPFD_CLOEXEC, 0); err == nil {
+			return device.PathOf(fd), func() { _ = unix.Close(fd) }
+		}
+	}
+	return other, func() {}
+}
+
+// isSecret reports whether a lookup is for answerSecret.
+func (r *request) isSecret(name string) bool {
+	return r.node == r.self.dir || r.node.number == fuse.FUSE_ROOT_ID && name == r.self.name
+}
+
+func (r *request) answerSecret(name string, out *fuse.EntryOut) fuse.Status {
+	if r.node != r.self.dir {
+		r.table.enterSecret(secret{node: r.self.dir}, out)
+		out.SetEntryTimeout(forever)
+		out.SetAttrTimeout(forever)
+		return fuse.OK
+	}
+	entry, found := r.self.secrets.LoadAndDelete(name)
+	if !found {
+		return fuse.EACCES // After ENOENT, the kernel would keep the name as an absent one.
+	}
+	s := entry.(secret)
+	if asked := s.attr; asked != nil { // A newer size might be greater than the kernel's, and would need rule 1.
+		now, err := r.client.Stat(r.ctx, s.node.id, client.Recent)
+		if s.attr = &now; err != nil || asked.Precedes(now) || s.node.length.isOvertaken(now) {
+			s.attr = nil
+		}
+	}
+	if !r.table.enterSecret(s, out) {
+		return fuse.EACCES
+	}
+	if s.attr == nil {
+		r.void(s.node)
+	}
+	return fuse.OK
+}
+
+// enterSecret fills in an answer, unless the kernel has forgotten the node meanwhile.
+func (t *table) enterSecret(s secret, out *fuse.EntryOut) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if s.node.lookups == 0 {
+		return false
+	}
+	s.node.lookups++
+	if *out = (fuse.EntryOut{NodeId: s.node.number, Attr: s.node.attr}); s.attr != nil {
+		t.tellLocked(s.node, *s.attr, &out.Attr)
+	}
+	return true
+}
