@@ -16,7 +16,7 @@ import (
 // void makes the kernel discard the answers that are under way. Unlike forgetAttr, it waits for nothing.
 func (f *fileSystem) void(n *node) {
 	defer n.length.stir()()
-	f.kernel.ForgetAttr(n.number)
+	f.kernel.ForgetAttr(n.Number)
 }
 
 // gauge reads and lowers the kernel's size of one node, for a read that has some of its pages locked.
@@ -107,7 +107,7 @@ func (g *gauge) lower(attr client.Attr, tried chan<- struct{}) {
 	// The kernel will clear the rest of the last page, and a pipe may refer to an old one.
 	if last := (span{attr.Size, attr.Size}).wholePages(); !last.isEmpty() && (last.end <= g.locked.start || last.start >= g.locked.end) {
 		over := g.node.length.stir()
-		g.kernel.ForgetPages(g.node.number, int64(last.start), int64(pageSize))
+		g.kernel.ForgetPages(g.node.Number, int64(last.start), int64(pageSize))
 		over()
 	}
 	over := g.node.length.beginOwnCut(attr.Size)

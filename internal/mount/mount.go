@@ -1,5 +1,5 @@
 // Package mount serves a client's view of the file system to the Linux kernel,
-// through FUSE. It owns the table of what the kernel has been told (table.go),
+// through FUSE. It owns the table of what the kernel has been told (package inodes),
 // and turns requests into calls of the client and errors into errnos. Nothing
 // here survives a crash, and the kernel checks the permissions.
 //
@@ -24,6 +24,7 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/mount/device"
+	"github.com/realmfs/realmfs/internal/mount/inodes"
 )
 
 // Config says what to mount, and where.
@@ -52,12 +53,16 @@ type fileSystem struct {
 	kernel *device.Device
 	log    *slog.Logger
 	table  *table
+	moves  *moves
 	self   *self
 	desk   control.Desk
 	proofs proofs
 	files  handles[client.File]
 	dirs   handles[listing]
 	copies allowance // For originals.
+
+	reopens retries[uint32] // By their threads (open.go).
+	relinks retries[linkCall]
 
 	mappings mappings
 	symlinks symlinks
@@ -88,9 +93,10 @@ func Run(ctx context.Context, config Config) error {
 		dir:           dir,
 		log:           config.Log,
 		table:         newTable(),
+		moves:         newMoves(),
 		shells:        make(chan struct{}, guidesAtOnce),
 	}
-	f.self = f.table.newSelf(dir, func() bool { return f.files.count()+f.dirs.count() > 0 })
+	f.self = f.newSelf()
 	f.copies.Store(maxOriginals)
 	entrance := &lobby{f, make(chan struct{})}
 	if len(config.Client) > 0 {
@@ -102,7 +108,8 @@ func Run(ctx context.Context, config Config) error {
 	f.self.kernel = f.kernel
 	f.self.keepCopy(serving, &owned, config.Log)
 	f.mappings.device, f.mappings.files = deviceOf(dir), map[*node]*mapping{}
-	owned.Go(func() { f.prune(config.TableBytes) })
+	exists := func(ctx context.Context, id client.Node) bool { return f.client.Exists(ctx, id) } // The client may be yet to come.
+	owned.Go(func() { inodes.Prune(serving, f.table, f.kernel, exists, config.TableBytes) })
 	owned.Go(f.followGrowth)
 	unmounted := make(chan error, 1)
 	// Serve ends only when the kernel lets go, which a user of a detached mount

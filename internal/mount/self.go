@@ -55,13 +55,13 @@ type secret struct {
 	attr *client.Attr // Nil if the kernel is to take no attributes.
 }
 
-func (t *table) newSelf(mountPoint string, inUse func() bool) *self {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+func (f *fileSystem) newSelf() *self {
 	attr := client.Attr{Node: client.Root, Mode: syscall.S_IFDIR | syscall.S_IXUSR, UID: uint32(os.Geteuid()), GID: uint32(os.Getegid()), Links: 1}
-	dir := t.newNodeLocked(attr)
-	dir.claim, dir.attr, dir.lookups = &control.Claim{}, kernelAttr(attr), 1 // It is never forgotten.
-	return &self{mountPoint: mountPoint, inUse: inUse, dir: dir, name: ".realmfs-" + rand.Text()}
+	dir := f.table.Permanent(attr)
+	dir.claim = &control.Claim{}
+	f.table.Tell(dir, kernelAttr(attr))
+	inUse := func() bool { return f.files.count()+f.dirs.count() > 0 }
+	return &self{mountPoint: f.dir, inUse: inUse, dir: dir, name: ".realmfs-" + rand.Text()}
 }
 
 // keepCopy makes the private copy. It lets go when ctx ends, or when the mount has been unmounted and nothing is open.
@@ -133,8 +133,10 @@ func (s *self) call(n *node, do func(path string) error) error {
 
 func (s *self) lookUp(answer secret) (fd int, err error) {
 	s.kernel.Relieve()
-	dir, done := s.pinned.pathOr(s.mountPoint + "/" + s.name)
-	defer done()
+	top, closeTop := s.top.pathOr(s.mountPoint)
+	defer closeTop()
+	dir, closeDir := s.pinned.pathOr(top + "/" + s.name)
+	defer closeDir()
 	name := rand.Text()
 	s.secrets.Store(name, answer)
 	fd, err = device.OpenApart(func() (int, error) {
@@ -199,12 +201,12 @@ func (h *heldPath) pathOr(other string) (path string, done func()) {
 
 // isSecret reports whether a lookup is for answerSecret.
 func (r *request) isSecret(name string) bool {
-	return r.node == r.self.dir || r.node.number == fuse.FUSE_ROOT_ID && name == r.self.name
+	return r.node == r.self.dir || r.node.Number == fuse.FUSE_ROOT_ID && name == r.self.name
 }
 
 func (r *request) answerSecret(name string, out *fuse.EntryOut) fuse.Status {
 	if r.node != r.self.dir {
-		r.table.enterSecret(secret{node: r.self.dir}, out)
+		r.enterSecret(secret{node: r.self.dir}, out)
 		out.SetEntryTimeout(forever)
 		out.SetAttrTimeout(forever)
 		return fuse.OK
@@ -215,12 +217,12 @@ func (r *request) answerSecret(name string, out *fuse.EntryOut) fuse.Status {
 	}
 	s := entry.(secret)
 	if asked := s.attr; asked != nil { // A newer size might be greater than the kernel's, and would need rule 1.
-		now, err := r.client.Stat(r.ctx, s.node.id, client.Recent)
+		now, err := r.client.Stat(r.ctx, s.node.ID, client.Recent)
 		if s.attr = &now; err != nil || asked.Precedes(now) || s.node.length.isOvertaken(now) {
 			s.attr = nil
 		}
 	}
-	if !r.table.enterSecret(s, out) {
+	if !r.enterSecret(s, out) {
 		return fuse.EACCES
 	}
 	if s.attr == nil {
@@ -230,15 +232,13 @@ func (r *request) answerSecret(name string, out *fuse.EntryOut) fuse.Status {
 }
 
 // enterSecret fills in an answer, unless the kernel has forgotten the node meanwhile.
-func (t *table) enterSecret(s secret, out *fuse.EntryOut) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if s.node.lookups == 0 {
+func (f *fileSystem) enterSecret(s secret, out *fuse.EntryOut) bool {
+	if !f.table.Refer(s.node) {
 		return false
 	}
-	s.node.lookups++
-	if *out = (fuse.EntryOut{NodeId: s.node.number, Attr: s.node.attr}); s.attr != nil {
-		t.tellLocked(s.node, *s.attr, &out.Attr)
+	*out = fuse.EntryOut{NodeId: s.node.Number, Attr: f.table.LastAttr(s.node)}
+	if s.attr != nil {
+		f.tell(s.node, *s.attr, &out.Attr)
 	}
 	return true
 }
