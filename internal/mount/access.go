@@ -91,16 +91,14 @@ func (p *proofs) take(uid uint32, token uint64) proof {
 }
 
 // enterClaim answers a lookup with a file that only the claim's group may open, or only its maker.
-func (t *table) enterClaim(at place, claim control.Claim, who fuse.Owner, out *fuse.EntryOut) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	attr := client.Attr{Node: at.dir.id, Mode: syscall.S_IFREG | syscall.S_IWGRP, GID: claim.Group, Links: 1}
+func (f *fileSystem) enterClaim(at place, claim control.Claim, who fuse.Owner, out *fuse.EntryOut) {
+	attr := client.Attr{Node: at.Dir.ID, Mode: syscall.S_IFREG | syscall.S_IWGRP, GID: claim.Group, Links: 1}
 	if claim.Writable {
 		attr.Mode, attr.UID, attr.GID = syscall.S_IFREG|syscall.S_IWUSR, who.Uid, who.Gid
 	}
-	n := t.newNodeLocked(attr)
+	n := f.table.EnterOnce(at, attr)
 	n.claim = &claim
-	t.enterLocked(at, n, attr, out)
+	f.fillEntry(at, n, attr, out)
 	out.SetAttrTimeout(forever)
 }
 
@@ -108,5 +106,5 @@ func (t *table) enterClaim(at place, claim control.Claim, who fuse.Owner, out *f
 func (r controlled) UseProof(token uint64) (writable bool) {
 	proved := r.proofs.take(r.caller.Uid, token)
 	r.caller.groups = proved.groups
-	return proved.writable.Ino == r.node.id.Ino && proved.writable.Snapshot == r.node.id.Snapshot
+	return proved.writable.Ino == r.node.ID.Ino && proved.writable.Snapshot == r.node.ID.Snapshot
 }

@@ -3,7 +3,6 @@ package mount
 import (
 	"errors"
 	"math"
-	"slices"
 	"syscall"
 	"time"
 
@@ -69,33 +68,28 @@ func joinTime(t time.Time) *int64 {
 // tickSlack covers the kernel's rounding timeouts up to its clock tick.
 const tickSlack = 25 * time.Millisecond
 
-// tellLocked fills in an answer's attributes, and returns how long the kernel may keep them.
-func (t *table) tellLocked(n *node, attr client.Attr, out *fuse.Attr) time.Duration {
+// tell fills in an answer's attributes, and returns how long the kernel may keep them.
+func (f *fileSystem) tell(n *node, attr client.Attr, out *fuse.Attr) time.Duration {
 	*out = kernelAttr(attr)
-	n.attr = *out
-	if !slices.Contains(n.owners, attr.UID) {
-		n.owners = append(n.owners, attr.UID)
-	}
+	f.table.Tell(n, *out)
 	switch {
-	case n.id.Snapshot != 0:
+	case n.ID.Snapshot != 0:
 		return forever
-	case n.canMove(), n.id == client.Root && time.Since(t.lastStray) <= walkPatience:
+	case n.canMove(), n.ID == client.Root && f.moves.hasStrays():
 		return 0
-	case n.id.IsDir():
+	case n.ID.IsDir():
 		return max(tickSlack, time.Until(attr.Expires)) - tickSlack
 	}
 	n.length.tell(attr)
 	n.pages.steadyMtime(out, n.length.mayExceed(attr.Size))
-	if t.mayHaveStoresLocked(n.id) {
+	if f.mayHaveStores(n.ID) {
 		out.Blocks = (out.Size + 511) / 512 // With fewer, tools would skip what they take for holes.
 	}
 	return 0
 }
 
-func (t *table) answer(n *node, attr client.Attr, out *fuse.AttrOut) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	out.SetTimeout(t.tellLocked(n, attr, &out.Attr))
+func (f *fileSystem) answer(n *node, attr client.Attr, out *fuse.AttrOut) {
+	out.SetTimeout(f.tell(n, attr, &out.Attr))
 }
 
 // refreshAttr makes sure that the kernel goes on with no attributes older than these. Putting
@@ -120,17 +114,11 @@ func lastingAttr(attr client.Attr) fuse.Attr {
 	return fuse.Attr{Mode: all.Mode, Owner: all.Owner}
 }
 
-func (t *table) lastAttr(n *node) fuse.Attr {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return n.attr
-}
-
 func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	if r.node.claim != nil { // The kernel distrusts a lookup's answer if it has evicted any inode meanwhile.
-		out.Attr = f.table.lastAttr(r.node)
+		out.Attr = f.table.LastAttr(r.node)
 		return fuse.OK
 	}
 	attr, err := r.stat()
@@ -139,7 +127,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	}
 	if isGone(err) {
 		// This may be fstat of a removed directory, which must succeed.
-		out.Attr = f.table.lastAttr(r.node)
+		out.Attr = f.table.LastAttr(r.node)
 		out.Nlink = 0
 		return fuse.OK
 	}
@@ -151,7 +139,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		return r.status(err)
 	}
 	defer r.node.length.depart(in.Pid, true)
-	f.table.answer(r.node, attr, out)
+	f.answer(r.node, attr, out)
 	if handle == 0 {
 		r.revealMtime(attr, out)
 	}
@@ -159,14 +147,14 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 }
 
 func (r *request) stat() (client.Attr, error) {
-	if r.table.hasClimbedAstray(r.caller.Pid, r.node) {
+	if r.moves.hasClimbedAstray(r.caller.Pid, r.node) {
 		return client.Attr{}, errWalkAgain
 	} else if r.node.canMove() {
 		return r.statInPlace()
-	} else if !r.node.id.ReadOnly() && r.table.isOpenFile(r.node) {
-		return r.client.Stat(r.ctx, r.node.id, r.client.OpenFileFreshness())
+	} else if !r.node.ID.ReadOnly() && r.table.IsOpen(r.node) {
+		return r.client.Stat(r.ctx, r.node.ID, r.client.OpenFileFreshness())
 	}
-	return r.client.Stat(r.ctx, r.node.id, client.Recent)
+	return r.client.Stat(r.ctx, r.node.ID, client.Recent)
 }
 
 // SetAttr must wait for no page of its node: during a truncation the kernel holds back the
@@ -174,7 +162,7 @@ func (r *request) stat() (client.Attr, error) {
 func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	if f.table.hasClimbedAstray(in.Pid, r.node) {
+	if f.moves.hasClimbedAstray(in.Pid, r.node) {
 		return fuse.Status(syscall.ESTALE)
 	}
 	_, resizes := in.GetSize()
@@ -190,8 +178,8 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	if resizes {
 		r.refreshTwins(attr)
 	}
-	f.table.forgetOwners(r.node)
-	f.table.answer(r.node, attr, out)
+	f.table.ForgetOwners(r.node)
+	f.answer(r.node, attr, out)
 	r.node.length.impose(attr.Size)
 	return fuse.OK
 }
@@ -210,8 +198,8 @@ func (r *request) setAttr(in *fuse.SetAttrIn) (attr client.Attr, err error) {
 		}
 		change.Size = nil
 	}
-	if change == (client.AttrChange{}) && !onlyDrop && !r.node.id.ReadOnly() {
-		return r.client.Stat(r.ctx, r.node.id, client.Recent)
+	if change == (client.AttrChange{}) && !onlyDrop && !r.node.ID.ReadOnly() {
+		return r.client.Stat(r.ctx, r.node.ID, client.Recent)
 	}
 	return r.setAttrIfAllowed(in, change)
 }
@@ -241,7 +229,7 @@ func attrChange(in *fuse.SetAttrIn) (change client.AttrChange) {
 func (f *fileSystem) StatFs(interrupt <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()
-	space, err := f.client.SpaceAt(r.ctx, r.node.id)
+	space, err := f.client.SpaceAt(r.ctx, r.node.ID)
 	const block = 4096
 	free := space.FreeBytes / block
 	// Without a quota, inodes have no limit, which zero counts say by custom.

@@ -54,7 +54,7 @@ func (r *request) callOf(bytes int) *writeCall {
 			return latest, found
 		}
 		seen, err := awaitSystemCall(thread, sleepLimit, kernel.Relieve)
-		call := &writeCall{thread: thread, count: count, ino: inodeNumber(n.id), seen: seen}
+		call := &writeCall{thread: thread, count: count, ino: inodeNumber(n.ID), seen: seen}
 		return call, err != nil || seen == stillRunning || call.isCounted()
 	})
 	if !found {

@@ -105,30 +105,37 @@ func (r *request) stray(c course) error {
 	} else if c == descends && !r.symlinks.metWithin(r.caller.Pid, walkPatience) {
 		return nil
 	}
-	if parent := r.table.noteStray(r.caller.Pid, r.node); parent != nil && parent.id == client.Root {
+	if parent := r.noteStray(r.caller.Pid, r.node); parent != nil && parent.ID == client.Root {
 		r.forgetAttr(parent) // Otherwise the kernel would not ask about it.
 	}
 	return nil
 }
 
-func (t *table) noteStray(thread uint32, dir *node) (parent *node) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if len(dir.names) == 0 {
+func (f *fileSystem) noteStray(thread uint32, dir *node) (parent *node) {
+	if parent = f.table.Parent(dir); parent == nil {
 		return nil
 	}
-	maps.DeleteFunc(t.strays, func(_ uint32, s stray) bool { return time.Since(s.since) > walkPatience })
-	parent, t.lastStray = dir.names[0].dir, time.Now()
-	t.strays[thread] = stray{dir, parent, t.lastStray}
+	m := f.moves
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	maps.DeleteFunc(m.strays, func(_ uint32, s stray) bool { return time.Since(s.since) > walkPatience })
+	m.lastStray = time.Now()
+	m.strays[thread] = stray{dir, parent, m.lastStray}
 	return parent
 }
 
+func (m *moves) hasStrays() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return time.Since(m.lastStray) <= walkPatience
+}
+
 // hasClimbedAstray precedes each request that can be the first after a "..".
-func (t *table) hasClimbedAstray(thread uint32, to *node) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	s := t.strays[thread]
-	delete(t.strays, thread)
+func (m *moves) hasClimbedAstray(thread uint32, to *node) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s := m.strays[thread]
+	delete(m.strays, thread)
 	if s.parent != to || time.Since(s.since) > walkPatience {
 		return false
 	}

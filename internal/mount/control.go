@@ -34,18 +34,18 @@ func (r controlled) CreateSnapshot(name string, options client.SnapshotOptions) 
 		return client.Snapshot{}, err
 	}
 	options.UID = r.caller.Uid
-	return r.client.CreateSnapshot(r.ctx, r.node.id, name, options)
+	return r.client.CreateSnapshot(r.ctx, r.node.ID, name, options)
 }
 
 func (r controlled) Snapshots(after uint64, limit int) ([]client.Snapshot, bool, error) {
 	if _, err := r.dir(fuse.X_OK); err != nil { // As for listing its .snap.
 		return nil, false, err
 	}
-	return r.client.SnapshotsAfter(r.ctx, r.node.id, after, limit)
+	return r.client.SnapshotsAfter(r.ctx, r.node.ID, after, limit)
 }
 
 func (r controlled) Counters() client.Counters {
 	counters := r.client.Counters()
-	counters.KernelInodes, _ = r.table.count()
+	counters.KernelInodes, _ = r.table.Count()
 	return counters
 }

@@ -12,14 +12,14 @@ import (
 
 func (r controlled) UID() uint32 { return r.caller.Uid }
 
-func (r controlled) at(name string) client.Place { return client.Place{Dir: r.node.id, Name: name} }
+func (r controlled) at(name string) client.Place { return client.Place{Dir: r.node.ID, Name: name} }
 
 // dir returns the directory's attributes, if it is live and the caller has this access.
 func (r controlled) dir(want uint32) (client.Attr, error) {
-	if r.node.id.ReadOnly() {
+	if r.node.ID.ReadOnly() {
 		return client.Attr{}, syscall.EROFS
 	}
-	attr, err := r.client.Stat(r.ctx, r.node.id, client.Latest)
+	attr, err := r.client.Stat(r.ctx, r.node.ID, client.Latest)
 	if err == nil && !mayAccess(r.caller, attr, want) {
 		err = syscall.EACCES
 	}
@@ -30,12 +30,12 @@ func (r controlled) FindSnapshot(name string) (client.Snapshot, error) {
 	if _, err := r.dir(fuse.X_OK); err != nil {
 		return client.Snapshot{}, err
 	}
-	return r.client.FindSnapshot(r.ctx, r.node.id, name)
+	return r.client.FindSnapshot(r.ctx, r.node.ID, name)
 }
 
 // snapshot returns one that holds the directory, if the caller may see the directory in it.
 func (r controlled) snapshot(sequence uint64) (client.Snapshot, error) {
-	snapshot, err := r.client.SnapshotBySequence(r.ctx, r.node.id, sequence)
+	snapshot, err := r.client.SnapshotBySequence(r.ctx, r.node.ID, sequence)
 	if err == nil {
 		err = r.checkGuards(snapshot)
 	}
@@ -104,7 +104,7 @@ func (r controlled) Offer(name string, from uint64) (source control.Source, err 
 	if source.Snapshot, err = r.snapshot(from); err != nil {
 		return source, err
 	}
-	then, err := r.client.Stat(r.ctx, client.Node{Snapshot: from, Ino: r.node.id.Ino}, client.Latest)
+	then, err := r.client.Stat(r.ctx, client.Node{Snapshot: from, Ino: r.node.ID.Ino}, client.Latest)
 	if err == nil && !mayAccess(r.caller, then, fuse.X_OK) {
 		err = syscall.EACCES
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
-func (r controlled) here() client.Node { return r.node.id }
+func (r controlled) here() client.Node { return r.node.ID }
 
 func (r controlled) isRootOr(uid uint32) bool { return r.caller.Uid == 0 || r.caller.Uid == uid }
 
@@ -145,14 +145,14 @@ func (r controlled) SetQuota(bytes, files uint64) error {
 }
 
 func (r controlled) QuotasAbove(after uint64) ([]client.Quota, bool, error) {
-	return r.client.QuotasAbove(r.ctx, r.node.id, after)
+	return r.client.QuotasAbove(r.ctx, r.node.ID, after)
 }
 
 // QuotasBelow leaves out those whose paths the caller could not walk. It returns an empty
 // page only at the end, since the caller goes on from the last quota that it was shown.
 func (r controlled) QuotasBelow(after uint64) ([]client.Quota, bool, error) {
 	for finder := r.newPathFinder(); ; {
-		page, more, err := r.client.QuotasBelow(r.ctx, r.node.id, after)
+		page, more, err := r.client.QuotasBelow(r.ctx, r.node.ID, after)
 		if len(page) > 0 {
 			after = page[len(page)-1].Dir
 		}
@@ -173,7 +173,7 @@ func (r controlled) FrameRange(sequence uint64) (declared []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.client.InheritedXattr(r.ctx, r.node.id, snapshot, frames.RangeAttribute)
+	return r.client.InheritedXattr(r.ctx, r.node.ID, snapshot, frames.RangeAttribute)
 }
 
 // GivenUp asks for what reading the file would.

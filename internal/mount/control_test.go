@@ -37,7 +37,7 @@ func (m sharedMount) ok(err error) {
 func (m sharedMount) in(dir string) controlled {
 	id, err := m.FS().Resolve(m.Context(), dir)
 	m.ok(err)
-	r := &request{fileSystem: &fileSystem{client: m.Client}, ctx: m.Context(), node: &node{id: id}}
+	r := &request{fileSystem: &fileSystem{client: m.Client}, ctx: m.Context(), node: newTable().Permanent(client.Attr{Node: id})}
 	r.caller.Uid, r.caller.Gid = uint32(os.Geteuid())+1, 1000
 	return controlled{r}
 }

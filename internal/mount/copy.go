@@ -16,14 +16,14 @@ const maxCopy = 8 << 20
 func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	source, frozen := f.files.get(in.FhIn), r.node.id.ReadOnly()
-	r.node = f.table.node(in.NodeIdOut)
+	source, frozen := f.files.get(in.FhIn), r.node.ID.ReadOnly()
+	r.node = f.table.Node(in.NodeIdOut)
 	// Afterwards the kernel discards the target's pages with their stores, and O_SYNC gets no fsync.
-	if frozen || f.table.mayHaveStores(r.node.id) || !r.node.pages.isDirect(in.FhOut) {
+	if frozen || f.mayHaveStores(r.node.ID) || !r.node.pages.isDirect(in.FhOut) {
 		return 0, fuse.ENOTSUP
 	}
 	// A mapping may come into use meanwhile, so those pages must hold none of the target's other bytes.
-	if target, err := r.client.Stat(r.ctx, r.node.id, client.Recent); err != nil {
+	if target, err := r.client.Stat(r.ctx, r.node.ID, client.Recent); err != nil {
 		return 0, r.status(err)
 	} else if in.OffOut%pageSize != 0 || in.OffOut < target.Size {
 		return 0, fuse.ENOTSUP

@@ -37,7 +37,7 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 	file, buffer := f.files.get(in.Fh), buffer[:in.Size]
 	var n int
 	var err error
-	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 || r.node.id.ReadOnly() { // Only a direct read is made for an owner.
+	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 || r.node.ID.ReadOnly() { // Only a direct read is made for an owner.
 		n, err = file.ReadAt(r.ctx, buffer, int64(in.Offset))
 	} else {
 		n, err = r.readPages(file, buffer, in.Offset)

@@ -51,12 +51,12 @@ func (l *listing) fetch(r *request, attrs bool) error {
 	if len(l.entries) > dots {
 		after = l.entry(len(l.entries) - 1).Name
 	}
-	page, err := r.client.List(r.ctx, r.node.id, after, 0, attrs)
+	page, err := r.client.List(r.ctx, r.node.ID, after, 0, attrs)
 	if err != nil {
 		return err
 	}
 	if len(l.entries) == 0 {
-		l.add(".", r.node.id, syscall.S_IFDIR)
+		l.add(".", r.node.ID, syscall.S_IFDIR)
 		l.add("..", page.Parent, syscall.S_IFDIR)
 		r.refreshAttr(r.node, page.Dir)
 		l.rolledBack = page.RolledBack
@@ -74,7 +74,7 @@ func (l *listing) fetch(r *request, attrs bool) error {
 // the listing, which is true only of a directory that was removed before its first page. One in
 // a deleted snapshot was not empty, and a mount with subtrees cannot tell removed from moved out.
 func (l *listing) failure(r *request, err error) fuse.Status {
-	if isGone(err) && (len(l.entries) > 0 || r.node.id.Snapshot != 0 || r.client.HasSubtrees()) {
+	if isGone(err) && (len(l.entries) > 0 || r.node.ID.Snapshot != 0 || r.client.HasSubtrees()) {
 		return fuse.Status(syscall.ESTALE)
 	}
 	return r.status(err)
@@ -83,7 +83,7 @@ func (l *listing) failure(r *request, err error) fuse.Status {
 // OpenDir fetches nothing. Many programs open a directory only to work in it, and a listing
 // must show the directory as it is when it is read.
 func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	f.table.countOpens(f.table.node(in.NodeId), 1)
+	f.table.Open(f.table.Node(in.NodeId), false)
 	out.Fh = f.dirs.add(&listing{more: true})
 	return fuse.OK
 }
@@ -107,7 +107,7 @@ func (f *fileSystem) readDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 	}
 	// The kernel would have to look up a live name again before using it, so only the
 	// entries of a snapshot are worth offering.
-	offering := plus && r.node.id.Snapshot != 0
+	offering := plus && r.node.ID.Snapshot != 0
 	for l.more && in.Offset >= uint64(len(l.entries)) {
 		if err := l.fetch(&r, offering); err != nil {
 			return l.failure(&r, err)
@@ -127,14 +127,14 @@ func (f *fileSystem) readDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 		}
 		if offering && index >= pageStart && l.page[index-pageStart].Attr != nil {
 			entry := l.page[index-pageStart]
-			f.table.enter(place{r.node, entry.Name}, *entry.Attr, linkState{}, answer)
+			f.enter(place{Dir: r.node, Name: entry.Name}, *entry.Attr, answer)
 		}
 	}
 	return fuse.OK
 }
 
 func (f *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
-	f.table.countOpens(f.table.node(in.NodeId), -1)
+	f.table.Release(f.table.Node(in.NodeId), false)
 	f.dirs.take(in.Fh)
 }
 

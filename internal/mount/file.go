@@ -35,7 +35,7 @@ func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) err
 	}
 	out.Fh = handle
 	r.noteOpen(out.Fh, flags)
-	if r.node.id.ReadOnly() {
+	if r.node.ID.ReadOnly() {
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
 	return nil
@@ -80,14 +80,13 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 		f.mappings.noteOwnRelease(in.Fh)
 		return
 	}
-	n := f.table.node(in.NodeId)
-	f.table.countOpens(n, -1)
-	n.pages.release(in.Fh)
+	n := f.table.Node(in.NodeId)
+	f.table.Release(n, n.pages.release(in.Fh).mappable)
 	f.mappings.noteRelease(n)
 	file := f.files.take(in.Fh)
 	f.noteRelease(in.Fh, file)
 	if err := file.Release(f.ctx); err != nil && f.ctx.Err() == nil {
-		f.log.Warn("releasing a file", "inode", n.id.Ino, "error", err)
+		f.log.Warn("releasing a file", "inode", n.ID.Ino, "error", err)
 	}
 	f.endLingering(in.Fh)
 }
@@ -124,7 +123,7 @@ func (f *fileSystem) Lseek(interrupt <-chan struct{}, in *fuse.LseekIn, out *fus
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	file, hole := f.files.get(in.Fh), in.Whence == unix.SEEK_HOLE
-	if !f.table.mayHaveStores(r.node.id) {
+	if !f.mayHaveStores(r.node.ID) {
 		var err error
 		out.Offset, err = file.Find(r.ctx, in.Offset, hole)
 		return r.status(err)

@@ -19,7 +19,7 @@ const growthPoll = client.MaxAge / 2
 // followGrowth ends with the mount.
 func (f *fileSystem) followGrowth() {
 	for wire.Sleep(f.ctx, growthPoll) == nil {
-		if files := f.table.readDirectly(); len(files) > 0 { // So the client has come.
+		if files := f.readDirectly(); len(files) > 0 { // So the client has come.
 			go f.catchUpAll(files) // One file's servers must not hold up the others' next round.
 		}
 	}
@@ -32,7 +32,7 @@ func (f *fileSystem) catchUpAll(files map[client.Node][]*node) {
 	defer round.Wait()
 	f.client.Glance(ctx, slices.Collect(maps.Keys(files)), func(seen client.Glimpse) {
 		for _, n := range files[seen.Node] {
-			if n.length.reaches(seen.Size) && !f.table.isOpenWithOtherOwner(n, client.Attr{UID: seen.UID, GID: seen.GID}) {
+			if n.length.reaches(seen.Size) && !f.isOpenWithOtherOwner(n, client.Attr{UID: seen.UID, GID: seen.GID}) {
 				continue
 			}
 			round.Go(func() {
@@ -46,21 +46,17 @@ func (f *fileSystem) catchUpAll(files map[client.Node][]*node) {
 
 // catchUp gives the kernel an open file's size, if that has grown and the servers tell it.
 func (r *request) catchUp(n *node, fresh client.Freshness) {
-	if attr, err := r.client.Stat(r.ctx, n.id, fresh); err == nil && !n.length.reaches(attr.Size) {
+	if attr, err := r.client.Stat(r.ctx, n.ID, fresh); err == nil && !n.length.reaches(attr.Size) {
 		r.refresh(n, attr)
 	}
 }
 
 // readDirectly returns the nodes of each file that are open for direct reads.
-func (t *table) readDirectly() map[client.Node][]*node {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+func (f *fileSystem) readDirectly() map[client.Node][]*node {
 	files := map[client.Node][]*node{}
-	for id, nodes := range t.open {
-		for _, n := range nodes {
-			if n.pages != nil && n.pages.hasDirectReader() { // A directory has none.
-				files[id] = append(files[id], n)
-			}
+	for _, n := range f.table.AllOpen() {
+		if n.pages != nil && n.pages.hasDirectReader() { // A directory has none.
+			files[n.ID] = append(files[n.ID], n)
 		}
 	}
 	return files

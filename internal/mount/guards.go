@@ -20,7 +20,7 @@ func (r *request) checkGuards(snapshot client.Snapshot) error {
 	if r.caller.Uid == 0 {
 		return nil
 	}
-	guards, err := r.client.Guards(r.ctx, r.node.id, snapshot)
+	guards, err := r.client.Guards(r.ctx, r.node.ID, snapshot)
 	if err == nil && slices.ContainsFunc(guards, func(dir client.Attr) bool { return !mayAccess(r.caller, dir, fuse.X_OK) }) {
 		err = syscall.EACCES
 	}
@@ -30,10 +30,10 @@ func (r *request) checkGuards(snapshot client.Snapshot) error {
 // checkInherited is checkGuards for a name in .snap. The kernel keeps no such name, so
 // every caller comes here.
 func (r *request) checkInherited(name string) error {
-	if !r.node.id.SnapDir || !strings.HasPrefix(name, "_") || r.caller.Uid == 0 {
+	if !r.node.ID.SnapDir || !strings.HasPrefix(name, "_") || r.caller.Uid == 0 {
 		return nil
 	}
-	sequence, dir, err := r.client.SnapshotAt(r.ctx, client.Place{Dir: r.node.id, Name: name})
+	sequence, dir, err := r.client.SnapshotAt(r.ctx, client.Place{Dir: r.node.ID, Name: name})
 	if err != nil {
 		return err
 	}

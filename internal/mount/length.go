@@ -230,8 +230,8 @@ func (f *fileSystem) lengthen(n *node, attr client.Attr) {
 	}
 	f.notify(n, func() {
 		if size := l.rise(f.ctx, attr); size > 0 {
-			f.kernel.ForgetAttr(n.number) // An older answer may be on its way.
-			f.kernel.Lengthen(n.number, size)
+			f.kernel.ForgetAttr(n.Number) // An older answer may be on its way.
+			f.kernel.Lengthen(n.Number, size)
 		}
 		l.mu.Lock()
 		defer l.mu.Unlock()

@@ -36,7 +36,7 @@ func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.L
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	out.Lk.Typ = syscall.F_UNLCK
-	if r.node.id.ReadOnly() {
+	if r.node.ID.ReadOnly() {
 		return fuse.OK
 	}
 	conflict, err := f.files.get(in.Fh).TestLock(r.ctx, lockOf(in))
@@ -72,7 +72,7 @@ func (f *fileSystem) SetLkw(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Statu
 
 // lock waits for a conflicting lock if it is given a channel, until that is closed.
 func (r *request) lock(in *fuse.LkIn, signalled <-chan struct{}) error {
-	if r.node.id.ReadOnly() {
+	if r.node.ID.ReadOnly() {
 		return nil // There is no writer to keep out.
 	}
 	file, lock := r.files.get(in.Fh), lockOf(in)
@@ -95,7 +95,7 @@ func (r *request) lock(in *fuse.LkIn, signalled <-chan struct{}) error {
 
 // unlockAll ends a process's fcntl locks on a file, as closing any descriptor does.
 func (r *request) unlockAll(file *client.File, owner uint64) error {
-	if r.node.id.ReadOnly() {
+	if r.node.ID.ReadOnly() {
 		return nil
 	}
 	return file.SetLock(r.ctx, client.Lock{Kind: client.Unlocked, End: math.MaxInt64, Owner: owner})

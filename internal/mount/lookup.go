@@ -1,13 +1,13 @@
 package mount
 
 import (
-	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/mount/inodes"
 )
 
 // maxOtherNames bounds how many of a file's hard links one lookup checks.
@@ -21,20 +21,20 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	if r.isSecret(name) {
 		return r.answerSecret(name, out)
 	}
-	at := place{r.node, name}
-	g := f.table.beginGuided(in.Pid)
+	at := place{Dir: r.node, Name: name}
+	g := f.moves.beginGuided(in.Pid)
 	if g != nil {
-		defer f.table.endGuided(g)
+		defer f.moves.endGuided(g)
 		if r.lookupForGuide(g, at, out) {
 			return fuse.OK
 		}
 	}
 	claim, isClaim := control.ParseClaim(name)
-	if isClaim && r.node.id.SnapDir {
-		f.table.enterClaim(at, claim, in.Owner, out)
+	if isClaim && r.node.ID.SnapDir {
+		f.enterClaim(at, claim, in.Owner, out)
 		return fuse.OK
 	}
-	attr, err := f.client.Lookup(r.ctx, at.byID())
+	attr, err := f.client.Lookup(r.ctx, at.ByID())
 	isSymlink := attr.Mode&syscall.S_IFMT == syscall.S_IFLNK
 	if g != nil && isSymlink { // It has replaced a directory, and could lead root's shell anywhere.
 		return fuse.ENOTDIR
@@ -52,12 +52,12 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	if !isGone(err) {
 		return r.status(err)
 	}
-	f.table.missing(at)
-	if r.node.id.Snapshot == 0 {
+	f.table.Missing(at)
+	if r.node.ID.Snapshot == 0 {
 		return fuse.ENOENT
 	}
 	if isClaim { // A snapshot has no .snap to make claims in.
-		f.table.enterClaim(at, claim, in.Owner, out)
+		f.enterClaim(at, claim, in.Owner, out)
 		return fuse.OK
 	}
 	if client.Errno(err) == syscall.ESTALE {
@@ -68,42 +68,40 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	return fuse.OK
 }
 
-func (p place) byID() client.Place { return client.Place{Dir: p.dir.id, Name: p.name} }
-
 // found gives the kernel a node for what a lookup has found.
 func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	if attr.IsDir() || attr.Node.ReadOnly() {
-		r.enterFresh(at, attr, linkState{}, out)
+		r.enterFresh(at, attr, inodes.LinkState{}, out)
 		return nil
 	}
-	if r.table.wasSentBack(r.caller.Pid) { // This walk is for an open, which has no try left.
-		return r.enterFile(at, attr, linkState{}, out)
+	if r.reopens.has(r.caller.Pid) { // This walk is for an open, which has no try left.
+		return r.enterFile(at, attr, inodes.LinkState{}, out)
 	}
 	// The kernel keeps a node locked while a write to it waits. Whoever removes or renames
 	// that node then waits too, with the directory locked, and so holds up every snapshot
 	// and every save there (P5). A node of its own keeps this caller out of that queue.
 	if r.client.AwaitsOtherWriter(r.ctx, attr.Node) {
-		r.table.enterStandIn(at, attr, &standIn{}, out)
+		r.enterStandIn(at, attr, &standIn{}, out)
 		return nil
 	}
-	known, others, checked := r.table.uncheckedNames(at, attr)
+	known, others, checked := r.table.UncheckedNames(at, attr, maxOtherNames+1)
 	moved, err := r.hasMoved(attr, others)
 	switch {
 	case err != nil:
 		return err
-	case moved && !r.table.retireUnlessOpen(known):
-		r.table.enterStandIn(at, attr, &standIn{known, others}, out)
+	case moved && !r.table.RetireUnlessOpen(known):
+		r.enterStandIn(at, attr, &standIn{known, others}, out)
 		return nil
-	case moved, r.table.isIdleWithOtherOwner(known, attr) && r.table.retireUnlessOpen(known):
-		checked = linkState{}
+	case moved, r.hasOtherOwner(known, attr) && r.table.RetireUnlessOpen(known):
+		checked = inodes.LinkState{}
 	}
 	return r.enterFile(at, attr, checked, out)
 }
 
 // enterFile gives the kernel a live file's usual node.
-func (r *request) enterFile(at place, attr client.Attr, checked linkState, out *fuse.EntryOut) error {
+func (r *request) enterFile(at place, attr client.Attr, checked inodes.LinkState, out *fuse.EntryOut) error {
 	// An answer with a new owner must not be discarded (owner.go).
-	if n := r.table.usualNode(attr.Node); n != nil && !r.table.hasOtherOwner(at, attr) {
+	if n := r.table.Usual(attr.Node); n != nil && !r.hasOtherOwner(n, attr) {
 		if err := r.prepareAnswer(n, attr, 0); err != nil {
 			return err
 		}
@@ -121,32 +119,6 @@ type standIn struct {
 	// a write to the file is waiting for another client.
 	usual       *node
 	formerNames []client.Place
-}
-
-// forgetFormerNames follows a request on the stand-in for a moved file. The kernel has taken the
-// directory's lock to install it, so no rename into that directory still holds a former name.
-func (t *table) forgetFormerNames(s *standIn) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	s.usual.names = slices.DeleteFunc(s.usual.names, func(d *dentry) bool {
-		former := slices.Contains(s.formerNames, d.byID())
-		if former {
-			d.detach()
-		}
-		return former
-	})
-}
-
-func (t *table) usualNode(id client.Node) *node {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.files[id]
-}
-
-// linkState changes whenever a file's names may have changed, in the cluster or in the table.
-type linkState struct {
-	ctime      int64
-	namesAdded uint64
 }
 
 // hasMoved reports whether one of a file's other names no longer leads to it. The file must then
@@ -171,30 +143,7 @@ func (r *request) hasMoved(attr client.Attr, others []client.Place) (bool, error
 	return false, nil
 }
 
-// uncheckedNames returns a file's node with its other names, unless those have been checked
-// in the present state.
-func (t *table) uncheckedNames(at place, attr client.Attr) (n *node, others []client.Place, state linkState) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	n = t.files[attr.Node]
-	if n == nil {
-		return nil, nil, state
-	}
-	state = linkState{attr.Ctime, n.namesAdded}
-	known := at.dir.children[at.name]
-	if known != nil && known.child == n && known.checked == state {
-		return n, nil, state
-	}
-	for _, d := range n.names {
-		other := d.byID()
-		if other != at.byID() && len(others) <= maxOtherNames && !slices.Contains(others, other) {
-			others = append(others, other)
-		}
-	}
-	return n, others, state
-}
-
-func (f *fileSystem) Forget(number, lookups uint64) { f.table.forget(number, lookups) }
+func (f *fileSystem) Forget(number, lookups uint64) { f.table.Forget(number, lookups) }
 
 func isGone(err error) bool {
 	errno := client.Errno(err)

@@ -171,7 +171,7 @@ func (r *request) awaitStoresTo(n *node, processes []uint32, unreachable *atomic
 	f, all := r.fileSystem, &r.mappings
 	m := all.of(n)
 	givesUp := func() bool {
-		return all.of(n) == nil || r.holdsUpStores && all.of(r.node) != nil || r.client.AwaitsOtherWriter(r.ctx, n.id)
+		return all.of(n) == nil || r.holdsUpStores && all.of(r.node) != nil || r.client.AwaitsOtherWriter(r.ctx, n.ID)
 	}
 	if m == nil || givesUp() {
 		return
@@ -237,10 +237,10 @@ func (f *fileSystem) find(n *node, m *mapping, processes []uint32, unreachable *
 		})
 	}
 	try(m.searching, func() (path int) {
-		if len(f.table.openNodes(n.id)) > 1 {
+		if len(f.table.OpenNodes(n.ID)) > 1 {
 			m.link = "" // Another node may be mapped there by now, and would look the same.
 		}
-		m.link, path = f.mappings.search(m.link, inodeNumber(n.id), processes)
+		m.link, path = f.mappings.search(m.link, inodeNumber(n.ID), processes)
 		return path
 	})
 	ways, ask := 2, sync.OnceFunc(func() { try(m.asking, func() int { return f.secrets.pathOf(n) }) })
@@ -320,7 +320,7 @@ func (f *fileSystem) writeBackAll(n *node, path int) {
 	}
 	select {
 	case <-own.released:
-		f.kernel.AwaitWriteBacks(n.number)
+		f.kernel.AwaitWriteBacks(n.Number)
 	case <-f.ctx.Done():
 	}
 }

@@ -1,5 +1,5 @@
 // Package mount serves a client's view of the file system to the Linux kernel,
-// through FUSE. It owns the table of what the kernel has been told (table.go),
+// through FUSE. It owns the table of what the kernel has been told (package inodes),
 // and turns requests into calls of the client and errors into errnos. Nothing
 // here survives a crash, and the kernel checks the permissions.
 //
@@ -24,6 +24,7 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/mount/device"
+	"github.com/realmfs/realmfs/internal/mount/inodes"
 )
 
 // Config says what to mount, and where.
@@ -52,12 +53,16 @@ type fileSystem struct {
 	kernel  *device.Device
 	log     *slog.Logger
 	table   *table
+	moves   *moves
 	secrets *secrets
 	desk    control.Desk
 	proofs  proofs
 	files   handles[client.File]
 	dirs    handles[listing]
 	copies  allowance // For originals.
+
+	reopens retries[uint32] // By their threads (open.go).
+	relinks retries[linkCall]
 
 	mappings mappings
 	symlinks symlinks
@@ -89,9 +94,10 @@ func Run(ctx context.Context, config Config) error {
 		dir:           dir,
 		log:           config.Log,
 		table:         newTable(),
+		moves:         newMoves(),
 		shells:        make(chan struct{}, guidesAtOnce),
 	}
-	f.secrets = f.table.newSecrets(dir)
+	f.secrets = f.newSecrets(dir)
 	f.copies.Store(maxOriginals)
 	entrance := &lobby{f, make(chan struct{})}
 	if len(config.Client) > 0 {
@@ -101,7 +107,8 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("cannot mount %s (that takes /dev/fuse, and root or fusermount3): %w", dir, err)
 	}
 	f.mappings.device, f.mappings.files = deviceOf(dir), map[*node]*mapping{}
-	owned.Go(func() { f.prune(config.TableBytes) })
+	exists := func(ctx context.Context, id client.Node) bool { return f.client.Exists(ctx, id) } // The client may be yet to come.
+	owned.Go(func() { inodes.Prune(serving, f.table, f.kernel, exists, config.TableBytes) })
 	owned.Go(f.followGrowth)
 	unmounted := make(chan error, 1)
 	// Serve ends only when the kernel lets go, which a user of a detached mount

@@ -53,7 +53,17 @@ const (
 	namesPerStep = 15
 )
 
-// guide is one attempt to move a node's dentry. The table's lock guards what changes.
+// moves is what the mount is doing about directories that other clients have moved.
+type moves struct {
+	mu        sync.Mutex
+	guides    map[uint32]*guide // By their processes.
+	strays    map[uint32]stray  // By their threads (climb.go).
+	lastStray time.Time
+}
+
+func newMoves() *moves { return &moves{guides: map[uint32]*guide{}, strays: map[uint32]stray{}} }
+
+// guide is one attempt to move a node's dentry. The lock of moves guards what changes.
 type guide struct {
 	node *node
 	done chan struct{}
@@ -66,37 +76,37 @@ type guide struct {
 	arrived bool
 }
 
-func (g *guide) alias() string { return fmt.Sprint(".realmfs-moved-", g.node.number) }
+func (g *guide) alias() string { return fmt.Sprint(".realmfs-moved-", g.node.Number) }
 
 // canMove reports whether a node is a directory that a client can rename.
-func (n *node) canMove() bool { return n.id.IsDir() && !n.id.ReadOnly() && n.id != client.Root }
+func (n *node) canMove() bool { return n.ID.IsDir() && !n.ID.ReadOnly() && n.ID != client.Root }
 
 // statInPlace returns the attributes of a directory that can move, once ".." leads to its parent.
 func (r *request) statInPlace() (client.Attr, error) {
-	if g := r.table.beginGuided(r.caller.Pid); g != nil {
-		defer r.table.endGuided(g)
-		r.table.noteArrival(g, r.node)
-		return r.client.Stat(r.ctx, r.node.id, client.Recent)
+	if g := r.moves.beginGuided(r.caller.Pid); g != nil {
+		defer r.moves.endGuided(g)
+		r.noteArrival(g, r.node)
+		return r.client.Stat(r.ctx, r.node.ID, client.Recent)
 	}
 	course := sync.OnceValue(r.course)
 	// Only a call that climbs needs the latest parent, and procfs costs less than a shard's answer.
-	if !r.client.HasPlaceLease(r.node.id) && course() == descends {
-		if attr, at, err := r.client.StatDir(r.ctx, r.node.id, client.Recent); err == nil && r.table.isIn(r.node, at.Dir) {
+	if !r.client.HasPlaceLease(r.node.ID) && course() == descends {
+		if attr, at, err := r.client.StatDir(r.ctx, r.node.ID, client.Recent); err == nil && r.table.IsIn(r.node, at.Dir) {
 			return attr, nil
 		}
 	}
 	for tries, isStuck := 0, false; ; {
-		attr, at, err := r.client.StatDir(r.ctx, r.node.id, client.Latest)
+		attr, at, err := r.client.StatDir(r.ctx, r.node.ID, client.Latest)
 		switch {
-		case isGone(err) && r.client.HasSubtrees() && r.table.hasName(r.node):
+		case isGone(err) && r.client.HasSubtrees() && r.table.Parent(r.node) != nil:
 			return attr, cmp.Or(r.stray(course()), err) // It may have been moved out of the subtrees.
-		case err != nil || at == (client.Place{}) || r.table.isIn(r.node, at.Dir):
+		case err != nil || at == (client.Place{}) || r.table.IsIn(r.node, at.Dir):
 			return attr, err
 		case isStuck || tries == maxGuides:
-			r.log.Warn("the kernel would not follow a directory that another client has moved", "inode", r.node.id.Ino)
-			r.table.rest(r.node, course())
+			r.log.Warn("the kernel would not follow a directory that another client has moved", "inode", r.node.ID.Ino)
+			r.moves.rest(r.node, course())
 			return attr, r.stray(course())
-		case course() != climbs && r.table.isResting(r.node, course()):
+		case course() != climbs && r.moves.isResting(r.node, course()):
 			return attr, r.stray(course())
 		}
 		var arrived bool
@@ -142,12 +152,12 @@ func (r *request) follow(ctx context.Context, to client.Place, patience time.Dur
 	} else if err != nil {
 		return false, err
 	}
-	g, isNew := r.table.guideFor(r.node)
+	g, isNew := r.moves.guideFor(r.node)
 	if isNew {
 		go r.runGuide(g, slices.Concat([]string{to.Name, g.alias(), r.dir}, way)) // It ends with the mount.
 	}
 	for before := -1; ; {
-		answered, asking := r.table.progressOf(g)
+		answered, asking := r.moves.progressOf(g)
 		if answered == before && !asking {
 			return false, errGuideStuck
 		}
@@ -182,7 +192,7 @@ func (r *request) wayTo(ctx context.Context, dir client.Node) (steps []string, _
 }
 
 func (f *fileSystem) runGuide(g *guide, arguments []string) {
-	defer f.table.dismiss(g)
+	defer f.moves.dismiss(g)
 	f.shells <- struct{}{}
 	defer func() { <-f.shells }()
 	command := exec.CommandContext(f.ctx, "/bin/sh", append([]string{"-c", guideScript, "guide"}, arguments...)...)
@@ -195,129 +205,110 @@ func (f *fileSystem) runGuide(g *guide, arguments []string) {
 		f.log.Warn("cannot start a shell to follow a moved directory", "error", err)
 		return
 	}
-	f.table.mu.Lock()
-	f.table.guides[uint32(command.Process.Pid)] = g
-	f.table.mu.Unlock()
+	f.moves.mu.Lock()
+	f.moves.guides[uint32(command.Process.Pid)] = g
+	f.moves.mu.Unlock()
 	_ = start.Close()  // A shell that has gone needs no start.
 	_ = command.Wait() // Its requests have shown how far it got.
 }
 
 // lookupForGuide gives the guide's node where that belongs. Otherwise it leaves the answer to the caller.
 func (r *request) lookupForGuide(g *guide, at place, out *fuse.EntryOut) (answered bool) {
-	isAlias := at.name == g.alias()
+	isAlias := at.Name == g.alias()
 	var attr client.Attr
 	var err error
 	if isAlias {
-		attr, err = r.client.Stat(r.ctx, g.node.id, client.Recent)
+		attr, err = r.client.Stat(r.ctx, g.node.ID, client.Recent)
 	} else {
-		attr, err = r.client.Lookup(r.ctx, at.byID())
+		attr, err = r.client.Lookup(r.ctx, at.ByID())
 	}
-	if err != nil || attr.Node != g.node.id {
+	if err != nil || attr.Node != g.node.ID {
 		return false
 	}
-	t, n := r.table, g.node
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if g.arrived || n.lookups == 0 || isAlias && g.taken != at.dir {
+	if !r.offer(g, at) {
 		return false
 	}
-	switch known := t.knownLocked(at, attr); {
-	case known == n && !n.adrift: // This mount's own rename has brought it here.
-		return false
-	case known != nil && known != n, at.dir.spared == at.name:
-		g.taken = at.dir
-		return false
-	}
-	// Until the guide has arrived, nobody knows where the dentry is, and no other lookup may move it.
-	for _, d := range n.names {
-		d.detach()
-	}
-	n.adrift, g.offered = true, at
-	n.lookups++
-	*out = fuse.EntryOut{NodeId: n.number}
-	t.tellLocked(n, attr, &out.Attr)
+	r.fillEntry(at, g.node, attr, out)
 	return true
 }
 
+// offer reports whether the guide's lookup may be given its node at a place.
+func (f *fileSystem) offer(g *guide, at place) bool {
+	f.moves.mu.Lock()
+	defer f.moves.mu.Unlock()
+	if g.arrived || at.Name == g.alias() && g.taken != at.Dir {
+		return false
+	}
+	begun, taken := f.table.BeginMove(g.node, at)
+	if begun {
+		g.offered = at
+	} else if taken {
+		g.taken = at.Dir
+	}
+	return begun
+}
+
 // noteArrival follows a guide's request about a node, which it can reach only once the dentry has moved.
-func (t *table) noteArrival(g *guide, n *node) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+func (f *fileSystem) noteArrival(g *guide, n *node) {
+	f.moves.mu.Lock()
+	defer f.moves.mu.Unlock()
 	at := g.offered
-	if n != g.node || at.dir == nil || g.arrived {
+	if n != g.node || at.Dir == nil || g.arrived {
 		return
 	}
-	g.arrived, n.adrift, n.names = true, false, nil
+	g.arrived = true
 	clear(n.restsUntil[:])
-	if t.knownLocked(at, client.Attr{Node: n.id}) == nil && at.name != g.alias() {
-		n.name(at)
-	} else {
-		n.names = []*dentry{{place: at, child: n}}
-	}
+	f.table.EndMove(n, at, at.Name != g.alias())
 }
 
-// isIn reports whether the kernel has a directory's node under the given parent.
-func (t *table) isIn(n *node, parent client.Node) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return !n.adrift && len(n.names) == 1 && n.names[0].dir.id == parent
-}
-
-// hasName is false for a directory that this mount has removed.
-func (t *table) hasName(n *node) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return len(n.names) > 0
-}
-
-func (t *table) rest(n *node, c course) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+func (m *moves) rest(n *node, c course) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	n.restsUntil[c] = time.Now().Add(guideRest)
 }
 
-func (t *table) isResting(n *node, c course) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+func (m *moves) isResting(n *node, c course) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	return time.Now().Before(n.restsUntil[c])
 }
 
-func (t *table) guideFor(n *node) (g *guide, isNew bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+func (m *moves) guideFor(n *node) (g *guide, isNew bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if isNew = n.guide == nil; isNew {
 		n.guide = &guide{node: n, done: make(chan struct{})}
 	}
 	return n.guide, isNew
 }
 
-func (t *table) dismiss(g *guide) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	maps.DeleteFunc(t.guides, func(_ uint32, other *guide) bool { return other == g })
+func (m *moves) dismiss(g *guide) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	maps.DeleteFunc(m.guides, func(_ uint32, other *guide) bool { return other == g })
 	g.node.guide = nil
 	close(g.done)
 }
 
 // beginGuided returns the guide that a request comes from, or nil. endGuided must follow the former.
-func (t *table) beginGuided(thread uint32) *guide {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	g := t.guides[thread]
+func (m *moves) beginGuided(thread uint32) *guide {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	g := m.guides[thread]
 	if g != nil {
 		g.asked++
 	}
 	return g
 }
 
-func (t *table) endGuided(g *guide) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+func (m *moves) endGuided(g *guide) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	g.answered++
 }
 
-func (t *table) progressOf(g *guide) (answered int, asking bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+func (m *moves) progressOf(g *guide) (answered int, asking bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	return g.answered, g.asked > g.answered
 }

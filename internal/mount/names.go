@@ -1,9 +1,7 @@
 package mount
 
 import (
-	"maps"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -25,11 +23,11 @@ func (f *fileSystem) Symlink(interrupt <-chan struct{}, in *fuse.InHeader, targe
 func (f *fileSystem) make(interrupt <-chan struct{}, in *fuse.InHeader, name string, spec client.Spec, out *fuse.EntryOut) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()
-	at := place{r.node, name}
+	at := place{Dir: r.node, Name: name}
 	spec.UID, spec.GID = in.Uid, in.Gid
-	attr, err := f.client.Make(r.ctx, at.byID(), spec)
+	attr, err := f.client.Make(r.ctx, at.ByID(), spec)
 	if err == nil {
-		f.table.enter(at, attr, linkState{}, out)
+		f.enter(at, attr, out)
 	}
 	return r.status(err)
 }
@@ -37,18 +35,18 @@ func (f *fileSystem) make(interrupt <-chan struct{}, in *fuse.InHeader, name str
 func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	at := place{r.node, name}
-	r.node = f.table.node(in.Oldnodeid)
-	attr, err := f.client.Link(r.ctx, r.node.id, at.byID())
+	at := place{Dir: r.node, Name: name}
+	r.node = f.table.Node(in.Oldnodeid)
+	attr, err := f.client.Link(r.ctx, r.node.ID, at.ByID())
 	// A file that has lost its last name may have been replaced, so the kernel must walk again. It
 	// does that once, and a caller who has named the file by a descriptor then comes back with it.
-	switch walkAgain := f.table.endLink(linkCall{in.Pid, name}, isGone(err)); {
+	switch walkAgain := f.endLink(linkCall{in.Pid, name}, isGone(err)); {
 	case walkAgain:
 		return fuse.Status(syscall.ESTALE)
 	case isGone(err):
 		return fuse.ENOENT
 	case err == nil:
-		f.table.enter(at, attr, linkState{}, out)
+		f.enter(at, attr, out)
 	}
 	return r.status(err)
 }
@@ -60,15 +58,12 @@ type linkCall struct {
 }
 
 // endLink reports whether a link that has found something gone is still to have its second try.
-func (t *table) endLink(call linkCall, gone bool) (walkAgain bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if _, second := t.linksSentBack[call]; second || !gone {
-		delete(t.linksSentBack, call)
+func (f *fileSystem) endLink(call linkCall, gone bool) (walkAgain bool) {
+	wasSecond := f.relinks.remove(call)
+	if wasSecond || !gone {
 		return false
 	}
-	maps.DeleteFunc(t.linksSentBack, func(_ linkCall, at time.Time) bool { return time.Since(at) > walkPatience })
-	t.linksSentBack[call] = time.Now()
+	f.relinks.add(call)
 	return true
 }
 
@@ -83,11 +78,11 @@ func (f *fileSystem) Rmdir(interrupt <-chan struct{}, in *fuse.InHeader, name st
 func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name string, dir bool) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()
-	at := place{r.node, name}
-	victim := f.table.dentry(at)
-	err := f.client.Remove(r.asRemover(victim), at.byID(), dir)
+	at := place{Dir: r.node, Name: name}
+	victim := f.table.Dentry(at)
+	err := f.client.Remove(r.asRemover(victim), at.ByID(), dir)
 	if err == nil {
-		f.table.move(victim, place{})
+		f.table.Move(victim, place{})
 	}
 	return r.status(err)
 }
@@ -96,25 +91,25 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	flags := client.RenameFlags(in.Flags)
-	from, to := place{r.node, oldName}, place{f.table.node(in.Newdir), newName}
-	source, target := f.table.dentry(from), f.table.dentry(to)
-	if flags == 0 && from.byID() == to.byID() && f.table.spare(target) {
+	from, to := place{Dir: r.node, Name: oldName}, place{Dir: f.table.Node(in.Newdir), Name: newName}
+	source, target := f.table.Dentry(from), f.table.Dentry(to)
+	if flags == 0 && from.ByID() == to.ByID() && f.table.Spare(target) {
 		return fuse.Status(syscall.ESTALE)
 	}
-	if err := f.client.Rename(r.asRemover(source, target), from.byID(), to.byID(), flags); err != nil {
+	if err := f.client.Rename(r.asRemover(source, target), from.ByID(), to.ByID(), flags); err != nil {
 		return r.status(err)
 	}
 	if flags != client.Exchange {
 		from = place{}
 	}
-	f.table.move(target, from)
-	f.table.move(source, to)
+	f.table.Move(target, from)
+	f.table.Move(source, to)
 	return fuse.OK
 }
 
 func (f *fileSystem) Readlink(interrupt <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
 	r := f.begin(interrupt, in)
 	defer r.end()
-	target, err := f.client.Readlink(r.ctx, r.node.id)
+	target, err := f.client.Readlink(r.ctx, r.node.ID)
 	return []byte(target), r.status(err)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"os"
 	"syscall"
 	"time"
@@ -19,9 +18,6 @@ import (
 // keeps the directory locked meanwhile.
 const lockedPatience = time.Second
 
-// walkPatience is how long a thread counts as sent back, if its second walk leads to no open.
-const walkPatience = 10 * time.Second
-
 // errWalkAgain makes the kernel start a call by path afresh. It does so only once.
 var errWalkAgain = errors.New("the call must start again")
 
@@ -35,7 +31,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 	defer r.end()
 	if r.node.claim != nil {
 		if in.Flags&syscall.O_ACCMODE == syscall.O_WRONLY {
-			f.proofs.add(in.Uid, r.node.id, *r.node.claim)
+			f.proofs.add(in.Uid, r.node.ID, *r.node.claim)
 			return fuse.Status(control.Noted)
 		}
 		return fuse.EROFS
@@ -46,8 +42,9 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 func (r *request) open(in *fuse.OpenIn, out *fuse.OpenOut) error {
 	mode := in.Flags & syscall.O_ACCMODE
 	// An open by way of /proc makes no lookup, and so comes back with the same stand-in.
-	if s := r.node.standIn; s != nil && s.usual != nil && (mode == syscall.O_RDWR || !r.table.wasSentBack(r.caller.Pid)) {
-		r.table.forgetFormerNames(s)
+	if s := r.node.standIn; s != nil && s.usual != nil && (mode == syscall.O_RDWR || !r.reopens.has(r.caller.Pid)) {
+		// The kernel has taken the directory's lock to install the stand-in, so no rename into it still holds a former name.
+		r.table.ForgetNames(s.usual, s.formerNames)
 		return errWalkAgain
 	}
 	if in.Flags&syscall.O_TRUNC != 0 {
@@ -56,7 +53,7 @@ func (r *request) open(in *fuse.OpenIn, out *fuse.OpenOut) error {
 		}
 	}
 	r.dropPrivilegesAtOpen(in.Mode)
-	file, err := r.client.OpenNode(r.ctx, r.node.id, client.OpenOptions{Flags: int(in.Flags) & openFlags})
+	file, err := r.client.OpenNode(r.ctx, r.node.ID, client.OpenOptions{Flags: int(in.Flags) & openFlags})
 	if err != nil {
 		return err
 	}
@@ -76,30 +73,19 @@ func (r *request) endOpen(err error) fuse.Status {
 	if !errors.Is(err, errWalkAgain) {
 		status = r.status(err)
 	}
-	t, thread := r.table, r.caller.Pid
-	t.mu.Lock()
-	defer t.mu.Unlock()
 	if status == fuse.Status(syscall.ESTALE) {
-		maps.DeleteFunc(t.sentBack, func(_ uint32, at time.Time) bool { return time.Since(at) > walkPatience })
-		t.sentBack[thread] = time.Now()
-	} else if thread != 0 { // All callers in another pid namespace have this number.
-		delete(t.sentBack, thread)
+		r.reopens.add(r.caller.Pid)
+	} else if r.caller.Pid != 0 { // All callers in another pid namespace have this number.
+		r.reopens.remove(r.caller.Pid)
 	}
 	return status
-}
-
-func (t *table) wasSentBack(thread uint32) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	at, found := t.sentBack[thread]
-	return found && time.Since(at) <= walkPatience
 }
 
 // Create follows a lookup that found the name free. Another client may have taken it since.
 func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	at := place{r.node, name}
+	at := place{Dir: r.node, Name: name}
 	r.dropPrivilegesAtOpen(in.OpenFlags)
 	file, err := r.create(at, in)
 	if err != nil {
@@ -110,15 +96,15 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 		_ = file.Close(f.ctx) // The first error is the one to tell.
 		return r.status(err)
 	}
-	r.node = f.table.enter(at, attr, linkState{}, &out.EntryOut)
+	r.node = f.enter(at, attr, &out.EntryOut)
 	if err = r.opened(file, in.Flags, &out.OpenOut); err != nil {
-		f.table.forget(r.node.number, 1)
+		f.table.Forget(r.node.Number, 1)
 	}
 	return r.endOpen(err)
 }
 
 func (r *request) create(at place, in *fuse.CreateIn) (*client.File, error) {
-	return r.client.Open(r.ctx, at.byID(), client.OpenOptions{
+	return r.client.Open(r.ctx, at.ByID(), client.OpenOptions{
 		Flags: int(in.Flags)&(openFlags|os.O_EXCL) | os.O_CREATE,
 		Mode:  in.Mode & 0o7777, UID: in.Uid, GID: in.Gid,
 		Check: func(file *client.File, attr client.Attr) error { return r.mayOpenInstead(in, file, attr) },

@@ -25,7 +25,7 @@ func (r *request) refreshBelow(start uint64) {
 	if n.length.reaches(start) || !n.pages.mayHaveAny() {
 		return
 	}
-	if attr, err := r.client.Stat(r.ctx, n.id, client.Recent); err == nil && !n.pages.mirror.Holds(attr) {
+	if attr, err := r.client.Stat(r.ctx, n.ID, client.Recent); err == nil && !n.pages.mirror.Holds(attr) {
 		r.refresh(n, attr)
 	}
 }
@@ -46,11 +46,11 @@ func (r *request) dropPaddingBelow(copied span, endIsGuessed bool) {
 	if p.unpad(copied); len(padded) == 0 {
 		return
 	}
-	if attr, err := r.client.Stat(r.ctx, r.node.id, client.Recent); err == nil && p.mirror.Holds(attr) && !p.isRefreshing() {
+	if attr, err := r.client.Stat(r.ctx, r.node.ID, client.Recent); err == nil && p.mirror.Holds(attr) && !p.isRefreshing() {
 		return // The file has zeros there too.
 	}
 	// The write must end before its own last page can go, or one with stores.
-	if endIsGuessed || padded[len(padded)-1].end >= copied.end || r.table.mayHaveStores(r.node.id) {
+	if endIsGuessed || padded[len(padded)-1].end >= copied.end || r.mayHaveStores(r.node.ID) {
 		p.dropAtFsync(padded)
 		r.dropUnlessLocked(padded, afterShortPiece/2)
 		return

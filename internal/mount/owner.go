@@ -3,7 +3,6 @@ package mount
 import (
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"syscall"
 
@@ -12,6 +11,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/device"
+	"github.com/realmfs/realmfs/internal/mount/inodes"
 )
 
 // enterFresh answers a lookup, and makes sure that the kernel goes on with no older attributes.
@@ -20,9 +20,10 @@ import (
 // before most checks. But it judges chmod, chown and a removal from a sticky directory by the
 // owner that it has. So a file that is not open gets a new node (see found). Any other node gets
 // this answer without the refresh, which is left to the next lookup.
-func (r *request) enterFresh(at place, attr client.Attr, checked linkState, out *fuse.EntryOut) {
-	newOwner := r.table.hasOtherOwner(at, attr)
-	n := r.table.enter(at, attr, checked, out)
+func (r *request) enterFresh(at place, attr client.Attr, checked inodes.LinkState, out *fuse.EntryOut) {
+	newOwner := r.hasOtherOwner(r.table.Known(at, attr.Node), attr)
+	n := r.table.Enter(at, attr, checked)
+	r.fillEntry(at, n, attr, out)
 	if newOwner {
 		out.SetAttrTimeout(0)
 	} else {
@@ -30,27 +31,15 @@ func (r *request) enterFresh(at place, attr client.Attr, checked linkState, out 
 	}
 }
 
-func (n *node) hasOtherOwner(attr client.Attr) bool {
-	return n != nil && n.attr.Owner != fuse.Owner{Uid: attr.UID, Gid: attr.GID}
-}
-
-func (t *table) hasOtherOwner(at place, attr client.Attr) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.knownLocked(at, attr).hasOtherOwner(attr)
-}
-
-func (t *table) isIdleWithOtherOwner(n *node, attr client.Attr) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return n.hasOtherOwner(attr) && n.opens == 0
+func (f *fileSystem) hasOtherOwner(n *node, attr client.Attr) bool {
+	return n != nil && f.table.LastAttr(n).Owner != fuse.Owner{Uid: attr.UID, Gid: attr.GID}
 }
 
 // pushOwner makes the kernel ask for an open file's attributes, if it has another owner by now.
 // Before fchmod it asks nothing, and would refuse the new owner by itself.
 func (r *request) pushOwner(n *node) {
-	attr, err := r.client.Stat(r.ctx, n.id, client.Recent)
-	if err != nil || !r.table.isOpenWithOtherOwner(n, attr) || n.pushing.Swap(true) {
+	attr, err := r.client.Stat(r.ctx, n.ID, client.Recent)
+	if err != nil || !r.isOpenWithOtherOwner(n, attr) || n.pushing.Swap(true) {
 		return
 	}
 	f := r.fileSystem
@@ -58,7 +47,7 @@ func (r *request) pushOwner(n *node) {
 		defer n.pushing.Store(false)
 		f.pushingOwner.Lock()
 		defer f.pushingOwner.Unlock()
-		if !f.table.isOpenWithOtherOwner(n, attr) {
+		if !f.isOpenWithOtherOwner(n, attr) {
 			return
 		}
 		if path := f.secrets.pathOf(n); path >= 0 {
@@ -68,10 +57,8 @@ func (r *request) pushOwner(n *node) {
 	}()
 }
 
-func (t *table) isOpenWithOtherOwner(n *node, attr client.Attr) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return n.hasOtherOwner(attr) && n.opens > 0
+func (f *fileSystem) isOpenWithOtherOwner(n *node, attr client.Attr) bool {
+	return f.hasOtherOwner(n, attr) && f.table.IsOpen(n)
 }
 
 // setAttrIfAllowed has the shard check the owner again, if the kernel may have let the caller
@@ -79,18 +66,18 @@ func (t *table) isOpenWithOtherOwner(n *node, attr client.Attr) bool {
 // A caller whom the kernel cannot have taken for the owner has passed by a capability.
 func (r *request) setAttrIfAllowed(in *fuse.SetAttrIn, change client.AttrChange) (client.Attr, error) {
 	isTrusted := r.caller.Uid == 0 && !isVisible(r.caller.Pid) // Its capabilities cannot be seen, and root has them as a rule.
-	if needed := capabilitiesFor(in); needed != 0 && !isTrusted && r.table.mayPassForOwner(r.node, r.caller.Uid) {
-		attr, err := r.client.SetAttr(client.AsOwner(r.ctx, r.caller.Uid), r.node.id, change)
+	if needed := capabilitiesFor(in); needed != 0 && !isTrusted && r.table.MayPassForOwner(r.node, r.caller.Uid) {
+		attr, err := r.client.SetAttr(client.AsOwner(r.ctx, r.caller.Uid), r.node.ID, change)
 		if client.Errno(err) != syscall.EPERM {
 			return attr, err
 		}
-		if attr, err = r.client.Stat(r.ctx, r.node.id, client.Latest); err != nil {
+		if attr, err = r.client.Stat(r.ctx, r.node.ID, client.Latest); err != nil {
 			return attr, err
 		} else if !isCapable(r.caller.Pid, needed, attr) {
 			return attr, syscall.EPERM
 		}
 	}
-	return r.client.SetAttr(r.ctx, r.node.id, change)
+	return r.client.SetAttr(r.ctx, r.node.ID, change)
 }
 
 // capabilitiesFor returns the bits of those that it takes to make a change to another's file.
@@ -105,19 +92,6 @@ func capabilitiesFor(in *fuse.SetAttrIn) (needed uint64) {
 		needed |= 1 << unix.CAP_CHOWN
 	}
 	return needed
-}
-
-func (t *table) mayPassForOwner(n *node, uid uint32) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return slices.Contains(n.owners, uid)
-}
-
-// forgetOwners precedes the answer to a SETATTR, which the kernel never discards.
-func (t *table) forgetOwners(n *node) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	n.owners = nil
 }
 
 // isCapable reports whether procfs shows that a thread has some capabilities over a file.

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"cmp"
 	"math"
 	"os"
 	"slices"
@@ -67,10 +66,10 @@ type access struct {
 // And one that only reads a file whose mapping is in use must not break rule 4 by an mmap.
 func (r *request) accessFor(flags uint32) access {
 	mode := flags & syscall.O_ACCMODE
-	cached := r.node.id.ReadOnly() ||
+	cached := r.node.ID.ReadOnly() ||
 		mode != syscall.O_WRONLY && !r.kernel.MapsDirectHandles() ||
 		mode != syscall.O_RDONLY && flags&syscall.O_DSYNC != 0 ||
-		mode == syscall.O_RDONLY && r.table.mayHaveStores(r.node.id)
+		mode == syscall.O_RDONLY && r.mayHaveStores(r.node.ID)
 	how := access{direct: !cached, mappable: mode == syscall.O_RDWR, reads: mode != syscall.O_WRONLY}
 	if how.mappable {
 		how.opener, how.user = processOf(r.caller.Pid), r.caller.Uid
@@ -110,9 +109,10 @@ type pages struct {
 // admit sets up the cache for a new handle, and returns the flags for the kernel.
 func (r *request) admit(handle uint64, flags uint32, attr client.Attr) (uint32, error) {
 	n, how := r.node, r.accessFor(flags)
-	if !r.table.addHandle(n, handle, how, &r.copies) {
+	if !r.table.Open(n, how.mappable) {
 		return 0, errWalkAgain
 	}
+	n.pages.addHandle(handle, how, &r.copies)
 	n.pages.mirror.Follow(r.files.get(handle))
 	r.refreshAttr(n, attr)
 	if flags&syscall.O_TRUNC == 0 {
@@ -133,38 +133,26 @@ func (r *request) admit(handle uint64, flags uint32, attr client.Attr) (uint32, 
 	return fuse.FOPEN_KEEP_CACHE, nil
 }
 
-// addHandle counts a new handle. All that are mappable belong to one node of their file, which
-// lookups then give. So it refuses one if another node has them, and reports whether it has not.
-func (t *table) addHandle(n *node, handle uint64, how access, copies *allowance) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if how.mappable {
-		if i := slices.IndexFunc(t.open[n.id], (*node).isMappable); i >= 0 && t.open[n.id][i] != n {
-			return false
-		}
-		t.files[n.id] = n
-	}
-	if n.pages == nil {
-		n.pages = &pages{handles: map[uint64]access{}, told: n.attr, originals: originals{copies: copies}}
-	}
-	t.countOpensLocked(n, 1)
-	p := n.pages
+func (p *pages) addHandle(handle uint64, how access, copies *allowance) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.handles == nil {
+		p.handles, p.originals.copies = map[uint64]access{}, copies
+	}
 	p.handles[handle] = how
 	if how.mappable {
 		if p.mappable++; p.mappable == 1 {
 			p.mirror.Outdate() // The pages that are there have no originals.
 		}
 	}
-	return true
 }
 
 // release forgets a handle. The kernel has finished the write-backs that used it.
-func (p *pages) release(handle uint64) {
+func (p *pages) release(handle uint64) access {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.handles[handle].mappable {
+	how := p.handles[handle]
+	if how.mappable {
 		p.mappable--
 	}
 	delete(p.handles, handle)
@@ -172,6 +160,7 @@ func (p *pages) release(handle uint64) {
 		p.originals.clear()
 		p.overwritten, p.due, p.covered, p.lately = nil, nil, nil, nil
 	}
+	return how
 }
 
 func (p *pages) isDirect(handle uint64) bool {
@@ -180,7 +169,6 @@ func (p *pages) isDirect(handle uint64) bool {
 	return p.handles[handle].direct
 }
 
-// isMappable needs the table's lock, and a file that is open.
 func (n *node) isMappable() bool {
 	n.pages.mu.Lock()
 	defer n.pages.mu.Unlock()
@@ -188,14 +176,8 @@ func (n *node) isMappable() bool {
 }
 
 // mayHaveStores reports whether a file may have bytes that only the kernel knows of.
-func (t *table) mayHaveStores(id client.Node) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.mayHaveStoresLocked(id)
-}
-
-func (t *table) mayHaveStoresLocked(id client.Node) bool {
-	return !id.IsDir() && slices.ContainsFunc(t.open[id], func(n *node) bool {
+func (f *fileSystem) mayHaveStores(id client.Node) bool {
+	return !id.IsDir() && slices.ContainsFunc(f.table.OpenNodes(id), func(n *node) bool {
 		n.pages.mu.Lock()
 		defer n.pages.mu.Unlock()
 		return len(n.pages.originals.byPage) > 0
@@ -265,7 +247,7 @@ func (r *request) prepareAnswer(n *node, attr client.Attr, handle uint64) error 
 		return nil
 	}
 	l := &n.length
-	if l.arrive(r.caller.Pid); !r.table.isOpenFile(n) {
+	if l.arrive(r.caller.Pid); !r.table.IsOpen(n) {
 		return nil
 	}
 	// A notification makes the kernel discard this answer, and only an answer can lower its size.
@@ -301,7 +283,7 @@ func (r *request) refreshOwn(attr client.Attr) {
 // page stays locked while it is read or written back. A caller that is killed does not wait.
 func (r *request) refresh(n *node, attr client.Attr) {
 	p := n.pages
-	if n.id.ReadOnly() || p.mirror.Holds(attr) && n.length.reaches(attr.Size) && !p.isRefreshing() {
+	if n.ID.ReadOnly() || p.mirror.Holds(attr) && n.length.reaches(attr.Size) && !p.isRefreshing() {
 		return
 	}
 	done, f := make(chan struct{}), r.fileSystem
@@ -359,30 +341,15 @@ func (p *pages) isRefreshing() bool {
 
 // refreshTwins follows a truncation, of which the kernel tells only the node that it came through.
 func (r *request) refreshTwins(attr client.Attr) {
-	for _, n := range r.table.openNodes(r.node.id) {
+	for _, n := range r.table.OpenNodes(r.node.ID) {
 		if n != r.node {
 			r.refresh(n, attr)
 		}
 	}
 }
 
-func (f *fileSystem) forgetAttr(n *node) { f.notify(n, func() { f.kernel.ForgetAttr(n.number) }) }
+func (f *fileSystem) forgetAttr(n *node) { f.notify(n, func() { f.kernel.ForgetAttr(n.Number) }) }
 
 func (f *fileSystem) forgetPages(n *node, s span) {
-	f.notify(n, func() { f.kernel.ForgetPages(n.number, int64(s.start), int64(s.end-s.start)) })
-}
-
-func (t *table) isOpenFile(n *node) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return n.opens > 0 && n.pages != nil
-}
-
-// openNodes returns the nodes through which a file is open, in the order for locking them.
-func (t *table) openNodes(id client.Node) []*node {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	nodes := slices.Clone(t.open[id])
-	slices.SortFunc(nodes, func(a, b *node) int { return cmp.Compare(a.number, b.number) })
-	return nodes
+	f.notify(n, func() { f.kernel.ForgetPages(n.Number, int64(s.start), int64(s.end-s.start)) })
 }

@@ -30,9 +30,9 @@ func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
 	if header.Opcode == opRmdir { // It may delete a snapshot, which is recorded.
 		ctx.inner = client.AsUser(f.ctx, header.Uid)
 	}
-	r := request{fileSystem: f, ctx: ctx, life: ctx, caller: caller{Caller: header.Caller}, node: f.table.node(header.NodeId)}
+	r := request{fileSystem: f, ctx: ctx, life: ctx, caller: caller{Caller: header.Caller}, node: f.table.Node(header.NodeId)}
 	ctx.mayLockDirs = header.Opcode == opLookup || header.Opcode == opFsyncDir || followsStores(header.Opcode) ||
-		header.Opcode == opSetAttr && r.node.id.IsDir()
+		header.Opcode == opSetAttr && r.node.ID.IsDir()
 	if followsStores(header.Opcode) {
 		_ = r.awaitStores() // It fails only once ctx has ended, and then so does the operation.
 	}
@@ -122,14 +122,14 @@ func (f *fileSystem) acquire(mu *sync.Mutex) {
 // a local disk, since it may be the caller's working directory.
 func (r *request) status(err error) fuse.Status {
 	errno := client.Errno(err)
-	if errno == syscall.ESTALE && r.node.id.IsDir() {
+	if errno == syscall.ESTALE && r.node.ID.IsDir() {
 		return fuse.ENOENT
 	}
 	if errno == syscall.EINTR && r.fileSystem.ctx.Err() != nil {
 		errno = syscall.EIO // The mount is ending, and a program would repeat the call.
 	}
 	if errno == syscall.EIO {
-		r.log.Warn("answering EIO", "inode", r.node.id.Ino, "pid", r.caller.Pid, "error", err)
+		r.log.Warn("answering EIO", "inode", r.node.ID.Ino, "pid", r.caller.Pid, "error", err)
 	}
 	return fuse.Status(errno)
 }

@@ -25,7 +25,7 @@ func (r *request) readWithoutFalseZeros(file *client.File, buffer []byte, offset
 	}
 	g, err := r.newGauge(span{offset, offset + uint64(len(buffer))})
 	if err != nil {
-		r.log.Debug("the kernel's size cannot be measured", "inode", r.node.id.Ino, "error", err)
+		r.log.Debug("the kernel's size cannot be measured", "inode", r.node.ID.Ino, "error", err)
 		return r.readUnmeasured(file, buffer, offset)
 	}
 	defer g.close()

@@ -12,13 +12,8 @@ import (
 
 // noteTold follows a lookup. A thread's last one of a name is what the kernel judges its call by.
 func (r *request) noteTold(at place, attr client.Attr) {
-	if r.caller.Uid == 0 {
-		return
-	}
-	r.table.mu.Lock()
-	defer r.table.mu.Unlock()
-	if d := at.dir.children[at.name]; d != nil && d.child.id == attr.Node {
-		d.toldTo = r.caller.Pid
+	if r.caller.Uid != 0 {
+		r.table.NoteTold(at, attr.Node, r.caller.Pid)
 	}
 }
 
@@ -31,13 +26,4 @@ func (r *request) asRemover(names ...*dentry) context.Context {
 }
 
 // judged returns the inodes that the kernel is known to have checked for this call.
-func (r *request) judged(names ...*dentry) (checked []uint64) {
-	r.table.mu.Lock()
-	defer r.table.mu.Unlock()
-	for _, d := range names {
-		if d != nil && d.toldTo != 0 && d.toldTo == r.caller.Pid { // Threads outside our pid namespace are all 0.
-			checked = append(checked, d.child.id.Ino)
-		}
-	}
-	return checked
-}
+func (r *request) judged(names ...*dentry) []uint64 { return r.table.ToldTo(r.caller.Pid, names...) }

@@ -148,7 +148,7 @@ func (p *pages) patch(copied extent, basis client.Basis) (doubtful spans) {
 
 // holdWriteBacks returns the open nodes of the request's file, each with pages.order locked.
 func (r *request) holdWriteBacks() []*node {
-	nodes := r.table.openNodes(r.node.id)
+	nodes := r.table.OpenNodes(r.node.ID)
 	for _, n := range nodes {
 		if !n.pages.order.TryLock() {
 			r.kernel.Relieve()

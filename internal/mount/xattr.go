@@ -19,7 +19,7 @@ func isACL(name string) bool { return strings.HasPrefix(name, "system.") }
 // xattrFreshness is for a node that a call may have reached by no lookup. Any other has just been fetched,
 // and to ask again could fail for a file whose name has since been given to another.
 func (r *request) xattrFreshness() client.Freshness {
-	if !r.node.id.ReadOnly() && (r.node.id.IsDir() || r.table.isOpenFile(r.node)) {
+	if !r.node.ID.ReadOnly() && (r.node.ID.IsDir() || r.table.IsOpen(r.node)) {
 		return r.client.OpenFileFreshness()
 	}
 	return client.Recent
@@ -33,7 +33,7 @@ func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name
 	}
 	r := f.begin(interrupt, in)
 	defer r.end()
-	value, err := f.client.GetXattr(r.ctx, r.node.id, name, r.xattrFreshness())
+	value, err := f.client.GetXattr(r.ctx, r.node.ID, name, r.xattrFreshness())
 	if err != nil {
 		return 0, r.status(err)
 	}
@@ -43,7 +43,7 @@ func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name
 func (f *fileSystem) ListXAttr(interrupt <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
 	r := f.begin(interrupt, in)
 	defer r.end()
-	names, err := f.client.ListXattrs(r.ctx, r.node.id, r.xattrFreshness())
+	names, err := f.client.ListXattrs(r.ctx, r.node.ID, r.xattrFreshness())
 	if err != nil {
 		return 0, r.status(err)
 	}
@@ -69,7 +69,7 @@ func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, na
 	err := r.mayChangeXattr(name)
 	if err == nil {
 		// The request's buffer is used again once this returns.
-		err = f.client.SetXattr(r.ctx, r.node.id, name, append([]byte{}, value...), int(in.Flags))
+		err = f.client.SetXattr(r.ctx, r.node.ID, name, append([]byte{}, value...), int(in.Flags))
 	}
 	return r.status(err)
 }
@@ -79,13 +79,13 @@ func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, in *fuse.InHeader, n
 	defer r.end()
 	err := r.mayChangeXattr(name)
 	if err == nil {
-		err = f.client.RemoveXattr(r.ctx, r.node.id, name)
+		err = f.client.RemoveXattr(r.ctx, r.node.ID, name)
 	}
 	return r.status(err)
 }
 
 func (r *request) mayChangeXattr(name string) error {
-	if !r.node.id.ReadOnly() && (isACL(name) || name == capabilityXattr) {
+	if !r.node.ID.ReadOnly() && (isACL(name) || name == capabilityXattr) {
 		return syscall.ENOTSUP
 	}
 	return nil

@@ -1,4 +1,4 @@
-package mount
+package inodes
 
 import (
 	"context"
@@ -16,7 +16,7 @@ import (
 
 // toyKernel forgets what it is asked to. An old one cannot prune.
 type toyKernel struct {
-	table *table
+	table *Table[*node]
 	old   bool
 }
 
@@ -25,13 +25,13 @@ func (k toyKernel) PruneNotify(numbers []uint64) fuse.Status {
 		return fuse.ENOSYS
 	}
 	for _, number := range numbers {
-		k.table.forget(number, 1)
+		k.table.Forget(number, 1)
 	}
 	return fuse.OK
 }
 
 func (k toyKernel) EntryNotify(parent uint64, name string) fuse.Status {
-	k.table.forget(k.table.dentry(place{k.table.node(parent), name}).child.number, 1)
+	k.table.Forget(k.table.Dentry(place{Dir: k.table.Node(parent), Name: name}).child.Number, 1)
 	return fuse.OK
 }
 
@@ -39,7 +39,7 @@ func (k toyKernel) EntryNotify(parent uint64, name string) fuse.Status {
 func (k toyKernel) lookUp(snapshot uint64, count int) (nodes []*node) {
 	for i := range count {
 		attr := client.Attr{Node: client.Node{Snapshot: snapshot, Ino: uint64(i+1)<<11 | 1}, Mode: syscall.S_IFREG}
-		nodes = append(nodes, k.table.enter(place{k.table.node(fuse.FUSE_ROOT_ID), fmt.Sprint(snapshot, "-", i)}, attr, linkState{}, &fuse.EntryOut{}))
+		nodes = append(nodes, k.table.Enter(place{Dir: k.table.Node(fuse.FUSE_ROOT_ID), Name: fmt.Sprint(snapshot, "-", i)}, attr, LinkState{}))
 	}
 	return nodes
 }
@@ -47,8 +47,8 @@ func (k toyKernel) lookUp(snapshot uint64, count int) (nodes []*node) {
 func (k toyKernel) wantKept(t *testing.T, nodes []*node) {
 	t.Helper()
 	for _, n := range nodes {
-		if len(k.table.placesOf(n)) == 0 {
-			t.Fatalf("the kernel was made to forget %+v", n.id)
+		if len(k.table.latestNames(&n.Inode)) == 0 {
+			t.Fatalf("the kernel was made to forget %+v", n.ID)
 		}
 	}
 }
@@ -60,7 +60,7 @@ func startPruner(t *testing.T, old bool) (toyKernel, *atomic.Int64) {
 		asked.Add(1)
 		return id.Snapshot == 0
 	}
-	go pruner{kernel.table, kernel, exists, minNodes}.run(t.Context())
+	go Prune(t.Context(), kernel.table, kernel, exists, 0)
 	return kernel, asked
 }
 
@@ -70,8 +70,9 @@ func TestTheTableStaysBoundedAndKeepsWhatIsInUse(t *testing.T) {
 			kernel, _ := startPruner(t, old)
 			assets, opened := kernel.lookUp(0, 100), kernel.lookUp(1, 100)
 			for i := range assets {
-				assets[i].pages = &pages{}
-				kernel.table.countOpens(opened[i], 1)
+				kernel.table.Open(assets[i], false)
+				kernel.table.Release(assets[i], false)
+				kernel.table.Open(opened[i], false)
 			}
 			time.Sleep(2500 * time.Millisecond)
 			for snapshot := range uint64(30) {
@@ -79,7 +80,7 @@ func TestTheTableStaysBoundedAndKeepsWhatIsInUse(t *testing.T) {
 				time.Sleep(time.Second)
 			}
 			time.Sleep(5 * time.Second)
-			if held, made := kernel.table.count(); held > minNodes {
+			if held, made := kernel.table.Count(); held > minNodes {
 				t.Errorf("an old kernel: %t; %d of %d nodes are left", old, held, made)
 			}
 			kernel.wantKept(t, assets)

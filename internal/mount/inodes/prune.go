@@ -1,4 +1,4 @@
-package mount
+package inodes
 
 import (
 	"context"
@@ -33,29 +33,31 @@ const (
 	pagesWorth = 10 * time.Minute
 )
 
-// notifier is the kernel, as the pruner sees it.
-type notifier interface {
+// Kernel is what pruning needs of the kernel.
+type Kernel interface {
 	PruneNotify(nodes []uint64) fuse.Status
 	EntryNotify(parent uint64, name string) fuse.Status
 }
 
-type pruner struct {
-	table  *table
-	kernel notifier
+type pruner[N Node[N]] struct {
+	table  *Table[N]
+	kernel Kernel
 	exists func(context.Context, client.Node) bool // True if in doubt.
 	limit  int
 }
 
-func (f *fileSystem) prune(tableBytes int64) {
-	pruner{f.table, f.kernel, func(ctx context.Context, id client.Node) bool { return f.client.Exists(ctx, id) }, max(int(tableBytes/nodeBytes), minNodes)}.run(f.ctx)
+// Prune keeps the nodes that the kernel does not use within so many bytes, until ctx ends.
+// exists tells whether a file or directory still does, and must report true if in doubt.
+func Prune[N Node[N]](ctx context.Context, table *Table[N], kernel Kernel, exists func(context.Context, client.Node) bool, bytes int64) {
+	pruner[N]{table, kernel, exists, max(int(bytes/nodeBytes), minNodes)}.run(ctx)
 }
 
 // run earns two tries with each new node, so that it comes to rest even if the
 // kernel lets go of nothing.
-func (p pruner) run(ctx context.Context) {
+func (p pruner[N]) run(ctx context.Context) {
 	var tries, counted int
 	for pause := pruneEvery; wire.Sleep(ctx, pause) == nil; {
-		held, made := p.table.count()
+		held, made := p.table.Count()
 		tries, counted = min(tries+2*(made-counted), 2*held), made
 		if pause = pruneEvery; held <= p.limit || tries <= 0 {
 			continue
@@ -71,37 +73,31 @@ func (p pruner) run(ctx context.Context) {
 // has it only from 6.18, and it spares a directory in which a name was missed.
 // Invalidating a name would also detach a working directory or a mount point, so
 // that is kept for what no longer exists.
-func (p pruner) shed(ctx context.Context, idle, stubborn []*node) {
+func (p pruner[N]) shed(ctx context.Context, idle, stubborn []*Inode[N]) {
 	numbers := make([]uint64, len(idle))
 	for i, n := range idle {
-		numbers[i] = n.number
+		numbers[i] = n.Number
 	}
 	if p.kernel.PruneNotify(numbers) != fuse.OK {
 		stubborn = idle
 	}
 	for _, n := range stubborn {
-		if !p.exists(ctx, n.id) {
-			for _, at := range p.table.placesOf(n) {
-				p.kernel.EntryNotify(at.dir.number, at.name)
+		if !p.exists(ctx, n.ID) {
+			for _, d := range p.table.latestNames(n) {
+				p.kernel.EntryNotify(d.dir.Number, d.name)
 			}
 		}
 	}
 }
 
-// count returns how many nodes there are, and how many there have ever been.
-func (t *table) count() (held, made int) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return len(t.byNumber), int(t.made)
-}
-
 // pickIdle returns the least recently used of a random sample, and those among
 // them that were picked before. They go to the back of the line.
-func (t *table) pickIdle() (idle, stubborn []*node) {
+func (t *Table[N]) pickIdle() (idle, stubborn []*Inode[N]) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now, looked := time.Now(), 0
-	for _, n := range t.byNumber {
+	for _, node := range t.byNumber {
+		n := node.inode()
 		if n.opens == 0 && len(n.children) == 0 && len(n.names) > 0 {
 			idle = append(idle, n)
 		}
@@ -109,8 +105,8 @@ func (t *table) pickIdle() (idle, stubborn []*node) {
 			break
 		}
 	}
-	slices.SortFunc(idle, func(a, b *node) int { return a.worth().Compare(b.worth()) })
-	idle = slices.DeleteFunc(idle[:(len(idle)+3)/4], func(n *node) bool { return now.Sub(n.used) < client.MaxAge })
+	slices.SortFunc(idle, func(a, b *Inode[N]) int { return a.worth().Compare(b.worth()) })
+	idle = slices.DeleteFunc(idle[:(len(idle)+3)/4], func(n *Inode[N]) bool { return now.Sub(n.used) < client.MaxAge })
 	for _, n := range idle {
 		if n.picked {
 			stubborn = append(stubborn, n)
@@ -120,21 +116,16 @@ func (t *table) pickIdle() (idle, stubborn []*node) {
 	return idle, stubborn
 }
 
-func (n *node) worth() time.Time {
-	if n.pages != nil || n.picked {
+func (n *Inode[N]) worth() time.Time {
+	if n.wasOpened && !n.ID.IsDir() || n.picked {
 		return n.used.Add(pagesWorth)
 	}
 	return n.used
 }
 
-// placesOf returns the names by which the kernel holds a node.
-func (t *table) placesOf(n *node) (places []place) {
+// latestNames returns the names by which the kernel holds a node.
+func (t *Table[N]) latestNames(n *Inode[N]) []*Dentry[N] {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, d := range n.names {
-		if d.isLatest() {
-			places = append(places, d.place)
-		}
-	}
-	return places
+	return slices.DeleteFunc(slices.Clone(n.names), func(d *Dentry[N]) bool { return !d.isLatest() })
 }

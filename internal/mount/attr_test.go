@@ -11,9 +11,9 @@ import (
 )
 
 func TestAttributesInDoubtAreNotCached(t *testing.T) {
-	table := newTable()
+	f := &fileSystem{table: newTable()}
 	var out fuse.EntryOut
-	table.enter(place{table.node(fuse.FUSE_ROOT_ID), "f"}, client.Attr{Node: client.Node{Ino: 2049}, Mode: syscall.S_IFREG}, linkState{}, &out)
+	f.enter(place{Dir: f.table.Node(fuse.FUSE_ROOT_ID), Name: "f"}, client.Attr{Node: client.Node{Ino: 2049}, Mode: syscall.S_IFREG}, &out)
 	if out.EntryTimeout() != 0 || out.AttrTimeout() != 0 {
 		t.Errorf("the kernel may keep the name for %v, and the attributes for %v", out.EntryTimeout(), out.AttrTimeout())
 	}
@@ -21,10 +21,10 @@ func TestAttributesInDoubtAreNotCached(t *testing.T) {
 
 // The kernel counts a timeout from when it gets the answer, however long the mount was paused before.
 func TestALiveFilesAttributesAreNeverCached(t *testing.T) {
-	table := newTable()
+	f := &fileSystem{table: newTable()}
 	var out fuse.EntryOut
 	attr := client.Attr{Node: client.Node{Ino: 2049}, Mode: syscall.S_IFREG, Expires: time.Now().Add(time.Hour)}
-	table.enter(place{table.node(fuse.FUSE_ROOT_ID), "f"}, attr, linkState{}, &out)
+	f.enter(place{Dir: f.table.Node(fuse.FUSE_ROOT_ID), Name: "f"}, attr, &out)
 	if out.AttrTimeout() != 0 {
 		t.Errorf("the kernel may keep them for %v", out.AttrTimeout())
 	}

@@ -1,0 +1,279 @@
+package inodes
+
+import (
+	"slices"
+	"time"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+// Place is a name in one node of a directory.
+type Place[N Node[N]] struct {
+	Dir  N
+	Name string
+}
+
+// ByID returns the place as the client names it.
+func (p Place[N]) ByID() client.Place { return client.Place{Dir: p.Dir.inode().ID, Name: p.Name} }
+
+func (p Place[N]) latest() *Dentry[N] { return p.Dir.inode().children[p.Name] }
+
+// Dentry is a name under which the kernel has been given a node. The table's lock guards it.
+type Dentry[N any] struct {
+	dir, child *Inode[N]
+	name       string
+	// checked is the state in which the child's other names were last found to be true.
+	checked LinkState
+	// toldTo is the last thread that was given this answer, or 0.
+	toldTo uint32
+}
+
+func (d *Dentry[N]) byID() client.Place { return client.Place{Dir: d.dir.ID, Name: d.name} }
+
+func (d *Dentry[N]) isLatest() bool { return d.dir.children[d.name] == d }
+
+func (d *Dentry[N]) detach() {
+	if d.isLatest() {
+		delete(d.dir.children, d.name)
+	}
+}
+
+// addName makes the node the latest answer for a name.
+func (i *Inode[N]) addName(dir *Inode[N], name string) *Dentry[N] {
+	d := dir.children[name]
+	if d != nil && d.child == i {
+		return d
+	}
+	i.removeName(dir, name)
+	d = &Dentry[N]{dir: dir, name: name, child: i}
+	if dir.children == nil {
+		dir.children = map[string]*Dentry[N]{}
+	}
+	dir.children[name] = d
+	i.names = append(i.names, d)
+	i.namesAdded++
+	return d
+}
+
+func (i *Inode[N]) removeName(dir *Inode[N], name string) {
+	if i.ID.Snapshot == 0 { // A name in a snapshot has one answer, and a file there may have very many.
+		i.names = slices.DeleteFunc(i.names, func(d *Dentry[N]) bool { return d.dir == dir && d.name == name })
+	}
+}
+
+// Enter counts the answer that a name leads to attr's file or directory, and returns the node
+// to give. checked is what UncheckedNames has returned, if those names have proved true.
+func (t *Table[N]) Enter(at Place[N], attr client.Attr, checked LinkState) N {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	i := t.knownLocked(at, attr.Node)
+	if i == nil {
+		i = t.addLocked(attr)
+	}
+	if !attr.IsDir() {
+		t.usual[i.ID] = i.self
+	}
+	t.enterLocked(at, i).checked = checked
+	return i.self
+}
+
+// EnterOnce is Enter with a new node, which no other lookup will give.
+func (t *Table[N]) EnterOnce(at Place[N], attr client.Attr) N {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.enterLocked(at, t.addLocked(attr)).child.self
+}
+
+func (t *Table[N]) enterLocked(at Place[N], i *Inode[N]) *Dentry[N] {
+	i.lookups++
+	i.used, i.picked = time.Now(), false
+	return i.addName(at.Dir.inode(), at.Name)
+}
+
+// Known returns the node that Enter would give, or nil if it would make one.
+func (t *Table[N]) Known(at Place[N], id client.Node) (n N) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if i := t.knownLocked(at, id); i != nil {
+		n = i.self
+	}
+	return n
+}
+
+func (t *Table[N]) knownLocked(at Place[N], id client.Node) *Inode[N] {
+	if d := at.latest(); id.IsDir() && d != nil && d.child.ID == id {
+		return d.child
+	}
+	if n, found := t.usual[id]; found {
+		return n.inode()
+	}
+	return nil
+}
+
+// Missing notes that the kernel is told that a name does not exist.
+func (t *Table[N]) Missing(at Place[N]) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(at.Dir.inode().children, at.Name)
+}
+
+// Dentry returns the latest answer for a name, or nil.
+func (t *Table[N]) Dentry(at Place[N]) *Dentry[N] {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return at.latest()
+}
+
+// Move mirrors what the kernel does to a dentry, which may be nil, after this mount's
+// own rename. Given the zero Place, it mirrors a removal.
+func (t *Table[N]) Move(d *Dentry[N], to Place[N]) {
+	if d == nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	d.detach()
+	d.child.removeName(d.dir, d.name)
+	if to != (Place[N]{}) && d.child.lookups > 0 {
+		d.child.addName(to.Dir.inode(), to.Name)
+	}
+}
+
+// Spare is for a rename that does nothing, because its two paths lead to one name by two
+// nodes of one directory. If its target is a directory, the kernel would mark that node as
+// removed, though it may be somebody's working directory. So Spare reports that the caller
+// must walk again, and sees to it that the second try gets a node that nobody else uses.
+func (t *Table[N]) Spare(target *Dentry[N]) (walkAgain bool) {
+	if target == nil || !target.child.ID.IsDir() {
+		return false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if target.dir.spared == target.name {
+		target.dir.spared = ""
+		return false
+	}
+	target.dir.spared = target.name
+	target.detach()
+	return true
+}
+
+// NoteTold notes the thread whose lookup has found that a name leads to id.
+func (t *Table[N]) NoteTold(at Place[N], id client.Node, thread uint32) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if d := at.latest(); d != nil && d.child.ID == id {
+		d.toldTo = thread
+	}
+}
+
+// ToldTo returns the inode numbers behind those of some dentries that a thread was the last to
+// be given. A dentry may be nil. Thread 0 stands for many, and so gets none.
+func (t *Table[N]) ToldTo(thread uint32, names ...*Dentry[N]) (inos []uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, d := range names {
+		if d != nil && thread != 0 && d.toldTo == thread {
+			inos = append(inos, d.child.ID.Ino)
+		}
+	}
+	return inos
+}
+
+// LinkState changes whenever a file's names may have changed, in the cluster or in the table.
+type LinkState struct {
+	ctime      int64
+	namesAdded uint64
+}
+
+// UncheckedNames returns a file's usual node, or nil. It also returns up to limit of that node's
+// other names, unless those have been checked in the present state.
+func (t *Table[N]) UncheckedNames(at Place[N], attr client.Attr, limit int) (n N, others []client.Place, state LinkState) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n, found := t.usual[attr.Node]
+	if !found {
+		return n, nil, state
+	}
+	i := n.inode()
+	state = LinkState{attr.Ctime, i.namesAdded}
+	if d := at.latest(); d != nil && d.child == i && d.checked == state {
+		return n, nil, state
+	}
+	for _, d := range i.names {
+		other := d.byID()
+		if other != at.ByID() && len(others) < limit && !slices.Contains(others, other) {
+			others = append(others, other)
+		}
+	}
+	return n, others, state
+}
+
+// ForgetNames takes away names of a node that the kernel can no longer be using.
+func (t *Table[N]) ForgetNames(n N, former []client.Place) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	i := n.inode()
+	i.names = slices.DeleteFunc(i.names, func(d *Dentry[N]) bool {
+		isFormer := slices.Contains(former, d.byID())
+		if isFormer {
+			d.detach()
+		}
+		return isFormer
+	})
+}
+
+// Parent returns the node under which the kernel was last known to have a directory. It
+// returns nil for a directory that this mount has removed.
+func (t *Table[N]) Parent(dir N) (parent N) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if names := dir.inode().names; len(names) > 0 {
+		parent = names[0].dir.self
+	}
+	return parent
+}
+
+// IsIn reports whether the kernel is sure to have a directory's node under the given parent.
+func (t *Table[N]) IsIn(dir N, parent client.Node) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	i := dir.inode()
+	return !i.moving && len(i.names) == 1 && i.names[0].dir.ID == parent
+}
+
+// BeginMove counts an answer that gives a directory's node at a new place, upon which the kernel
+// tries to move its dentry there. Until EndMove nobody knows where the dentry is, and no other lookup gives the node.
+//
+// It does not begin if the kernel has forgotten the node or has it there already, or if the name is taken by another node.
+func (t *Table[N]) BeginMove(dir N, to Place[N]) (begun, taken bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	i := dir.inode()
+	switch known := t.knownLocked(to, i.ID); {
+	case i.lookups == 0, known == i && !i.moving:
+		return false, false
+	case known != nil && known != i, to.Dir.inode().spared == to.Name:
+		return false, true
+	}
+	for _, d := range i.names {
+		d.detach()
+	}
+	i.moving = true
+	i.lookups++
+	return true, false
+}
+
+// EndMove notes that the kernel has moved a directory's dentry. If the name is the directory's
+// true one, and no other node has it by now, lookups give this node again.
+func (t *Table[N]) EndMove(dir N, to Place[N], isTrueName bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	i := dir.inode()
+	i.moving, i.names = false, nil
+	if isTrueName && t.knownLocked(to, i.ID) == nil {
+		i.addName(to.Dir.inode(), to.Name)
+	} else {
+		i.names = []*Dentry[N]{{dir: to.Dir.inode(), name: to.Name, child: i}}
+	}
+}

@@ -1,0 +1,77 @@
+package mount
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/mount/inodes"
+)
+
+// forever is the kernel's timeout for what lies in a snapshot, which never changes.
+const forever = 365 * 24 * time.Hour
+
+type (
+	table  = inodes.Table[*node]
+	place  = inodes.Place[*node]
+	dentry = inodes.Dentry[*node]
+)
+
+// node is an inode that the kernel knows. A file has a second one only in the cases that lookup.go explains.
+type node struct {
+	inodes.Inode[*node]
+
+	// These are set before the kernel hears of the node.
+	claim   *control.Claim // Set for a made-up file, whose ID is that of its directory (access.go), and for that of secrets.
+	standIn *standIn
+	pages   *pages // Nil for a directory.
+
+	// The lock of fileSystem.moves guards these.
+	guide      *guide             // Of a directory: whoever is moving its dentry (moved.go).
+	restsUntil [courses]time.Time // Set when that has failed for such a caller.
+
+	length     length
+	writing    atomic.Pointer[writeCall] // The latest.
+	unfinished atomic.Pointer[unfinishedWrite]
+	pushing    atomic.Bool // Its owner (owner.go).
+
+	// The kernel holds no attributes that are older than floor, and will accept none.
+	floorMu sync.Mutex
+	floor   fuse.Attr
+}
+
+func newTable() *table { return inodes.NewTable(newNode) }
+
+func newNode(attr client.Attr) *node {
+	n := &node{floor: lastingAttr(attr)}
+	if !attr.IsDir() {
+		n.pages, n.length.least = &pages{}, attr.Size
+	}
+	return n
+}
+
+// enter fills in the answer that a name leads to attr's file or directory.
+func (f *fileSystem) enter(at place, attr client.Attr, out *fuse.EntryOut) *node {
+	n := f.table.Enter(at, attr, inodes.LinkState{})
+	f.fillEntry(at, n, attr, out)
+	return n
+}
+
+// enterStandIn is enter with a node that no other lookup will give.
+func (f *fileSystem) enterStandIn(at place, attr client.Attr, why *standIn, out *fuse.EntryOut) {
+	n := f.table.EnterOnce(at, attr)
+	n.standIn = why
+	f.fillEntry(at, n, attr, out)
+}
+
+func (f *fileSystem) fillEntry(at place, n *node, attr client.Attr, out *fuse.EntryOut) {
+	*out = fuse.EntryOut{NodeId: n.Number}
+	out.SetAttrTimeout(f.tell(n, attr, &out.Attr))
+	if at.Dir.ID.Snapshot != 0 {
+		out.SetEntryTimeout(forever)
+	}
+}
