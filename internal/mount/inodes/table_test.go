@@ -79,7 +79,7 @@ func TestOtherNamesAreCheckedAgainOnlyAfterAChange(t *testing.T) {
 
 func TestADirectoryIsNowhereWhileItMoves(t *testing.T) {
 	table := newTable()
-	shot := client.Attr{Node: client.Node{Ino: 2048}, Mode: syscall.S_IFDIR}
+	shot := client.Attr{Node: client.Node{Ino: client.Root.Ino + 2048}, Mode: syscall.S_IFDIR}
 	from, to := atTop(table, "from"), atTop(table, "to")
 	dir := table.Enter(from, shot, LinkState{})
 	if begun, _ := table.BeginMove(dir, to); !begun || table.IsIn(dir, client.Root) || table.Known(from, shot.Node) != nil {
