@@ -5,6 +5,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/device"
+	"github.com/realmfs/realmfs/internal/mount/spans"
 )
 
 // maxCopy bounds one call, and programs call again for the rest. The kernel keeps the target locked
@@ -19,13 +20,13 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 	source, frozen := f.files.get(in.FhIn), r.node.ID.ReadOnly()
 	r.node = f.table.Node(in.NodeIdOut)
 	// Afterwards the kernel discards the target's pages with their stores, and O_SYNC gets no fsync.
-	if frozen || f.mayHaveStores(r.node.ID) || !r.node.pages.isDirect(in.FhOut) {
+	if frozen || f.mayHaveMappedWrites(r.node.ID) || !r.node.pages.isDirect(in.FhOut) {
 		return 0, fuse.ENOTSUP
 	}
 	// A mapping may come into use meanwhile, so those pages must hold none of the target's other bytes.
 	if target, err := r.client.Stat(r.ctx, r.node.ID, client.Recent); err != nil {
 		return 0, r.status(err)
-	} else if in.OffOut%pageSize != 0 || in.OffOut < target.Size {
+	} else if in.OffOut%spans.PageSize != 0 || in.OffOut < target.Size {
 		return 0, fuse.ENOTSUP
 	}
 	if in.Uid != 0 { // The kernel has no flag for this.
@@ -41,7 +42,7 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 // copyRange makes a write() of each piece that it reads.
 func (r *request) copyRange(source *client.File, in *fuse.CopyFileRangeIn) (copied uint64, err error) {
 	length := min(in.Len, maxCopy)
-	buffer := make([]byte, min(length, device.MaxWrite-pageSize)) // After a full piece, the client would wait for more.
+	buffer := make([]byte, min(length, device.MaxWrite-spans.PageSize)) // After a full piece, the client would wait for more.
 	for copied < length {
 		n, err := source.ReadAt(r.ctx, buffer[:min(uint64(len(buffer)), length-copied)], int64(in.OffIn+copied))
 		if err != nil || n == 0 {

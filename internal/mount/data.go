@@ -9,6 +9,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/device"
+	"github.com/realmfs/realmfs/internal/mount/spans"
 )
 
 // How long the mount waits for the next piece of a write() that it cannot watch (calls.go). The
@@ -55,8 +56,8 @@ func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (in
 	n, err := r.readWithoutFalseZeros(file, buffer, offset)
 	if err == nil {
 		clear(buffer[n:]) // As the kernel will.
-		p.unpad(span{offset, offset + uint64(n)})
-		p.remember(extent{offset, buffer}, basis)
+		p.unpad(spans.Of(offset, offset+uint64(n)))
+		r.node.mapped.Filled(offset, buffer, basis)
 	}
 	return n, err
 }
@@ -70,7 +71,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 	var err error
 	taken := len(data)
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
-		err = r.writeBack(f.files.get(in.Fh), extent{in.Offset, data})
+		err = r.writeBack(f.files.get(in.Fh), in.Offset, data)
 	} else {
 		taken, err = r.write(in, data)
 	}
@@ -107,7 +108,7 @@ func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
 		piece.More, piece.Patience = true, afterFullPiece
 	case synchronous: // The kernel marks the end with an fsync.
 		piece.More, piece.Patience = true, afterShortPiece
-	case !direct && size < pageSize && (in.Offset+size)%pageSize == 0:
+	case !direct && size < spans.PageSize && (in.Offset+size)%spans.PageSize == 0:
 		// The kernel also ends a piece at a page that it has filled only in part.
 		piece.More, piece.Patience = true, afterShortPiece
 	}
@@ -140,52 +141,52 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, _ error) {
 	if in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
 		piece.StepAside = func() (resume func()) { // Afterwards it is as if the request had only just come.
 			for _, n := range nodes {
-				n.pages.order.Unlock()
+				n.mapped.ResumeWriteBacks()
 			}
 			return func() { nodes, basis = r.holdWriteBacks(), file.Basis() }
 		}
 	} else {
 		piece.HoldsUpWriteBack = func() bool { return holdUpWriteBack(nodes) }
 		piece.Insist = func(within int) (agrees bool) {
-			data, agrees = r.cutIfItCoversStores(nodes, extent{in.Offset, data}, within)
+			data, agrees = r.cutIfItCoversStores(nodes, in.Offset, data, within)
 			return agrees
 		}
 	}
 	at, err := file.Write(r.ctx, piece)
 	// A killed caller gains nothing if its write is given up here: its close would wait for the write-back.
-	if piece.Insist != nil && client.Errno(err) == syscall.EINTR && r.coversStores(nodes, extent{in.Offset, data}.span()) {
+	if piece.Insist != nil && client.Errno(err) == syscall.EINTR && r.coversStores(nodes, spans.At(in.Offset, data)) {
 		if r.ctx, piece.Data = r.fileSystem.ctx, data; in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 			r.dropPrivileges()
 		}
 		at, err = file.Write(r.ctx, piece)
 	}
-	written := span{uint64(at), uint64(at) + uint64(len(data))}
+	written := spans.Of(uint64(at), uint64(at)+uint64(len(data)))
 	var outdated []*node
-	var doubtful spans
+	var doubtful spans.Set
 	for _, n := range nodes {
 		switch {
 		case n == r.node && in.WriteFlags&fuse.WRITE_LOCKOWNER == 0: // Only a direct write is made for an owner.
 			doubtful = r.noteCachedWrite(in, data, basis, written, err)
-		case err == nil && n.pages.overwrite(written):
+		case err == nil && n.overwrite(written):
 			outdated = append(outdated, n)
 		}
-		n.pages.order.Unlock()
+		n.mapped.ResumeWriteBacks()
 	}
 	if err != nil {
 		return 0, err
 	}
-	return len(data), r.finishWrite(in, piece, span{in.Offset, in.Offset + uint64(len(data))}, written, outdated, doubtful)
+	return len(data), r.finishWrite(in, piece, spans.Of(in.Offset, in.Offset+uint64(len(data))), written, outdated, doubtful)
 }
 
 // finishWrite brings the kernel's size and pages into line with where a piece went, and where the kernel assumes.
-func (r *request) finishWrite(in *fuse.WriteIn, piece client.Write, assumed, written span, outdated []*node, doubtful spans) error {
+func (r *request) finishWrite(in *fuse.WriteIn, piece client.Write, assumed, written spans.Span, outdated []*node, doubtful spans.Set) error {
 	direct := in.WriteFlags&fuse.WRITE_LOCKOWNER != 0
-	defer r.node.length.endWrite(assumed.end)
-	if direct && written.start < assumed.start && r.node.pages.mayHaveAny() {
+	defer r.node.length.endWrite(assumed.End)
+	if direct && written.Start < assumed.Start && r.node.pages.mayHaveAny() {
 		r.dropAroundRefused(r.node.length.beginOvershoot(r.ctx, assumed, written))
 		outdated = slices.DeleteFunc(outdated, func(n *node) bool { return n == r.node })
 	}
-	r.node.length.grew(assumed.end)
+	r.node.length.grew(assumed.End)
 	for _, n := range outdated {
 		r.forgetPages(n, written)
 	}
@@ -193,10 +194,10 @@ func (r *request) finishWrite(in *fuse.WriteIn, piece client.Write, assumed, wri
 	switch {
 	case !direct:
 		r.dropPaddingBelow(assumed, piece.More && piece.Call == nil)
-	case written.start > assumed.start:
+	case written.Start > assumed.Start:
 		r.catchUp(r.node, client.Recent) // Or the offsets after all later appends would be too small as well.
 	case written == assumed:
-		r.refreshBelow(written.start)
+		r.refreshBelow(written.Start)
 	}
 	if in.Flags&syscall.O_DSYNC != 0 && r.node.pages.isDirect(in.Fh) { // This is pwritev2's RWF_DSYNC.
 		return r.files.get(in.Fh).Sync(r.ctx)
@@ -207,8 +208,8 @@ func (r *request) finishWrite(in *fuse.WriteIn, piece client.Write, assumed, wri
 // coversStores is for a cached write that is about to fail. The kernel has copied it over any
 // stores that only the pages had, so these would be lost with it.
 // To find out, the pages are dropped now: the kernel first writes back those that have stores.
-func (r *request) coversStores(nodes []*node, copied span) bool {
-	known := r.node.pages.cover(copied)
+func (r *request) coversStores(nodes []*node, copied spans.Span) bool {
+	known := r.node.mapped.Cover(copied)
 	if len(known) == 0 {
 		return false
 	}
@@ -226,24 +227,24 @@ func (r *request) coversStores(nodes []*node, copied span) bool {
 }
 
 // cutIfItCoversStores lets such a write go on in spite of a refusal, as far as the file's end.
-func (r *request) cutIfItCoversStores(nodes []*node, copied extent, within int) (data []byte, covers bool) {
-	all, kept := copied.span(), span{copied.offset, copied.offset + uint64(within)}
-	if !r.coversStores(nodes, kept) {
-		return copied.data, false
+func (r *request) cutIfItCoversStores(nodes []*node, offset uint64, data []byte, within int) (kept []byte, covers bool) {
+	if !r.coversStores(nodes, spans.At(offset, data[:within])) {
+		return data, false
 	}
-	r.disown(span{kept.end, all.end})
-	return copied.part(kept).data, true
+	r.disown(spans.At(offset+uint64(within), data[within:]))
+	return data[:within], true
 }
 
 // noteCachedWrite follows a write whose bytes the kernel has put into its pages already. It may
 // have dropped a page since, and read the old bytes again. So those that it has read lately must go,
 // and are returned unless an fsync will follow.
-func (r *request) noteCachedWrite(in *fuse.WriteIn, data []byte, basis client.Basis, written span, err error) spans {
-	p, copied := r.node.pages, span{in.Offset, in.Offset + uint64(len(data))}
+func (r *request) noteCachedWrite(in *fuse.WriteIn, data []byte, basis client.Basis, written spans.Span, err error) spans.Set {
+	p, copied := r.node.pages, spans.Of(in.Offset, in.Offset+uint64(len(data)))
 	r.noteMapper(false) // The file may have become mappable while the write waited.
-	doubtful := p.patch(extent{in.Offset, data}, basis)
+	p.copied(copied)
+	doubtful := r.node.mapped.Patch(in.Offset, data, basis)
 	if err == nil {
-		p.uncover(copied)
+		r.node.mapped.Uncover(copied)
 	}
 	switch {
 	case err != nil:
@@ -252,7 +253,7 @@ func (r *request) noteCachedWrite(in *fuse.WriteIn, data []byte, basis client.Ba
 		r.disown(copied)
 		r.disown(written)
 	case in.Flags&syscall.O_DSYNC != 0:
-		p.dropAtFsync(doubtful)
+		r.node.mapped.DropAtFsync(doubtful)
 	default:
 		return doubtful
 	}
@@ -261,7 +262,7 @@ func (r *request) noteCachedWrite(in *fuse.WriteIn, data []byte, basis client.Ba
 
 // dropUnlessLocked drops pages during a cached write. The kernel keeps the last one locked until it has
 // the answer, if that lacked its other bytes. Nobody can have read such a page, so the write need not wait.
-func (r *request) dropUnlessLocked(all spans, limit time.Duration) {
+func (r *request) dropUnlessLocked(all spans.Set, limit time.Duration) {
 	if len(all) == 0 {
 		return
 	}
@@ -271,7 +272,7 @@ func (r *request) dropUnlessLocked(all spans, limit time.Duration) {
 	}
 }
 
-func (r *request) beginDropping(all spans) <-chan struct{} {
+func (r *request) beginDropping(all spans.Set) <-chan struct{} {
 	done, f, n := make(chan struct{}), r.fileSystem, r.node
 	r.kernel.Relieve()
 	go func() {
@@ -286,7 +287,7 @@ func (r *request) beginDropping(all spans) <-chan struct{} {
 // finishCachedWrites is for the fsync with which the kernel ends a write() under O_SYNC.
 func (r *request) finishCachedWrites() {
 	r.node.unfinished.Store(nil)
-	for _, s := range r.node.pages.takeDue() {
+	for _, s := range r.node.mapped.TakeDue() {
 		r.forgetPages(r.node, s)
 	}
 }

@@ -75,7 +75,11 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 		return
 	}
 	n := f.table.Node(in.NodeId)
-	f.table.Release(n, n.pages.release(in.Fh).mappable)
+	mappable := n.pages.release(in.Fh).mappable
+	if mappable {
+		n.mapped.Release()
+	}
+	f.table.Release(n, mappable)
 	f.mappings.noteRelease(n)
 	file := f.files.take(in.Fh)
 	f.noteRelease(in.Fh, file)
@@ -110,7 +114,7 @@ func (f *fileSystem) Lseek(interrupt <-chan struct{}, in *fuse.LseekIn, out *fus
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	file, hole := f.files.get(in.Fh), in.Whence == unix.SEEK_HOLE
-	if !f.mayHaveStores(r.node.ID) {
+	if !f.mayHaveMappedWrites(r.node.ID) {
 		var err error
 		out.Offset, err = file.Find(r.ctx, in.Offset, hole)
 		return r.status(err)

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/spans"
 )
 
 // FUSE has no message that tells or lowers the kernel's size of a file. But statx shows that size through
@@ -23,14 +24,14 @@ func (f *fileSystem) void(n *node) {
 type gauge struct {
 	*fileSystem
 	node   *node
-	locked span
+	locked spans.Span
 	fd     int
 	// The latest try began at the size `from`, and closes `tried` when it is over.
 	from  uint64
 	tried chan struct{}
 }
 
-func (r *request) newGauge(locked span) (*gauge, error) {
+func (r *request) newGauge(locked spans.Span) (*gauge, error) {
 	r.kernel.Relieve()
 	g := &gauge{fileSystem: r.fileSystem, node: r.node, locked: locked}
 	opened, abandoned := make(chan error), make(chan struct{})
@@ -68,7 +69,7 @@ func (g *gauge) lowerTo(attr client.Attr) {
 	size, err := g.size()
 	switch {
 	case err != nil:
-	case size <= max(attr.Size, g.locked.start):
+	case size <= max(attr.Size, g.locked.Start):
 		g.measure()
 	case size != g.from || g.hasTried():
 		g.node.length.suspect(size)
@@ -105,9 +106,9 @@ func (g *gauge) measure() {
 func (g *gauge) lower(attr client.Attr, tried chan<- struct{}) {
 	defer close(tried)
 	// The kernel will clear the rest of the last page, and a pipe may refer to an old one.
-	if last := (span{attr.Size, attr.Size}).wholePages(); !last.isEmpty() && (last.end <= g.locked.start || last.start >= g.locked.end) {
+	if last := spans.Of(attr.Size, attr.Size).WholePages(); !last.IsEmpty() && (last.End <= g.locked.Start || last.Start >= g.locked.End) {
 		over := g.node.length.stir()
-		g.kernel.ForgetPages(g.node.Number, int64(last.start), int64(pageSize))
+		g.kernel.ForgetPages(g.node.Number, int64(last.Start), int64(spans.PageSize))
 		over()
 	}
 	over := g.node.length.beginOwnCut(attr.Size)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/spans"
 )
 
 const reader, bystander = 1, 2
@@ -65,7 +66,7 @@ func TestTheSizeIsNotRaisedOverACutThatIsUnderWay(t *testing.T) {
 		l.answer(bystander, was)
 		l.offer(bystander, client.Attr{Size: is}, true, false)
 		l.tell(client.Attr{Size: is})
-		if l.outgrowsCut(client.Attr{Size: is}, is) || !l.outgrowsCut(client.Attr{Size: grown}, pageSize) {
+		if l.outgrowsCut(client.Attr{Size: is}, is) || !l.outgrowsCut(client.Attr{Size: grown}, spans.PageSize) {
 			t.Error("only pages that go on beyond the cut must void its answer")
 		}
 		over, risen := l.beginOwnCut(is), make(chan uint64, 1)
@@ -95,10 +96,10 @@ func TestNoPageEndsShortOfAnAppendThatIsYetToBeAnswered(t *testing.T) {
 		l.answer(bystander, was)
 		mayEnd := func() bool {
 			l.endMeasuring(l.beginMeasuring(), is, true)
-			return l.mayEndAt(shortRead{thread: reader, end: is, locked: span{0, pageSize}})
+			return l.mayEndAt(shortRead{thread: reader, end: is, locked: spans.Of(0, spans.PageSize)})
 		}
 		defer l.beginOwnCut(is)() // A cut that goes on does not hold the append up for good.
-		written := l.beginOvershoot(t.Context(), span{was, was + 1}, span{is - 1, is})
+		written := l.beginOvershoot(t.Context(), spans.Of(was, was+1), spans.Of(is-1, is))
 		time.Sleep(time.Hour)
 		if mayEnd() || l.beginOwnCut(is) != nil {
 			t.Error("the size is taken to stay small during the append")

@@ -79,7 +79,7 @@ func deviceOf(dir string) uint64 {
 // noteMapper follows a read of pages or a cached write, without which there are none to store to.
 // It must not wait once a piece of the write is in the log, since that would pass for the write's end.
 func (r *request) noteMapper(mayWait bool) {
-	if !r.node.isMappable() {
+	if !r.node.mapped.IsMappable() {
 		return
 	}
 	if isNew := r.mappings.of(r.node) == nil; isNew && mayWait {
@@ -93,7 +93,7 @@ func (r *request) noteMapper(mayWait bool) {
 func (all *mappings) note(n *node, by fuse.Caller) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if !n.isMappable() {
+	if !n.mapped.IsMappable() {
 		return
 	}
 	m := all.files[n]
@@ -111,7 +111,7 @@ func (all *mappings) note(n *node, by fuse.Caller) {
 func (all *mappings) noteRelease(n *node) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if !n.isMappable() {
+	if !n.mapped.IsMappable() {
 		delete(all.files, n)
 	}
 }
@@ -120,7 +120,7 @@ func (all *mappings) noteRelease(n *node) {
 func (all *mappings) of(n *node) *mapping {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if m := all.files[n]; m != nil && n.isMappable() {
+	if m := all.files[n]; m != nil && n.mapped.IsMappable() {
 		return m
 	}
 	return nil

@@ -59,7 +59,7 @@ type fileSystem struct {
 	proofs proofs
 	files  handles[client.File]
 	dirs   handles[listing]
-	copies allowance // For originals.
+	copies atomic.Int64 // The memory that originals of mapped pages take.
 
 	reopens retries[uint32] // By their threads (open.go).
 	relinks retries[linkCall]
@@ -97,7 +97,6 @@ func Run(ctx context.Context, config Config) error {
 		shells:        make(chan struct{}, guidesAtOnce),
 	}
 	f.self = f.newSelf()
-	f.copies.Store(maxOriginals)
 	entrance := &lobby{f, make(chan struct{})}
 	if len(config.Client) > 0 {
 		entrance.admit(<-config.Client)

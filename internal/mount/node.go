@@ -10,6 +10,7 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/mount/inodes"
+	"github.com/realmfs/realmfs/internal/mount/mapped"
 )
 
 // forever is the kernel's timeout for what lies in a snapshot, which never changes.
@@ -34,6 +35,7 @@ type node struct {
 	guide      *guide             // Of a directory: whoever is moving its dentry (moved.go).
 	restsUntil [courses]time.Time // Set when that has failed for such a caller.
 
+	mapped     mapped.File
 	length     length
 	writing    atomic.Pointer[writeCall] // The latest.
 	unfinished atomic.Pointer[unfinishedWrite]

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/spans"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -14,8 +15,8 @@ import (
 
 // overshoot is an append that has landed before the kernel's idea of the end, since the file has shrunk.
 type overshoot struct {
-	end     uint64 // The size that the kernel will take.
-	refused spans  // Pages whose reads have been put off since. They are locked, and will get newer bytes.
+	end     uint64    // The size that the kernel will take.
+	refused spans.Set // Pages whose reads have been put off since. They are locked, and will get newer bytes.
 }
 
 // refreshBelow applies rule 1 before the kernel raises its size as far as start by itself.
@@ -40,9 +41,9 @@ func (r *request) refreshBelowAllocation(end uint64) {
 
 // dropPaddingBelow is refreshBelow during a cached write, which may have its last page locked and so cannot drop all.
 // Where the write's end is guessed, a long pause would be taken for that.
-func (r *request) dropPaddingBelow(copied span, endIsGuessed bool) {
+func (r *request) dropPaddingBelow(copied spans.Span, endIsGuessed bool) {
 	p := r.node.pages
-	padded := p.unpad(span{0, copied.start})
+	padded := p.unpad(spans.Of(0, copied.Start))
 	if p.unpad(copied); len(padded) == 0 {
 		return
 	}
@@ -50,8 +51,8 @@ func (r *request) dropPaddingBelow(copied span, endIsGuessed bool) {
 		return // The file has zeros there too.
 	}
 	// The write must end before its own last page can go, or one with stores.
-	if endIsGuessed || padded[len(padded)-1].end >= copied.end || r.mayHaveStores(r.node.ID) {
-		p.dropAtFsync(padded)
+	if endIsGuessed || padded[len(padded)-1].End >= copied.End || r.mayHaveMappedWrites(r.node.ID) {
+		r.node.mapped.DropAtFsync(padded)
 		r.dropUnlessLocked(padded, afterShortPiece/2)
 		return
 	}
@@ -81,16 +82,16 @@ func (r *request) untilLowering() (context.Context, context.CancelFunc) {
 
 // beginOvershoot keeps pages from being filled short of what the kernel takes for the append's place,
 // until endWrite. It returns the pages to drop: all, if one may have been filled so already.
-func (l *length) beginOvershoot(ctx context.Context, assumed, written span) span {
+func (l *length) beginOvershoot(ctx context.Context, assumed, written spans.Span) spans.Span {
 	ctx, cancel := context.WithTimeout(ctx, wakeLimit) // Each stat can begin another cut.
 	defer cancel()
-	l.awaitCuts(ctx, func() uint64 { return assumed.end })
+	l.awaitCuts(ctx, func() uint64 { return assumed.End })
 	defer l.mu.Unlock()
-	if l.limit < assumed.start {
-		written = wholeFile
+	if l.limit < assumed.Start {
+		written = spans.WholeFile
 	}
-	l.overshoot = overshoot{end: assumed.end}
-	l.allowLocked(assumed.end)
+	l.overshoot = overshoot{end: assumed.End}
+	l.allowLocked(assumed.End)
 	return written
 }
 
@@ -111,15 +112,15 @@ func (l *length) endWrite(end uint64) {
 	l.overshoot = overshoot{}
 }
 
-func (l *length) withoutRefused(s span) spans {
+func (l *length) withoutRefused(s spans.Span) spans.Set {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.overshoot.refused.gaps(s)
+	return l.overshoot.refused.Gaps(s)
 }
 
 // dropAroundRefused drops pages during an overshoot, but does not wait for the reads that wait for it.
-func (r *request) dropAroundRefused(s span) {
-	var dropping spans
+func (r *request) dropAroundRefused(s spans.Span) {
+	var dropping spans.Set
 	var done <-chan struct{}
 	for {
 		if rest := r.node.length.withoutRefused(s); done == nil || !slices.Equal(rest, dropping) {

@@ -1,16 +1,14 @@
 package mount
 
 import (
-	"math"
-	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/spans"
 )
 
 // What the kernel may hold of a file, and why that is safe.
@@ -42,15 +40,6 @@ import (
 // shows whether one is between the two when the size rises. And the kernel drops all pages at each
 // mmap of a direct handle.
 
-var pageSize = uint64(os.Getpagesize())
-
-var wholeFile = span{0, math.MaxInt64}
-
-// wholePages widens a span to the pages that it touches.
-func (s span) wholePages() span {
-	return span{s.start / pageSize * pageSize, (s.end + pageSize - 1) / pageSize * pageSize}
-}
-
 // access is how a handle uses the page cache.
 type access struct {
 	direct   bool // Its reads and writes go past the cache.
@@ -69,7 +58,7 @@ func (r *request) accessFor(flags uint32) access {
 	cached := r.node.ID.ReadOnly() ||
 		mode != syscall.O_WRONLY && !r.kernel.MapsDirectHandles() ||
 		mode != syscall.O_RDONLY && flags&syscall.O_DSYNC != 0 ||
-		mode == syscall.O_RDONLY && r.mayHaveStores(r.node.ID)
+		mode == syscall.O_RDONLY && r.mayHaveMappedWrites(r.node.ID)
 	how := access{direct: !cached, mappable: mode == syscall.O_RDWR, reads: mode != syscall.O_WRONLY}
 	if how.mappable {
 		how.opener, how.user = processOf(r.caller.Pid), r.caller.Uid
@@ -82,28 +71,13 @@ type pages struct {
 	mirror client.Mirror
 	// refreshing makes a second refresh wait until the first is over.
 	refreshing sync.Mutex
-	// order is held exclusively by a write() and shared by write-backs, so that
-	// the file and `overwritten` change together.
-	order sync.RWMutex
-	// heldUp counts the write-backs that wait for order.
-	heldUp atomic.Int32
 
 	mu        sync.Mutex // It guards the rest, and nothing waits while holding it.
 	handles   map[uint64]access
-	mappable  int       // How many of the handles are so.
 	end       uint64    // The kernel has no page from here on.
-	padding   spans     // Where it may have zeros from a short read, which a greater size would uncover.
+	padding   spans.Set // Where it may have zeros from a short read, which a greater size would uncover.
 	refreshes int       // How many are under way.
 	told      fuse.Attr // The attributes with the kernel's mtime.
-
-	// These are empty unless some handle is mappable.
-	originals   originals
-	overwritten spans // Bytes that no write-back may save, until the kernel reads their page again.
-	due         spans // Those of them that the next fsync drops.
-	covered     spans // Those of them where a write that failed may have taken the place of stores.
-	// lately has the offsets of the pages that were read since a cached write or a refresh last dropped them.
-	// They move to dropping while a refresh does.
-	lately, dropping map[uint64]bool
 }
 
 // admit sets up the cache for a new handle, and returns the flags for the kernel.
@@ -112,7 +86,10 @@ func (r *request) admit(handle uint64, flags uint32, attr client.Attr) (uint32, 
 	if !r.table.Open(n, how.mappable) {
 		return 0, errWalkAgain
 	}
-	n.pages.addHandle(handle, how, &r.copies)
+	n.pages.addHandle(handle, how)
+	if how.mappable && n.mapped.Open(&r.copies) {
+		n.pages.mirror.Outdate() // The pages that are there have no originals.
+	}
 	n.pages.mirror.Follow(r.files.get(handle))
 	r.refreshAttr(n, attr)
 	if flags&syscall.O_TRUNC == 0 {
@@ -120,8 +97,8 @@ func (r *request) admit(handle uint64, flags uint32, attr client.Attr) (uint32, 
 	} else {
 		// The kernel discards all pages itself, but does not wait for their write-backs.
 		for _, other := range r.holdWriteBacks() {
-			other.pages.overwrite(wholeFile)
-			other.pages.order.Unlock()
+			other.overwrite(spans.WholeFile)
+			other.mapped.ResumeWriteBacks()
 		}
 		n.pages.mirror.Renew(attr)
 		n.length.impose(0)
@@ -133,18 +110,13 @@ func (r *request) admit(handle uint64, flags uint32, attr client.Attr) (uint32, 
 	return fuse.FOPEN_KEEP_CACHE, nil
 }
 
-func (p *pages) addHandle(handle uint64, how access, copies *allowance) {
+func (p *pages) addHandle(handle uint64, how access) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.handles == nil {
-		p.handles, p.originals.copies = map[uint64]access{}, copies
+		p.handles = map[uint64]access{}
 	}
 	p.handles[handle] = how
-	if how.mappable {
-		if p.mappable++; p.mappable == 1 {
-			p.mirror.Outdate() // The pages that are there have no originals.
-		}
-	}
 }
 
 // release forgets a handle. The kernel has finished the write-backs that used it.
@@ -152,14 +124,7 @@ func (p *pages) release(handle uint64) access {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	how := p.handles[handle]
-	if how.mappable {
-		p.mappable--
-	}
 	delete(p.handles, handle)
-	if p.mappable == 0 {
-		p.originals.clear()
-		p.overwritten, p.due, p.covered, p.lately = nil, nil, nil, nil
-	}
 	return how
 }
 
@@ -169,62 +134,54 @@ func (p *pages) isDirect(handle uint64) bool {
 	return p.handles[handle].direct
 }
 
-func (n *node) isMappable() bool {
-	n.pages.mu.Lock()
-	defer n.pages.mu.Unlock()
-	return n.pages.mappable > 0
+// mayHaveMappedWrites reports whether a file may have bytes that only the kernel knows of.
+func (f *fileSystem) mayHaveMappedWrites(id client.Node) bool {
+	return slices.ContainsFunc(f.table.OpenNodes(id), func(n *node) bool { return n.mapped.MayHaveWrites() })
 }
 
-// mayHaveStores reports whether a file may have bytes that only the kernel knows of.
-func (f *fileSystem) mayHaveStores(id client.Node) bool {
-	return !id.IsDir() && slices.ContainsFunc(f.table.OpenNodes(id), func(n *node) bool {
-		n.pages.mu.Lock()
-		defer n.pages.mu.Unlock()
-		return len(n.pages.originals.byPage) > 0
-	})
-}
-
-// fill notes that the kernel is putting current bytes into some pages. It does that only
-// when all earlier write-backs of those pages are over.
-func (p *pages) fill(s span) {
-	s = s.wholePages()
+// fill notes that the kernel is putting current bytes into some pages.
+func (p *pages) fill(s spans.Span) {
+	s = s.WholePages()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.end = max(p.end, s.end)
-	p.overwritten.remove(s)
-	p.covered.remove(s)
-	p.padding.add(s) // Until the read is over.
-	if p.mappable == 0 {
-		return
-	}
-	if p.lately == nil {
-		p.lately = map[uint64]bool{}
-	}
-	for page := range s.byPages {
-		p.lately[page.start] = true
-	}
+	p.end = max(p.end, s.End)
+	p.padding.Add(s) // Until the read is over.
+}
+
+// copied notes that a cached write has put bytes into pages.
+func (p *pages) copied(s spans.Span) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.end = max(p.end, s.WholePages().End)
+}
+
+// clip returns the part of a span for which the kernel may have pages.
+func (p *pages) clip(s spans.Span) spans.Span {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return spans.Of(s.Start, min(s.End, p.end))
 }
 
 // unpad notes bytes that are known to be the file's or are about to go, and returns the pages that had padding there.
-func (p *pages) unpad(s span) (padded spans) {
+func (p *pages) unpad(s spans.Span) (padded spans.Set) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, part := range spans(p.padding.gaps(s)).gaps(s) {
-		padded.add(part.wholePages())
+	for _, part := range spans.Set(p.padding.Gaps(s)).Gaps(s) {
+		padded.Add(part.WholePages())
 	}
-	p.padding.remove(s)
+	p.padding.Remove(s)
 	return padded
 }
 
 // steadyMtime keeps a new mtime out of an answer, by rule 4. One that comes with new
 // permissions or a smaller size passes, or revealMtime would make the kernel discard those too.
-func (p *pages) steadyMtime(out *fuse.Attr, shrunk bool) {
+func (p *pages) steadyMtime(out *fuse.Attr, mappable, shrunk bool) {
 	if p == nil {
 		return
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.mappable == 0 || shrunk || p.told.Mode != out.Mode || p.told.Owner != out.Owner {
+	if !mappable || shrunk || p.told.Mode != out.Mode || p.told.Owner != out.Owner {
 		p.told = *out
 	}
 	out.Mtime, out.Mtimensec = p.told.Mtime, p.told.Mtimensec
@@ -312,13 +269,7 @@ func (f *fileSystem) dropOldPages(n *node, attr client.Attr) {
 	if !p.mayHaveAny() && !n.length.mayExceed(attr.Size) { // In the second case, it begins a new calm.
 		return
 	}
-	p.mu.Lock()
-	p.lately, p.dropping = nil, p.lately
-	p.mu.Unlock()
-	f.forgetPages(n, wholeFile)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.dropping = nil
+	n.mapped.DropAll(func() { f.forgetPages(n, spans.WholeFile) })
 }
 
 func (p *pages) mayHaveAny() bool {
@@ -350,6 +301,6 @@ func (r *request) refreshTwins(attr client.Attr) {
 
 func (f *fileSystem) forgetAttr(n *node) { f.notify(n, func() { f.kernel.ForgetAttr(n.Number) }) }
 
-func (f *fileSystem) forgetPages(n *node, s span) {
-	f.notify(n, func() { f.kernel.ForgetPages(n.Number, int64(s.start), int64(s.end-s.start)) })
+func (f *fileSystem) forgetPages(n *node, s spans.Span) {
+	f.notify(n, func() { f.kernel.ForgetPages(n.Number, int64(s.Start), int64(s.End-s.Start)) })
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/spans"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -23,7 +24,7 @@ func (r *request) readWithoutFalseZeros(file *client.File, buffer []byte, offset
 	if err != nil || safe {
 		return n, err
 	}
-	g, err := r.newGauge(span{offset, offset + uint64(len(buffer))})
+	g, err := r.newGauge(spans.Of(offset, offset+uint64(len(buffer))))
 	if err != nil {
 		r.log.Debug("the kernel's size cannot be measured", "inode", r.node.ID.Ino, "error", err)
 		return r.readUnmeasured(file, buffer, offset)
@@ -35,7 +36,7 @@ func (r *request) readWithoutFalseZeros(file *client.File, buffer []byte, offset
 			return n, err
 		}
 		// A write may be waiting for one of these pages before it raises the size. The kernel can do without read-ahead.
-		if uint64(len(buffer)) > pageSize && r.node.length.mayRiseOver(read.end) {
+		if uint64(len(buffer)) > spans.PageSize && r.node.length.mayRiseOver(read.end) {
 			break
 		}
 		if g.lowerTo(read.after); wire.Sleep(r.ctx, shortReadPause) != nil {
@@ -62,8 +63,9 @@ func (r *request) readUnmeasured(file *client.File, buffer []byte, offset uint64
 
 // tryPages reads, and reports whether the result may be given to the kernel.
 func (r *request) tryPages(file *client.File, buffer []byte, offset uint64, read *shortRead) (n int, safe bool, err error) {
-	read.locked = span{offset, offset + uint64(len(buffer))}
+	read.locked = spans.Of(offset, offset+uint64(len(buffer)))
 	r.node.pages.fill(read.locked) // At each try, since a write does not wait to drop the pages of a read that it has put off.
+	r.node.mapped.BeginFill(read.locked)
 	if read.before, err = file.Stat(r.ctx, client.Recent); err != nil {
 		return 0, false, err
 	}
@@ -75,7 +77,7 @@ func (r *request) tryPages(file *client.File, buffer []byte, offset uint64, read
 	}
 	l := &r.node.length
 	read.thread, read.end = r.caller.Pid, offset+uint64(n)
-	read.lastPage = n > 0 && uint64(len(buffer)) <= pageSize
+	read.lastPage = n > 0 && uint64(len(buffer)) <= spans.PageSize
 	if n < len(buffer) && !l.mayEndAt(*read) {
 		return 0, false, nil
 	}
@@ -89,7 +91,7 @@ func (r *request) tryPages(file *client.File, buffer []byte, offset uint64, read
 type shortRead struct {
 	thread        uint32
 	end           uint64
-	locked        span
+	locked        spans.Span
 	before, after client.Attr
 	waited        bool
 	unmeasured    bool
@@ -102,7 +104,7 @@ func (l *length) mayEndAt(read shortRead) bool {
 	defer l.mu.Unlock()
 	if read.end < l.limit && (!read.unmeasured || read.end < l.most && !read.lastPage) {
 		if l.overshoot.end > 0 {
-			l.overshoot.refused.add(read.locked.wholePages())
+			l.overshoot.refused.Add(read.locked.WholePages())
 		}
 		return false
 	}

@@ -1,4 +1,4 @@
-package mount
+package spans
 
 import (
 	"math/rand/v2"
@@ -8,32 +8,32 @@ import (
 func TestSpansAgreeWithABitmap(t *testing.T) {
 	const size = 40
 	random := rand.New(rand.NewPCG(1, 2))
-	draw := func() span {
+	draw := func() Span {
 		start := random.Uint64N(size)
-		return span{start, min(start+1+random.Uint64N(8), size)}
+		return Span{start, min(start+1+random.Uint64N(8), size)}
 	}
-	var set spans
+	var set Set
 	var want [size]bool
 	for step := range 5000 {
 		s, adding := draw(), random.IntN(2) == 0
 		if adding {
-			set.add(s)
+			set.Add(s)
 		} else {
-			set.remove(s)
+			set.Remove(s)
 		}
-		for i := s.start; i < s.end; i++ {
+		for i := s.Start; i < s.End; i++ {
 			want[i] = adding
 		}
 		var free [size]bool
 		asked := draw()
-		for _, gap := range set.gaps(asked) {
-			for i := gap.start; i < gap.end; i++ {
+		for _, gap := range set.Gaps(asked) {
+			for i := gap.Start; i < gap.End; i++ {
 				free[i] = true
 			}
 		}
 		for i := range uint64(size) {
-			if free[i] != (asked.start <= i && i < asked.end && !want[i]) {
-				t.Fatalf("step %d: %v has gaps %v in %v", step, set, set.gaps(asked), asked)
+			if free[i] != (asked.Start <= i && i < asked.End && !want[i]) {
+				t.Fatalf("step %d: %v has gaps %v in %v", step, set, set.Gaps(asked), asked)
 			}
 		}
 	}

@@ -1,0 +1,186 @@
+// Package mapped saves mapped writes, which are those that programs make through a shared mapping.
+//
+// The kernel tells a FUSE file system nothing of mmap. A mapped write shows only when the kernel
+// writes its page back, and a write-back does not say which bytes of the page were written.
+// A File keeps what is needed to tell, so that a write-back undoes nobody's later change.
+//
+// Nothing here survives a crash.
+package mapped
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/spans"
+)
+
+// File describes the pages of one kernel inode, while it has a mappable handle: one that is
+// open for reading and writing. The zero File has none.
+type File struct {
+	// order is held exclusively by a write() and shared by write-backs, so that
+	// the file's contents and overwritten change together. It is locked before mu.
+	order  sync.RWMutex
+	heldUp atomic.Int32 // The write-backs that wait for order.
+
+	mu          sync.Mutex // It guards the rest, and nothing waits while holding it.
+	handles     int        // The mappable ones. The rest is empty if there are none.
+	originals   originals
+	overwritten spans.Set // Bytes that no write-back may save, until the kernel reads their page again.
+	due         spans.Set // Those of them whose pages the next fsync drops.
+	covered     spans.Set // Those of them where a write() that failed may have replaced mapped writes.
+	// recentlyRead has the offsets of the pages that were read since a cached write or DropAll last dropped them.
+	// They move to dropping during DropAll.
+	recentlyRead, dropping map[uint64]bool
+}
+
+// Open counts a mappable handle. If it is the first, the caller must drop the pages that the kernel has.
+func (f *File) Open(memory *atomic.Int64) (first bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.originals.memory = memory
+	f.handles++
+	return f.handles == 1
+}
+
+// Release ends a mappable handle. The kernel has finished the write-backs that used it.
+func (f *File) Release() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.handles--
+	if f.handles == 0 {
+		f.originals.clear()
+		f.overwritten, f.due, f.covered, f.recentlyRead = nil, nil, nil, nil
+	}
+}
+
+// IsMappable reports whether the file has a mappable handle.
+func (f *File) IsMappable() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.handles > 0
+}
+
+// MayHaveWrites reports whether the kernel may have a page that a program can write through a mapping.
+func (f *File) MayHaveWrites() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.originals.byPage) > 0
+}
+
+// BeginFill comes before the mount reads the bytes for some pages. The kernel asks for
+// those only when all their earlier write-backs are over.
+func (f *File) BeginFill(s spans.Span) {
+	s = s.WholePages()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.handles == 0 {
+		return
+	}
+	f.overwritten.Remove(s)
+	f.covered.Remove(s)
+	if f.recentlyRead == nil {
+		f.recentlyRead = map[uint64]bool{}
+	}
+	for page := range s.ByPages {
+		f.recentlyRead[page.Start] = true
+	}
+}
+
+// Filled notes what the kernel puts into those pages. The basis must be from before the read.
+func (f *File) Filled(offset uint64, data []byte, basis client.Basis) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.handles == 0 {
+		return
+	}
+	read := extent{offset, data}
+	for page := range read.span().ByPages {
+		f.originals.put(read.part(page), basis)
+	}
+}
+
+// Patch notes bytes that a cached write() has put into pages. The kernel may since have dropped a page and
+// read its old bytes again. So Patch returns the bytes in recently read pages, which the caller must drop.
+func (f *File) Patch(offset uint64, data []byte, basis client.Basis) (doubtful spans.Set) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.handles == 0 {
+		return nil
+	}
+	copied := extent{offset, data}
+	for part := range copied.span().ByPages {
+		page := part.WholePages()
+		if part == page { // The kernel does not read a page that the write fills.
+			f.overwritten.Remove(part)
+			f.originals.put(copied.part(part), basis)
+		} else if old, found := f.originals.byPage[page.Start]; found {
+			f.originals.put(copied.part(part), old.basis)
+		}
+		if f.recentlyRead[page.Start] || f.dropping[page.Start] {
+			delete(f.recentlyRead, page.Start)
+			f.overwritten.Add(part)
+			doubtful.Add(part)
+		}
+	}
+	return doubtful
+}
+
+// Overwrite notes bytes that differ in the file from what the pages have. The caller must drop
+// those pages, since until then mapped writes to these bytes are not saved.
+func (f *File) Overwrite(s spans.Span) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.handles > 0 && !s.IsEmpty() {
+		f.overwritten.Add(s)
+	}
+}
+
+// Cover is for a cached write() that is about to fail. It returns the parts that may have
+// replaced mapped writes. A write-back of their pages then reports that loss.
+func (f *File) Cover(s spans.Span) (parts spans.Set) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for part := range s.ByPages {
+		if _, found := f.originals.byPage[part.WholePages().Start]; found {
+			parts.Add(part)
+			f.covered.Add(part)
+		}
+	}
+	return parts
+}
+
+// Uncover follows a cached write() that has been accepted.
+func (f *File) Uncover(s spans.Span) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.covered.Remove(s)
+}
+
+// DropAtFsync keeps a result of Patch for TakeDue.
+func (f *File) DropAtFsync(all spans.Set) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, s := range all {
+		f.due.Add(s)
+	}
+}
+
+// TakeDue returns the bytes whose pages an fsync must drop.
+func (f *File) TakeDue() (due spans.Set) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	due, f.due = f.due, nil
+	return due
+}
+
+// DropAll calls a function that drops all of the file's pages.
+func (f *File) DropAll(drop func()) {
+	f.mu.Lock()
+	f.recentlyRead, f.dropping = nil, f.recentlyRead
+	f.mu.Unlock()
+	drop()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.dropping = nil
+}

@@ -1,0 +1,123 @@
+package mapped
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/spans"
+)
+
+// Which bytes of a page were written matters only if the file has changed under the page. File.overwritten
+// has the changes of this mount's own write() calls. If another client has changed the page, a write-back
+// saves only the bytes that differ from the page's original. Those can be a thousand writes, so a page
+// that the other client has left alone is still saved whole.
+
+var (
+	errMixedPage = fmt.Errorf("another client has changed a mapped page, and too much is mapped to tell its bytes from ours: %w", syscall.EIO)
+	errCovered   = fmt.Errorf("a write that failed has replaced bytes that were written through a mapping: %w", syscall.EIO)
+)
+
+// Handle is the part of a client.File that a write-back uses.
+type Handle interface {
+	Basis() client.Basis
+	ReadAt(ctx context.Context, p []byte, offset int64) (int, error)
+	Write(ctx context.Context, w client.Write) (int64, error)
+	RefuseWriteBack(err error) error
+}
+
+// HoldWriteBacks keeps write-backs waiting until ResumeWriteBacks. It calls beforeWaiting if it has to wait itself.
+func (f *File) HoldWriteBacks(beforeWaiting func()) {
+	if !f.order.TryLock() {
+		beforeWaiting()
+		f.order.Lock()
+	}
+}
+
+// ResumeWriteBacks ends HoldWriteBacks.
+func (f *File) ResumeWriteBacks() { f.order.Unlock() }
+
+// HasWaitingWriteBack reports whether a write-back waits for ResumeWriteBacks.
+func (f *File) HasWaitingWriteBack() bool { return f.heldUp.Load() > 0 }
+
+// WriteBack saves the mapped writes in some pages. If that fails, the kernel keeps the
+// unsaved pages and takes them to be clean, so they are given to discard.
+func (f *File) WriteBack(ctx context.Context, h Handle, offset uint64, data []byte, discard func(spans.Span)) error {
+	f.heldUp.Add(1)
+	f.order.RLock()
+	f.heldUp.Add(-1)
+	defer f.order.RUnlock()
+	all := extent{offset, data}
+	for page := range all.span().ByPages {
+		if err := f.writeBackPage(ctx, h, all.part(page)); err != nil {
+			discard(spans.Of(page.Start, all.span().WholePages().End))
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *File) writeBackPage(ctx context.Context, h Handle, page extent) error {
+	f.mu.Lock()
+	old, parts := f.originals.byPage[page.offset], f.overwritten.Gaps(page.span())
+	intact := slices.Equal(f.covered.Gaps(page.span()), []spans.Span{page.span()})
+	f.mu.Unlock()
+	if !intact {
+		_ = h.RefuseWriteBack(errCovered) // The program hears of that, and the page's other writes are saved.
+	}
+
+	basis, err := old.basis, client.ErrOtherBasis
+	if basis != 0 {
+		err = save(ctx, h, page, parts, basis)
+	}
+	for errors.Is(err, client.ErrOtherBasis) {
+		present, now := h.Basis(), make([]byte, spans.PageSize)
+		if _, err = h.ReadAt(ctx, now, int64(page.offset)); err != nil {
+			return h.RefuseWriteBack(err)
+		}
+		switch {
+		case old.is(now):
+			basis, err = present, save(ctx, h, page, parts, present)
+		case old.bytes == "":
+			return h.RefuseWriteBack(errMixedPage)
+		default:
+			basis, err = old.basis, save(ctx, h, page, differences(page, parts, old.bytes), 0)
+		}
+	}
+	if err == nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.originals.put(page, basis)
+	}
+	return err
+}
+
+// save writes parts of a page, if the file has the given basis or that is 0.
+func save(ctx context.Context, h Handle, page extent, parts []spans.Span, basis client.Basis) error {
+	for _, part := range parts {
+		w := client.Write{Data: page.part(part).data, Offset: int64(part.Start), WriteBack: true, Within: true, Basis: basis}
+		if _, err := h.Write(ctx, w); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// differences narrows parts of a page to the bytes in which it differs from its original.
+func differences(page extent, parts []spans.Span, original string) (written spans.Set) {
+	for _, part := range parts {
+		for at := part.Start; at < part.End; at++ {
+			start := at
+			for at < part.End && page.data[at-page.offset] != original[at-page.offset] {
+				at++
+			}
+			if start < at {
+				written = append(written, spans.Of(start, at))
+			}
+		}
+	}
+	return written
+}
