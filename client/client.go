@@ -111,6 +111,8 @@ type Client struct {
 
 	allowance uint64 // From the last heartbeat, for the next session.
 
+	writeBackMappings func(context.Context) // See OnFlush.
+
 	holdUps     map[*File]*holdUp // What keeps the client stuck.
 	lostSession *session          // The latest that was lost, under which a stuck client is listed.
 	resets      uint64            // How many it has carried out.

@@ -56,7 +56,8 @@ type inode struct {
 	writers    int      // The handles that may write.
 	fenced     int      // Those that could until a session was lost.
 	overtaken  uint64   // Writers that were opened before this position have failed. See overtake.
-	unfinished bool     // It has been made or changed since it last had no writers.
+	unfinished bool     // It has been made, changed or mapped since it last had no writers. Its shard has a lease or a mark.
+	marking    *error   // Where the request for a mark that is under way leaves its error.
 	mark       uint64   // The number of the mark that it has at its shard, or 0.
 	quotas     []uint64 // Those that limit its bytes, as of its lease or its last commit.
 	untold     bool     // Its last commit's answer had no room for those.
@@ -79,7 +80,7 @@ type name struct {
 
 type named struct{ node Node }
 
-func (n *inode) inUse() bool { return n.handles > 0 || n.lease.state != unleased }
+func (n *inode) inUse() bool { return n.handles > 0 || n.lease.state != unleased || n.marking != nil }
 
 func (n *inode) size() uint64 { return writelog.Size(n) }
 

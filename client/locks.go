@@ -104,7 +104,8 @@ func (f *File) askLocked(lock Lock, send func(*operation) error) error {
 			n.locks.held = n.locks.held.without(asked)
 		case granted:
 			n.locks.held = n.locks.held.with(asked)
-			c.doubt(n) // The last holder's writes must be visible at once.
+			c.doubt(n)
+			c.doubtOpenFilesLocked()
 		}
 		c.endClosedLocksLocked(n)
 	})
@@ -117,6 +118,32 @@ func (f *File) askLocked(lock Lock, send func(*operation) error) error {
 		delete(n.locks.asked, op)
 	}
 	return err
+}
+
+// doubtOpenFilesLocked makes the writes of a lock's last holder visible at once, in whichever files they were.
+// A file under a read lease still needs no call, and nobody else has written one whose write lease is ours.
+func (c *Client) doubtOpenFilesLocked() {
+	for _, interest := range c.interests {
+		for _, n := range interest.inodes {
+			if n.lease.state != held {
+				c.doubt(n)
+			}
+		}
+	}
+}
+
+// MayUnlock reports whether a request may end or downgrade any part of its owner's locks.
+func (f *File) MayUnlock(lock Lock) bool {
+	f.client.mu.Lock()
+	defer f.client.mu.Unlock()
+	return lock.Kind != Exclusive && slices.ContainsFunc(f.inode.locks.held, f.rangeOf(lock).overlaps)
+}
+
+// HoldsLocks reports whether closing the handle would end any lock.
+func (f *File) HoldsLocks() bool {
+	f.client.mu.Lock()
+	defer f.client.mu.Unlock()
+	return f.inode.locks.held.through(f)
 }
 
 // unlockLocked needs no session, since locks end with theirs. An owner that is being killed

@@ -63,6 +63,7 @@ func (c *Client) attend(shard realm.Shard) {
 // poll keeps one Attend in flight to a shard until nothing is left to attend to.
 func (c *Client) poll(s *session, shard realm.Shard) {
 	var flushed uint64
+	var mappings mappedFlush
 	for more := true; more && s.ctx.Err() == nil; {
 		var request *pb.AttendRequest
 		var sent time.Time
@@ -71,6 +72,7 @@ func (c *Client) poll(s *session, shard realm.Shard) {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			request, sent = c.report(s, shard, flushed), time.Now()
+			request.Flushing = mappings.pending
 			return request
 		})
 		if err != nil && s.ctx.Err() == nil && !wire.Is(err, pb.Failure_FENCED) {
@@ -89,7 +91,8 @@ func (c *Client) poll(s *session, shard realm.Shard) {
 			c.hearRecalls(c.meta, shard, reply.Leases)
 			c.heed(s, reply)
 			c.yieldLeases(shard, reply)
-			if reply.Flush != 0 && c.flushFor(s) == nil {
+			mappings.pending = false
+			if reply.Flush != 0 && c.flushFor(s, &mappings, reply.Flush) {
 				flushed = reply.Flush
 			}
 			if request.Leaving && !c.interest(shard).active && reply.Flush == 0 {
@@ -115,7 +118,7 @@ func (c *Client) report(s *session, shard realm.Shard, flushed uint64) *pb.Atten
 	}
 	owes := false
 	for ino, n := range interest.inodes {
-		if request.Open = append(request.Open, ino); n.unfinished || n.lease.state != unleased {
+		if request.Open = append(request.Open, ino); n.standsByMark() || n.lease.state != unleased {
 			request.Unfinished = append(request.Unfinished, ino)
 		}
 		owes = owes || n.lease.state == releasing || n.lease.announcing > 0
@@ -146,10 +149,11 @@ func (c *Client) heed(s *session, reply *pb.AttendReply) {
 	}
 }
 
-// flushFor commits the log for a snapshot that waits. It gives up in time for the
-// next poll, which keeps the pins alive and brings the request again.
-func (c *Client) flushFor(s *session) error {
+// flushFor commits the log for a snapshot that waits, and reports whether it is done. It gives
+// up in time for the next poll, which keeps the pins alive and brings the request again.
+func (c *Client) flushFor(s *session, mappings *mappedFlush, number uint64) bool {
 	ctx, cancel := context.WithTimeout(s.ctx, wire.LongPoll)
 	defer cancel()
-	return c.barrierLocked(ctx)
+	writtenBack := c.writeBackForLocked(s, mappings, number)
+	return c.barrierLocked(ctx) == nil && writtenBack
 }

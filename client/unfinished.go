@@ -25,7 +25,7 @@ func markUnfinished(step *pb.Changes, releases []writelog.Inode, commit uint64) 
 	for _, released := range releases {
 		n := released.(*inode)
 		n.mark = 0
-		if n.unfinished {
+		if n.standsByMark() {
 			step.Unfinished = append(step.Unfinished, n.node.Ino)
 			step.Mark, n.mark = commit, commit
 		}
@@ -34,7 +34,7 @@ func markUnfinished(step *pb.Changes, releases []writelog.Inode, commit uint64) 
 
 // takeMarkBackLocked leaves a file that has a lease alone, since its release will say all.
 func (c *Client) takeMarkBackLocked(n *inode) {
-	if n.mark == 0 || n.unfinished || n.lease.state != unleased {
+	if n.mark == 0 || n.standsByMark() || n.lease.state != unleased {
 		return
 	}
 	s, shard, mark := c.session, n.node.shard(), &pb.Mark{Ino: n.node.Ino, Number: n.mark}

@@ -166,8 +166,11 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 		return fuse.Status(syscall.ESTALE)
 	}
 	_, resizes := in.GetSize()
-	r.holdsUpStores = resizes
-	if err := r.awaitStores(); err != nil {
+	await := r.awaitMappedWrites
+	if resizes {
+		await = r.awaitMappedWritesOfOthers
+	}
+	if err := await(); err != nil {
 		return r.status(err)
 	}
 	defer r.node.length.stir()()

@@ -30,7 +30,7 @@ func (r controlled) CreateSnapshot(name string, options client.SnapshotOptions) 
 	if _, err := r.dir(fuse.W_OK | fuse.X_OK); err != nil { // As for mkdir in its .snap.
 		return client.Snapshot{}, err
 	}
-	if err := r.awaitStores(); err != nil {
+	if err := r.offerMappedWrites(); err != nil {
 		return client.Snapshot{}, err
 	}
 	options.UID = r.caller.Uid

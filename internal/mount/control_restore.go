@@ -88,6 +88,9 @@ func (r controlled) Rollback(name string, to uint64, progress func(uint64), rese
 	if err != nil {
 		return client.Snapshot{}, err
 	}
+	if err := r.offerMappedWrites(); err != nil {
+		return client.Snapshot{}, err
+	}
 	defer r.forgetAttr(r.node)
 	return r.client.Rollback(r.ctx, r.at(name), snapshot, client.RestoreOptions{
 		UID: r.caller.Uid, Limited: r.caller.Uid != 0, Groups: append([]uint32{r.caller.Gid}, r.caller.groups...),

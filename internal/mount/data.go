@@ -51,8 +51,10 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 
 // readPages fills pages of a live file.
 func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (int, error) {
+	if err := r.beginMapping(file); err != nil {
+		return 0, err
+	}
 	p, basis := r.node.pages, file.Basis()
-	r.noteMapper(true)
 	n, err := r.readWithoutFalseZeros(file, buffer, offset)
 	if err == nil {
 		clear(buffer[n:]) // As the kernel will.
@@ -124,11 +126,11 @@ func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
 // If the file is open as several nodes, each has pages of its own.
 func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, _ error) {
 	piece := r.pieceOf(in, data)
-	if err := r.awaitStoresBefore(in, piece); err != nil {
+	if err := r.awaitMappedWritesBefore(in, piece); err != nil {
 		return 0, err
 	}
 	if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 {
-		r.noteMapper(!r.node.unfinished.Load().isContinuedBy(in))
+		r.noteMapper()
 	}
 	if r.node.length.arrive(in.Pid); piece.Append {
 		r.node.length.beginAppend()
@@ -240,7 +242,7 @@ func (r *request) cutIfItCoversStores(nodes []*node, offset uint64, data []byte,
 // and are returned unless an fsync will follow.
 func (r *request) noteCachedWrite(in *fuse.WriteIn, data []byte, basis client.Basis, written spans.Span, err error) spans.Set {
 	p, copied := r.node.pages, spans.Of(in.Offset, in.Offset+uint64(len(data)))
-	r.noteMapper(false) // The file may have become mappable while the write waited.
+	r.noteMapper() // The file may have become mappable while the write waited.
 	p.copied(copied)
 	doubtful := r.node.mapped.Patch(in.Offset, data, basis)
 	if err == nil {

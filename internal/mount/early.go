@@ -19,6 +19,7 @@ type lobby struct {
 
 func (l *lobby) admit(c *client.Client) {
 	l.client = c
+	c.OnFlush(l.saveMappedWrites)
 	close(l.open)
 }
 

@@ -29,6 +29,12 @@ func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) err
 	}
 	out.Fh = handle
 	r.noteOpen(out.Fh, flags)
+	if flags&syscall.O_ACCMODE == syscall.O_RDWR {
+		r.node.mapped.AddUser(r.caller.Uid)
+		if r.node.mapped.MayHaveWrites() { // The pages may date from a session that has been lost, with its mark.
+			_ = r.beginMapping(file) // The next read of a page meets the same error.
+		}
+	}
 	if r.node.ID.ReadOnly() {
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
@@ -49,6 +55,7 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 		f.client.Returned(uint64(in.Pid))
 	}
 	r.node.length.arrive(in.Pid)
+	r.prepareUnlockAll(file, in.LockOwner)
 	err := file.Flush(r.ctx)
 	if unlockErr := r.unlockAll(file, in.LockOwner); err == nil {
 		err = unlockErr
@@ -71,21 +78,23 @@ func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Sta
 
 func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	if isOwn(in.Fh) {
-		f.mappings.noteOwnRelease(in.Fh)
+		f.ownOpens.release(in.Fh)
 		return
 	}
 	n := f.table.Node(in.NodeId)
 	mappable := n.pages.release(in.Fh).mappable
 	if mappable {
-		n.mapped.Release()
+		f.mappings.Release(&n.mapped)
 	}
 	f.table.Release(n, mappable)
-	f.mappings.noteRelease(n)
-	file := f.files.take(in.Fh)
-	f.noteRelease(in.Fh, file)
-	if err := file.Release(f.ctx); err != nil && f.ctx.Err() == nil {
-		f.log.Warn("releasing a file", "inode", n.ID.Ino, "error", err)
-	}
+	handle := in.Fh
+	f.afterLockersMappedWrites(handle, func() {
+		file := f.files.take(handle)
+		f.noteRelease(handle, file)
+		if err := file.Release(f.ctx); err != nil && f.ctx.Err() == nil {
+			f.log.Warn("releasing a file", "inode", n.ID.Ino, "error", err)
+		}
+	})
 }
 
 // Fallocate reserves nothing, because every write takes new space anyway.

@@ -6,9 +6,17 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/mapped"
 )
+
+// A lock may guard any files, and not only the one that it is on. So its end follows all of its user's
+// mapped writes in the log, and its next holder distrusts all that the mount and the kernel have cached.
+
+// refreshesAtOnce bounds the files that a new lock brings up to date side by side.
+const refreshesAtOnce = 32
 
 // releaseLag is how long flock(LOCK_NB) keeps trying. The kernel ends a flock
 // only after close has returned, so its holder may look gone and not yet be.
@@ -76,6 +84,12 @@ func (r *request) lock(in *fuse.LkIn, signalled <-chan struct{}) error {
 		return nil // There is no writer to keep out.
 	}
 	file, lock := r.files.get(in.Fh), lockOf(in)
+	if file.MayUnlock(lock) {
+		if err := r.awaitMappedWrites(); err != nil {
+			return err
+		}
+	}
+	r.lockers.Store(in.Fh, r.caller.Uid)
 	var err error
 	if signalled != nil {
 		err = file.AwaitLock(r.ctx, lock, signalled)
@@ -89,14 +103,58 @@ func (r *request) lock(in *fuse.LkIn, signalled <-chan struct{}) error {
 	attr, err := file.Stat(r.ctx, client.Latest)
 	if err == nil {
 		r.refreshOwn(attr)
+		r.refreshOtherFiles()
 	}
 	return err
 }
 
-// unlockAll ends a process's fcntl locks on a file, as closing any descriptor does.
-func (r *request) unlockAll(file *client.File, owner uint64) error {
-	if r.node.ID.ReadOnly() {
-		return nil
+// refreshOtherFiles drops the outdated pages of the open files, since a mapping reads those without asking.
+func (r *request) refreshOtherFiles() {
+	var all errgroup.Group
+	all.SetLimit(refreshesAtOnce)
+	for _, n := range r.table.AllOpen() {
+		if n == r.node || n.ID.IsDir() || n.ID.ReadOnly() || !n.pages.mayHaveAny() {
+			continue
+		}
+		r.kernel.Relieve()
+		all.Go(func() error {
+			attr, err := r.client.Stat(r.ctx, n.ID, client.Recent)
+			if err == nil {
+				r.refresh(n, attr)
+			}
+			return err
+		})
 	}
-	return file.SetLock(r.ctx, client.Lock{Kind: client.Unlocked, End: math.MaxInt64, Owner: owner})
+	_ = all.Wait() // A file that has gone has nothing newer to show.
+}
+
+// allOf is the unlock that ends a process's fcntl locks on a file, as closing any descriptor does.
+func allOf(owner uint64) client.Lock {
+	return client.Lock{Kind: client.Unlocked, End: math.MaxInt64, Owner: owner}
+}
+
+// prepareUnlockAll waits even for a caller that is being killed, since no later request would end its locks.
+func (r *request) prepareUnlockAll(file *client.File, owner uint64) {
+	if r.mappings.Concerns(r.caller.Uid) && file.MayUnlock(allOf(owner)) {
+		r.kernel.Relieve()
+		_ = r.mappings.Await(r.fileSystem.ctx, mapped.Change{User: r.caller.Uid}) // It fails only when the mount ends.
+	}
+}
+
+func (r *request) unlockAll(file *client.File, owner uint64) error {
+	return file.SetLock(r.ctx, allOf(owner))
+}
+
+// afterLockersMappedWrites calls release, which ends the locks that a handle has left. It does not keep the kernel
+// waiting for write-backs, since releases and write-backs share a limited number of places in its queue.
+func (f *fileSystem) afterLockersMappedWrites(handle uint64, release func()) {
+	user, locked := f.lockers.LoadAndDelete(handle)
+	if !locked || !f.mappings.Concerns(user.(uint32)) || !f.files.get(handle).HoldsLocks() {
+		release()
+		return
+	}
+	go func() {
+		_ = f.mappings.Await(f.ctx, mapped.Change{User: user.(uint32)}) // It fails only when the mount ends.
+		release()
+	}()
 }

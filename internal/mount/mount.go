@@ -25,6 +25,7 @@ import (
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/mount/device"
 	"github.com/realmfs/realmfs/internal/mount/inodes"
+	"github.com/realmfs/realmfs/internal/mount/mapped"
 )
 
 // Config says what to mount, and where.
@@ -64,7 +65,9 @@ type fileSystem struct {
 	reopens retries[uint32] // By their threads (open.go).
 	relinks retries[linkCall]
 
-	mappings mappings
+	mappings mapped.Set
+	ownOpens ownOpens
+	lockers  sync.Map // Has the user who last took a lock through each handle (lock.go).
 	symlinks symlinks
 	peeks    atomic.Int32  // Those under way (climb.go).
 	shells   chan struct{} // Has an element for each guide that runs (moved.go).
@@ -106,7 +109,6 @@ func Run(ctx context.Context, config Config) error {
 	}
 	f.self.kernel = f.kernel
 	f.self.keepCopy(serving, &owned, config.Log)
-	f.mappings.device, f.mappings.files = deviceOf(dir), map[*node]*mapping{}
 	exists := func(ctx context.Context, id client.Node) bool { return f.client.Exists(ctx, id) } // The client may be yet to come.
 	owned.Go(func() { inodes.Prune(serving, f.table, f.kernel, exists, config.TableBytes) })
 	owned.Go(f.followGrowth)

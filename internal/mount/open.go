@@ -24,7 +24,7 @@ var errWalkAgain = errors.New("the call must start again")
 // Open is where a writer waits for another client's lease, since the kernel holds no lock here.
 // An open for reading and writing may never write, so as a rule it waits for nobody.
 func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	if f.mappings.opensOwn(in, out) {
+	if f.ownOpens.answer(in, out) {
 		return fuse.OK
 	}
 	r := f.begin(interrupt, &in.InHeader)
@@ -48,7 +48,7 @@ func (r *request) open(in *fuse.OpenIn, out *fuse.OpenOut) error {
 		return errWalkAgain
 	}
 	if in.Flags&syscall.O_TRUNC != 0 {
-		if err := r.awaitStores(); err != nil {
+		if err := r.awaitMappedWrites(); err != nil {
 			return err
 		}
 	}

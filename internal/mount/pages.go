@@ -45,8 +45,6 @@ type access struct {
 	direct   bool // Its reads and writes go past the cache.
 	mappable bool // It allows a shared mapping that can be stored to.
 	reads    bool
-
-	opener, user uint32 // The process that has opened it and its user, if it is mappable (mappings.go).
 }
 
 // accessFor makes a live file's handle direct, with three exceptions. Before Linux 6.6 the kernel
@@ -59,11 +57,7 @@ func (r *request) accessFor(flags uint32) access {
 		mode != syscall.O_WRONLY && !r.kernel.MapsDirectHandles() ||
 		mode != syscall.O_RDONLY && flags&syscall.O_DSYNC != 0 ||
 		mode == syscall.O_RDONLY && r.mayHaveMappedWrites(r.node.ID)
-	how := access{direct: !cached, mappable: mode == syscall.O_RDWR, reads: mode != syscall.O_WRONLY}
-	if how.mappable {
-		how.opener, how.user = processOf(r.caller.Pid), r.caller.Uid
-	}
-	return how
+	return access{direct: !cached, mappable: mode == syscall.O_RDWR, reads: mode != syscall.O_WRONLY}
 }
 
 // pages is what the mount knows of the kernel's cache of one file.

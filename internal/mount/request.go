@@ -21,8 +21,6 @@ type request struct {
 	life   *requestContext
 	caller caller
 	node   *node
-
-	holdsUpStores bool // The kernel cannot write the node's pages back until the answer (mappings.go).
 }
 
 func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
@@ -31,10 +29,10 @@ func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
 		ctx.inner = client.AsUser(f.ctx, header.Uid)
 	}
 	r := request{fileSystem: f, ctx: ctx, life: ctx, caller: caller{Caller: header.Caller}, node: f.table.Node(header.NodeId)}
-	ctx.mayLockDirs = header.Opcode == opLookup || header.Opcode == opFsyncDir || followsStores(header.Opcode) ||
+	ctx.mayLockDirs = header.Opcode == opLookup || header.Opcode == opFsyncDir || followsMappedWrites(header.Opcode) ||
 		header.Opcode == opSetAttr && r.node.ID.IsDir()
-	if followsStores(header.Opcode) {
-		_ = r.awaitStores() // It fails only once ctx has ended, and then so does the operation.
+	if followsMappedWrites(header.Opcode) {
+		_ = r.awaitMappedWrites() // It fails only once ctx has ended, and then so does the operation.
 	}
 	return r
 }

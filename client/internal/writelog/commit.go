@@ -29,6 +29,12 @@ type Commit struct {
 // Commits returns the number of the latest commit.
 func (l *Log) Commits() uint64 { return l.commits }
 
+// TakeNumber returns a number that lies between those of the earlier commits and the later ones.
+func (l *Log) TakeNumber() uint64 {
+	l.commits++
+	return l.commits
+}
+
 // Dispatch starts the commits that can start.
 func (l *Log) Dispatch() {
 	for !l.ended {

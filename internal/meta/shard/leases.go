@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -20,6 +21,9 @@ func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.A
 	m, session, ino := l.machine, realm.Session(request.Header.Session), realm.Ino(request.Ino)
 	if err := l.allowLease(ctx, request); err != nil {
 		return nil, err
+	}
+	if request.Mark != 0 {
+		return l.markMapped(ctx, request)
 	}
 	poll, done := l.poll(ctx)
 	defer done()
@@ -44,14 +48,7 @@ func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.A
 		}
 		wanted = l.writers.waiting(ino) > 0
 	}
-	command := &pb.ShardCommand_Acquire{
-		Session: uint64(session), Ino: request.Ino, Claim: request.Claim, WriteBack: request.WriteBack, Announce: request.Announce,
-		Position: request.Header.Position,
-	}
-	_, err := proposeChange[pb.Empty](ctx, l, readlease.ChangerOf(uint64(session), request.Header),
-		&pb.ShardCommand{What: &pb.ShardCommand_Acquire_{Acquire: command}},
-		func(r records.Reader) []wire.ReadLease { return leasesOn(r, request.Ino) })
-	if err != nil {
+	if err := l.proposeAcquire(ctx, request); err != nil {
 		return nil, err
 	}
 	var reply *pb.AcquireReply
@@ -72,6 +69,27 @@ func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.A
 	l.permit(ctx, reply.Objects)
 	_ = l.guests.pin(ctx, request.Header, ino, realm.Live) // A leased file is not being reaped.
 	return reply, nil
+}
+
+func (l *leader) markMapped(ctx context.Context, request *pb.AcquireRequest) (*pb.AcquireReply, error) {
+	if l.guests.isLate(request.Header) { // The file may have been closed since, and nobody would take the mark back.
+		return nil, wire.Malformed("request %d for a mark was answered long ago", request.Claim)
+	}
+	if err := l.proposeAcquire(ctx, request); err != nil {
+		return nil, err
+	}
+	return &pb.AcquireReply{Position: l.position.Load()}, nil
+}
+
+func (l *leader) proposeAcquire(ctx context.Context, request *pb.AcquireRequest) error {
+	command := &pb.ShardCommand_Acquire{
+		Session: request.Header.Session, Ino: request.Ino, Claim: request.Claim, WriteBack: request.WriteBack, Announce: request.Announce,
+		Position: request.Header.Position, Mark: request.Mark,
+	}
+	_, err := proposeChange[pb.Empty](ctx, l, readlease.ChangerOf(command.Session, request.Header),
+		&pb.ShardCommand{What: &pb.ShardCommand_Acquire_{Acquire: command}},
+		func(r records.Reader) []wire.ReadLease { return leasesOn(r, request.Ino) })
+	return err
 }
 
 func errLeased(ino realm.Ino) error {
@@ -143,7 +161,12 @@ func (l *leader) flush(ctx context.Context, request *pb.FlushRequest) (*pb.Empty
 				doubtful = append(doubtful, ino)
 			}
 		}
+		for _, marked := range l.machine.marks { // These files may have mapped writes.
+			doubtful = slices.AppendSeq(doubtful, maps.Keys(marked))
+		}
 	})
+	slices.Sort(doubtful)
+	doubtful = slices.Compact(doubtful)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(l.ctx, cancel)()
@@ -154,7 +177,7 @@ func (l *leader) flush(ctx context.Context, request *pb.FlushRequest) (*pb.Empty
 	return &pb.Empty{}, cmp.Or(<-known, err, ctx.Err())
 }
 
-// writersBelow reads some files, and returns the holders of those that have a link below a directory.
+// writersBelow reads some files, and returns the sessions with a lease or a mark on those that have a link below a directory.
 func (l *leader) writersBelow(ctx context.Context, dir realm.Ino, files []realm.Ino) (writers []realm.Session) {
 	for _, ino := range files {
 		if ctx.Err() != nil {
@@ -162,8 +185,17 @@ func (l *leader) writersBelow(ctx context.Context, dir realm.Ino, files []realm.
 		}
 		l.group.View(func(state pebble.Reader) { // Commits get their turn in between.
 			r := l.machine.records.Read(state)
-			if file := r.Inode(ino, realm.Live); file.GetWriter() != 0 && r.Below(dir)(file.Parents) {
+			file := r.Inode(ino, realm.Live)
+			if file == nil || !r.Below(dir)(file.Parents) {
+				return
+			}
+			if file.Writer != 0 {
 				writers = append(writers, realm.Session(file.Writer))
+			}
+			for _, session := range file.OpenIn {
+				if !l.closed.has(markID{session, file.Ino}, l.machine.marks[realm.Session(session)][ino]) {
+					writers = append(writers, realm.Session(session))
+				}
 			}
 		})
 	}

@@ -325,8 +325,10 @@ func (u *update) acquire(request *pb.ShardCommand_Acquire) any {
 		return wire.Refused(syscall.ESTALE)
 	case inode.Mode&syscall.S_IFMT != syscall.S_IFREG:
 		return wire.Refused(syscall.EINVAL)
-	case inode.Writer == 0 && !u.mayWriteMore(session, request.WriteBack) && !slices.Contains(inode.OpenIn, uint64(session)):
+	case (inode.Writer == 0 || request.Mark != 0) && !u.mayWriteMore(session, request.WriteBack) && !slices.Contains(inode.OpenIn, uint64(session)):
 		return wire.Denied(syscall.ENFILE, "the session, or its credential, has too many files open for writing")
+	case request.Mark != 0:
+		return u.markMapped(session, inode, request.Mark)
 	case inode.Writer == 0:
 		if err := u.checkRecalled(wire.LeasesOn(inode)); err != nil {
 			return err

@@ -147,6 +147,14 @@ func (g *guests) pin(ctx context.Context, header *pb.Header, ino realm.Ino, at r
 	return nil
 }
 
+// isLate reports whether a session has since said that it no longer waits for a request that has a pin.
+func (g *guests) isLate(header *pb.Header) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s := g.sessions[realm.Session(header.Session)]
+	return s != nil && header.Pin < s.floor
+}
+
 // splitPinned tells the inodes that a session has pinned already from the others.
 func (g *guests) splitPinned(id realm.Session, inos []uint64) (pinned, others []uint64) {
 	g.mu.Lock()
@@ -344,7 +352,7 @@ func (g *guests) attend(ctx context.Context, request *pb.AttendRequest, pinned f
 	pinned()
 	s.call++
 	s.wake()
-	for call := s.call; !s.news && !request.Leaving; {
+	for call := s.call; !s.news && !request.Leaving && !request.Flushing; {
 		ended := g.wait(ctx, s)
 		if s.call != call {
 			return &pb.AttendReply{}

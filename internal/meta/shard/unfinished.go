@@ -16,6 +16,7 @@ import (
 
 // A file is unfinished while it has a lease or a mark. The step that ends a lease sets
 // the mark, so no snapshot falls between the two. Marks hold up no other writer.
+// A session that maps a file for writing asks for a mark, since it cannot know when it is written.
 // If the session ends first, the file is abandoned, and stays unfinished until it is written again.
 //
 // Taking a mark away has no caller who waits, and costs a save no commit: the leader
@@ -57,19 +58,35 @@ func (m *Machine) markKey(session realm.Session, ino realm.Ino) kv.Key {
 func (u *update) endLease(file *pb.Inode, changes *pb.Changes) {
 	session, ino := realm.Session(file.Writer), realm.Ino(file.Ino)
 	file.Writer, file.LeaseVoid, file.Announced = 0, false, 0
-	earlier, marked := u.marks[session][ino]
-	if !slices.Contains(changes.GetUnfinished(), file.Ino) {
-		if marked {
-			u.dropMark(session, ino, file)
-		}
-		return
+	if slices.Contains(changes.GetUnfinished(), file.Ino) {
+		u.setMark(session, file, changes.Mark)
+	} else if _, marked := u.marks[session][ino]; marked {
+		u.dropMark(session, ino, file)
 	}
-	store := kv.Set
+}
+
+// setMark leaves it to the caller to store the inode.
+func (u *update) setMark(session realm.Session, file *pb.Inode, number uint64) {
+	ino, store := realm.Ino(file.Ino), kv.Set
+	earlier, marked := u.marks[session][ino]
 	if !marked {
 		file.OpenIn, store = append(file.OpenIn, uint64(session)), kv.Add
 	}
-	u.noteMark(session, ino, max(earlier, changes.Mark))
+	u.noteMark(session, ino, max(earlier, number))
 	store(u.state, u.markKey(session, ino), kv.Key(nil).Uint(u.marks[session][ino]))
+}
+
+// markMapped gives a mark to a session that has mapped a file for writing, whoever has the lease.
+func (u *update) markMapped(session realm.Session, file *pb.Inode, number uint64) any {
+	if !wire.BeingWritten(file) {
+		if err := u.checkRecalled(wire.LeasesOn(file)); err != nil {
+			return err
+		}
+	}
+	file = u.Edit(realm.Ino(file.Ino))
+	u.setMark(session, file, number)
+	u.putInode(file)
+	return &pb.Empty{}
 }
 
 // dropMark takes nil for a file that has been reaped.
@@ -164,6 +181,12 @@ func (c *closedFiles) add(id markID, number uint64) {
 		c.numbers = map[markID]uint64{}
 	}
 	c.numbers[id] = max(c.numbers[id], number)
+}
+
+func (c *closedFiles) has(id markID, number uint64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.numbers[id] >= number
 }
 
 func (c *closedFiles) list() (marks []*pb.Mark) {

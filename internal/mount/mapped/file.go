@@ -3,6 +3,7 @@
 // The kernel tells a FUSE file system nothing of mmap. A mapped write shows only when the kernel
 // writes its page back, and a write-back does not say which bytes of the page were written.
 // A File keeps what is needed to tell, so that a write-back undoes nobody's later change.
+// A Set has the kernel write its files back before a later change enters the client's log (P2).
 //
 // Nothing here survives a crash.
 package mapped
@@ -22,9 +23,13 @@ type File struct {
 	// the file's contents and overwritten change together. It is locked before mu.
 	order  sync.RWMutex
 	heldUp atomic.Int32 // The write-backs that wait for order.
+	// blocker is the ticket of the change that holds up the file's write-backs and is in Set.Await, or 0.
+	// There is at most one, since the kernel locks the inode for it.
+	blocker atomic.Uint64
 
-	mu          sync.Mutex // It guards the rest, and nothing waits while holding it.
-	handles     int        // The mappable ones. The rest is empty if there are none.
+	mu          sync.Mutex      // It guards the rest, and nothing waits while holding it.
+	handles     int             // The mappable ones. The rest is empty if there are none.
+	users       map[uint32]bool // Those who have opened one, or have had a page filled.
 	originals   originals
 	overwritten spans.Set // Bytes that no write-back may save, until the kernel reads their page again.
 	due         spans.Set // Those of them whose pages the next fsync drops.
@@ -43,14 +48,13 @@ func (f *File) Open(memory *atomic.Int64) (first bool) {
 	return f.handles == 1
 }
 
-// Release ends a mappable handle. The kernel has finished the write-backs that used it.
-func (f *File) Release() {
+func (f *File) release() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.handles--
 	if f.handles == 0 {
 		f.originals.clear()
-		f.overwritten, f.due, f.covered, f.recentlyRead = nil, nil, nil, nil
+		f.users, f.overwritten, f.due, f.covered, f.recentlyRead = nil, nil, nil, nil, nil
 	}
 }
 
@@ -59,6 +63,26 @@ func (f *File) IsMappable() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.handles > 0
+}
+
+// AddUser notes a user who may write to the pages. It reports whether the file is mappable.
+func (f *File) AddUser(user uint32) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.handles == 0 {
+		return false
+	}
+	if f.users == nil {
+		f.users = map[uint32]bool{}
+	}
+	f.users[user] = true
+	return true
+}
+
+func (f *File) hasUser(user uint32) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.users[user]
 }
 
 // MayHaveWrites reports whether the kernel may have a page that a program can write through a mapping.

@@ -32,9 +32,9 @@ type Comparison struct {
 	Rewritten map[uint64]*pb.ChangedInodes_Pair
 	// Dirs lists those of them that are directories in both trees, in order.
 	Dirs []uint64
-	// CountVoidLeases makes a file count as altered if it has a void lease in the new
+	// CountWriters makes a file count as altered if it has a void lease or a mark in the new
 	// tree. A rollback must replace such a file, because it may still be written.
-	CountVoidLeases bool
+	CountWriters bool
 
 	gone, came []Edge // In the directories that both have.
 	named      *Edge  // The one name that is compared, if it leads to the same file.
@@ -220,7 +220,7 @@ func walkAll(ctx context.Context, tree, other *Tree, edges []Edge, visit func(Ed
 // in the new. Its names do not count, nor as a rule does its lease.
 func (c *Comparison) Altered(ino uint64) bool {
 	pair := c.Rewritten[ino]
-	if c.CountVoidLeases && pair.GetNow().GetLeaseVoid() {
+	if c.CountWriters && (pair.GetNow().GetLeaseVoid() || len(pair.GetNow().GetOpenIn()) > 0) {
 		return true
 	}
 	return pair != nil && (pair.Was.GetGeneration() != pair.Now.GetGeneration() || !sameAttributes(pair.Was, pair.Now))

@@ -4598,7 +4598,8 @@ type ShardCommand_Acquire struct {
 	Ino           uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
 	Claim         uint64                 `protobuf:"varint,3,opt,name=claim,proto3" json:"claim,omitempty"`
 	WriteBack     bool                   `protobuf:"varint,4,opt,name=write_back,json=writeBack,proto3" json:"write_back,omitempty"` // See AcquireRequest,
-	Announce      uint64                 `protobuf:"varint,5,opt,name=announce,proto3" json:"announce,omitempty"`                    // also for this.
+	Announce      uint64                 `protobuf:"varint,5,opt,name=announce,proto3" json:"announce,omitempty"`                    // also for this
+	Mark          uint64                 `protobuf:"varint,140,opt,name=mark,proto3" json:"mark,omitempty"`                          // and this.
 	Position      uint64                 `protobuf:"varint,40,opt,name=position,proto3" json:"position,omitempty"`                   // That the client had heard of.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4665,6 +4666,13 @@ func (x *ShardCommand_Acquire) GetWriteBack() bool {
 func (x *ShardCommand_Acquire) GetAnnounce() uint64 {
 	if x != nil {
 		return x.Announce
+	}
+	return 0
+}
+
+func (x *ShardCommand_Acquire) GetMark() uint64 {
+	if x != nil {
+		return x.Mark
 	}
 	return 0
 }
@@ -5390,7 +5398,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
-	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xad\v\n" +
+	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xc2\v\n" +
 	"\fShardCommand\x12'\n" +
 	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
@@ -5413,14 +5421,15 @@ const file_meta_proto_rawDesc = "" +
 	"sweep_file\x18\xf0\x01 \x01(\x04H\x00R\tsweepFile\x12&\n" +
 	"\rsweep_session\x18\xf1\x01 \x01(\x04H\x00R\fsweepSession\x12)\n" +
 	"\bfinished\x18F \x03(\v2\r.realmfs.MarkR\bfinished\x12\x1a\n" +
-	"\brecalled\x18\b \x03(\x04R\brecalled\x1a\xa2\x01\n" +
+	"\brecalled\x18\b \x03(\x04R\brecalled\x1a\xb7\x01\n" +
 	"\aAcquire\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x14\n" +
 	"\x05claim\x18\x03 \x01(\x04R\x05claim\x12\x1d\n" +
 	"\n" +
 	"write_back\x18\x04 \x01(\bR\twriteBack\x12\x1a\n" +
-	"\bannounce\x18\x05 \x01(\x04R\bannounce\x12\x1a\n" +
+	"\bannounce\x18\x05 \x01(\x04R\bannounce\x12\x13\n" +
+	"\x04mark\x18\x8c\x01 \x01(\x04R\x04mark\x12\x1a\n" +
 	"\bposition\x18( \x01(\x04R\bposition\x1a0\n" +
 	"\x06Orphan\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x10\n" +

@@ -1324,6 +1324,7 @@ type AcquireRequest struct {
 	Claim         uint64                 `protobuf:"varint,4,opt,name=claim,proto3" json:"claim,omitempty"`                          // See Claims.
 	WriteBack     bool                   `protobuf:"varint,5,opt,name=write_back,json=writeBack,proto3" json:"write_back,omitempty"` // Stores to a mapping wait for it, so the session's limit is higher.
 	Announce      uint64                 `protobuf:"varint,6,opt,name=announce,proto3" json:"announce,omitempty"`                    // From a session that has the lease already: raises Inode.announced.
+	Mark          uint64                 `protobuf:"varint,140,opt,name=mark,proto3" json:"mark,omitempty"`                          // If set, the session gets a mark with this number, and no lease.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1396,6 +1397,13 @@ func (x *AcquireRequest) GetWriteBack() bool {
 func (x *AcquireRequest) GetAnnounce() uint64 {
 	if x != nil {
 		return x.Announce
+	}
+	return 0
+}
+
+func (x *AcquireRequest) GetMark() uint64 {
+	if x != nil {
+		return x.Mark
 	}
 	return 0
 }
@@ -1574,6 +1582,7 @@ type AttendRequest struct {
 	Voided     uint64   `protobuf:"varint,72,opt,name=voided,proto3" json:"voided,omitempty"` // The last AttendReply.voided.
 	// It is giving a lease back, behind writes that are on a slow link or that servers have no room for.
 	Sending       bool `protobuf:"varint,90,opt,name=sending,proto3" json:"sending,omitempty"`
+	Flushing      bool `protobuf:"varint,140,opt,name=flushing,proto3" json:"flushing,omitempty"` // Answer at once: a flush is under way, and the next poll may report it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1667,6 +1676,13 @@ func (x *AttendRequest) GetVoided() uint64 {
 func (x *AttendRequest) GetSending() bool {
 	if x != nil {
 		return x.Sending
+	}
+	return false
+}
+
+func (x *AttendRequest) GetFlushing() bool {
+	if x != nil {
+		return x.Flushing
 	}
 	return false
 }
@@ -4895,7 +4911,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x0eSnapshotsReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12/\n" +
 	"\tsnapshots\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x12\x13\n" +
-	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\xb6\x01\n" +
+	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\xcb\x01\n" +
 	"\x0eAcquireRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x18\n" +
@@ -4903,7 +4919,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x05claim\x18\x04 \x01(\x04R\x05claim\x12\x1d\n" +
 	"\n" +
 	"write_back\x18\x05 \x01(\bR\twriteBack\x12\x1a\n" +
-	"\bannounce\x18\x06 \x01(\x04R\bannounce\"6\n" +
+	"\bannounce\x18\x06 \x01(\x04R\bannounce\x12\x13\n" +
+	"\x04mark\x18\x8c\x01 \x01(\x04R\x04mark\"6\n" +
 	"\x06Claims\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x18\n" +
 	"\apending\x18\x02 \x03(\x04R\apending\"\xaa\x02\n" +
@@ -4915,7 +4932,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x06wanted\x18\x05 \x01(\bR\x06wanted\x12&\n" +
 	"\x06quotas\x18P \x03(\v2\x0e.realmfs.QuotaR\x06quotas\x12(\n" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x12\x17\n" +
-	"\x06losses\x18\xe0\x03 \x01(\bR\x06losses\"\x8b\x02\n" +
+	"\x06losses\x18\xe0\x03 \x01(\bR\x06losses\"\xa8\x02\n" +
 	"\rAttendRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x12\n" +
 	"\x04open\x18\x02 \x03(\x04R\x04open\x12\x1f\n" +
@@ -4928,7 +4945,8 @@ const file_shard_proto_rawDesc = "" +
 	"unfinished\x12\x16\n" +
 	"\x06marked\x18G \x01(\x04R\x06marked\x12\x16\n" +
 	"\x06voided\x18H \x01(\x04R\x06voided\x12\x18\n" +
-	"\asending\x18Z \x01(\bR\asending\"J\n" +
+	"\asending\x18Z \x01(\bR\asending\x12\x1b\n" +
+	"\bflushing\x18\x8c\x01 \x01(\bR\bflushing\"J\n" +
 	"\x04Mark\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x16\n" +

@@ -175,7 +175,7 @@ func (p *plan) rollBack(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	difference.CountVoidLeases = true
+	difference.CountWriters = true
 	if target := p.job.Target; len(target.Name) > 0 {
 		// A name that the snapshot lacks is removed, which undoes a rollback that brought it back.
 		if now, err := difference.New.Find(ctx, target.Dir, target.Name); err != nil {

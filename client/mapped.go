@@ -1,0 +1,147 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// A program can write through a mapping at any time, and the client hears of it only later. So the file's
+// shard must count the client as a writer beforehand. The client gets a mark on the file for that, as one
+// does that has written a file and keeps it open (unfinished.go). Any number of clients can have one.
+
+const (
+	// flushPatience is how long a poll waits for write-backs before it fetches the shard's news again.
+	// They may need a lease from a client whose own write-backs need one from us.
+	flushPatience = 50 * time.Millisecond
+	// longestFlush is the most that a snapshot waits for a flush.
+	longestFlush = time.Minute
+)
+
+// BeginMapping must return before a program can write to the file through a mapping. The file then counts as being
+// written until its last writer closes it: a flush asks this client, a rollback voids its handles, and no limit on
+// open files holds up a write-back. It waits for no other writer, and only the first call asks the shard.
+//
+// A client that has lost its session must still be able to read. It tells the shard once it has a new one.
+func (f *File) BeginMapping(ctx context.Context) error {
+	c, n := f.client, f.inode
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n.writers > 0 && n.lease.state == held {
+		n.unfinished = true // The release will leave a mark.
+	}
+	if !n.needsMark() {
+		return nil
+	}
+	if n.marking == nil {
+		n.marking = new(error)
+		c.spawn(func() { c.mark(n) }) // It outlives an interrupted caller, who could not tell if the mark was set.
+	}
+	failure := n.marking
+	for n.marking == failure && !c.session.ended {
+		if err := c.await(ctx, n.changed.next()); err != nil {
+			return err
+		}
+	}
+	return *failure
+}
+
+// needsMark reports whether a handle could write the file without its shard's knowing.
+func (n *inode) needsMark() bool {
+	return n.writers > 0 && !n.unfinished && n.record.Voided != uint64(realm.Forever)
+}
+
+// standsByMark reports whether the shard must keep a mark that the file has, or is about to get.
+func (n *inode) standsByMark() bool { return n.unfinished || n.marking != nil }
+
+// mark asks until the shard has given a final answer. It takes Client.mu.
+func (c *Client) mark(n *inode) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	err := c.tryMarkLocked(n)
+	for backoff := (wire.Backoff{}); errors.Is(err, errAgain); err = c.tryMarkLocked(n) {
+		c.mu.Unlock()
+		_ = backoff.Wait(c.ctx) // The next try finds the client closed.
+		c.mu.Lock()
+	}
+	*n.marking, n.marking = err, nil
+	c.track(n)
+	n.changed.raise()
+}
+
+// tryMarkLocked gives up Client.mu while it asks.
+func (c *Client) tryMarkLocked(n *inode) error {
+	s, shard := c.session, n.node.shard()
+	switch {
+	case c.closed:
+		return errClosed
+	case !n.needsMark():
+		return nil
+	case s.ended, n.lease.state == releasing: // A release that has been sent already could take the mark away.
+		return errAgain
+	}
+	header := c.header(shard, s)
+	header.Pin = c.stamp().tick // By this the shard tells a repeat that comes after the answer.
+	c.interest(shard).pins[header.Pin] = true
+	defer c.unpin(shard, header.Pin)
+	defer c.surrender(header, wire.LeasesOn(n.record))()
+	request := &pb.AcquireRequest{Header: header, Ino: n.node.Ino, Claim: s.beginClaim(), WriteBack: true, Mark: s.log.TakeNumber()}
+	defer s.endClaim(request.Claim)
+	c.mu.Unlock()
+	_, err := ask(s.ctx, c, wire.Acquire, shard, request)
+	c.mu.Lock()
+	if wire.Is(err, pb.Failure_FENCED) {
+		c.loseLocked(s, err)
+	}
+	switch {
+	case s.ended, errors.Is(err, syscall.EBUSY): // That lasts as long as a rollback.
+		return errAgain
+	case errors.Is(err, syscall.ESTALE): // The file can still be read, and a write-back gets the same error.
+		return nil
+	case err != nil:
+		c.config.Log.Warn("cannot map a file for writing", "inode", n.node.Ino, "error", err)
+		return err
+	}
+	n.mark, n.unfinished = max(n.mark, request.Mark), n.writers > 0
+	return nil
+}
+
+// OnFlush names a function that writes back all mappings. The client calls it when a shard asks for a flush.
+func (c *Client) OnFlush(writeBack func(context.Context)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.writeBackMappings = writeBack
+}
+
+// mappedFlush is a poll's latest call of the function from OnFlush.
+type mappedFlush struct {
+	number  uint64 // Of the shard's request.
+	ctx     context.Context
+	end     context.CancelFunc
+	pending bool // The poll has not yet seen it end.
+}
+
+// writeBackForLocked reports whether the mapped writes from before a request to flush are in the log.
+func (c *Client) writeBackForLocked(s *session, flush *mappedFlush, number uint64) bool {
+	writeBack := c.writeBackMappings
+	if writeBack == nil {
+		return true
+	}
+	if flush.number != number {
+		if flush.end != nil {
+			flush.end()
+		}
+		ctx, end := context.WithTimeout(s.ctx, longestFlush)
+		*flush = mappedFlush{number: number, ctx: ctx, end: end}
+		c.spawn(func() { writeBack(ctx); end() })
+	}
+	waiting, cancel := context.WithTimeout(s.ctx, flushPatience)
+	defer cancel()
+	flush.pending = c.await(waiting, flush.ctx.Done()) != nil
+	return !flush.pending
+}

@@ -1,0 +1,188 @@
+package mapped
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// poll is how long a wait goes on before it starts the next file's write-back too, and checks whether to give up.
+	poll = 50 * time.Millisecond
+	// maxStalled bounds the write-backs that one wait has under way. Each blocks a thread, and Go ends a process that has 10,000.
+	maxStalled = 64
+)
+
+// Inode is the kernel's side of a File.
+type Inode interface {
+	// Sync has the kernel write back its dirty pages, and returns once they have been answered.
+	Sync() error
+	// DropPages does the same and cannot fail, but the kernel must then read every page again.
+	DropPages()
+	// AwaitsOtherWriter reports whether its write-backs are stuck behind another client's write lease.
+	AwaitsOtherWriter(ctx context.Context) bool
+}
+
+// Set has a mount's files that may have mapped writes. The zero Set is empty.
+type Set struct {
+	tickets atomic.Uint64 // It numbers the changes that block a file, in their order.
+
+	mu      sync.Mutex // It is locked before File.mu.
+	members map[*File]*member
+}
+
+// member is a file of a Set. One Sync at a time runs for it, and all who come meanwhile share the next.
+type member struct {
+	file  *File
+	inode Inode
+
+	// Set.mu guards these.
+	syncing bool
+	next    chan struct{} // Closed at the end of a Sync that has yet to begin. Nil if nobody wants one.
+}
+
+// Change describes something that must follow earlier mapped writes.
+type Change struct {
+	// User limits the wait to that user's files, or any user could slow down all the others. Root waits for all files.
+	User uint32
+	// Blocks is the file whose write-backs the kernel holds up until the change has been answered, if any.
+	Blocks *File
+	// SkipsOtherWriters leaves out the files for which another client does not hand over the lease.
+	SkipsOtherWriters bool
+}
+
+// Add comes before the kernel gets a page of a file for a user. It reports whether the file is new to the set.
+func (s *Set) Add(f *File, inode Inode, user uint32) (isNew bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !f.AddUser(user) || s.members[f] != nil {
+		return false
+	}
+	if s.members == nil {
+		s.members = map[*File]*member{}
+	}
+	s.members[f] = &member{file: f, inode: inode}
+	return true
+}
+
+// Release ends a mappable handle of a file. The kernel has finished the write-backs that used it.
+func (s *Set) Release(f *File) {
+	f.release()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !f.IsMappable() {
+		delete(s.members, f)
+	}
+}
+
+// Concerns reports whether a user's changes have any file to wait for.
+func (s *Set) Concerns(user uint32) bool { return len(s.membersOf(user)) > 0 }
+
+func (s *Set) membersOf(user uint32) (found []*member) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for f, m := range s.members {
+		if user == 0 || f.hasUser(user) {
+			found = append(found, m)
+		}
+	}
+	return found
+}
+
+// Await returns once the mapped writes that came before a change are in the client's log, or ctx has ended.
+func (s *Set) Await(ctx context.Context, change Change) error {
+	todo := s.membersOf(change.User)
+	if len(todo) == 0 {
+		return nil
+	}
+	w := wait{Change: change}
+	if change.Blocks != nil {
+		w.ticket = s.tickets.Add(1)
+		change.Blocks.blocker.Store(w.ticket)
+		defer change.Blocks.blocker.Store(0)
+	}
+	for len(todo)+len(w.underWay) > 0 {
+		if len(todo) > 0 && len(w.underWay) < maxStalled {
+			if m := todo[0]; !w.givesUp(ctx, m) {
+				w.underWay = append(w.underWay, pendingSync{m, s.beginSync(m)})
+			}
+			todo = todo[1:]
+		}
+		if err := w.pause(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// beginSync returns a channel that is closed at the end of a Sync that began after the call.
+func (s *Set) beginSync(m *member) <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if m.next == nil {
+		m.next = make(chan struct{})
+	}
+	if !m.syncing {
+		m.syncing = true
+		go s.syncWhileWanted(m) // It ends with the kernel's connection at the latest.
+	}
+	return m.next
+}
+
+func (s *Set) syncWhileWanted(m *member) {
+	for {
+		s.mu.Lock()
+		done := m.next
+		m.next, m.syncing = nil, done != nil
+		s.mu.Unlock()
+		if done == nil {
+			return
+		}
+		if m.inode.Sync() != nil && m.file.IsMappable() {
+			m.inode.DropPages()
+		}
+		close(done)
+	}
+}
+
+// wait is one call of Await.
+type wait struct {
+	Change
+	ticket   uint64 // Not 0 if the change blocks a file.
+	underWay []pendingSync
+}
+
+type pendingSync struct {
+	*member
+	done <-chan struct{}
+}
+
+// pause waits a moment for the latest Sync, and forgets all that are over or no longer worth waiting for.
+func (w *wait) pause(ctx context.Context) error {
+	if len(w.underWay) == 0 {
+		return nil
+	}
+	select {
+	case <-w.underWay[len(w.underWay)-1].done:
+	case <-time.After(poll):
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	w.underWay = slices.DeleteFunc(w.underWay, func(p pendingSync) bool {
+		select {
+		case <-p.done:
+			return true
+		default:
+			return w.givesUp(ctx, p.member)
+		}
+	})
+	return nil
+}
+
+// givesUp avoids deadlock: a change that blocks a file waits neither for that one, nor for one that an earlier waiting change blocks.
+func (w *wait) givesUp(ctx context.Context, m *member) bool {
+	blocker := m.file.blocker.Load()
+	return blocker != 0 && blocker <= w.ticket || !m.file.IsMappable() || w.SkipsOtherWriters && m.inode.AwaitsOtherWriter(ctx)
+}
