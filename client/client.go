@@ -29,8 +29,8 @@ import (
 
 	"github.com/realmfs/realmfs/client/internal/diskcache"
 	"github.com/realmfs/realmfs/client/internal/metacache"
+	"github.com/realmfs/realmfs/client/internal/reader"
 	"github.com/realmfs/realmfs/client/internal/stores"
-	"github.com/realmfs/realmfs/internal/process/cache"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -80,10 +80,9 @@ type Client struct {
 	sockets *transport.Network // Set if the client made its own network.
 	router  *wire.Router
 	stores  *stores.Pool
-	cache   *cache.Cache[rangeKey, []byte]
-	disk    *diskcache.Cache // Nil without a CacheDir.
-	poke    chan struct{}    // Asks for a heartbeat now.
-	staging chan struct{}    // One token for each object that is being staged.
+	reader  *reader.Reader
+	poke    chan struct{} // Asks for a heartbeat now.
+	staging chan struct{} // One token for each object that is being staged.
 
 	position atomic.Uint64 // The furthest that any server has told of (R3).
 	era      atomic.Uint64 // The cluster's, as far as the client knows (era.go). It changes under mu.
@@ -135,8 +134,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		config.Log.Info("taking no read leases, so every call by path asks a server; see --read-leases")
 	}
 	c := &Client{
-		config: config, cache: cache.New[rangeKey, []byte](config.CacheBytes),
-		poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
+		config: config, poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
 		holdUps: map[*File]*holdUp{},
 		inodes:  map[Node]*inode{}, names: map[name]named{}, meta: newMetaCache(config),
 		interests: map[realm.Shard]*interest{},
@@ -159,12 +157,14 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 }
 
 func (c *Client) start(ctx context.Context, node *wire.Node) (err error) {
+	reading := reader.Config{Fetch: c.stores.Fetch, MemoryBytes: c.config.CacheBytes, Cluster: node.Cluster, Era: c.era.Load}
 	if c.config.CacheDir != "" {
-		c.disk, err = diskcache.Open(c.config.CacheDir, cmp.Or(c.config.CacheDirBytes, defaultCacheDirBytes), c.config.Log)
+		reading.Disk, err = diskcache.Open(c.config.CacheDir, cmp.Or(c.config.CacheDirBytes, defaultCacheDirBytes), c.config.Log)
 		if err != nil {
 			return fmt.Errorf("cannot keep a cache in %s: %w", c.config.CacheDir, err)
 		}
 	}
+	c.reader = reader.New(c.ctx, reading)
 	node.SetCluster(c.config.Cluster)
 	if c.router, err = wire.Discover(ctx, node, c.config.Metas); err != nil {
 		return err
@@ -219,8 +219,8 @@ func (c *Client) stop() error {
 	c.cancel()
 	c.mu.Unlock()
 	c.tasks.Wait()
-	if c.disk != nil {
-		c.disk.Close()
+	if c.reader != nil {
+		c.reader.Close()
 	}
 	c.stores.Wait()
 	if c.sockets != nil {
@@ -308,11 +308,10 @@ func (c *Client) Counters() Counters {
 	counters, pool := c.counters, c.stores
 	counters.StagedObjects, counters.StagedBytes = pool.StagedObjects.Load(), pool.StagedBytes.Load()
 	counters.MovedWrites, counters.HedgedReads = pool.Moved.Load(), pool.Hedged.Load()
-	counters.FetchedBytes, counters.CachedBytes = pool.FetchedBytes.Load(), c.cache.Bytes()
-	counters.CachedMetadataBytes = c.meta.Bytes()
-	if c.disk != nil {
-		counters.DiskCache = c.disk.Counters()
-	}
+	counters.FetchedBytes, counters.CachedMetadataBytes = pool.FetchedBytes.Load(), c.meta.Bytes()
+	caches := c.reader.Counters()
+	counters.CacheHits, counters.CacheMisses = caches.Hits, caches.Misses
+	counters.CachedBytes, counters.DiskCache = caches.MemoryBytes, caches.Disk
 	counters.DirtyBytes, counters.Stuck = c.session.log.DirtyBytes(), c.stuckLocked()
 	counters.Calls = c.router.Node.Sent.ByName()
 	return counters

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client/internal/objectmap"
+	"github.com/realmfs/realmfs/client/internal/reader"
 	"github.com/realmfs/realmfs/client/internal/writelog"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -57,7 +58,7 @@ type File struct {
 	streamSince     time.Time         // When those came to be more than streamBytes.
 	toldKernel      time.Time         // When a Flush or a write-back last failed.
 	unlocks         []*writelog.Entry // Those that its close has logged.
-	reads           readPattern
+	reads           reader.Pattern
 	mirror          *Mirror
 	waited          time.Duration // In opening and confirming.
 }

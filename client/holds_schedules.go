@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/realmfs/realmfs/client/internal/reader"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/snapshot/schedule"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -167,7 +168,7 @@ type sharedVersion struct {
 }
 
 func (c *Client) exclusiveOn(ctx context.Context, shard realm.Shard, sequences []uint64) (map[uint64]uint64, error) {
-	found, shared := map[uint64]uint64{}, map[rangeKey]sharedVersion{}
+	found, shared := map[uint64]uint64{}, map[reader.VersionKey]sharedVersion{}
 	request := &pb.ExclusiveRequest{Header: c.header(shard, nil), Snapshots: sequences}
 	for more := true; more; more = len(request.Resume) > 0 {
 		reply, err := ask(ctx, c, wire.Exclusive, shard, request)
@@ -178,7 +179,7 @@ func (c *Client) exclusiveOn(ctx context.Context, shard realm.Shard, sequences [
 			found[sequences[i]] += bytes
 		}
 		for _, share := range reply.Shares {
-			id := pieceKey(&pb.Object{Version: share.Version}, 0, 0)
+			id := reader.KeyOf(share.Version)
 			v := shared[id]
 			v.disputed = v.disputed || v.holder != 0 && share.Snapshot != 0 && v.holder != share.Snapshot
 			v.holder, v.seen, v.length = max(v.holder, share.Snapshot), v.seen+1, max(v.length, share.Length)

@@ -23,3 +23,9 @@ func (p *Pool) GoneIfGivenUp(ctx context.Context, version *pb.Version, failure e
 	}
 	return failure
 }
+
+// Fetch is Read followed by GoneIfGivenUp.
+func (p *Pool) Fetch(ctx context.Context, version *pb.Version, offset, length, least int) ([]byte, error) {
+	data, err := p.Read(ctx, version, offset, length, least)
+	return data, p.GoneIfGivenUp(ctx, version, err)
+}

@@ -1,0 +1,128 @@
+package reader
+
+import (
+	"github.com/realmfs/realmfs/client/internal/objectmap"
+	"github.com/realmfs/realmfs/client/internal/oplog"
+	"github.com/realmfs/realmfs/client/internal/writelog"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+const (
+	// A handle that has read streamAfter bytes in a row fetches whole objects, and
+	// reads ahead. Others fetch blocks, so that a random read moves little.
+	streamAfter = 128 << 10
+	blockSize   = wire.ChecksumBlock
+	// maxAhead is how many objects one read has on their way.
+	maxAhead = 8
+)
+
+// Pattern tells a handle's streaming reads from its random ones. The handle's lock guards it.
+type Pattern struct{ next, run uint64 }
+
+// Request is one read of a handle.
+type Request struct {
+	offset, length uint64
+	run            uint64 // How many bytes the handle has read in a row, with these.
+}
+
+// Next notes a read. The kernel's own read-ahead arrives a little out of order, so a large read
+// continues a run if it is merely near.
+func (p *Pattern) Next(offset, length uint64) Request {
+	near := length >= streamAfter && max(offset, p.next)-min(offset, p.next) <= 2*realm.ObjectSize
+	if offset != p.next && !near {
+		p.run = 0
+	}
+	p.next, p.run = offset+length, p.run+length
+	return Request{offset: offset, length: length, run: p.run}
+}
+
+// File is the state of a file. It must not change during a call of Reader.Plan.
+type File struct {
+	CommittedSize uint64
+	Objects       *objectmap.Map
+	Changes       writelog.Changes // The client's own, which are not committed yet.
+	Size          uint64           // With those.
+}
+
+// Plan is a read as of one moment. Carrying it out needs no more metadata.
+type Plan struct {
+	Length int // How many bytes the read gives.
+
+	parts  []part
+	stream bool
+	// ahead is the objects to fetch: those of the parts, and then some.
+	ahead []*pb.Object
+	// siblings is the objects of the small files that are likely to be read next.
+	siblings []*pb.Object
+}
+
+// part is one object's share of a read.
+type part struct {
+	oplog.View
+	base *pb.Object // Nil if no committed byte shows.
+}
+
+// Plan decides what a read needs, without any I/O. If the object map lacks a page, it returns
+// nil and an index in that page.
+func (r *Reader) Plan(file File, request Request) (plan *Plan, missing uint64) {
+	length := min(request.length, max(file.Size, request.offset)-request.offset)
+	plan = &Plan{Length: int(length), stream: request.run >= streamAfter}
+	missing, known := plan.divide(file, request.offset)
+	if !known {
+		return nil, missing
+	}
+	if plan.stream && len(plan.parts) > 0 && len(file.Changes) == 0 {
+		plan.lookAhead(file, min(2*request.run, r.maxAheadBytes())/realm.ObjectSize)
+	}
+	return plan, 0
+}
+
+// AddSiblings has a read also fetch the small ones among the objects of the files that are likely
+// to be read next.
+func (r *Reader) AddSiblings(plan *Plan, objects []*pb.Object) {
+	left := r.maxAheadBytes()
+	for _, object := range objects {
+		if object.Length <= streamAfter && uint64(object.Length) <= left {
+			plan.siblings, left = append(plan.siblings, object), left-uint64(object.Length)
+		}
+	}
+}
+
+// maxAheadBytes keeps what is read ahead from pushing everything else out of the cache.
+func (r *Reader) maxAheadBytes() uint64 { return uint64(r.config.MemoryBytes) / 4 }
+
+// divide finds the parts of a read, or else the index whose page it lacks.
+func (plan *Plan) divide(file File, offset uint64) (missing uint64, known bool) {
+	end := offset + uint64(plan.Length)
+	for index := offset / realm.ObjectSize; plan.Length > 0 && index*realm.ObjectSize < end; index++ {
+		p := part{View: oplog.View{Index: index, From: oplog.Share(offset, index), To: oplog.Share(end, index)}}
+		p.Keep = oplog.Share(file.CommittedSize, index)
+		for _, ch := range file.Changes {
+			p.Apply(ch.Delta)
+		}
+		if p.NeedsBase() {
+			object, known := file.Objects.Get(index)
+			if !known {
+				return index, false
+			}
+			p.Keep = min(p.Keep, int(object.GetLength()))
+			if p.NeedsBase() {
+				p.base = object
+			}
+		}
+		plan.parts, plan.ahead = append(plan.parts, p), append(plan.ahead, p.base)
+	}
+	return 0, true
+}
+
+func (plan *Plan) lookAhead(file File, objects uint64) {
+	last := plan.parts[len(plan.parts)-1].Index
+	for i := range min(objects, maxAhead) {
+		object, _ := file.Objects.Get(last + 1 + i)
+		if object != nil {
+			plan.ahead = append(plan.ahead, object)
+		}
+	}
+}
