@@ -23,14 +23,8 @@ func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) err
 		return err
 	}
 	handle := r.files.add(file)
-	// Without its release, the file would count as unfinished for good. This
-	// comes first, so that the pin lasts for as long as the file can be mapped.
-	if flags&openFlags != syscall.O_RDONLY {
-		r.lingering.Store(handle, r.kernel.Linger())
-	}
 	if out.OpenFlags, err = r.admit(handle, flags, attr); err != nil {
 		r.kernel.Relieve()
-		r.endLingering(handle)
 		return cmp.Or(r.files.take(handle).Close(r.fileSystem.ctx), err)
 	}
 	out.Fh = handle
@@ -81,19 +75,16 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 		return
 	}
 	n := f.table.Node(in.NodeId)
-	f.table.Release(n, n.pages.release(in.Fh).mappable)
+	mappable := n.pages.release(in.Fh).mappable
+	if mappable {
+		n.mapped.Release()
+	}
+	f.table.Release(n, mappable)
 	f.mappings.noteRelease(n)
 	file := f.files.take(in.Fh)
 	f.noteRelease(in.Fh, file)
 	if err := file.Release(f.ctx); err != nil && f.ctx.Err() == nil {
 		f.log.Warn("releasing a file", "inode", n.ID.Ino, "error", err)
-	}
-	f.endLingering(in.Fh)
-}
-
-func (f *fileSystem) endLingering(handle uint64) {
-	if over, found := f.lingering.LoadAndDelete(handle); found {
-		over.(func())()
 	}
 }
 
@@ -123,7 +114,7 @@ func (f *fileSystem) Lseek(interrupt <-chan struct{}, in *fuse.LseekIn, out *fus
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	file, hole := f.files.get(in.Fh), in.Whence == unix.SEEK_HOLE
-	if !f.mayHaveStores(r.node.ID) {
+	if !f.mayHaveMappedWrites(r.node.ID) {
 		var err error
 		out.Offset, err = file.Find(r.ctx, in.Offset, hole)
 		return r.status(err)

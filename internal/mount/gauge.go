@@ -2,18 +2,17 @@ package mount
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/spans"
 )
 
-// FUSE has no message that tells or lowers the kernel's size of a file. But the mount can be its
-// own caller. It looks up a secret name, and answers with the file's node. Through the descriptor
-// that this gives, statx shows the kernel's size. The answer to a further lookup lowers it.
+// FUSE has no message that tells or lowers the kernel's size of a file. But statx shows that size through
+// one of the mount's own descriptors (self.go), and the answer to a further lookup lowers it.
 
 // void makes the kernel discard the answers that are under way. Unlike forgetAttr, it waits for nothing.
 func (f *fileSystem) void(n *node) {
@@ -25,21 +24,21 @@ func (f *fileSystem) void(n *node) {
 type gauge struct {
 	*fileSystem
 	node   *node
-	locked span
+	locked spans.Span
 	fd     int
 	// The latest try began at the size `from`, and closes `tried` when it is over.
 	from  uint64
 	tried chan struct{}
 }
 
-func (r *request) newGauge(locked span) (*gauge, error) {
+func (r *request) newGauge(locked spans.Span) (*gauge, error) {
 	r.kernel.Relieve()
 	g := &gauge{fileSystem: r.fileSystem, node: r.node, locked: locked}
 	opened, abandoned := make(chan error), make(chan struct{})
 	defer close(abandoned)
 	go func() { // The first lookup at the top can wait for somebody who waits for the locked pages.
 		var err error
-		g.fd, err = g.secrets.open(secret{node: g.node})
+		g.fd, err = g.self.open(g.node)
 		select {
 		case opened <- err:
 		case <-abandoned:
@@ -51,7 +50,7 @@ func (r *request) newGauge(locked span) (*gauge, error) {
 	select {
 	case err := <-opened:
 		if err != nil {
-			return nil, fmt.Errorf("the mount cannot reach itself: %w", err)
+			return nil, err
 		}
 		g.node.length.countGauges(1)
 		return g, nil
@@ -70,7 +69,7 @@ func (g *gauge) lowerTo(attr client.Attr) {
 	size, err := g.size()
 	switch {
 	case err != nil:
-	case size <= max(attr.Size, g.locked.start):
+	case size <= max(attr.Size, g.locked.Start):
 		g.measure()
 	case size != g.from || g.hasTried():
 		g.node.length.suspect(size)
@@ -107,9 +106,9 @@ func (g *gauge) measure() {
 func (g *gauge) lower(attr client.Attr, tried chan<- struct{}) {
 	defer close(tried)
 	// The kernel will clear the rest of the last page, and a pipe may refer to an old one.
-	if last := (span{attr.Size, attr.Size}).wholePages(); !last.isEmpty() && (last.end <= g.locked.start || last.start >= g.locked.end) {
+	if last := spans.Of(attr.Size, attr.Size).WholePages(); !last.IsEmpty() && (last.End <= g.locked.Start || last.Start >= g.locked.End) {
 		over := g.node.length.stir()
-		g.kernel.ForgetPages(g.node.Number, int64(last.start), int64(pageSize))
+		g.kernel.ForgetPages(g.node.Number, int64(last.Start), int64(spans.PageSize))
 		over()
 	}
 	over := g.node.length.beginOwnCut(attr.Size)
@@ -117,7 +116,7 @@ func (g *gauge) lower(attr client.Attr, tried chan<- struct{}) {
 		return
 	}
 	defer over()
-	if fd, err := g.secrets.open(secret{g.node, &attr}); err == nil {
+	if fd, err := g.self.lookUp(secret{g.node, &attr}); err == nil {
 		_ = unix.Close(fd) // It is only a path.
 	}
 }

@@ -47,19 +47,19 @@ type Config struct {
 type fileSystem struct {
 	fuse.RawFileSystem
 
-	ctx     context.Context // Ends with the mount.
-	dir     string          // Where it is mounted.
-	client  *client.Client
-	kernel  *device.Device
-	log     *slog.Logger
-	table   *table
-	moves   *moves
-	secrets *secrets
-	desk    control.Desk
-	proofs  proofs
-	files   handles[client.File]
-	dirs    handles[listing]
-	copies  allowance // For originals.
+	ctx    context.Context // Ends with the mount.
+	dir    string          // Where it is mounted.
+	client *client.Client
+	kernel *device.Device
+	log    *slog.Logger
+	table  *table
+	moves  *moves
+	self   *self
+	desk   control.Desk
+	proofs proofs
+	files  handles[client.File]
+	dirs   handles[listing]
+	copies atomic.Int64 // The memory that originals of mapped pages take.
 
 	reopens retries[uint32] // By their threads (open.go).
 	relinks retries[linkCall]
@@ -72,7 +72,6 @@ type fileSystem struct {
 
 	pushingOwner sync.Mutex // Each push takes a thread, and Go ends a process that has 10,000 (owner.go).
 
-	lingering sync.Map // Has the result of Linger for the number of each file that is open for writing.
 	audiences sync.Map // Has an *audience for the number of each open file (fenced.go).
 }
 
@@ -97,8 +96,7 @@ func Run(ctx context.Context, config Config) error {
 		moves:         newMoves(),
 		shells:        make(chan struct{}, guidesAtOnce),
 	}
-	f.secrets = f.newSecrets(dir)
-	f.copies.Store(maxOriginals)
+	f.self = f.newSelf()
 	entrance := &lobby{f, make(chan struct{})}
 	if len(config.Client) > 0 {
 		entrance.admit(<-config.Client)
@@ -106,6 +104,8 @@ func Run(ctx context.Context, config Config) error {
 	if f.kernel, err = device.Mount(dir, entrance, options(config), config.Log); err != nil {
 		return fmt.Errorf("cannot mount %s (that takes /dev/fuse, and root or fusermount3): %w", dir, err)
 	}
+	f.self.kernel = f.kernel
+	f.self.keepCopy(serving, &owned, config.Log)
 	f.mappings.device, f.mappings.files = deviceOf(dir), map[*node]*mapping{}
 	exists := func(ctx context.Context, id client.Node) bool { return f.client.Exists(ctx, id) } // The client may be yet to come.
 	owned.Go(func() { inodes.Prune(serving, f.table, f.kernel, exists, config.TableBytes) })
@@ -183,4 +183,10 @@ func (h *handles[T]) take(number uint64) *T {
 	value := h.open[number]
 	delete(h.open, number)
 	return value
+}
+
+func (h *handles[T]) count() int {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return len(h.open)
 }
