@@ -165,7 +165,7 @@ func (c *Client) beat() (reopen bool) {
 	if wire.Barred(err) && c.barred == nil {
 		c.barred = err
 		c.changed.raise()
-		c.config.Log.Error("the cluster has shut this client out: start it again with a new credential", "cause", err)
+		c.config.Log.Error("the cluster has shut this client out: put a new credential in its file", "cause", err)
 	} else if err == nil {
 		c.barred = nil // One server's clock was wrong.
 		c.sawAliveLocked(s, started)

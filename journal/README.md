@@ -110,6 +110,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 
 | Wrong answers | State |
 |---|---|
+| [Ordinary spellings on the command line gave other results](bug-typed-input-is-misread.md) | Fixed |
 | [Snapshots hold part of a single write()](bug-mount-write-cut-in-half.md) | Partly fixed |
 | [One unprivileged writer stops all saves and snapshots on a healthy mount, and gets it fenced](bug-mount-slow-writer-gets-mount-fenced.md) | Fixed |
 | [A snapshot has a client's done marker without the mapped stores that came before it](bug-mount-mapped-store-missing-before-done.md) | Partly fixed |
@@ -187,6 +188,8 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 
 | Hangs and crashes | State |
 |---|---|
+| [A cluster stopped when its credentials expired, though their files had been renewed](bug-renewed-credential-is-not-read.md) | Fixed |
+| [A mount by an automounter hung](bug-mount-on-demand-hangs.md) | Fixed |
 | [One meta whose disk hangs keeps leading, and stops its shards for as long as it hangs](bug-raft-hung-disk-leader-keeps-leading.md) | Fixed |
 | [With one meta gone, a mere restart of another stops the cluster until an operator forces it](bug-raft-one-dead-one-restarted-waits.md) | Open |
 | [One unreadable block makes a meta panic after every start, and it never refills itself](bug-leads-bad-sector-crash-loops-a-meta.md) | Fixed |

@@ -79,3 +79,10 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} clients have lost writes, and refuse changes."
+
+      - alert: RealmfsCredentialExpires
+        expr: min(realmfs_cluster_credential_expiry_seconds) < 7 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A credential that is in use expires in {{ $value | humanizeDuration }}."

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/meta/replica"
 	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -72,9 +73,18 @@ type Report struct {
 
 	Restores []RestoreReport `json:"restores"` // Rollbacks and clones that are under way.
 
+	Expiring []ExpiringCredential `json:"expiring_credentials,omitempty"`
+
 	Metas  []MetaReport  `json:"metas"`
 	Groups []GroupReport `json:"groups"` // The timeline, then the shards.
 	Stores []StoreReport `json:"stores"`
+}
+
+// ExpiringCredential is one that a running node uses, and that must soon be renewed.
+type ExpiringCredential struct {
+	Name    string    `json:"name"`
+	Serial  string    `json:"serial"`
+	Expires time.Time `json:"expires"`
 }
 
 // State is a word for how a node is doing.
@@ -409,6 +419,9 @@ func (s *survey) askTimeline(ctx context.Context) *placement.Map {
 	s.settled = a.reply.Settled
 	s.noteRecovery(a.reply)
 	s.noteRestores(a.reply.Restores)
+	for _, c := range a.reply.Expiring {
+		s.Expiring = append(s.Expiring, ExpiringCredential{c.Name, credential.FormatSerial(c.Serial), time.Unix(c.Expires, 0)})
+	}
 	return cluster
 }
 

@@ -56,7 +56,7 @@ func describeGrant(grant credential.Grant, revoked bool) credentialReport {
 	}
 	if revoked {
 		report.State = "revoked"
-	} else if !grant.Expires.IsZero() && time.Now().After(grant.Expires) {
+	} else if grant.HasExpired(time.Now()) {
 		report.State = "expired"
 	}
 	return report

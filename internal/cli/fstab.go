@@ -28,7 +28,7 @@ These go to the kernel:
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := checkAddresses("the source must be the meta nodes", strings.Split(args[0], ",")...); err != nil {
+			if err := checkAddresses("the source must be the meta nodes", splitList(args[0])...); err != nil {
 				return err
 			}
 			job, err := fstab.Plan(args[0], args[1], options, sloppy)

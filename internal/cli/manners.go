@@ -5,12 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 )
 
 // How commands take their arguments, and how they wait.
@@ -23,7 +21,7 @@ const (
 )
 
 // polish gives a command and all below it helpful errors for wrong arguments, and
-// durations in days.
+// flags that take ordinary spellings.
 func polish(cmd *cobra.Command) {
 	if !cmd.Runnable() { // Or a misspelt subcommand would show the help, and succeed.
 		cmd.Args, cmd.RunE = cobra.NoArgs, func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
@@ -31,17 +29,8 @@ func polish(cmd *cobra.Command) {
 	if check := cmd.Args; check != nil {
 		cmd.Args = func(cmd *cobra.Command, args []string) error { return explainArguments(cmd, args, check(cmd, args)) }
 	}
-	acceptDays := func(flag *pflag.Flag) {
-		if flag.Value.Type() != "duration" {
-			return
-		}
-		flag.Value = daysValue{flag.Value}
-		if flag.DefValue == "0s" {
-			flag.DefValue = "0" // The help leaves out only this form of zero, now that the type is ours.
-		}
-	}
-	cmd.Flags().VisitAll(acceptDays)
-	cmd.PersistentFlags().VisitAll(acceptDays)
+	cmd.Flags().VisitAll(acceptSpellings)
+	cmd.PersistentFlags().VisitAll(acceptSpellings)
 	for _, below := range cmd.Commands() {
 		polish(below)
 	}
@@ -59,21 +48,6 @@ func explainArguments(cmd *cobra.Command, args []string, err error) error {
 		return fmt.Errorf("%w; did you mean %s?", err, strings.Join(similar, " or ")) //nolint:revive // It is a question to a person.
 	}
 	return fmt.Errorf("%w (see '%s --help')", err, cmd.CommandPath())
-}
-
-// daysValue is a duration flag that also takes days of 24 hours, as in 30d or 1d12h.
-type daysValue struct{ pflag.Value }
-
-var days = regexp.MustCompile(`^[0-9.]+d`)
-
-func (v daysValue) Set(text string) error {
-	return v.Value.Set(days.ReplaceAllStringFunc(text, func(match string) string {
-		n, err := strconv.ParseFloat(strings.TrimSuffix(match, "d"), 64)
-		if err != nil {
-			return match
-		}
-		return strconv.FormatFloat(24*n, 'f', -1, 64) + "h"
-	}))
 }
 
 var snapshotPath = regexp.MustCompile(`(?s)^(.*/)?\.snap/([^/]+)/*$`)

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -47,12 +48,16 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 			if len(connect.Metas) == 0 {
 				return errors.New("say where the cluster is, with --metas HOST:PORT,HOST:PORT")
 			}
+			if err := checkAddresses("--metas", connect.Metas...); err != nil {
+				return err
+			}
 			if connect.CacheDir == "" && connect.CacheDirBytes != 0 {
 				return errors.New("--cache-dir-size needs --cache-dir")
 			}
-			return daemon.run(cmd, monitor.Mount(m.connected.Load), func(log *slog.Logger) (err error) {
+			return daemon.run(cmd, monitor.Mount(m.connected.Load), func(log *slog.Logger) error {
 				connect.Log, config.Log = log, log
-				if config.Dir, err = filepath.Abs(args[0]); err != nil {
+				config.Dir = args[0]
+				if err := makeAbsolute(&config.Dir, &connect.Credential, &connect.CacheDir); err != nil {
 					return err
 				}
 				return m.serve(cmd.Context())
@@ -81,8 +86,29 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 	flags.BoolVar(&m.keepTrying, "keep-trying", false, "mount after that time all the same, and let calls wait for the cluster")
 	flags.StringVar(&config.Source, "source", "realmfs", "the `NAME` that df and the table of mounts show")
 	flags.BoolVar(&config.Trace, "trace", false, "log every request of the kernel")
+	flags.BoolFunc("background", "once mounted, leave the caller's session and working directory", func(string) error {
+		config.Mounted = leaveCaller
+		return nil
+	})
+	flags.Lookup("background").Hidden = true // It is for mount.realmfs.
 	daemon.register(cmd)
 	return cmd
+}
+
+// leaveCaller must not precede the mount. An automounter lets only its own process group touch the mount point until then.
+func leaveCaller() error {
+	_, err := syscall.Setsid()
+	return errors.Join(err, os.Chdir("/"))
+}
+
+// makeAbsolute leaves empty paths as they are.
+func makeAbsolute(paths ...*string) (err error) {
+	for _, path := range paths {
+		if *path != "" && err == nil {
+			*path, err = filepath.Abs(*path)
+		}
+	}
+	return err
 }
 
 // mounter is the process that serves a mount.

@@ -98,6 +98,10 @@ func printTroubles(say func(string, ...any), r *admin.Report, limit int) {
 	if len(r.Troubles) > limit {
 		say("  - and %d more (--all shows them)", len(r.Troubles)-limit)
 	}
+	for _, c := range r.Expiring {
+		say("The credential %s (%s) is in use, and expires at %s. Put a new one in its file on each node.",
+			c.Name, c.Serial, c.Expires.Local().Format(time.DateTime))
+	}
 	var full, drained []string
 	for _, store := range r.Stores {
 		if store.Drained() {

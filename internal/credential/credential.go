@@ -1,6 +1,7 @@
 package credential
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
@@ -46,8 +47,7 @@ var ErrForeign = errors.New("its credential is from another cluster's authority"
 // Grant is all that a certificate says.
 type Grant struct {
 	Holder
-	Paths   []string  // What the subtrees were called at issue. Only for people.
-	Expires time.Time // Zero for never.
+	Paths []string // What the subtrees were called at issue. Only for people.
 }
 
 // Credential is a grant with the key that proves it.
@@ -154,6 +154,7 @@ func readFile(path string) (certificates []*x509.Certificate, key ed25519.Privat
 	if err != nil {
 		return nil, nil, err
 	}
+	rest = bytes.TrimPrefix(rest, []byte("\uFEFF")) // An editor's byte order mark.
 	for err == nil {
 		var block *pem.Block
 		if block, rest = pem.Decode(rest); block == nil {

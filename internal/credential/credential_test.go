@@ -33,8 +33,9 @@ func TestAGrantComesBackFromItsFileAndFromTheRecord(t *testing.T) {
 	a, dir := newAuthority(t)
 	want := Grant{
 		Holder: Holder{Name: "vendor", Role: Supervisor, Subtrees: []realm.Ino{1 << 62, 1025}, ReadOnly: true},
-		Paths:  []string{"/shows/a&role=server:é #", "/b"}, Expires: time.Date(2100, 1, 2, 3, 4, 5, 0, time.UTC),
+		Paths:  []string{"/shows/a&role=server:é #", "/b"},
 	}
+	want.Expires = time.Date(2100, 1, 2, 3, 4, 5, 0, time.UTC)
 	path := filepath.Join(dir, "vendor.pem")
 	c, err := a.Issue(want, path)
 	if err != nil {

@@ -7,9 +7,11 @@
 package credential
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/realmfs/realmfs/internal/realm"
 )
@@ -39,7 +41,7 @@ func (r Role) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
 
 // UnmarshalText reads a role's name.
 func (r *Role) UnmarshalText(name []byte) error {
-	i := slices.Index(roleNames, string(name))
+	i := slices.Index(roleNames, strings.ToLower(strings.TrimSpace(string(name))))
 	if i < int(Render) {
 		return fmt.Errorf("%q is not a role: choose one of %s", name, strings.Join(roleNames[Render:], ", "))
 	}
@@ -56,7 +58,22 @@ type Holder struct {
 	// is not. They are resolved at issue, so renames neither widen nor break them.
 	Subtrees []realm.Ino
 	ReadOnly bool
+	Expires  time.Time // Zero for never.
+	// Replaces is the serial with which the holder's process started, if that has been renewed since.
+	Replaces uint64
 }
+
+// ExpiryWarning is how long before a credential's expiry people are told of it.
+const ExpiryWarning = 14 * 24 * time.Hour
+
+// FirstSerial stays the same for the life of the holder's process. Warrants are bound to it.
+func (h Holder) FirstSerial() uint64 { return cmp.Or(h.Replaces, h.Serial) }
+
+// HasExpired reports whether the credential's time is over.
+func (h Holder) HasExpired(now time.Time) bool { return !h.Expires.IsZero() && now.After(h.Expires) }
+
+// ExpiresSoon reports whether it is time to renew the credential.
+func (h Holder) ExpiresSoon(now time.Time) bool { return h.HasExpired(now.Add(ExpiryWarning)) }
 
 // Anyone is the caller on a network without TLS, who may do everything.
 func Anyone() Holder { return Holder{Name: "anyone", Role: Server} }

@@ -28,6 +28,9 @@ import (
 
 // Config says what to mount, and where.
 type Config struct {
+	// Mounted, if set, detaches this process from its caller once the kernel has the mount.
+	Mounted func() error
+
 	// Client delivers one client. If that is still to come, calls wait for it.
 	Client <-chan *client.Client
 	Dir    string
@@ -107,6 +110,11 @@ func Run(ctx context.Context, config Config) error {
 	// Serve ends only when the kernel lets go, which a user of a detached mount
 	// can put off until this process exits. So nothing waits for it then.
 	go func() { unmounted <- f.kernel.Serve(stop) }()
+	if config.Mounted != nil {
+		if err := config.Mounted(); err != nil {
+			config.Log.Warn("the mount stays tied to the process that started it", "error", err)
+		}
+	}
 	config.Log.Info("mounted", "dir", dir)
 
 	for {

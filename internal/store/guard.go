@@ -19,7 +19,7 @@ func (s *store) guardRead(ctx context.Context, version *pb.Version) error {
 	if err := s.awaitJoin(ctx); err != nil {
 		return err
 	}
-	if !s.key.Permits(caller.Serial, version) {
+	if !s.key.Permits(caller.FirstSerial(), version) {
 		return wire.Denied(syscall.EACCES, "no shard has let this credential read the version")
 	}
 	return nil
@@ -30,7 +30,7 @@ func (s *store) guardSession(ctx context.Context, session uint64, pass []byte) e
 	if err := s.awaitJoin(ctx); err != nil || wire.Trusted(caller) {
 		return err
 	}
-	if !s.key.Owns(caller.Serial, session, pass) {
+	if !s.key.Owns(caller.FirstSerial(), session, pass) {
 		return wire.ErrNotYours
 	}
 	return nil

@@ -24,7 +24,7 @@ func Caller(ctx context.Context) credential.Holder {
 
 // EncodeHolder is for a server that passes on, or records, who called.
 func EncodeHolder(h credential.Holder) *pb.Holder {
-	encoded := &pb.Holder{Name: h.Name, Serial: h.Serial, Role: uint32(h.Role), ReadOnly: h.ReadOnly}
+	encoded := &pb.Holder{Name: h.Name, Serial: h.Serial, Role: uint32(h.Role), ReadOnly: h.ReadOnly, Replaces: h.Replaces}
 	for _, dir := range h.Subtrees {
 		encoded.Subtrees = append(encoded.Subtrees, uint64(dir))
 	}
@@ -33,7 +33,7 @@ func EncodeHolder(h credential.Holder) *pb.Holder {
 
 // DecodeHolder undoes EncodeHolder. Nil gives the zero Holder.
 func DecodeHolder(h *pb.Holder) credential.Holder {
-	holder := credential.Holder{Name: h.GetName(), Serial: h.GetSerial(), Role: credential.Role(h.GetRole()), ReadOnly: h.GetReadOnly()}
+	holder := credential.Holder{Name: h.GetName(), Serial: h.GetSerial(), Role: credential.Role(h.GetRole()), ReadOnly: h.GetReadOnly(), Replaces: h.GetReplaces()}
 	for _, dir := range h.GetSubtrees() {
 		holder.Subtrees = append(holder.Subtrees, realm.Ino(dir))
 	}

@@ -33,7 +33,11 @@ var (
 	FlagOptions   = []string{"cluster", "credential", "cache", "cache-dir", "cache-dir-size", "dirty", "read-leases", "no-read-leases", "connect-timeout", "http", "log-level", "log-format"}
 	KernelOptions = []string{"ro", "suid", "nosuid", "dev", "nodev", "exec", "noexec"}
 	// These speak to mount(8) or systemd, or ask for what is so anyway.
-	idleOptions = []string{"", "defaults", "rw", "auto", "noauto", "_netdev", "nofail", "nouser", "comment", "noatime", "nodiratime", "relatime"}
+	idleOptions = []string{
+		"", "defaults", "rw", "auto", "noauto", "_netdev", "nofail", "nouser", "comment", "silent", "loud",
+		"noatime", "nodiratime", "relatime", "nostrictatime", "lazytime", "nolazytime", "async", "nomand",
+		"allow_other", "default_permissions",
+	}
 )
 
 // Job is a mount that is to run in the background.
@@ -48,10 +52,12 @@ func Plan(metas, dir, options string, sloppy bool) (job Job, err error) {
 		return job, err
 	}
 	// With the source as it was given, 'mount -a' knows that this one is done.
-	job.args = []string{"mount", job.dir, "--metas", metas, "--source", metas, "--keep-trying", "--connect-timeout", firstTry.String()}
+	job.args = []string{"mount", job.dir, "--metas", metas, "--source", metas, "--background", "--keep-trying", "--connect-timeout", firstTry.String()}
 	job.log = filepath.Join(Logs, "mount"+strings.ReplaceAll(job.dir, "/", "-")+".log")
 	for option := range strings.SplitSeq(options, ",") {
-		switch name, value, _ := strings.Cut(option, "="); {
+		option = strings.TrimSpace(option)
+		name, value, _ := strings.Cut(option, "=")
+		switch {
 		case name == "log":
 			job.log = value
 		case slices.Contains(FlagOptions, name):
@@ -105,7 +111,6 @@ func (job Job) launch(ctx context.Context, log *os.File) error {
 	}
 	cmd := exec.Command(program, job.args...)
 	cmd.Args[0], cmd.Stdout, cmd.Stderr = "realmfs", log, log
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := cmd.Start(); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/meta/replica"
 	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -87,6 +88,11 @@ func (m meta) measureCluster(ctx context.Context, s sheet) {
 		s.gauge("cluster_clients", "Open sessions.", status.Sessions)
 		s.flag("cluster_settled", "Whether every replica group is where it should be.", status.Settled)
 		s.flag("cluster_recovery_pending", "Whether the stores delete nothing, because no operator has accepted a recovery.", status.Recovery.GetPending())
+		untilExpiry := credential.ExpiryWarning
+		if len(status.Expiring) > 0 {
+			untilExpiry = time.Until(time.Unix(status.Expiring[0].Expires, 0))
+		}
+		s.seconds("cluster_credential_expiry", "The time until a credential that a node uses expires, but at most 14 days.", untilExpiry)
 		for _, store := range new(placement.Map).With(status.Map).Present() {
 			s.with("address", store.Address).flag("cluster_store_down", "Whether the timeline has stopped hearing from a store.", store.Down || store.Out)
 		}

@@ -36,15 +36,25 @@ func (m helperMount) mount(t *testing.T, source, options string) (string, error)
 	return shell(t, `"$0" "$1" "$2" -n -o "$3"`, m.helper, source, m.dir, "rw,_netdev,nofail,x-systemd.automount,log="+m.log+","+options)
 }
 
+// process returns the id of the process that serves the mount, or 0.
+func (m helperMount) process() (pid int) {
+	paths, _ := filepath.Glob("/proc/*/cmdline")
+	for _, path := range paths {
+		args, _ := os.ReadFile(path)
+		if strings.HasPrefix(string(args), "realmfs\x00mount\x00"+m.dir+"\x00") {
+			fmt.Sscanf(path, "/proc/%d/", &pid)
+			break
+		}
+	}
+	return pid
+}
+
 // unmount also sees that the process ends by itself.
 func (m helperMount) unmount(t *testing.T) {
 	syscall.Unmount(m.dir, syscall.MNT_DETACH)
 	labtest.Eventually(t, patience, func() error {
-		paths, _ := filepath.Glob("/proc/*/cmdline")
-		for _, path := range paths {
-			if args, _ := os.ReadFile(path); strings.HasPrefix(string(args), "realmfs\x00mount\x00"+m.dir+"\x00") {
-				return fmt.Errorf("%s still serves %s", path, m.dir)
-			}
+		if pid := m.process(); pid != 0 {
+			return fmt.Errorf("process %d still serves %s", pid, m.dir)
 		}
 		return nil
 	})
@@ -72,6 +82,37 @@ func awaitingMount(t *testing.T, uid uint32, args ...string) *exec.Cmd {
 		return nil
 	})
 	return cmd
+}
+
+// An automounter holds up whoever touches the mount point from outside its process group.
+func TestAMountLeavesItsCallerOnlyOnceMounted(t *testing.T) {
+	t.Parallel()
+	m := newHelperMount(t)
+	cluster := labtest.Start(t, local.Options{Metas: 1, Shards: 1, Stores: 3})
+	check(t, cluster.Down())
+	mounted := make(chan error, 1)
+	go func() {
+		output, err := m.mount(t, cluster.Address(meta0), "connect-timeout=5m, allow_other,default_permissions")
+		if err != nil {
+			err = fmt.Errorf("%w: %s", err, output)
+		}
+		mounted <- err
+	}()
+	awaitText(t, m.log, "starting")
+	pid := m.process()
+	if group, err := syscall.Getpgid(pid); pid == 0 || group != syscall.Getpgrp() {
+		t.Errorf("before it mounts, process %d is in group %d, and its caller in %d: %v", pid, group, syscall.Getpgrp(), err)
+	}
+	check(t, cluster.Up(t.Context()))
+	check(t, <-mounted)
+	labtest.Eventually(t, patience, func() error {
+		group, _ := syscall.Getpgid(pid)
+		dir, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", pid))
+		if group != pid || dir != "/" {
+			return fmt.Errorf("process %d is in group %d, and in the directory %q", pid, group, dir)
+		}
+		return nil
+	})
 }
 
 func TestMountComesUpBeforeItsServers(t *testing.T) {

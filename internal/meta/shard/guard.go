@@ -27,7 +27,7 @@ func (l *leader) key() *warrant.Key {
 func (l *leader) guardSession(ctx context.Context, header *pb.Header) error {
 	caller, pass := wire.Caller(ctx), header.Pass
 	header.Pass = nil
-	if header.Session != 0 && !wire.Trusted(caller) && !l.key().Owns(caller.Serial, header.Session, pass) {
+	if header.Session != 0 && !wire.Trusted(caller) && !l.key().Owns(caller.FirstSerial(), header.Session, pass) {
 		return wire.ErrNotYours
 	}
 	return nil
@@ -37,7 +37,7 @@ func (l *leader) guardSession(ctx context.Context, header *pb.Header) error {
 func (l *leader) permit(ctx context.Context, objects []*pb.Object) {
 	if caller := wire.Caller(ctx); !wire.Trusted(caller) {
 		for _, object := range objects {
-			object.Version.Permit = l.key().Permit(caller.Serial, object.Version)
+			object.Version.Permit = l.key().Permit(caller.FirstSerial(), object.Version)
 		}
 	}
 }

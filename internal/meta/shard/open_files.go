@@ -172,10 +172,10 @@ func (g *guests) addPin(s *guest, ino realm.Ino, pin uint64) {
 		g.pinned[ino]++
 		g.recount(s)
 	default:
-		if g.spills[s.caller.Serial] == nil {
-			g.spills[s.caller.Serial] = &spill{subtrees: s.caller.Subtrees}
+		if g.spills[s.caller.FirstSerial()] == nil {
+			g.spills[s.caller.FirstSerial()] = &spill{subtrees: s.caller.Subtrees}
 		}
-		g.spills[s.caller.Serial].add(s.id, ino, pin)
+		g.spills[s.caller.FirstSerial()].add(s.id, ino, pin)
 	}
 }
 
@@ -386,7 +386,7 @@ func (g *guests) report(s *guest, request *pb.AttendRequest) {
 		}
 	}
 	g.recount(s)
-	g.spills[s.caller.Serial].unpinBelow(s.id, request.UnpinBelow)
+	g.spills[s.caller.FirstSerial()].unpinBelow(s.id, request.UnpinBelow)
 }
 
 // wait gives up the lock until a guest has changed, or the context has ended.
@@ -436,13 +436,13 @@ func (g *guests) tendGuest(m *Machine, s *guest) {
 	if s.pushes.Shrunk(len(s.contexts)) {
 		s.contexts = share.Repacked(s.contexts)
 	}
-	idle := s.silent > ticksIn(idleLimit) && !s.unheard && len(s.pins) == 0 && !g.spills[s.caller.Serial].hasPinsOf(s.id)
+	idle := s.silent > ticksIn(idleLimit) && !s.unheard && len(s.pins) == 0 && !g.spills[s.caller.FirstSerial()].hasPinsOf(s.id)
 	if idle || s.ended && s.silent > ticksIn(wire.LongPoll+time.Second) {
 		for ino := range s.pins {
 			g.unpin(s, ino)
 		}
 		g.recount(s)
-		g.spills[s.caller.Serial].unpinAll(s.id)
+		g.spills[s.caller.FirstSerial()].unpinAll(s.id)
 		s.wake()
 		delete(g.sessions, s.id)
 	}

@@ -98,6 +98,7 @@ func (l *leader) reportMeta(ctx context.Context, report *pb.MetaReport) (*pb.Met
 	if report.Address == "" || len(report.Address) > maxLabel {
 		return nil, wire.Malformed("a meta node needs an address of at most %d bytes", maxLabel)
 	}
+	l.credentials.note(ctx)
 	if current, _ := l.crews(); report.Join {
 		changed, refusal := roster.Enlist(current, report.Address)
 		if err := l.changeRoster(ctx, changed, refusal); err != nil {

@@ -35,7 +35,7 @@ func (l *leader) adoptSecret() error {
 
 // guardSession keeps a caller from acting in another's session.
 func (l *leader) guardSession(ctx context.Context, session uint64, pass []byte) error {
-	if caller := wire.Caller(ctx); !wire.Trusted(caller) && !l.key.Owns(caller.Serial, session, pass) {
+	if caller := wire.Caller(ctx); !wire.Trusted(caller) && !l.key.Owns(caller.FirstSerial(), session, pass) {
 		return wire.ErrNotYours
 	}
 	return nil

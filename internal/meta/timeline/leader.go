@@ -65,6 +65,7 @@ type leader struct {
 	told      map[uint32]uint64   // The last index of this reign that each store has got. Guarded by mu.
 
 	drivers       drivers
+	credentials   expiringCredentials
 	snapshotTerms *snapshotTerms
 	browsing      sync.Map       // From a credential's serial to its turns in browse.
 	expiries      sync.WaitGroup // Deletions by schedules that wait for promises to run out.
@@ -147,6 +148,7 @@ func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, e
 	if err != nil {
 		return nil, err
 	}
+	status.Expiring = l.credentials.list(wire.Caller(ctx))
 	if awaits := l.recoveryAwaits.Load(); awaits != nil {
 		status.RecoveryAwaits = *awaits
 	}

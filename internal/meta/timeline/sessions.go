@@ -127,7 +127,7 @@ func (l *leader) openSession(ctx context.Context, request *pb.OpenSessionRequest
 	request.Client = shorten(request.Client, maxClientName)
 	reply, err := propose[pb.OpenSessionReply](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Open{Open: request}})
 	if caller := wire.Caller(ctx); err == nil && !wire.Trusted(caller) {
-		reply.Pass, reply.ReadOnly = l.key.Pass(caller.Serial, reply.Session), caller.ReadOnly
+		reply.Pass, reply.ReadOnly = l.key.Pass(caller.FirstSerial(), reply.Session), caller.ReadOnly
 	}
 	return reply, err
 }
@@ -169,6 +169,7 @@ func (l *leader) endSession(ctx context.Context, request *pb.EndSessionRequest) 
 const allowanceOneIn = 8
 
 func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (reply *pb.HeartbeatReply, err error) {
+	l.credentials.note(ctx)
 	id := realm.Session(request.Session)
 	if id != 0 {
 		if err := l.guardSession(ctx, request.Session, request.Pass); err != nil {

@@ -131,6 +131,7 @@ func (s *Service) callBack(ctx context.Context, request *pb.CallBackRequest) (*p
 }
 
 func (l *leader) report(ctx context.Context, request *pb.ReportRequest) (reply *pb.ReportReply, _ error) {
+	l.credentials.note(ctx)
 	var address string
 	l.group.View(func(pebble.Reader) { address = l.machine.cluster.Store(request.Status.GetId()).GetAddress() })
 	if err := l.checkWitness(ctx, address, request.Seen); err != nil {

@@ -1413,6 +1413,7 @@ type TimelineStatus struct {
 	Sessions        uint64                    `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	Map             *MapChange                `protobuf:"bytes,4,opt,name=map,proto3" json:"map,omitempty"`             // The whole map.
 	Settled         bool                      `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"`    // The placement needs no further change.
+	Expiring        []*ExpiringCredential     `protobuf:"bytes,100,rep,name=expiring,proto3" json:"expiring,omitempty"` // Those that running nodes use, the earliest first.
 	Restores        []*TimelineStatus_Restore `protobuf:"bytes,120,rep,name=restores,proto3" json:"restores,omitempty"` // Rollbacks and clones that are under way, oldest first.
 	Recovery        *Recovery                 `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	RecoveryAwaits  string                    `protobuf:"bytes,141,opt,name=recovery_awaits,json=recoveryAwaits,proto3" json:"recovery_awaits,omitempty"`     // While one is under way.
@@ -1486,6 +1487,13 @@ func (x *TimelineStatus) GetSettled() bool {
 		return x.Settled
 	}
 	return false
+}
+
+func (x *TimelineStatus) GetExpiring() []*ExpiringCredential {
+	if x != nil {
+		return x.Expiring
+	}
+	return nil
 }
 
 func (x *TimelineStatus) GetRestores() []*TimelineStatus_Restore {
@@ -2520,13 +2528,14 @@ const file_timeline_proto_rawDesc = "" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"K\n" +
 	"\fVouchRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12%\n" +
-	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xad\x05\n" +
+	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xe6\x05\n" +
 	"\x0eTimelineStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x01(\x04R\tsnapshots\x12\x1a\n" +
 	"\bsessions\x18\x03 \x01(\x04R\bsessions\x12$\n" +
 	"\x03map\x18\x04 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x18\n" +
-	"\asettled\x18\x05 \x01(\bR\asettled\x12;\n" +
+	"\asettled\x18\x05 \x01(\bR\asettled\x127\n" +
+	"\bexpiring\x18d \x03(\v2\x1b.realmfs.ExpiringCredentialR\bexpiring\x12;\n" +
 	"\brestores\x18x \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\brestores\x12.\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12(\n" +
 	"\x0frecovery_awaits\x18\x8d\x01 \x01(\tR\x0erecoveryAwaits\x12:\n" +
@@ -2651,8 +2660,9 @@ var file_timeline_proto_goTypes = []any{
 	(*LogPoint)(nil),               // 35: realmfs.LogPoint
 	(*Recovery)(nil),               // 36: realmfs.Recovery
 	(*StoreStatus)(nil),            // 37: realmfs.StoreStatus
-	(*Seat)(nil),                   // 38: realmfs.Seat
-	(*Session)(nil),                // 39: realmfs.Session
+	(*ExpiringCredential)(nil),     // 38: realmfs.ExpiringCredential
+	(*Seat)(nil),                   // 39: realmfs.Seat
+	(*Session)(nil),                // 40: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
 	32, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
@@ -2675,18 +2685,19 @@ var file_timeline_proto_depIdxs = []int32{
 	35, // 17: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
 	35, // 18: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
 	32, // 19: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	31, // 20: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	36, // 21: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	31, // 22: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	33, // 23: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	38, // 24: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
-	0,  // 25: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	39, // 26: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	38, // 20: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
+	31, // 21: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	36, // 22: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	31, // 23: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	33, // 24: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	39, // 25: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
+	0,  // 26: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
+	40, // 27: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_timeline_proto_init() }

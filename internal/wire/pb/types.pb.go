@@ -134,7 +134,7 @@ func (x Recovery_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Recovery_Stage.Descriptor instead.
 func (Recovery_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{17, 0}
+	return file_types_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type Empty struct {
@@ -1103,6 +1103,7 @@ type Holder struct {
 	Role          uint32                 `protobuf:"varint,3,opt,name=role,proto3" json:"role,omitempty"`
 	Subtrees      []uint64               `protobuf:"varint,4,rep,packed,name=subtrees,proto3" json:"subtrees,omitempty"`
 	ReadOnly      bool                   `protobuf:"varint,5,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	Replaces      uint64                 `protobuf:"fixed64,100,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1172,6 +1173,73 @@ func (x *Holder) GetReadOnly() bool {
 	return false
 }
 
+func (x *Holder) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
+type ExpiringCredential struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Serial        uint64                 `protobuf:"fixed64,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	Expires       int64                  `protobuf:"varint,3,opt,name=expires,proto3" json:"expires,omitempty"` // In seconds since 1970.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiringCredential) Reset() {
+	*x = ExpiringCredential{}
+	mi := &file_types_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiringCredential) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiringCredential) ProtoMessage() {}
+
+func (x *ExpiringCredential) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiringCredential.ProtoReflect.Descriptor instead.
+func (*ExpiringCredential) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ExpiringCredential) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ExpiringCredential) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *ExpiringCredential) GetExpires() int64 {
+	if x != nil {
+		return x.Expires
+	}
+	return 0
+}
+
 type Session struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1184,7 +1252,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_types_proto_msgTypes[12]
+	mi := &file_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1264,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[12]
+	mi := &file_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1277,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{12}
+	return file_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Session) GetId() uint64 {
@@ -1262,7 +1330,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_types_proto_msgTypes[13]
+	mi := &file_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1342,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[13]
+	mi := &file_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1355,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{13}
+	return file_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Store) GetId() uint32 {
@@ -1389,7 +1457,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_types_proto_msgTypes[14]
+	mi := &file_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1469,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[14]
+	mi := &file_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1482,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{14}
+	return file_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Group) GetId() uint32 {
@@ -1465,7 +1533,7 @@ type MapChange struct {
 
 func (x *MapChange) Reset() {
 	*x = MapChange{}
-	mi := &file_types_proto_msgTypes[15]
+	mi := &file_types_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1545,7 @@ func (x *MapChange) String() string {
 func (*MapChange) ProtoMessage() {}
 
 func (x *MapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[15]
+	mi := &file_types_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1558,7 @@ func (x *MapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapChange.ProtoReflect.Descriptor instead.
 func (*MapChange) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{15}
+	return file_types_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MapChange) GetPosition() uint64 {
@@ -1534,7 +1602,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_types_proto_msgTypes[16]
+	mi := &file_types_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1614,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[16]
+	mi := &file_types_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1627,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{16}
+	return file_types_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Cluster) GetId() uint64 {
@@ -1642,7 +1710,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_types_proto_msgTypes[17]
+	mi := &file_types_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1722,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[17]
+	mi := &file_types_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1735,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{17}
+	return file_types_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Recovery) GetEra() uint64 {
@@ -1736,7 +1804,7 @@ type LogPoint struct {
 
 func (x *LogPoint) Reset() {
 	*x = LogPoint{}
-	mi := &file_types_proto_msgTypes[18]
+	mi := &file_types_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1816,7 @@ func (x *LogPoint) String() string {
 func (*LogPoint) ProtoMessage() {}
 
 func (x *LogPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[18]
+	mi := &file_types_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1829,7 @@ func (x *LogPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPoint.ProtoReflect.Descriptor instead.
 func (*LogPoint) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{18}
+	return file_types_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogPoint) GetEra() uint64 {
@@ -1823,7 +1891,7 @@ type LogPoints struct {
 
 func (x *LogPoints) Reset() {
 	*x = LogPoints{}
-	mi := &file_types_proto_msgTypes[19]
+	mi := &file_types_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1903,7 @@ func (x *LogPoints) String() string {
 func (*LogPoints) ProtoMessage() {}
 
 func (x *LogPoints) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[19]
+	mi := &file_types_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1916,7 @@ func (x *LogPoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPoints.ProtoReflect.Descriptor instead.
 func (*LogPoints) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{19}
+	return file_types_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogPoints) GetGroups() map[uint32]*LogPoint {
@@ -1870,7 +1938,7 @@ type Crew struct {
 
 func (x *Crew) Reset() {
 	*x = Crew{}
-	mi := &file_types_proto_msgTypes[20]
+	mi := &file_types_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1950,7 @@ func (x *Crew) String() string {
 func (*Crew) ProtoMessage() {}
 
 func (x *Crew) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[20]
+	mi := &file_types_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1963,7 @@ func (x *Crew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Crew.ProtoReflect.Descriptor instead.
 func (*Crew) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{20}
+	return file_types_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Crew) GetSeats() []*Seat {
@@ -1932,7 +2000,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_types_proto_msgTypes[21]
+	mi := &file_types_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2012,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[21]
+	mi := &file_types_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2025,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{21}
+	return file_types_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Seat) GetAddress() string {
@@ -2006,7 +2074,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_types_proto_msgTypes[22]
+	mi := &file_types_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2086,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[22]
+	mi := &file_types_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2099,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{22}
+	return file_types_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Quota) GetDir() uint64 {
@@ -2109,7 +2177,7 @@ type RestoreTrace struct {
 	SetAsideFrom *Place                 `protobuf:"bytes,334,opt,name=set_aside_from,json=setAsideFrom,proto3" json:"set_aside_from,omitempty"` // which was here.
 	Renamed      bool                   `protobuf:"varint,333,opt,name=renamed,proto3" json:"renamed,omitempty"`                                // That was done, or found done, in the present era.
 	// If set, this traces a directory, the target, that was later moved out of what the restore with
-	// this number had made. See timeline/departures.go.
+	// this number had made. See timeline/torn_moved_out.go.
 	DepartedFrom  uint64   `protobuf:"varint,335,opt,name=departed_from,json=departedFrom,proto3" json:"departed_from,omitempty"`
 	Shards        []uint32 `protobuf:"varint,336,rep,packed,name=shards,proto3" json:"shards,omitempty"` // Those that then had a part of that directory.
 	Top           uint64   `protobuf:"varint,337,opt,name=top,proto3" json:"top,omitempty"`              // The directory that it has made, or else what it has rolled back.
@@ -2119,7 +2187,7 @@ type RestoreTrace struct {
 
 func (x *RestoreTrace) Reset() {
 	*x = RestoreTrace{}
-	mi := &file_types_proto_msgTypes[23]
+	mi := &file_types_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2199,7 @@ func (x *RestoreTrace) String() string {
 func (*RestoreTrace) ProtoMessage() {}
 
 func (x *RestoreTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[23]
+	mi := &file_types_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2212,7 @@ func (x *RestoreTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTrace.ProtoReflect.Descriptor instead.
 func (*RestoreTrace) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{23}
+	return file_types_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RestoreTrace) GetNumber() uint64 {
@@ -2279,7 +2347,7 @@ type Inode_Cut struct {
 
 func (x *Inode_Cut) Reset() {
 	*x = Inode_Cut{}
-	mi := &file_types_proto_msgTypes[24]
+	mi := &file_types_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2359,7 @@ func (x *Inode_Cut) String() string {
 func (*Inode_Cut) ProtoMessage() {}
 
 func (x *Inode_Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[24]
+	mi := &file_types_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,13 +2509,18 @@ const file_types_proto_rawDesc = "" +
 	"\trescue_of\x18\xca\x02 \x01(\x04R\brescueOf\x12$\n" +
 	"\rremains_since\x18\xcb\x02 \x01(\x04R\fremainsSince\"\x18\n" +
 	"\x04Hold\x12\x10\n" +
-	"\x03uid\x18\x01 \x01(\rR\x03uid\"\x81\x01\n" +
+	"\x03uid\x18\x01 \x01(\rR\x03uid\"\x9d\x01\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x12\n" +
 	"\x04role\x18\x03 \x01(\rR\x04role\x12\x1a\n" +
 	"\bsubtrees\x18\x04 \x03(\x04R\bsubtrees\x12\x1b\n" +
-	"\tread_only\x18\x05 \x01(\bR\breadOnly\"r\n" +
+	"\tread_only\x18\x05 \x01(\bR\breadOnly\x12\x1a\n" +
+	"\breplaces\x18d \x01(\x06R\breplaces\"Z\n" +
+	"\x12ExpiringCredential\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x18\n" +
+	"\aexpires\x18\x03 \x01(\x03R\aexpires\"r\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x12\x16\n" +
@@ -2566,57 +2639,58 @@ func file_types_proto_rawDescGZIP() []byte {
 }
 
 var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_types_proto_goTypes = []any{
-	(Failure_Code)(0),    // 0: realmfs.Failure.Code
-	(Recovery_Stage)(0),  // 1: realmfs.Recovery.Stage
-	(*Empty)(nil),        // 2: realmfs.Empty
-	(*Failure)(nil),      // 3: realmfs.Failure
-	(*Context)(nil),      // 4: realmfs.Context
-	(*Version)(nil),      // 5: realmfs.Version
-	(*Object)(nil),       // 6: realmfs.Object
-	(*Xattr)(nil),        // 7: realmfs.Xattr
-	(*Inode)(nil),        // 8: realmfs.Inode
-	(*Entry)(nil),        // 9: realmfs.Entry
-	(*Place)(nil),        // 10: realmfs.Place
-	(*Snapshot)(nil),     // 11: realmfs.Snapshot
-	(*Hold)(nil),         // 12: realmfs.Hold
-	(*Holder)(nil),       // 13: realmfs.Holder
-	(*Session)(nil),      // 14: realmfs.Session
-	(*Store)(nil),        // 15: realmfs.Store
-	(*Group)(nil),        // 16: realmfs.Group
-	(*MapChange)(nil),    // 17: realmfs.MapChange
-	(*Cluster)(nil),      // 18: realmfs.Cluster
-	(*Recovery)(nil),     // 19: realmfs.Recovery
-	(*LogPoint)(nil),     // 20: realmfs.LogPoint
-	(*LogPoints)(nil),    // 21: realmfs.LogPoints
-	(*Crew)(nil),         // 22: realmfs.Crew
-	(*Seat)(nil),         // 23: realmfs.Seat
-	(*Quota)(nil),        // 24: realmfs.Quota
-	(*RestoreTrace)(nil), // 25: realmfs.RestoreTrace
-	(*Inode_Cut)(nil),    // 26: realmfs.Inode.Cut
-	nil,                  // 27: realmfs.LogPoints.GroupsEntry
+	(Failure_Code)(0),          // 0: realmfs.Failure.Code
+	(Recovery_Stage)(0),        // 1: realmfs.Recovery.Stage
+	(*Empty)(nil),              // 2: realmfs.Empty
+	(*Failure)(nil),            // 3: realmfs.Failure
+	(*Context)(nil),            // 4: realmfs.Context
+	(*Version)(nil),            // 5: realmfs.Version
+	(*Object)(nil),             // 6: realmfs.Object
+	(*Xattr)(nil),              // 7: realmfs.Xattr
+	(*Inode)(nil),              // 8: realmfs.Inode
+	(*Entry)(nil),              // 9: realmfs.Entry
+	(*Place)(nil),              // 10: realmfs.Place
+	(*Snapshot)(nil),           // 11: realmfs.Snapshot
+	(*Hold)(nil),               // 12: realmfs.Hold
+	(*Holder)(nil),             // 13: realmfs.Holder
+	(*ExpiringCredential)(nil), // 14: realmfs.ExpiringCredential
+	(*Session)(nil),            // 15: realmfs.Session
+	(*Store)(nil),              // 16: realmfs.Store
+	(*Group)(nil),              // 17: realmfs.Group
+	(*MapChange)(nil),          // 18: realmfs.MapChange
+	(*Cluster)(nil),            // 19: realmfs.Cluster
+	(*Recovery)(nil),           // 20: realmfs.Recovery
+	(*LogPoint)(nil),           // 21: realmfs.LogPoint
+	(*LogPoints)(nil),          // 22: realmfs.LogPoints
+	(*Crew)(nil),               // 23: realmfs.Crew
+	(*Seat)(nil),               // 24: realmfs.Seat
+	(*Quota)(nil),              // 25: realmfs.Quota
+	(*RestoreTrace)(nil),       // 26: realmfs.RestoreTrace
+	(*Inode_Cut)(nil),          // 27: realmfs.Inode.Cut
+	nil,                        // 28: realmfs.LogPoints.GroupsEntry
 }
 var file_types_proto_depIdxs = []int32{
 	0,  // 0: realmfs.Failure.code:type_name -> realmfs.Failure.Code
 	5,  // 1: realmfs.Object.version:type_name -> realmfs.Version
 	7,  // 2: realmfs.Inode.xattrs:type_name -> realmfs.Xattr
 	4,  // 3: realmfs.Inode.context:type_name -> realmfs.Context
-	26, // 4: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
+	27, // 4: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
 	12, // 5: realmfs.Snapshot.hold:type_name -> realmfs.Hold
 	12, // 6: realmfs.Snapshot.later_holds:type_name -> realmfs.Hold
 	13, // 7: realmfs.Session.holder:type_name -> realmfs.Holder
-	15, // 8: realmfs.MapChange.stores:type_name -> realmfs.Store
-	16, // 9: realmfs.MapChange.groups:type_name -> realmfs.Group
-	22, // 10: realmfs.Cluster.crews:type_name -> realmfs.Crew
+	16, // 8: realmfs.MapChange.stores:type_name -> realmfs.Store
+	17, // 9: realmfs.MapChange.groups:type_name -> realmfs.Group
+	23, // 10: realmfs.Cluster.crews:type_name -> realmfs.Crew
 	1,  // 11: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
-	27, // 12: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
-	23, // 13: realmfs.Crew.seats:type_name -> realmfs.Seat
+	28, // 12: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
+	24, // 13: realmfs.Crew.seats:type_name -> realmfs.Seat
 	10, // 14: realmfs.RestoreTrace.target:type_name -> realmfs.Place
 	11, // 15: realmfs.RestoreTrace.undo:type_name -> realmfs.Snapshot
 	11, // 16: realmfs.RestoreTrace.rescues:type_name -> realmfs.Snapshot
 	10, // 17: realmfs.RestoreTrace.set_aside_from:type_name -> realmfs.Place
-	20, // 18: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
+	21, // 18: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
 	19, // [19:19] is the sub-list for method output_type
 	19, // [19:19] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
@@ -2635,7 +2709,7 @@ func file_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_types_proto_rawDesc), len(file_types_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -112,7 +112,7 @@ func TestAHandshakeIsNoLongerThanTheLargestCredentialNeeds(t *testing.T) {
 	if err := greetAndShake(knock(t, address, nil), largest); err != nil {
 		t.Fatalf("the largest credential: %v", err)
 	}
-	chain := &largest.trust.own.Certificate.Certificate
+	chain := &largest.trust.own.Load().Certificate.Certificate
 	*chain = append(*chain, bytes.Clone((*chain)[0]))
 	if greetAndShake(knock(t, address, nil), largest) == nil {
 		t.Error("a server took a handshake of twice that size")

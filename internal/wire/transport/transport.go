@@ -22,11 +22,14 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+	"unicode"
 
 	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -110,16 +113,25 @@ func New() *Network {
 }
 
 // Open returns a network that uses the credential in a file, or without a path, no TLS.
+// It takes up a new credential that is put in that file later.
 func Open(path string) (*Network, error) {
 	if path == "" {
 		return New(), nil
 	}
 	own, err := credential.Load(path)
+	if err == nil {
+		path, err = filepath.Abs(path)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("reading the credential: %w", err)
 	}
 	n := New()
-	n.trust = &trust{own: own, clock: time.Now, witnesses: witnesses{network: n}, revoked: map[uint64]bool{}, open: map[*context.CancelCauseFunc]uint64{}}
+	n.trust = &trust{
+		path: path, first: own, clock: time.Now, witnesses: witnesses{network: n},
+		revoked: map[uint64]bool{}, open: map[*context.CancelCauseFunc]uint64{},
+	}
+	n.trust.own.Store(own)
+	n.running.Go(func() { n.trust.watchFile(n.ctx) })
 	return n, nil
 }
 
@@ -128,7 +140,7 @@ func (n *Network) holder() credential.Holder {
 	if n.trust == nil {
 		return credential.Anyone()
 	}
-	return n.trust.own.Holder
+	return n.trust.own.Load().Holder
 }
 
 // HasSubtrees reports whether this network's credential is limited to subtrees below the root.
@@ -149,7 +161,8 @@ func (n *Network) Close() error {
 
 // CheckAddress returns why address cannot name a node, or nil.
 func CheckAddress(address string) error {
-	if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
+	_, port, err := net.SplitHostPort(address)
+	if err != nil || port == "" || strings.ContainsFunc(address, unicode.IsSpace) {
 		return fmt.Errorf("%q is not an address of the form HOST:PORT", address)
 	}
 	return nil

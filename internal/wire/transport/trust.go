@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -60,7 +61,9 @@ var lapses = map[verdict]syscall.Errno{revoked: syscall.EKEYREVOKED, expired: sy
 
 // trust is a network's credential, and what it knows of other people's.
 type trust struct {
-	own       *credential.Credential
+	path      string                 // Of the credential's file.
+	first     *credential.Credential // The one with which this network was opened.
+	own       atomic.Pointer[credential.Credential]
 	clock     func() time.Time
 	witnesses witnesses
 
@@ -75,7 +78,7 @@ type trust struct {
 // sessions would gain little more (journal/tls.md).
 func (t *trust) config() *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{t.own.Certificate},
+		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{t.own.Load().Certificate},
 		ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true,
 		CurvePreferences: []tls.CurveID{tls.X25519}, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 	}
@@ -87,7 +90,7 @@ func (t *trust) dial(ctx context.Context, end context.CancelCauseFunc, establish
 	config := t.config()
 	// This comes before our own certificate is sent.
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		peer, err := t.own.Verify(state.PeerCertificates[0])
+		peer, err := t.first.Verify(state.PeerCertificates[0])
 		if err == nil && peer.Role != credential.Server {
 			err = fmt.Errorf("its credential, %q, is not a server's", peer.Name)
 		} else if err == nil {
@@ -113,7 +116,7 @@ func (t *trust) accept(ctx context.Context, end context.CancelCauseFunc, establi
 		return nil, credential.Holder{}, err
 	}
 	outcome := unknown
-	peer, err := t.own.Verify(c.sealer.tls.ConnectionState().PeerCertificates[0])
+	peer, err := t.first.VerifyChain(c.sealer.tls.ConnectionState().PeerCertificates)
 	if err == nil {
 		now, known := t.timeFor(peer)
 		if !known {
@@ -132,7 +135,7 @@ func (t *trust) accept(ctx context.Context, end context.CancelCauseFunc, establi
 // timeFor returns the time by which to judge a caller (clock.go). A server needs no second opinion,
 // since it takes no verdict for final, and the witnesses' own calls must not wait for one.
 func (t *trust) timeFor(peer credential.Grant) (now time.Time, known bool) {
-	if now = t.clock(); peer.Role == credential.Server || peer.Expires.IsZero() || !now.After(peer.Expires) {
+	if now = t.clock(); peer.Role == credential.Server || !peer.HasExpired(now) {
 		return now, true
 	}
 	return t.witnesses.now(t.clock)

@@ -99,11 +99,11 @@ func TestEveryLackOfTrustIsNamedAndServesNothing(t *testing.T) {
 	// A forger trusts our authority, and shows a certificate that it has no right to.
 	forger := func(certificate func(own *tls.Certificate)) *Network {
 		n := ours(render)
-		certificate(&n.trust.own.Certificate)
+		certificate(&n.trust.own.Load().Certificate)
 		return n
 	}
-	foreign := forger(func(own *tls.Certificate) { *own = theirs(server).trust.own.Certificate })
-	keyless := forger(func(own *tls.Certificate) { own.Certificate = ours(server).trust.own.Certificate.Certificate })
+	foreign := forger(func(own *tls.Certificate) { *own = theirs(server).trust.own.Load().Certificate })
+	keyless := forger(func(own *tls.Certificate) { own.Certificate = ours(server).trust.own.Load().Certificate.Certificate })
 	shunned, banned := ours(server), ours(server)
 	for _, c := range []struct {
 		from, to *Network
