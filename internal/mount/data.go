@@ -156,7 +156,7 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, _ error) {
 	}
 	at, err := file.Write(r.ctx, piece)
 	// A killed caller gains nothing if its write is given up here: its close would wait for the write-back.
-	if piece.Insist != nil && client.Errno(err) == syscall.EINTR && r.coversStores(nodes, spans.At(in.Offset, data)) {
+	if piece.Insist != nil && client.Errno(err) == syscall.EINTR && r.coversStores(nodes, spans.At(in.Offset, data), false) {
 		if r.ctx, piece.Data = r.fileSystem.ctx, data; in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 			r.dropPrivileges()
 		}
@@ -210,7 +210,8 @@ func (r *request) finishWrite(in *fuse.WriteIn, piece client.Write, assumed, wri
 // coversStores is for a cached write that is about to fail. The kernel has copied it over any
 // stores that only the pages had, so these would be lost with it.
 // To find out, the pages are dropped now: the kernel first writes back those that have stores.
-func (r *request) coversStores(nodes []*node, copied spans.Span) bool {
+// If the kernel does not get to them in time, the result is inDoubt.
+func (r *request) coversStores(nodes []*node, copied spans.Span, inDoubt bool) bool {
 	known := r.node.mapped.Cover(copied)
 	if len(known) == 0 {
 		return false
@@ -219,18 +220,19 @@ func (r *request) coversStores(nodes []*node, copied spans.Span) bool {
 	for !holdUpWriteBack(nodes) {
 		select {
 		case <-time.After(time.Millisecond):
-			continue
 		case <-dropped:
+			return false
 		case <-limit:
+			return inDoubt
 		}
-		return false
 	}
 	return true
 }
 
 // cutIfItCoversStores lets such a write go on in spite of a refusal, as far as the file's end.
+// It may try that in doubt too, since it gets none of the stores' margins unless a write-back waits for it.
 func (r *request) cutIfItCoversStores(nodes []*node, offset uint64, data []byte, within int) (kept []byte, covers bool) {
-	if !r.coversStores(nodes, spans.At(offset, data[:within])) {
+	if !r.coversStores(nodes, spans.At(offset, data[:within]), true) {
 		return data, false
 	}
 	r.disown(spans.At(offset+uint64(within), data[within:]))

@@ -23,8 +23,6 @@ import (
 const (
 	// idlePoll is how often a mount that has been unmounted checks whether its last file has been released.
 	idlePoll = 10 * time.Millisecond
-	// prepareLimit bounds a request's wait for the top's lock, whose holder may be waiting for that request.
-	prepareLimit = 2 * time.Second
 )
 
 // self gives the mount descriptors of its own nodes, for what only a system call can make the kernel do.
@@ -83,15 +81,6 @@ func (s *self) keepCopy(ctx context.Context, owner *sync.WaitGroup, log *slog.Lo
 
 func (s *self) awaitIdle(ctx context.Context) {
 	for s.inUse() && wire.Sleep(ctx, idlePoll) == nil {
-	}
-}
-
-// prepare is for a request after which a change may need open while it has the top locked.
-// It has work to do only if there is no copy.
-func (s *self) prepare() {
-	if !s.pinned.isOpen() {
-		s.kernel.Relieve()
-		within(prepareLimit, func() (struct{}, bool) { s.pin(); return struct{}{}, true })
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 )
@@ -180,17 +179,8 @@ func coverBehindWriteBacks(t *testing.T) (lost bool, told error) {
 	return saved[0] < 2, told
 }
 
-func TestARefusedWriteLosesNoStoreInSilence(t *testing.T) {
-	if lost, told := coverBehindWriteBacks(t); lost && !errors.Is(told, unix.EIO) {
-		t.Errorf("the file has neither the store nor the write, and close gave %v", told)
-	}
-}
-
 func TestARefusedWriteLosesNoStoreBehindOtherWriteBacks(t *testing.T) {
-	t.Parallel()
-	known.RacyBug(t, "refused-write-loses-the-stores-it-covers", func(t *testing.T) {
-		if lost, _ := coverBehindWriteBacks(t); lost {
-			t.Error("the file has neither the store nor the write")
-		}
-	})
+	if lost, told := coverBehindWriteBacks(t); lost || told != nil {
+		t.Errorf("the file has neither the store nor the write: %v, and close gave %v", lost, told)
+	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -226,13 +225,22 @@ func TestLeasesOfWriteBacksBeyondTheLimitOutlastARestartAndEndWithTheirSession(t
 
 // A program that ends closes none of its files until this write-back is over.
 func TestAWriteBackGetsALeaseThoughItsSessionHasUsedUpTheShare(t *testing.T) {
-	known.Bug(t, "exit-waits-for-its-own-leases", func(t *testing.T) {
-		w := newWorld(t)
-		w.restartWithShare(0, 10)
-		w.openWith(7)
-		w.untilRefused(syscall.ENFILE, w.creating)
-		if err := w.acquiring("mapped", true); err != nil {
-			t.Error(err)
-		}
-	})
+	w := newWorld(t)
+	w.restartWithShare(0, 10)
+	w.openWith(7)
+	acquire := func(name string, mark uint64) error {
+		request := &pb.ShardCommand_Acquire{Session: w.session, Ino: uint64(w.ino(name)), WriteBack: true, Mark: mark}
+		err, _ := w.apply(w.shards[1], &pb.ShardCommand{What: &pb.ShardCommand_Acquire_{Acquire: request}}).(error)
+		return err
+	}
+	w.do(w.making("mapped", syscall.S_IFREG))
+	w.do(w.making("late", syscall.S_IFREG))
+	mapping := acquire("mapped", 1)
+	w.untilRefused(syscall.ENFILE, w.creating)
+	if err := errors.Join(mapping, acquire("mapped", 0)); err != nil {
+		t.Error(err)
+	}
+	if err := acquire("late", 2); !errors.Is(err, syscall.ENFILE) {
+		t.Errorf("a mapping whose write-back could get no lease gives %v", err)
+	}
 }

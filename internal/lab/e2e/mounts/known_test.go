@@ -117,25 +117,6 @@ func TestAnAsynchronousReadWaitsForAMountThatIsPaused(t *testing.T) {
 	})
 }
 
-// The directory of secrets cannot be looked up, so the first page waits 2 s for its pin, and the write 5 s.
-func TestStoresPrecedeAWriteWhileTheTopStaysLocked(t *testing.T) {
-	needProcfs(t)
-	known.RacyBug(t, "mount-change-waits-for-the-top-that-it-has-locked", func(t *testing.T) {
-		cluster := startInContainers(t)
-		shot := cluster.MountPath(0) + "/shot"
-		check(t, os.Mkdir(shot, 0o755))
-		write(t, shot+"/frame", "......")
-		memory := mapShared(t, open(t, shot+"/frame", os.O_RDWR), page)
-		marker := open(t, shot+"/done", os.O_CREATE|os.O_WRONLY)
-		defer lockTop(t, cluster.MountPath(0))()
-		wantLoad(t, memory, 0, '.')
-		copy(memory, "pixels")
-		writeAt(t, marker, 0, "done")
-		check(t, errors.Join(marker.Sync(), os.Mkdir(cluster.MountPath(1)+"/shot/.snap/done", 0o755)))
-		wantFile(t, cluster.MountPath(1)+"/shot/.snap/done/frame", "pixels")
-	})
-}
-
 // The kernel does this on a local disk too. One that splices a direct handle by copying does not show it.
 func TestSplicedBytesOutlastATruncation(t *testing.T) {
 	known.RacyBug(t, "check-read-beside-truncate-gives-zeros", func(t *testing.T) {

@@ -1,0 +1,159 @@
+package sim
+
+import (
+	"context"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+func (s supervised) mapFile(c *client.Client, p string) *client.File {
+	s.t.Helper()
+	file, err := c.FS().Open(s.ctx, p, os.O_RDWR, 0)
+	s.must(err)
+	s.must(file.BeginMapping(s.ctx))
+	return file
+}
+
+func (s supervised) writeBack(file *client.File, offset int64, text string) error {
+	_, err := file.Write(s.ctx, client.Write{Data: []byte(text), Offset: offset, WriteBack: true, Within: true})
+	return err
+}
+
+func (s supervised) wantBeingWritten(p string, want bool) {
+	s.t.Helper()
+	time.Sleep(3 * wire.LongPoll) // Polls take away the marks that their client does not stand by.
+	if attr, err := s.boss.FS().Stat(s.ctx, p); err != nil || attr.Writing != want {
+		s.t.Fatalf("%s is being written: %v (%v)", p, attr.Writing, err)
+	}
+}
+
+// Each mapper's write-back needs the lease that the other has.
+func TestAFlushGetsTheMappedWritesOfEveryClient(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.write("x/f", "..", "x/g", "..")
+		for own, other := range map[string]string{"f": "g", "g": "f"} {
+			c := s.Connect("mapper-" + own)
+			written, mapped := s.mapFile(c, "x/"+own), s.mapFile(c, "x/"+other)
+			s.must(s.writeBack(written, 0, own))
+			c.OnFlush(func(context.Context) { _ = s.writeBack(mapped, 1, own) })
+		}
+		_, err := s.boss.CreateSnapshot(s.ctx, s.dir("x").Dir, "flushed", client.SnapshotOptions{Flush: client.RollbackFlush})
+		s.must(err)
+		s.wantFile("x/.snap/flushed/f", "fg")
+		s.wantFile("x/.snap/flushed/g", "gf")
+	})
+}
+
+// The kernel may write the page back through a handle that was opened after the rollback.
+func TestAMappedWriteThatMissesARollbackIsRefused(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.write("x/f", "old")
+		before, mapper := s.snapshot("x", "before"), s.Connect("mapper")
+		file := s.mapFile(mapper, "x/f")
+		s.Net.Pause("mapper")
+		s.rollBack("x", before)
+		s.Net.Resume("mapper")
+		s.wantErrno(s.writeBack(file, 0, "new"), syscall.ESTALE)
+		s.wantErrno(file.Sync(s.ctx), syscall.ESTALE)
+		s.wantFile("x/f", "old")
+		if s.mapFile(mapper, "x/f").Node() == file.Node() {
+			s.t.Error("a new mapping shares its pages with the one from before the rollback")
+		}
+	})
+}
+
+func TestAMappingThatBeginsDuringARollbackWaitsForIt(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.write("x/kept", "old", "x/replaced", "old")
+		before, x := s.snapshot("x", "before"), s.dir("x")
+		s.write("x/replaced", "bad")
+		var all sync.WaitGroup
+		held, release := s.holdEdits(func(*pb.Edit) bool { return true })
+		for p, want := range map[string]syscall.Errno{"x/kept": 0, "x/replaced": syscall.ESTALE} {
+			file, err := s.a.Open(s.ctx, p, os.O_RDWR, 0)
+			s.must(err)
+			all.Go(func() {
+				<-held
+				if mapping, writing := file.BeginMapping(s.ctx), s.writeBack(file, 0, "new"); mapping != nil || client.Errno(writing) != want {
+					s.t.Errorf("mapping %s gives %v, and its write-back %v", p, mapping, writing)
+				}
+			})
+		}
+		all.Go(func() { <-held; time.Sleep(time.Second); release() })
+		_, err := s.boss.Rollback(s.ctx, x, before, client.RestoreOptions{})
+		all.Wait()
+		s.must(err)
+		s.wantFile("x/replaced", "old")
+	})
+}
+
+func TestMappingTakesOneCallAndWaitsForNoWriter(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.rival()
+		s.write("x/f", "old")
+		s.dirty("x/f", []byte("new"))
+		s.Net.Pause("rival")
+		defer s.Net.Resume("rival")
+		var calls atomic.Int32
+		s.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			if call.Request.Method == wire.Acquire.ID {
+				calls.Add(1)
+			}
+			return simnet.Fate{}
+		})
+		file, err := s.b.Open(s.ctx, "x/f", os.O_RDWR, 0)
+		s.must(err)
+		forOpen, began := calls.Load(), time.Now()
+		s.must(file.BeginMapping(s.ctx), file.BeginMapping(s.ctx))
+		if forOpen != 0 || calls.Load() != 1 || time.Since(began) > time.Second {
+			s.t.Errorf("the open took %d calls, and with the mapping %d and %v", forOpen, calls.Load(), time.Since(began))
+		}
+	})
+}
+
+func TestAMappersMarkLastsExactlyAsLongAsItsFileIsOpen(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.write("x/f", "old")
+		mapper := s.Connect("mapper")
+		repeatClose := s.record(wire.Finished.ID)
+		s.must(s.mapFile(mapper, "x/f").Close(s.ctx))
+		s.wantBeingWritten("x/f", false)
+		repeatMark := s.record(wire.Acquire.ID)
+		file := s.mapFile(mapper, "x/f")
+		repeatClose()
+		s.wantBeingWritten("x/f", true)
+		s.must(file.Close(s.ctx))
+		s.wantBeingWritten("x/f", false)
+		repeatMark()
+		s.wantBeingWritten("x/f", false)
+	})
+}
+
+func TestAnUnconfirmedWriteThatMissesARollbackIsRefused(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.write("x/f", "old")
+		first := s.snapshot("x", "first")
+		s.rival()
+		file := s.dirty("x/f", []byte("late"))
+		s.Net.Isolate("rival")
+		undo := s.rollBack("x", first)
+		s.Net.Heal()
+		s.wantErrno(file.Sync(s.ctx), syscall.ESTALE)
+		kept := make([]byte, len("oldlate"))
+		if _, err := file.ReadAt(s.ctx, kept, 0); string(kept) != "oldlate" {
+			s.t.Errorf("the writer reads %q (%v)", kept, err)
+		}
+		s.wantErrno(file.Close(s.ctx), syscall.ESTALE)
+		s.wantFile("x/f", "old")
+		s.wantFile("x/.snap/"+undo.Name+"/f", "old")
+	})
+}

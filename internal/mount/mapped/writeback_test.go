@@ -1,0 +1,73 @@
+package mapped
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/spans"
+)
+
+// fakeHandle is a file of one page.
+type fakeHandle struct {
+	page    []byte
+	basis   client.Basis
+	refusal error
+}
+
+func (h *fakeHandle) Basis() client.Basis             { return h.basis }
+func (h *fakeHandle) RefuseWriteBack(err error) error { h.refusal = err; return err }
+
+func (h *fakeHandle) ReadAt(_ context.Context, p []byte, offset int64) (int, error) {
+	return copy(p, h.page[offset:]), nil
+}
+
+func (h *fakeHandle) Write(_ context.Context, w client.Write) (int64, error) {
+	if w.Basis != 0 && w.Basis != h.basis {
+		return 0, client.ErrOtherBasis
+	}
+	copy(h.page[w.Offset:], w.Data)
+	return w.Offset, nil
+}
+
+func pageOf(text string) []byte {
+	return append([]byte(text), make([]byte, int(spans.PageSize)-len(text))...)
+}
+
+// The kernel reads "...", the third byte changes in some way, and the kernel writes back "m..".
+func TestAWriteBackUndoesNoOtherChange(t *testing.T) {
+	third := spans.Of(2, 3)
+	byOtherClient := func(_ *File, h *fakeHandle) { h.page[2], h.basis = 'o', 2 }
+	for name, c := range map[string]struct {
+		memoryInUse int64
+		change      func(*File, *fakeHandle)
+		want        string
+		refusal     error
+	}{
+		"a write of this mount":           {0, func(f *File, h *fakeHandle) { h.page[2] = 'w'; f.Overwrite(third) }, "m.w", nil},
+		"a write that failed":             {0, func(f *File, _ *fakeHandle) { f.Cover(third); f.Overwrite(third) }, "m..", errCovered},
+		"another client":                  {0, byOtherClient, "m.o", nil},
+		"another client, and no memory":   {maxOriginals, byOtherClient, "..o", errMixedPage},
+		"another page, and no memory too": {maxOriginals, func(_ *File, h *fakeHandle) { h.basis = 2 }, "m..", nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var f File
+			var memory atomic.Int64
+			memory.Store(c.memoryInUse)
+			h, discarded := &fakeHandle{page: pageOf("..."), basis: 1}, false
+			f.Open(&memory)
+			f.Filled(0, h.page, h.basis)
+			c.change(&f, h)
+			err := f.WriteBack(t.Context(), h, 0, pageOf("m.."), func(spans.Span) { discarded = true })
+			if got := string(h.page[:3]); got != c.want || !errors.Is(h.refusal, c.refusal) || discarded != (got[0] != 'm') || discarded != (err != nil) {
+				t.Errorf("the file has %q, the error is %v, the refusal is %v, and the page is discarded: %v", got, err, h.refusal, discarded)
+			}
+			f.release()
+			if memory.Load() != c.memoryInUse {
+				t.Errorf("%d bytes of originals are left", memory.Load()-c.memoryInUse)
+			}
+		})
+	}
+}
