@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"syscall"
 
-	"github.com/realmfs/realmfs/client/internal/metacache"
+	"github.com/realmfs/realmfs/client/internal/tree"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -124,68 +124,55 @@ func ask[Q, R any](ctx context.Context, c *Client, method wire.Method[Q, R], gro
 	return nil, fmt.Errorf("%w: %w", err, syscall.EIO)
 }
 
-// query is one read of a shard's records.
-type query struct {
-	stamp
-	session  *session         // Set if it may pin or lease what it finds.
-	cache    *metacache.Cache // As it was when the query was sent.
-	snapshot uint64
-	shard    realm.Shard
-}
-
-// inquire reads from the shard of a node, without Client.mu. With pin, what it
-// finds stays pinned. After a success, the caller must call finish.
-func inquire[Q, R any](
+// inquireLocked reads from the shard of a node. With pin, what it finds stays pinned.
+// After a success, the caller must call finish.
+func inquireLocked[Q, R any](
 	ctx context.Context, c *Client, method wire.Method[Q, R], node Node, pin bool, build func(*pb.Header) *Q,
-) (*R, query, error) {
-	if err := c.checkNode(ctx, node); err != nil {
-		return nil, query{}, err
+) (*R, tree.Query, error) {
+	c.mu.Unlock()
+	err := c.checkNode(ctx, node)
+	c.mu.Lock()
+	if err != nil {
+		return nil, tree.Query{}, err
 	}
 	for {
-		c.mu.Lock()
 		c.counters.MetaReads++
-		q := query{stamp: c.stamp(), shard: node.shard(), cache: c.meta, snapshot: node.Snapshot}
-		header := c.header(q.shard, c.session)
-		if node.Snapshot == 0 && !c.session.ended && (pin || !c.config.NoReadLeases) {
-			q.session, header.Leases = c.session, c.claim(q.shard, q.tick)
-			c.interest(q.shard).pins[q.tick] = true
+		s, q := c.session, c.tree.NewQuery(node.id())
+		header := c.header(q.Shard, s)
+		if node.Snapshot == 0 && !s.ended && (pin || !c.config.NoReadLeases) {
+			q.InSession, header.Leases = true, c.tree.Claim(q.Shard, q.Tick)
+			c.interest(q.Shard).pins[q.Tick] = true
 			if pin {
-				header.Pin = q.tick
+				header.Pin = q.Tick
 			}
 		}
 		c.mu.Unlock()
-
-		reply, err := ask(ctx, c, method, q.shard, build(header))
+		reply, err := ask(ctx, c, method, q.Shard, build(header))
+		c.mu.Lock()
 		if err == nil {
 			return reply, q, nil
 		}
-		if wire.IsNewEra(err) {
-			if err := c.awaitEra(ctx, q); err != nil {
+		c.finish(q)
+		switch {
+		case wire.IsNewEra(err):
+			if err := c.awaitEraLocked(ctx, q.Era); err != nil {
 				return nil, q, err
 			}
-			continue
-		}
-		fenced := q.session != nil && wire.Is(err, pb.Failure_FENCED)
-		c.mu.Lock()
-		c.finish(q)
-		if fenced {
-			c.loseLocked(q.session, err)
-		}
-		if node.Snapshot != 0 && errors.Is(err, syscall.ENOENT) {
-			c.meta.DropSnapshot(node.Snapshot)
-			err = syscall.ESTALE
-		}
-		c.mu.Unlock()
-		if !fenced {
+		case q.InSession && wire.Is(err, pb.Failure_FENCED):
+			c.loseLocked(s, err)
+		case node.Snapshot != 0 && errors.Is(err, syscall.ENOENT):
+			c.tree.Cache().DropSnapshot(node.Snapshot)
+			return nil, q, syscall.ESTALE
+		default:
 			return nil, q, err
 		}
 	}
 }
 
 // finish says that whatever a query pinned is now open, or not wanted.
-func (c *Client) finish(q query) {
-	if q.session != nil {
-		c.unpin(q.shard, q.tick)
+func (c *Client) finish(q tree.Query) {
+	if q.InSession {
+		c.unpin(q.Shard, q.Tick)
 	}
 }
 

@@ -13,6 +13,14 @@
 // Errors are or wrap a syscall.Errno. An outage of the servers makes calls wait,
 // not fail. If a call's context ends it returns EINTR, and a change that had
 // entered the log may still take effect. The client checks no permissions.
+//
+// # Locks
+//
+// Client.mu comes first. It guards the session with its write log, the tree with its metadata cache,
+// every inode and every File. The other locks are those of the reader and its caches, the pool of
+// stores, the router, each Mirror and the record of the shards' log points. They may be taken with
+// Client.mu held, and whoever holds one of them never takes Client.mu. No lock is held while a call
+// waits for the network, a timer or a channel.
 package client
 
 import (
@@ -28,9 +36,9 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client/internal/diskcache"
-	"github.com/realmfs/realmfs/client/internal/metacache"
 	"github.com/realmfs/realmfs/client/internal/reader"
 	"github.com/realmfs/realmfs/client/internal/stores"
+	"github.com/realmfs/realmfs/client/internal/tree"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -104,7 +112,6 @@ type Client struct {
 	saves    []byte // For the next heartbeat.
 	counters Counters
 	changed  signal             // The session, or the room in its log, has changed.
-	ticks    uint64             // See stamp.
 	answered [wire.Lanes]uint64 // The tick of the latest answer to a commit in each lane.
 	waiters  waiters
 
@@ -115,11 +122,8 @@ type Client struct {
 	resets      uint64            // How many it has carried out.
 	resetsSaid  uint64            // How many of those the timeline has heard of.
 
-	inodes    map[Node]*inode
-	names     map[name]named
-	meta      *metacache.Cache // Replaced when a session or an era ends.
+	tree      *tree.Tree[*inode]
 	interests map[realm.Shard]*interest
-	sweepAt   int
 }
 
 // Connect finds the cluster and opens a session. The context bounds only that.
@@ -135,10 +139,10 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	}
 	c := &Client{
 		config: config, poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
-		holdUps: map[*File]*holdUp{},
-		inodes:  map[Node]*inode{}, names: map[name]named{}, meta: newMetaCache(config),
+		holdUps:   map[*File]*holdUp{},
 		interests: map[realm.Shard]*interest{},
 	}
+	c.tree = newTree(c)
 	if config.Network == nil {
 		var err error
 		if c.sockets, err = transport.Open(config.Credential); err != nil {
@@ -308,7 +312,7 @@ func (c *Client) Counters() Counters {
 	counters, pool := c.counters, c.stores
 	counters.StagedObjects, counters.StagedBytes = pool.StagedObjects.Load(), pool.StagedBytes.Load()
 	counters.MovedWrites, counters.HedgedReads = pool.Moved.Load(), pool.Hedged.Load()
-	counters.FetchedBytes, counters.CachedMetadataBytes = pool.FetchedBytes.Load(), c.meta.Bytes()
+	counters.FetchedBytes, counters.CachedMetadataBytes = pool.FetchedBytes.Load(), c.tree.Cache().Bytes()
 	caches := c.reader.Counters()
 	counters.CacheHits, counters.CacheMisses = caches.Hits, caches.Misses
 	counters.CachedBytes, counters.DiskCache = caches.MemoryBytes, caches.Disk

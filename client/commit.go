@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/client/internal/tree"
 	"github.com/realmfs/realmfs/client/internal/writelog"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -17,7 +18,7 @@ import (
 func (h logHost) Send(commit *writelog.Commit) {
 	c, s := h.client, h.session
 	c.counters.Commits++
-	sent := c.stamp()
+	sent := c.tree.Stamp()
 	request := &pb.CommitRequest{Header: c.header(commit.Shard, s), Number: commit.Number, Steps: commit.Steps, Local: commit.Local, Lane: commit.Lane}
 	for i, e := range commit.Entries {
 		if len(e.Releases) > 0 {
@@ -25,27 +26,27 @@ func (h logHost) Send(commit *writelog.Commit) {
 			commit.Steps[i].GetChanges().Claims = &pb.Claims{Next: s.nextClaim, Pending: slices.Clone(s.claims)}
 		}
 		if e.Operation != nil && e.Operation.(*operation).pins {
-			request.Header.Pin = sent.tick
-			c.interest(commit.Shard).pins[sent.tick] = true
+			request.Header.Pin = sent.Tick
+			c.interest(commit.Shard).pins[sent.Tick] = true
 		}
 	}
-	resume := c.surrender(request.Header, c.leasesBrokenBy(request.Steps))
+	resume := c.tree.Surrender(request.Header, c.tree.LeasesBrokenBy(request.Steps))
 	c.spawn(func() { c.runCommit(s, commit, request, sent, resume) })
 }
 
 // runCommit repeats a commit until it has a final answer, and gives that to the log.
 // It calls resume, under Client.mu, when the answer has come. It takes Client.mu.
-func (c *Client) runCommit(s *session, commit *writelog.Commit, request *pb.CommitRequest, sent stamp, resume func()) {
+func (c *Client) runCommit(s *session, commit *writelog.Commit, request *pb.CommitRequest, sent tree.Stamp, resume func()) {
 	reply, err := ask(s.ctx, c, wire.Commit, commit.Shard, request)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	resume()
-	sent.overlapped = c.noteAnswer(commit, sent)
+	overlapped := c.noteAnswer(commit, sent)
 	if err == nil && !s.ended {
 		c.counters.Steps += uint64(len(reply.Outcomes))
 		err = s.log.Answered(commit, reply.Outcomes, func(e *writelog.Entry, step *pb.Step, outcome *pb.Outcome) error {
 			if e.Operation != nil {
-				return e.Operation.(*operation).apply(outcome, sent)
+				return e.Operation.(*operation).apply(outcome, stamp{sent, overlapped})
 			}
 			c.committedLocked(e, step.GetChanges(), outcome, sent)
 			return nil
@@ -60,21 +61,21 @@ func (c *Client) runCommit(s *session, commit *writelog.Commit, request *pb.Comm
 	if err != nil {
 		c.loseLocked(s, err)
 	} else if !s.ended {
-		c.learnLimits(s, commit, reply, sent.overlapped)
+		c.learnLimits(s, commit, reply, overlapped)
 	}
 	s.log.Dispatch()
 	if request.Header.Pin != 0 {
-		c.unpin(commit.Shard, sent.tick)
+		c.unpin(commit.Shard, sent.Tick)
 	}
 }
 
 // noteAnswer reports whether a commit in another lane has been answered since this one was sent.
 // The records in this answer may then be older than what the client has heard since.
-func (c *Client) noteAnswer(commit *writelog.Commit, sent stamp) (overlapped bool) {
+func (c *Client) noteAnswer(commit *writelog.Commit, sent tree.Stamp) (overlapped bool) {
 	for lane, tick := range c.answered {
-		overlapped = overlapped || lane != int(commit.Lane) && tick > sent.tick
+		overlapped = overlapped || lane != int(commit.Lane) && tick > sent.Tick
 	}
-	c.answered[commit.Lane] = c.stamp().tick
+	c.answered[commit.Lane] = c.tree.Stamp().Tick
 	return overlapped
 }
 
@@ -94,10 +95,10 @@ func (c *Client) judgeHolders(ctx context.Context, refusals int) (durable func(*
 }
 
 // committedLocked moves the inodes on as a Changes step moved their records.
-func (c *Client) committedLocked(e *writelog.Entry, step *pb.Changes, outcome *pb.Outcome, sent stamp) {
+func (c *Client) committedLocked(e *writelog.Entry, step *pb.Changes, outcome *pb.Outcome, sent tree.Stamp) {
 	for i, ch := range e.Changes {
 		n := ch.Inode.(*inode)
-		n.objects.Apply(step.Files[i])
+		n.Objects.Apply(step.Files[i])
 		c.session.noteResized(n, ch)
 		c.advanceLocked(n, ch, outcome)
 		if slices.Contains(outcome.Overtaken, n.node.Ino) {
@@ -106,7 +107,7 @@ func (c *Client) committedLocked(e *writelog.Entry, step *pb.Changes, outcome *p
 		n.changed.raise()
 	}
 	for _, record := range outcome.Inodes {
-		c.absorb(c.inode(Node{Ino: record.Ino}), record, sent)
+		c.tree.Absorb(c.inode(Node{Ino: record.Ino}), record, sent)
 	}
 	for _, released := range e.Releases {
 		n := released.(*inode)
@@ -122,17 +123,17 @@ func (c *Client) committedLocked(e *writelog.Entry, step *pb.Changes, outcome *p
 // advanceLocked gives an inode the record of its next generation: the shard's, or else
 // a stand-in, since an outcome lacks the inodes of other shards.
 func (c *Client) advanceLocked(n *inode, ch *writelog.Change, outcome *pb.Outcome) {
-	generation := n.record.Generation + 1
+	generation := n.Record().Generation + 1
 	for _, record := range outcome.Inodes {
-		if record.Ino == n.node.Ino && record.Generation == generation && record.Revision >= n.record.Revision {
-			n.record = record
+		if record.Ino == n.node.Ino && record.Generation == generation && record.Revision >= n.Record().Revision {
+			n.Advance(record)
 			return
 		}
 	}
-	next := proto.CloneOf(n.record)
+	next := proto.CloneOf(n.Record())
 	next.Generation, next.Size, next.Mtime = generation, ch.Size, ch.Mtime
 	next.Allocated = min(next.Allocated+ch.Written, ch.Size)
 	next.Mode = wire.ModeAfter(ch.Drop, next.Mode, next.Gid)
-	n.record = next
-	c.doubt(n)
+	n.Advance(next)
+	c.tree.Doubt(n)
 }

@@ -20,25 +20,18 @@ func (c *Client) enterEra(era uint64) {
 		return
 	}
 	c.era.Store(era)
+	c.tree.EnterEra(era)
 	c.heard(era)
 	if c.session != nil && uint64(c.session.id) < era {
 		c.loseLocked(c.session, wire.NewEra())
 	}
-	for _, n := range c.inodes {
-		c.doubt(n)
-	}
-	clear(c.names)
-	c.meta = newMetaCache(c.config)
+	c.tree.ResetCache()
 	c.changed.raise()
 }
 
-// awaitEra takes Client.mu. It ends a query that a shard has refused for its era, and
-// waits until the client has heard of a later one.
-func (c *Client) awaitEra(ctx context.Context, q query) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.finish(q)
-	for c.era.Load() == q.era {
+// awaitEraLocked waits until the client has heard of an era after the one that a shard has refused.
+func (c *Client) awaitEraLocked(ctx context.Context, refused uint64) error {
+	for c.era.Load() == refused {
 		if c.barred != nil {
 			return c.barred
 		}

@@ -80,7 +80,7 @@ func (f *File) tellKernelLocked(err error) error {
 // whose stores they were. So every handle that may have made them can confirm nothing any more.
 func (f *File) refuseWriteBackLocked(err error) error {
 	if err != nil {
-		f.inode.lostStores, f.inode.lostStoresAt = err, f.client.stamp().tick
+		f.inode.lostStores, f.inode.lostStoresAt = err, f.client.tree.Stamp().Tick
 	}
 	// What a fence has cost a mapping shows only now, since the kernel had kept the stores.
 	if slices.Contains([]error{errFenced, errLost, errLocks, errStuck}, err) {
@@ -97,7 +97,7 @@ func (c *Client) holdUpForStoresLocked(mappers []*File) {
 			continue
 		}
 		if h := c.holdUpLocked(f); !h.stores {
-			h.stores, h.storedAt = true, cmp.Or(f.writtenBackAt, c.stamp().tick)
+			h.stores, h.storedAt = true, cmp.Or(f.writtenBackAt, c.tree.Stamp().Tick)
 		}
 	}
 }
@@ -105,7 +105,7 @@ func (c *Client) holdUpForStoresLocked(mappers []*File) {
 // noteWriteBackLocked comes before a write-back is logged. It gives each handle that may have made the
 // stores the tick of the first write-back since it was opened, or since all of them were last confirmed.
 func (f *File) noteWriteBackLocked() {
-	first, now := !f.inode.hasMappedChanges(), f.client.stamp().tick
+	first, now := !f.inode.hasMappedChanges(), f.client.tree.Stamp().Tick
 	for _, mapper := range f.inode.mappers {
 		if first || mapper.writtenBackAt == 0 {
 			mapper.writtenBackAt = now

@@ -71,7 +71,7 @@ func (f *File) Created() bool { return f.created }
 
 func (c *Client) newFile(n *inode, options OpenOptions) *File {
 	f := &File{
-		mappable: options.has(os.O_RDWR), openedAt: c.stamp().tick,
+		mappable: options.has(os.O_RDWR), openedAt: c.tree.Stamp().Tick,
 		client: c, inode: n, writable: options.has(os.O_WRONLY | os.O_RDWR),
 		synchronous: options.has(os.O_SYNC | syscall.O_DSYNC), opened: c.position.Load(),
 		sessionsLost: c.counters.SessionsLost,
@@ -117,7 +117,7 @@ func (c *Client) Open(ctx context.Context, at Place, options OpenOptions) (*File
 func (c *Client) mayExist(at Place) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	_, seen := c.names[at.key()]
+	_, seen := c.tree.Hint(at.key())
 	return seen || at.Dir.ReadOnly() || c.stuckLocked()
 }
 
@@ -127,7 +127,7 @@ func (c *Client) OpenNode(ctx context.Context, node Node, options OpenOptions) (
 		return nil, syscall.EISDIR
 	}
 	return c.open(ctx, options, func(want intent) error {
-		if options.has(os.O_TRUNC) && c.useIfUnleased(node, want.use) {
+		if options.has(os.O_TRUNC) && c.useIfUnleased(node, want.Use) {
 			return nil
 		}
 		return c.stat(ctx, node, want)
@@ -139,8 +139,8 @@ func (c *Client) OpenNode(ctx context.Context, node Node, options OpenOptions) (
 func (c *Client) useIfUnleased(node Node, use func(*inode)) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	n := c.inodes[node]
-	if node.Snapshot != 0 || !c.isRecent(n) || n.lease.state != unleased {
+	n := c.tree.Known(node.id())
+	if node.Snapshot != 0 || n == nil || !n.IsRecent() || n.lease.state != unleased {
 		return false
 	}
 	use(n)
@@ -161,13 +161,13 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 			return nil, err
 		}
 	}
-	err := find(intent{pin: true, objects: objectmap.PageObjects, use: func(n *inode) {
+	err := find(intent{Pin: true, Objects: objectmap.PageObjects, Use: func(n *inode) {
 		held := options
 		if options.has(os.O_TRUNC) {
 			held.Flags |= os.O_WRONLY
 		}
 		f, attr = c.newFile(n, held), c.attr(n)
-		if n.record.LeaseVoid {
+		if n.Record().LeaseVoid {
 			c.reviewLocked(n) // The new handle must not write under a lease that a rollback has voided.
 		}
 		f.waited, readOnly = time.Since(began), c.session.readOnly
@@ -323,7 +323,7 @@ func (f *File) Release(ctx context.Context) error {
 	defer f.client.mu.Unlock()
 	f.released = true
 	err := f.closeLocked(ctx)
-	if n := f.inode; n.handles == 0 && n.record.Links == 0 {
+	if n := f.inode; n.handles == 0 && n.Record().Links == 0 {
 		for other := range f.client.holdUps {
 			if other.inode == n {
 				other.heardLocked()

@@ -65,8 +65,8 @@ func (c *Client) predecessors(ctx context.Context, dir Node, name string) (found
 	for below := dir; len(way) < realm.MaxDepth; {
 		var above Node
 		err := c.inspect(ctx, below, Latest, func(n *inode) {
-			if len(n.record.Parents) > 0 {
-				above, way = Node{Ino: n.record.Parents[0]}, slices.Insert(way, 0, string(n.record.Name))
+			if len(n.Record().Parents) > 0 {
+				above, way = Node{Ino: n.Record().Parents[0]}, slices.Insert(way, 0, string(n.Record().Name))
 			}
 		})
 		if err != nil || above.Ino == 0 {

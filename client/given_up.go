@@ -60,7 +60,7 @@ func (w *Write) newPatches(n *inode) (patches []patch) {
 	}
 	to := from + uint64(len(w.Data))
 	for _, index := range []uint64{from / realm.ObjectSize, (to - 1) / realm.ObjectSize} {
-		kept, patched := n.record.Size, false
+		kept, patched := n.Record().Size, false
 		for _, ch := range n.changes {
 			kept, patched = min(kept, ch.Kept), patched || ch.Patches[index] != nil
 		}

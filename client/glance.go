@@ -24,7 +24,7 @@ func (c *Client) Glance(ctx context.Context, files []Node, see func(Glimpse)) {
 	others := map[realm.Shard][]uint64{}
 	c.mu.Lock()
 	for _, file := range files {
-		if n := c.inodes[file]; n != nil && len(n.changes) > 0 { // Its shard is behind.
+		if n := c.tree.Known(file.id()); n != nil && len(n.changes) > 0 { // Its shard is behind.
 			attr := c.attr(n)
 			written = append(written, Glimpse{file, attr.Size, attr.UID, attr.GID})
 		} else {

@@ -51,7 +51,7 @@ func (c *Client) climb(ctx context.Context, dir Node, top uint64, visit func(Att
 	for range realm.MaxDepth + 1 {
 		var attr Attr
 		var parents []uint64
-		if err := c.inspect(ctx, dir, fresh, func(n *inode) { attr, parents = c.attr(n), n.record.Parents }); err != nil {
+		if err := c.inspect(ctx, dir, fresh, func(n *inode) { attr, parents = c.attr(n), n.Record().Parents }); err != nil {
 			return err
 		}
 		visit(attr)

@@ -46,7 +46,7 @@ func (c *Client) setHold(ctx context.Context, dir Node, name string, change *pb.
 }
 
 func (c *Client) keep(ctx context.Context, dir Node, request *pb.KeepRequest) (reply *pb.KeepReply, err error) {
-	_, err = c.withTicket(ctx, dir, "", func(ctx context.Context, ticket *pb.Ticket) (_ *pb.SnapshotReply, err error) {
+	_, err = c.withTicket(ctx, dir, func(ctx context.Context, ticket *pb.Ticket) (_ *pb.SnapshotReply, err error) {
 		request.Ticket = ticket
 		reply, err = ask(ctx, c, wire.Keep, realm.Timeline, request)
 		return nil, err

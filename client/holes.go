@@ -17,8 +17,8 @@ func (f *File) Find(ctx context.Context, offset uint64, hole bool) (uint64, erro
 	if f.closed {
 		return 0, syscall.EBADF
 	}
-	if !c.isRecent(n) || c.goesByNoClock(n) {
-		if err := c.refresh(ctx, n, min(offset, realm.MaxFileSize)/realm.ObjectSize, false); err != nil {
+	if !n.IsRecent() || c.goesByNoClock(n) {
+		if err := c.tree.Refresh(ctx, n.node.id(), min(offset, realm.MaxFileSize)/realm.ObjectSize, false); err != nil {
 			return 0, err
 		}
 	}
@@ -28,9 +28,9 @@ func (f *File) Find(ctx context.Context, offset uint64, hole bool) (uint64, erro
 	for offset < n.size() {
 		index, dataEnd, next := offset/realm.ObjectSize, n.size(), n.size()
 		if len(n.changes) == 0 {
-			object, known := n.objects.Get(index)
+			object, known := n.Objects.Get(index)
 			if !known {
-				if err := c.refresh(ctx, n, index, false); err != nil {
+				if err := c.tree.Refresh(ctx, n.node.id(), index, false); err != nil {
 					return 0, err
 				}
 				continue

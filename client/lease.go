@@ -70,7 +70,7 @@ func (c *Client) requestLeaseLocked(s *session, n *inode) {
 func (c *Client) AwaitsOtherWriter(ctx context.Context, node Node) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for n := c.inodes[node]; n != nil && n.lease.state == acquiring && c.hasOtherWriterLocked(n); {
+	for n := c.tree.Known(node.id()); n != nil && n.lease.state == acquiring && c.hasOtherWriterLocked(n); {
 		patience := time.Until(n.lease.asked.Add(handOverTime))
 		if patience <= 0 {
 			return true
@@ -86,7 +86,7 @@ func (c *Client) AwaitsOtherWriter(ctx context.Context, node Node) bool {
 }
 
 func (c *Client) hasOtherWriterLocked(n *inode) bool {
-	return n.record.Writer != 0 && n.record.Writer != uint64(c.session.id)
+	return n.Record().Writer != 0 && n.Record().Writer != uint64(c.session.id)
 }
 
 // AwaitOtherWriter takes the file's write lease now if another client has it, so that
@@ -111,10 +111,10 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 		return
 	}
 	c.mu.Lock()
-	sent, claim := c.stamp(), s.beginClaim()
+	sent, claim := c.tree.Stamp(), s.beginClaim()
 	shard := n.node.shard()
 	header := c.header(shard, s)
-	resume := c.surrender(header, wire.LeasesOn(n.record))
+	resume := c.tree.Surrender(header, wire.LeasesOn(n.Record()))
 	request := &pb.AcquireRequest{Header: header, Ino: n.node.Ino, Objects: objectmap.PageObjects, Claim: claim, WriteBack: n.writeBacks > 0}
 	c.mu.Unlock()
 	reply, err := ask(s.ctx, c, wire.Acquire, shard, request)
@@ -131,10 +131,10 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 		*failure, n.lease = err, lease{waiters: n.lease.waiters}
 		c.track(n)
 	default:
-		c.absorb(n, reply.Inode, sent)
-		n.loadPage(reply.Inode, sent, 0, reply.Objects)
+		c.tree.Absorb(n, reply.Inode, sent)
+		n.LoadPage(reply.Inode, sent, 0, reply.Objects)
 		n.learnContext(reply.Context)
-		c.learnRoom(s, n, reply.Quotas, slices.Max(c.answered[:]) > sent.tick)
+		c.learnRoom(s, n, reply.Quotas, slices.Max(c.answered[:]) > sent.Tick)
 		n.lease.state, n.lease.yield = held, n.lease.yield || reply.Wanted
 		n.lease.recalled, n.lease.losses = n.lease.recalled || reply.Wanted, reply.Losses
 		c.reviewLocked(n)
@@ -159,7 +159,7 @@ func (c *Client) reviewLocked(n *inode) {
 	l := &n.lease
 	switch {
 	case l.state != held, !l.used && l.waiters > 0, l.announcing > 0:
-	case l.yield || n.record.LeaseVoid || n.writers == 0:
+	case l.yield || n.Record().LeaseVoid || n.writers == 0:
 		if !c.session.log.KeepsLease(n, l.recalled) {
 			c.releaseLocked(n)
 		}

@@ -7,14 +7,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/realmfs/realmfs/internal/wire"
-	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/client/internal/tree"
 )
 
-const (
-	defaultListLimit = 1024
-	maxParallelStats = 16
-)
+const maxParallelStats = 16
 
 // Entry is a name in a listing.
 type Entry struct {
@@ -45,7 +41,7 @@ func (c *Client) List(ctx context.Context, dir Node, after string, limit int, at
 		page, err = c.listSnapshots(ctx, dir, after, limit)
 	} else {
 		if limit <= 0 {
-			limit = defaultListLimit
+			limit = tree.DefaultListLimit
 		}
 		page, err = c.list(ctx, dir, after, limit, attrs)
 	}
@@ -55,61 +51,25 @@ func (c *Client) List(ctx context.Context, dir Node, after string, limit int, at
 	return page, err
 }
 
+// list leaves out the attributes that do not come with the listing. It takes Client.mu.
 func (c *Client) list(ctx context.Context, dir Node, after string, limit int, attrs bool) (Page, error) {
-	if page, done, err := c.listCached(ctx, dir, after, limit, attrs); done {
-		return page, err
-	}
-	reply, q, err := c.fetchPage(ctx, dir, after, limit, attrs)
-	if err != nil {
-		return Page{}, err
+	page, found := Page{Parent: dir}, map[uint64]*Attr{}
+	var useEntry func(*inode)
+	if attrs {
+		useEntry = func(n *inode) { found[n.node.Ino] = new(c.attr(n)) }
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.pageOf(ctx, dir, reply, q.stamp, attrs)
-}
-
-// fetchPage asks a shard for a page, and caches what it may.
-func (c *Client) fetchPage(ctx context.Context, dir Node, after string, limit int, inodes bool) (*pb.ListReply, query, error) {
-	reply, q, err := inquire(ctx, c, wire.List, dir, false, func(h *pb.Header) *pb.ListRequest {
-		return &pb.ListRequest{
-			Header: h, Snapshot: dir.Snapshot, Dir: dir.Ino, After: []byte(after),
-			Limit: uint32(min(limit, maxCached/4)), Inodes: inodes,
-		}
-	})
-	if err != nil {
-		return nil, q, err
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	defer c.finish(q)
-	c.accept(q, reply.Leases).Page(after, reply)
-	return reply, q, nil
-}
-
-// pageOf turns a listing into a page, with Client.mu held.
-func (c *Client) pageOf(ctx context.Context, dir Node, listing *pb.ListReply, sent stamp, attrs bool) (Page, error) {
-	n, err := c.learn(ctx, dir, listing.Dir, sent)
+	listing, err := c.tree.List(ctx, dir.id(), after, limit, func(n *inode) { page.Dir = c.attr(n) }, useEntry)
 	if err != nil {
 		return Page{}, err
 	}
-	page := Page{Entries: make([]Entry, len(listing.Entries)), More: listing.More, Dir: c.attr(n), Parent: dir, RolledBack: listing.Dir.RolledBack}
+	page.Entries, page.More, page.RolledBack = make([]Entry, len(listing.Entries)), listing.More, listing.Dir.RolledBack
 	if parents := listing.Dir.Parents; len(parents) > 0 {
 		page.Parent = dir.beside(parents[0])
 	}
 	for i, e := range listing.Entries {
-		page.Entries[i] = Entry{Name: string(e.Name), Node: dir.beside(e.Ino), Type: e.Type}
-	}
-	if !attrs {
-		return page, nil
-	}
-	found := make(map[uint64]*Attr, len(listing.Inodes))
-	for _, record := range listing.Inodes {
-		if n := c.inode(dir.beside(record.Ino)); c.absorb(n, record, sent) {
-			found[record.Ino] = new(c.attr(n))
-		}
-	}
-	for i := range page.Entries {
-		page.Entries[i].Attr = found[page.Entries[i].Node.Ino]
+		page.Entries[i] = Entry{Name: string(e.Name), Node: dir.beside(e.Ino), Type: e.Type, Attr: found[e.Ino]}
 	}
 	return page, nil
 }

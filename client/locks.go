@@ -104,7 +104,7 @@ func (f *File) askLocked(lock Lock, send func(*operation) error) error {
 			n.locks.held = n.locks.held.without(asked)
 		case granted:
 			n.locks.held = n.locks.held.with(asked)
-			c.doubt(n) // The last holder's writes must be visible at once.
+			c.tree.Doubt(n) // The last holder's writes must be visible at once.
 		}
 		c.endClosedLocksLocked(n)
 	})

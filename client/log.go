@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/client/internal/tree"
 	"github.com/realmfs/realmfs/client/internal/writelog"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -43,7 +44,6 @@ func (h logHost) SplitWriteEnded(written writelog.Inode) {
 // An inode is a writelog.Inode, and the only kind that the client gives to its log.
 
 func (n *inode) Ino() realm.Ino                 { return realm.Ino(n.node.Ino) }
-func (n *inode) Record() *pb.Inode              { return n.record }
 func (n *inode) Uncommitted() *writelog.Changes { return &n.changes }
 
 // operation is a writelog.Operation, and the only kind that the client gives to its log.
@@ -56,6 +56,12 @@ type operation struct {
 	crosses bool // It is expected to need other shards, though its step does not show that.
 	// entry is its latest in a log, or nil. Client.mu guards it.
 	entry *writelog.Entry
+}
+
+// stamp says when an operation's commit was sent.
+type stamp struct {
+	tree.Stamp
+	overlapped bool // See noteAnswer.
 }
 
 func (op *operation) Step() *pb.Step { return op.step }

@@ -16,7 +16,8 @@ type version struct {
 }
 
 func (c *Client) versionOf(n *inode) version {
-	return version{c.counters.SessionsLost, n.era, n.inherited, n.edited}
+	era, generation, edit := n.Version()
+	return version{c.counters.SessionsLost, era, generation, edit}
 }
 
 func (v version) compare(other version) int {
@@ -44,7 +45,7 @@ func (f *File) Basis() Basis {
 }
 
 func (f *File) basisLocked() Basis {
-	return Basis(1 + f.client.counters.SessionsLost + f.inode.inheritances)
+	return Basis(1 + f.client.counters.SessionsLost + f.inode.Inheritances())
 }
 
 // RefuseWriteBack passes on an error for which the caller drops a write-back, as Write would have.
@@ -96,8 +97,7 @@ func (m *Mirror) Follow(f *File) {
 func (f *File) noteEdit() {
 	c, m := f.client, f.mirror
 	before := c.versionOf(f.inode)
-	c.ticks++
-	f.inode.edited = c.ticks
+	c.tree.NoteEdit(f.inode)
 	if m == nil {
 		return
 	}

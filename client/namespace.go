@@ -20,11 +20,11 @@ func (c *Client) operation(step *pb.Step, touched func(), succeeded func(*pb.Out
 		// These records show the step, so they are exempt from the doubts just cast. But they
 		// may lack a step of another lane, whose doubts must stand.
 		if !sent.overlapped {
-			sent.tick = c.stamp().tick
+			sent.Tick = c.tree.Stamp().Tick
 		}
 		for _, record := range outcome.Inodes {
-			if n := c.inode(Node{Ino: record.Ino}); !c.absorb(n, record, sent) {
-				c.doubt(n) // The answer to a write is on its way in another lane, and its record lacks this step.
+			if n := c.inode(Node{Ino: record.Ino}); !c.tree.Absorb(n, record, sent.Stamp) {
+				c.tree.Doubt(n) // The answer to a write is on its way in another lane, and its record lacks this step.
 			}
 		}
 		if succeeded == nil {
@@ -105,14 +105,14 @@ func (c *Client) make(ctx context.Context, at Place, request *pb.Make, pin bool,
 	}
 	request.Place = at.encode()
 	var op *operation
-	op = c.operation(&pb.Step{Op: &pb.Step_Make{Make: request}}, func() { c.forget(at.key()) },
+	op = c.operation(&pb.Step{Op: &pb.Step_Make{Make: request}}, func() { c.tree.Forget(at.key()) },
 		func(outcome *pb.Outcome, sent stamp) error {
 			if len(outcome.Inodes) == 0 {
 				return syscall.EIO
 			}
 			n := c.inode(Node{Ino: outcome.Inodes[0].Ino})
-			c.absorb(n, outcome.Inodes[0], sent)
-			c.remember(at.key(), n.node, c.stamp())
+			c.tree.Absorb(n, outcome.Inodes[0], sent.Stamp)
+			c.tree.Remember(at.key(), n.node.id(), c.tree.Stamp())
 			made(op, n, outcome)
 			return nil
 		})
@@ -134,8 +134,8 @@ func (c *Client) Link(ctx context.Context, node Node, at Place) (Attr, error) {
 	}
 	step := &pb.Step{Op: &pb.Step_Link{Link: &pb.Link{Ino: node.Ino, Place: at.encode()}}}
 	err := c.submit(ctx, c.operation(step,
-		func() { c.forget(at.key()); c.doubt(c.inode(node)) },
-		func(*pb.Outcome, stamp) error { c.remember(at.key(), node, c.stamp()); return nil }))
+		func() { c.tree.Forget(at.key()); c.tree.Doubt(c.inode(node)) },
+		func(*pb.Outcome, stamp) error { c.tree.Remember(at.key(), node.id(), c.tree.Stamp()); return nil }))
 	if err != nil {
 		return Attr{}, err
 	}
@@ -151,7 +151,7 @@ func (c *Client) statChanged(ctx context.Context, node Node) (Attr, error) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if n := c.inode(node); n.record != nil {
+	if n := c.inode(node); n.Record() != nil {
 		return c.attr(n), nil
 	}
 	return Attr{Node: node, Mode: syscall.S_IFREG}, nil
@@ -167,7 +167,7 @@ func (c *Client) Remove(ctx context.Context, at Place, dir bool) error {
 		return err
 	}
 	step := &pb.Step{Op: &pb.Step_Remove{Remove: &pb.Remove{Place: at.encode(), Dir: dir, Remover: removerOf(ctx)}}}
-	op := c.operation(step, func() { c.forget(at.key()) }, nil)
+	op := c.operation(step, func() { c.tree.Forget(at.key()) }, nil)
 	op.crosses = c.leadsAway(at)
 	return c.submit(ctx, op)
 }
@@ -177,8 +177,8 @@ func (c *Client) Remove(ctx context.Context, at Place, dir bool) error {
 func (c *Client) leadsAway(at Place) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	to, known := c.names[at.key()]
-	return known && (to.node.IsDir() || to.node.shard() != at.Dir.shard())
+	to, known := c.tree.Hint(at.key())
+	return known && (to.IsDir() || to.Shard() != at.Dir.shard())
 }
 
 // RenameFlags are those of renameat2(2).
@@ -203,7 +203,7 @@ func (c *Client) Rename(ctx context.Context, from, to Place, flags RenameFlags) 
 	step := &pb.Step{Op: &pb.Step_Rename{Rename: &pb.Rename{
 		From: from.encode(), To: to.encode(), NoReplace: flags == NoReplace, Exchange: flags == Exchange, Remover: removerOf(ctx),
 	}}}
-	op := c.operation(step, func() { c.forget(from.key()); c.forget(to.key()) }, nil)
+	op := c.operation(step, func() { c.tree.Forget(from.key()); c.tree.Forget(to.key()) }, nil)
 	op.crosses = c.leadsAway(from) || c.leadsAway(to)
 	return c.submit(ctx, op)
 }
@@ -231,7 +231,7 @@ func (c *Client) SetAttr(ctx context.Context, node Node, change AttrChange) (Att
 			Atime: own(change.Atime), Mtime: own(change.Mtime), Drop: privilegesToDrop(ctx), Owner: requiredOwner(ctx),
 		}
 		step := &pb.Step{Op: &pb.Step_SetAttr{SetAttr: request}}
-		if err := c.submit(ctx, c.operation(step, func() { c.doubt(c.inode(node)) }, nil)); err != nil {
+		if err := c.submit(ctx, c.operation(step, func() { c.tree.Doubt(c.inode(node)) }, nil)); err != nil {
 			return Attr{}, err
 		}
 	}

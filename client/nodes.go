@@ -4,6 +4,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/realmfs/realmfs/client/internal/tree"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -28,6 +29,10 @@ func (n Node) ReadOnly() bool { return n.Snapshot != 0 || n.SnapDir }
 
 func (n Node) shard() realm.Shard { return realm.Ino(n.Ino).Shard() }
 
+func (n Node) id() tree.ID { return tree.ID{Snapshot: n.Snapshot, Ino: n.Ino} }
+
+func nodeOf(id tree.ID) Node { return Node{Snapshot: id.Snapshot, Ino: id.Ino} }
+
 // beside returns another inode of the same tree.
 func (n Node) beside(ino uint64) Node { return Node{Snapshot: n.Snapshot, Ino: ino} }
 
@@ -39,6 +44,8 @@ type Place struct {
 
 func (p Place) encode() *pb.Place { return &pb.Place{Dir: p.Dir.Ino, Name: []byte(p.Name)} }
 
+func (p Place) key() tree.Name { return tree.Name{Dir: p.Dir.id(), Name: p.Name} }
+
 // Freshness says how old an answer may be.
 type Freshness bool
 
@@ -48,8 +55,8 @@ const (
 	// Recent may be up to MaxAge behind.
 	Recent Freshness = true
 
-	// MaxAge is how far cached attributes, and open files, may lag.
-	MaxAge = time.Second
+	// MaxAge is how far cached attributes, and open files, may lag. It is one second.
+	MaxAge = tree.MaxAge
 )
 
 // Attr describes a node, with this client's uncommitted writes.

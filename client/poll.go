@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/realmfs/realmfs/client/internal/objectmap"
@@ -16,10 +17,8 @@ type interest struct {
 	pins   map[uint64]bool   // Of requests whose replies are not yet dealt with.
 	// active is set by each use. The poll goes on until one passes without any, so
 	// that saving file after file does not start and stop it each time.
-	active   bool
-	renewing bool   // A renewal of the read leases is on its way,
-	renewed  signal // and this is raised at its end.
-	voided   uint64 // The latest that the shard has told of.
+	active bool
+	voided uint64 // The latest that the shard has told of.
 }
 
 func (c *Client) interest(shard realm.Shard) *interest {
@@ -32,12 +31,12 @@ func (c *Client) interest(shard realm.Shard) *interest {
 // track is called whenever an inode may have come into use or gone out of it.
 func (c *Client) track(n *inode) {
 	c.takeMarkBackLocked(n)
-	if !n.inUse() {
-		n.objects = objectmap.Map{Size: n.record.GetSize()}
+	if !n.InUse() {
+		n.Objects = objectmap.Map{Size: n.Record().GetSize()}
 	}
 	switch shard := n.node.shard(); {
 	case n.node.Snapshot != 0:
-	case n.inUse():
+	case n.InUse():
 		c.interest(shard).inodes[n.node.Ino] = n
 		c.attend(shard)
 	default:
@@ -86,7 +85,7 @@ func (c *Client) poll(s *session, shard realm.Shard) {
 		}
 		if err == nil && !s.ended {
 			c.sawAliveLocked(s, sent)
-			c.hearRecalls(c.meta, shard, reply.Leases)
+			c.tree.HearRecalls(shard, reply.Leases)
 			c.heed(s, reply)
 			c.yieldLeases(shard, reply)
 			if reply.Flush != 0 && c.flushFor(s) == nil {
@@ -103,15 +102,15 @@ func (c *Client) poll(s *session, shard realm.Shard) {
 func (c *Client) report(s *session, shard realm.Shard, flushed uint64) *pb.AttendRequest {
 	interest := c.interest(shard)
 	request := &pb.AttendRequest{
-		Header: c.header(shard, s), Flushed: flushed, UnpinBelow: c.stamp().tick,
+		Header: c.header(shard, s), Flushed: flushed, UnpinBelow: c.tree.Stamp().Tick,
 		Leaving: !interest.active && len(interest.inodes)+len(interest.pins) == 0,
 		Marked:  s.log.Commits(), Voided: interest.voided,
 	}
-	request.Header.Leases = c.claim(shard, request.UnpinBelow)
+	request.Header.Leases = c.tree.Claim(shard, request.UnpinBelow)
 	// A client whose term is running must be polling, or a writer would wait for the whole term.
-	request.Leaving = request.Leaving && !c.meta.RanSince(shard, time.Now())
+	request.Leaving = request.Leaving && !c.tree.Cache().RanSince(shard, time.Now())
 	if request.Leaving {
-		c.meta.EndTerm(shard)
+		c.tree.Cache().EndTerm(shard)
 	}
 	owes := false
 	for ino, n := range interest.inodes {
@@ -152,4 +151,26 @@ func (c *Client) flushFor(s *session) error {
 	ctx, cancel := context.WithTimeout(s.ctx, wire.LongPoll)
 	defer cancel()
 	return c.barrierLocked(ctx)
+}
+
+// giveBack returns a function that tells the shards that this client's terms are over, so that
+// no writer waits for them. The client must be closed. The function does not need Client.mu.
+func (c *Client) giveBack(s *session) func(context.Context) {
+	var requests []*pb.AttendRequest
+	for shard := range c.interests {
+		if !s.ended && c.tree.Cache().RanSince(shard, time.Now()) {
+			header, tick := c.header(shard, s), c.tree.Stamp().Tick
+			header.Leases = c.tree.Claim(shard, tick)
+			requests = append(requests, &pb.AttendRequest{Header: header, UnpinBelow: tick, Leaving: true})
+		}
+	}
+	return func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, wire.LeaseTerm)
+		defer cancel()
+		var calls sync.WaitGroup
+		for _, request := range requests {
+			calls.Go(func() { _, _ = ask(ctx, c, wire.Attend, realm.Shard(request.Header.Shard), request) }) // The terms end anyway.
+		}
+		calls.Wait()
+	}
 }

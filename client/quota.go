@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/realmfs/realmfs/client/internal/tree"
 	"github.com/realmfs/realmfs/client/internal/writelog"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -35,7 +36,7 @@ func decodeQuotas(encoded []*pb.Quota) (quotas []Quota) {
 // SetQuota replaces a directory's limits, and returns once what is there has been
 // counted. Two zeros remove the quota, or give ENODATA if there is none.
 func (c *Client) SetQuota(ctx context.Context, dir Node, bytes, files uint64) error {
-	_, err := c.withTicket(ctx, dir, "", func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
+	_, err := c.withTicket(ctx, dir, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		_, err := ask(ctx, c, wire.SetQuota, realm.Timeline,
 			&pb.SetQuotaRequest{Ticket: ticket, Quota: &pb.Quota{Dir: dir.Ino, Bytes: bytes, Files: files}})
 		return nil, err
@@ -177,7 +178,7 @@ func (s *session) growth(dir uint64) (g growth) {
 		if n.changes[0] != first || !slices.Contains(n.quotas, dir) {
 			continue
 		}
-		size := int64(n.record.Size)
+		size := int64(n.Record().Size)
 		for i, ch := range n.changes {
 			if more := int64(ch.Size) - size; i == len(n.changes)-1 && n.changes.Open() {
 				g.open += more
@@ -186,7 +187,7 @@ func (s *session) growth(dir uint64) (g growth) {
 			}
 			size = int64(ch.Size)
 		}
-		g.hidden += max(size-int64(max(n.record.Size, n.lease.announced)), 0)
+		g.hidden += max(size-int64(max(n.Record().Size, n.lease.announced)), 0)
 	}
 	return g
 }
@@ -211,7 +212,7 @@ func (c *Client) learnLimits(s *session, commit *writelog.Commit, reply *pb.Comm
 	}
 	for i, outcome := range reply.Outcomes {
 		for _, record := range outcome.Inodes {
-			leftOut(c.inodes[Node{Ino: record.Ino}])
+			leftOut(c.tree.Known(tree.ID{Ino: record.Ino}))
 		}
 		for _, ch := range commit.Entries[i].Changes {
 			if n := ch.Inode.(*inode); outcome.Errno == 0 && n.node.shard() == commit.Shard {
@@ -220,7 +221,7 @@ func (c *Client) learnLimits(s *session, commit *writelog.Commit, reply *pb.Comm
 		}
 	}
 	for _, limits := range reply.Limits {
-		if n := c.inodes[Node{Ino: limits.Ino}]; n != nil {
+		if n := c.tree.Known(tree.ID{Ino: limits.Ino}); n != nil {
 			c.learnRoom(s, n, limits.Quotas, overtaken)
 		}
 	}
@@ -282,7 +283,7 @@ func (c *Client) askRoomLocked(ctx context.Context, s *session, n *inode, fresh 
 // noteResized follows the commit of a change, before the file's record has moved on.
 func (s *session) noteResized(n *inode, ch *writelog.Change) {
 	for _, dir := range n.quotas {
-		s.moved[dir] += int64(max(ch.Size, n.record.Size) - min(ch.Size, n.record.Size))
+		s.moved[dir] += int64(max(ch.Size, n.Record().Size) - min(ch.Size, n.Record().Size))
 	}
 }
 

@@ -53,7 +53,7 @@ func (f *File) plan(ctx context.Context, offset uint64, length int, retry bool) 
 		return nil, errClosed
 	}
 	mayGrow := n.node.Snapshot == 0 && n.lease.state != held
-	stale := retry || !c.isRecent(n) || c.goesByNoClock(n) || mayGrow && offset >= n.size()
+	stale := retry || !n.IsRecent() || c.goesByNoClock(n) || mayGrow && offset >= n.size()
 	request := f.reads.Next(offset, uint64(length))
 	for index := min(offset, realm.MaxFileSize) / realm.ObjectSize; ; stale = true {
 		if f.closed {
@@ -61,19 +61,19 @@ func (f *File) plan(ctx context.Context, offset uint64, length int, retry bool) 
 		}
 		if stale {
 			// What is cached of a snapshot never expires, so only the shard can tell of its deletion.
-			uncached := retry || n.node.Snapshot != 0 && !c.isRecent(n)
-			if err := c.refresh(ctx, n, index, uncached); err != nil {
+			uncached := retry || n.node.Snapshot != 0 && !n.IsRecent()
+			if err := c.tree.Refresh(ctx, n.node.id(), index, uncached); err != nil {
 				return nil, err
 			}
 		}
-		file := reader.File{CommittedSize: n.record.Size, Objects: &n.objects, Changes: n.changes, Size: n.size()}
+		file := reader.File{CommittedSize: n.Record().Size, Objects: &n.Objects, Changes: n.changes, Size: n.size()}
 		plan, missing := c.reader.Plan(file, request)
 		if plan == nil {
 			index = missing
 			continue
 		}
 		if offset == 0 {
-			c.reader.AddSiblings(plan, c.meta.ReadAhead(n.node.cacheID()))
+			c.reader.AddSiblings(plan, c.tree.Cache().ReadAhead(n.node.id()))
 		}
 		return plan, nil
 	}

@@ -182,7 +182,7 @@ func (c *Client) restore(ctx context.Context, dir Node, job *pb.Restore, options
 }
 
 func (c *Client) restoreInSession(ctx context.Context, dir Node, job *pb.Restore, options RestoreOptions) (*pb.SnapshotReply, error) {
-	reply, err := c.withTicket(AsUser(ctx, options.UID), dir, "", func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
+	reply, err := c.withTicket(AsUser(ctx, options.UID), dir, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		since := c.position.Load()
 		request := &pb.RestoreRequest{Ticket: ticket, Restore: job, Since: since}
 		if job.Undo != nil {
@@ -202,12 +202,7 @@ func (c *Client) restoreInSession(ctx context.Context, dir Node, job *pb.Restore
 	// A client sees its own changes at once, and cannot tell what this one has touched.
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	clear(c.names)
-	for node, n := range c.inodes {
-		if node.Snapshot == 0 {
-			c.doubt(n)
-		}
-	}
+	c.tree.DoubtLive()
 	if job.Undo != nil {
 		for shard := range c.interests {
 			c.giveUpLeases(shard, nil) // The shard's word may come after the caller's next write.

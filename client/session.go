@@ -245,7 +245,7 @@ func (c *Client) loseLocked(s *session, cause error) {
 	s.reason = "the client gave up: " + cause.Error()
 	c.counters.SessionsLost++
 	c.lostSession = s
-	for _, n := range c.inodes {
+	for n := range c.tree.All() {
 		n.fenced, n.writers, n.unfinished = n.fenced+n.writers, 0, false
 	}
 	c.config.Log.Error("lost the session", "session", s.id, "cause", cause, "held_up_by", c.describeHoldUpsLocked())
@@ -258,10 +258,11 @@ func (c *Client) abandonLocked(s *session) {
 	if s.ended {
 		return
 	}
-	s.ended, c.meta = true, newMetaCache(c.config)
+	s.ended = true
+	c.tree.ResetCache()
 	s.cancel()
 	failure := errAgain
-	for _, n := range c.inodes {
+	for n := range c.tree.All() {
 		c.loseLocksLocked(n)
 		if n.hasMappedChanges() { // Their authors have only carried the pages.
 			c.holdUpForStoresLocked(n.mappers)
@@ -277,7 +278,7 @@ func (c *Client) abandonLocked(s *session) {
 			}
 		}
 		n.mark, n.lease = 0, lease{waiters: n.lease.waiters}
-		c.doubt(n)
+		c.tree.Doubt(n)
 		c.track(n)
 		n.changed.raise()
 	}

@@ -81,7 +81,7 @@ func (c *Client) CreateSnapshot(ctx context.Context, dir Node, name string, opti
 	}
 	c.awaitFinished(ctx)
 	snapshot := &pb.Snapshot{Dir: dir.Ino, Name: []byte(name), Created: time.Now().UnixNano(), Uid: options.UID}
-	reply, err := c.withTicket(AsUser(ctx, options.UID), dir, name, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
+	reply, err := c.withTicket(AsUser(ctx, options.UID), dir, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		// Each repeat asks for the whole time, since those before may have reached no writer. A leader keeps its first deadline.
 		return ask(ctx, c, wire.CreateSnapshot, realm.Timeline,
 			&pb.CreateSnapshotRequest{Ticket: ticket, Snapshot: snapshot, FlushNanoseconds: int64(options.Flush)})
@@ -101,22 +101,22 @@ func (c *Client) DeleteSnapshot(ctx context.Context, dir Node, name string) erro
 		return syscall.EPERM // It is an ancestor's.
 	}
 	c.mu.Lock()
-	token := c.meta.SurrenderSnapshotName(dir.Ino, name)
+	token := c.tree.Cache().SurrenderSnapshotName(dir.Ino, name)
 	c.mu.Unlock()
-	reply, err := c.withTicket(ctx, dir, name, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
+	reply, err := c.withTicket(ctx, dir, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		return ask(ctx, c, wire.DeleteSnapshot, realm.Timeline,
 			&pb.DeleteSnapshotRequest{Ticket: ticket, Dir: dir.Ino, Name: []byte(name), Sequence: expectedSequence(ctx), Surrendered: token})
 	})
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.meta.DropSnapshot(reply.GetSnapshot().GetSequence())
+	c.tree.Cache().DropSnapshot(reply.GetSnapshot().GetSequence())
 	return err
 }
 
 // withTicket sends a request to the timeline, to be carried out exactly once, when the log
 // before it is committed. Its caller waits, so what is logged meanwhile may fall on either side.
 func (c *Client) withTicket(
-	ctx context.Context, dir Node, snapshot string, send func(context.Context, *pb.Ticket) (*pb.SnapshotReply, error),
+	ctx context.Context, dir Node, send func(context.Context, *pb.Ticket) (*pb.SnapshotReply, error),
 ) (*pb.SnapshotReply, error) {
 	live := Node{Snapshot: dir.Snapshot, Ino: dir.Ino}
 	if err := c.checkLive(live); err != nil {
@@ -146,7 +146,7 @@ func (c *Client) withTicket(
 	c.mu.Unlock()
 	reply, err := send(ctx, ticket)
 	c.mu.Lock()
-	c.forget(name{Node{Ino: live.Ino, SnapDir: true}, snapshot})
+	c.tree.Doubt(c.inode(live))
 	if wire.Is(err, pb.Failure_FENCED) {
 		c.loseLocked(s, err)
 		return nil, errUnknown
@@ -216,7 +216,9 @@ func (c *Client) askSnapshots(ctx context.Context, dir Node, request *pb.Snapsho
 	if dir.Snapshot != 0 {
 		return nil, false, nil
 	}
-	reply, q, err := inquire(ctx, c, wire.Snapshots, dir, false, func(h *pb.Header) *pb.SnapshotsRequest {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	reply, q, err := inquireLocked(ctx, c, wire.Snapshots, dir, false, func(h *pb.Header) *pb.SnapshotsRequest {
 		whole := proto.CloneOf(request)
 		whole.Header, whole.Dir = h, dir.Ino
 		return whole
@@ -224,9 +226,7 @@ func (c *Client) askSnapshots(ctx context.Context, dir Node, request *pb.Snapsho
 	if err != nil {
 		return nil, false, err
 	}
-	c.mu.Lock()
 	c.finish(q)
-	c.mu.Unlock()
 	for _, snapshot := range reply.Snapshots {
 		page = append(page, describe(snapshot, dir.Ino))
 	}
@@ -264,7 +264,7 @@ func (c *Client) findSnapshot(ctx context.Context, dir Node, name string) (Snaps
 func (c *Client) SnapshotAt(ctx context.Context, at Place) (sequence, dir uint64, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	cache := c.meta
+	cache := c.tree.Cache()
 	if known := cache.SnapshotName(at.Dir.Ino, at.Name); known != nil && !c.config.NoReadLeases {
 		now := time.Now()
 		promised, ask := cache.UseSnapshotName(known, now)

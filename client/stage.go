@@ -67,10 +67,10 @@ func (c *Client) committedObject(ctx context.Context, n *inode, index uint64) (*
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for {
-		if object, known := n.objects.Get(index); known {
+		if object, known := n.Objects.Get(index); known {
 			return object, nil
 		}
-		if err := c.refresh(ctx, n, index, true); err != nil {
+		if err := c.tree.Refresh(ctx, n.node.id(), index, true); err != nil {
 			return nil, err
 		}
 	}

@@ -150,12 +150,12 @@ func (c *Client) describeHoldUpsLocked() (lines []string) {
 
 // lastPathLocked says where the client last saw a file, as far as it remembers. That is for people.
 func (c *Client) lastPathLocked(n *inode) string {
-	places := make(map[Node]name, len(c.names))
-	for at, to := range c.names {
-		places[to.node] = at
+	places := map[Node]Place{}
+	for at, id := range c.tree.Hints() {
+		places[nodeOf(id)] = Place{nodeOf(at.Dir), at.Name}
 	}
-	if _, known := places[n.node]; !known && len(n.record.GetParents()) > 0 && len(n.record.Name) > 0 {
-		places[n.node] = name{Node{Ino: n.record.Parents[len(n.record.Parents)-1]}, string(n.record.Name)}
+	if _, known := places[n.node]; !known && len(n.Record().GetParents()) > 0 && len(n.Record().Name) > 0 {
+		places[n.node] = Place{Node{Ino: n.Record().Parents[len(n.Record().Parents)-1]}, string(n.Record().Name)}
 	}
 	below := ""
 	for node, depth := n.node, 0; node != Root; depth++ {
@@ -163,7 +163,7 @@ func (c *Client) lastPathLocked(n *inode) string {
 		if !known || depth > realm.MaxDepth { // Old names can form a circle.
 			return path.Join(fmt.Sprintf("(inode %d)", node.Ino), below)
 		}
-		node, below = at.dir, path.Join(at.name, below)
+		node, below = at.Dir, path.Join(at.Name, below)
 	}
 	return "/" + below
 }

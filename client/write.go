@@ -263,13 +263,13 @@ func (f *File) prepareLocked(ctx context.Context, splits, admitted bool) (*sessi
 		case f.checkLocked() != nil:
 			continue
 		case err != nil:
-		case n.record.Voided > f.opened:
+		case n.Record().Voided > f.opened:
 			err = errVoided
 		case !admitted && !s.log.HasRoom(n, f, splits), s.log.StepIsFull(f):
 			// Whoever was admitted waits for no backlog, with a lease that another client may want.
 			// But any number were admitted at once, and a shard refuses a step that is too heavy.
 			err = c.await(ctx, c.changed.next())
-		case n.lease.announcing > 0 && (n.lease.yield || n.record.LeaseVoid):
+		case n.lease.announcing > 0 && (n.lease.yield || n.Record().LeaseVoid):
 			// Only announcements keep the lease. A change now could be void, or keep it longer by announcing too.
 			err = c.await(ctx, n.changed.next())
 		case n.lease.state == held:

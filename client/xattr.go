@@ -20,7 +20,7 @@ func (c *Client) xattrs(ctx context.Context, node Node, fresh Freshness) (xattrs
 	if node.SnapDir {
 		return nil, nil
 	}
-	err = c.inspect(ctx, node, fresh, func(n *inode) { xattrs = n.record.Xattrs })
+	err = c.inspect(ctx, node, fresh, func(n *inode) { xattrs = n.Record().Xattrs })
 	return xattrs, err
 }
 
@@ -107,5 +107,5 @@ func (c *Client) changeXattr(ctx context.Context, node Node, request *pb.SetXatt
 	}
 	request.Ino = node.Ino
 	step := &pb.Step{Op: &pb.Step_SetXattr{SetXattr: request}}
-	return c.submit(ctx, c.operation(step, func() { c.doubt(c.inode(node)) }, nil))
+	return c.submit(ctx, c.operation(step, func() { c.tree.Doubt(c.inode(node)) }, nil))
 }

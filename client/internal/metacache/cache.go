@@ -35,6 +35,15 @@ const (
 // ID names an inode in a snapshot, or with snapshot 0 in the live tree.
 type ID struct{ Snapshot, Ino uint64 }
 
+// IsDir reports whether the inode is a directory.
+func (id ID) IsDir() bool { return realm.Ino(id.Ino).IsDir() }
+
+// Shard returns the shard that keeps the inode.
+func (id ID) Shard() realm.Shard { return realm.Ino(id.Ino).Shard() }
+
+// Beside returns another inode of the same snapshot, or of the live tree.
+func (id ID) Beside(ino uint64) ID { return ID{id.Snapshot, ino} }
+
 // Source is the shard whose term a record needs, or Forever.
 type Source = realm.Shard
 
@@ -83,7 +92,7 @@ func treeOf(id ID) tree {
 	if id.Snapshot != 0 {
 		return tree{snapshot: id.Snapshot}
 	}
-	return tree{shard: realm.Ino(id.Ino).Shard()}
+	return tree{shard: id.Shard()}
 }
 
 type place struct {

@@ -1,0 +1,137 @@
+package tree
+
+import (
+	"context"
+	"time"
+
+	"github.com/realmfs/realmfs/client/internal/metacache"
+	"github.com/realmfs/realmfs/client/internal/objectmap"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// These answer reads from the metadata cache. Each reports whether it is done. If it is not, the
+// caller asks a shard.
+
+// consult runs find until it fails, or what it has found may be used by a call that began at the
+// given time. It renews a term if that is what it takes.
+func (t *Tree[I]) consult(ctx context.Context, began time.Time, find func() (metacache.Source, bool)) (found bool, err error) {
+	for t.host.Err() == nil {
+		source, found := find()
+		if !found || t.cache.RanSince(source, began) {
+			return found, nil
+		}
+		if err := t.renew(ctx, source); err != nil {
+			return false, err
+		}
+	}
+	return false, t.host.Err()
+}
+
+// cachedFile returns nil unless the cache has all that a caller wants of an inode.
+func (t *Tree[I]) cachedFile(id ID, want Intent[I]) *metacache.File {
+	file := t.cache.File(id)
+	if file == nil || want.Uncached || want.Objects > 0 && (!file.Mapped || want.start >= objectmap.PageObjects) {
+		return nil
+	}
+	return file
+}
+
+func (t *Tree[I]) statCached(ctx context.Context, id ID, want Intent[I]) (done bool, err error) {
+	began := t.Stamp()
+	var file *metacache.File
+	found, err := t.consult(ctx, began.At, func() (metacache.Source, bool) {
+		file = t.cachedFile(id, want)
+		return metacache.SourceOf(id), file != nil
+	})
+	if !found {
+		return err != nil, err
+	}
+	return true, t.deliver(ctx, id, file.Inode, file.Objects, began, want)
+}
+
+// lookupCached returns what lookupAtShard would.
+func (t *Tree[I]) lookupCached(ctx context.Context, at Name, want Intent[I]) (elsewhere uint64, done bool, err error) {
+	if want.Uncached {
+		return 0, false, nil
+	}
+	began := t.Stamp()
+	t.prefetch(ctx, at)
+	var ino uint64
+	found, err := t.consult(ctx, began.At, func() (source metacache.Source, known bool) {
+		ino, source, known = t.cache.Name(at.Dir, at.Name)
+		return source, known
+	})
+	if !found {
+		return 0, err != nil, err
+	}
+	if err := t.noteName(at, ino, began); err != nil {
+		return 0, true, err
+	}
+	id := at.Dir.Beside(ino)
+	file := t.cachedFile(id, want)
+	if file != nil && t.cache.RanSince(metacache.SourceOf(id), began.At) {
+		return 0, true, t.deliver(ctx, id, file.Inode, file.Objects, began, want)
+	}
+	if id.IsDir() && id.Snapshot == 0 && !want.Pin {
+		leased, _ := t.confirmPlace(ctx, id, began) // The stat that follows meets any error itself.
+		if leased && t.UseIfRecent(id, want.Use) {
+			return 0, true, nil
+		}
+	}
+	// One call gives the name and the inode as of one moment, if they are on one shard.
+	return ino, id.IsDir() || id.Shard() != at.Dir.Shard(), nil
+}
+
+// prefetch fetches the next page of a directory in which names keep being missed.
+func (t *Tree[I]) prefetch(ctx context.Context, at Name) {
+	if _, _, known := t.cache.Name(at.Dir, at.Name); known {
+		return
+	}
+	after, worthAPage := t.cache.NextPage(at.Dir)
+	if worthAPage {
+		_, _, _ = t.fetchPage(ctx, at.Dir, after, DefaultListLimit, at.Dir.Snapshot != 0) // The lookup meets any error itself.
+	}
+}
+
+// ConfirmPlace reports whether a place lease covers a live directory. If so, the name, parent, mode
+// and owner in its record are now the latest. Its times and link count may be old.
+func (t *Tree[I]) ConfirmPlace(ctx context.Context, dir ID) (leased bool, err error) {
+	return t.confirmPlace(ctx, dir, t.Stamp())
+}
+
+func (t *Tree[I]) confirmPlace(ctx context.Context, dir ID, began Stamp) (leased bool, err error) {
+	var record *pb.Inode
+	leased, err = t.consult(ctx, began.At, func() (metacache.Source, bool) {
+		record = t.cache.Placed(dir)
+		return dir.Shard(), record != nil
+	})
+	if leased {
+		t.Absorb(t.Inode(dir), record, Stamp{Era: began.Era}) // This makes the record no more recent than it is.
+	}
+	return leased, err
+}
+
+// listCached returns no page unless it is done.
+func (t *Tree[I]) listCached(ctx context.Context, dir ID, after string, limit int, inodes bool) (*pb.ListReply, Stamp, error) {
+	began, page := t.Stamp(), &pb.ListReply{}
+	found, err := t.consult(ctx, began.At, func() (source metacache.Source, known bool) {
+		file := t.cache.File(dir)
+		if file == nil {
+			return 0, false
+		}
+		page.Dir = file.Inode
+		page.Entries, page.More, known = t.cache.Listing(dir, after, limit)
+		return metacache.SourceOf(dir), known
+	})
+	if !found {
+		return nil, began, err
+	}
+	for i := 0; inodes && i < len(page.Entries); i++ {
+		id := dir.Beside(page.Entries[i].Ino)
+		file := t.cache.File(id)
+		if file != nil && t.cache.RanSince(metacache.SourceOf(id), began.At) {
+			page.Inodes = append(page.Inodes, file.Inode)
+		}
+	}
+	return page, began, nil
+}

@@ -1,0 +1,109 @@
+package tree
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+var (
+	root  = ID{Ino: uint64(realm.Root)}
+	frame = ID{Ino: uint64(realm.FileIno(root.Shard(), 7))}
+)
+
+type inode struct {
+	Inode
+	open, dirty bool
+}
+
+func newInode(ID) *inode                  { return &inode{} }
+func (n *inode) InUse() bool              { return n.open }
+func (n *inode) HasChanges() bool         { return n.dirty }
+func (n *inode) Changed() <-chan struct{} { return nil }
+
+// emptyShard is a Host whose root has no entries, and is always leased. It has no lock, since
+// it runs a task only when the caller waits.
+type emptyShard struct {
+	Host
+	tree       *Tree[*inode]
+	recalled   []uint64
+	calls      []string
+	unfinished int
+	task       func(context.Context)
+}
+
+func (s *emptyShard) query(method string) Query {
+	s.calls, s.unfinished = append(s.calls, method), s.unfinished+1
+	q := s.tree.NewQuery(root)
+	q.InSession = true
+	return q
+}
+
+func (s *emptyShard) leases(granted ...uint64) *pb.Leases {
+	return &pb.Leases{Term: 1, Granted: granted, Recalled: s.recalled, Latest: uint64(len(s.recalled))}
+}
+
+func (s *emptyShard) Lookup(context.Context, ID, bool, func(*pb.Header) *pb.LookupRequest) (*pb.LookupReply, Query, error) {
+	return &pb.LookupReply{Leases: s.leases(uint64(wire.ContentsLease(root.Ino)))}, s.query("Lookup"), nil
+}
+
+func (s *emptyShard) Renew(context.Context, realm.Shard) (*pb.Leases, Query, error) {
+	return s.leases(), s.query("Renew"), nil
+}
+
+func (s *emptyShard) Await(ctx context.Context, event <-chan struct{}) error {
+	s.task(ctx)
+	<-event
+	return nil
+}
+
+func (s *emptyShard) Go(task func(context.Context)) { s.task = task }
+func (s *emptyShard) Finish(Query)                  { s.unfinished-- }
+func (s *emptyShard) Err() error                    { return nil }
+
+func TestWhatASecondLookupAsksOfItsShard(t *testing.T) {
+	lease := wire.ContentsLease(root.Ino)
+	for name, c := range map[string]struct {
+		meanwhile func(*emptyShard)
+		want      []string
+	}{
+		"within the term": {func(*emptyShard) {}, nil},
+		"after the term":  {func(*emptyShard) { time.Sleep(2 * wire.ClientTerm) }, []string{"Renew"}},
+		"after a recall": {func(s *emptyShard) {
+			s.recalled = []uint64{uint64(lease)}
+			s.tree.HearRecalls(root.Shard(), s.leases())
+		}, []string{"Lookup"}},
+		"after a recall that only the renewal brings": {func(s *emptyShard) {
+			s.recalled = []uint64{uint64(lease)}
+			time.Sleep(2 * wire.ClientTerm)
+		}, []string{"Renew", "Lookup"}},
+		"after its own change": {func(s *emptyShard) { s.tree.Surrender(&pb.Header{}, []wire.ReadLease{lease})() }, []string{"Lookup"}},
+		"in a new session":     {func(s *emptyShard) { s.tree.ResetCache() }, []string{"Lookup"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := &emptyShard{}
+				s.tree = New(s, Config{CacheBytes: 1 << 20, ReadLeases: true, Term: wire.ClientTerm}, newInode)
+				lookup := func() {
+					if err := s.tree.Lookup(t.Context(), Name{root, "absent"}, Intent[*inode]{}); !errors.Is(err, syscall.ENOENT) {
+						t.Fatalf("got %v", err)
+					}
+				}
+				lookup()
+				c.meanwhile(s)
+				lookup()
+				if !slices.Equal(s.calls[1:], c.want) || s.unfinished != 0 {
+					t.Errorf("called %v, want %v; %d queries are unfinished", s.calls[1:], c.want, s.unfinished)
+				}
+			})
+		})
+	}
+}

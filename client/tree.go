@@ -1,0 +1,74 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/realmfs/realmfs/client/internal/tree"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// treeHost gives the tree the client's connections and its session. The tree calls it with Client.mu held.
+type treeHost struct{ client *Client }
+
+type intent = tree.Intent[*inode]
+
+func newTree(c *Client) *tree.Tree[*inode] {
+	config := tree.Config{
+		CacheBytes: c.config.CacheBytes / 2, ReadLeases: !c.config.NoReadLeases,
+		Term: time.Duration(float64(wire.ClientTerm) / cmp.Or(c.config.ClockRate, 1)),
+	}
+	return tree.New(treeHost{c}, config, func(id tree.ID) *inode { return &inode{node: nodeOf(id)} })
+}
+
+func (h treeHost) Stat(ctx context.Context, id tree.ID, pin bool, build func(*pb.Header) *pb.StatRequest) (*pb.StatReply, tree.Query, error) {
+	return inquireLocked(ctx, h.client, wire.Stat, nodeOf(id), pin, build)
+}
+
+func (h treeHost) Lookup(ctx context.Context, dir tree.ID, pin bool, build func(*pb.Header) *pb.LookupRequest) (*pb.LookupReply, tree.Query, error) {
+	return inquireLocked(ctx, h.client, wire.Lookup, nodeOf(dir), pin, build)
+}
+
+func (h treeHost) List(ctx context.Context, dir tree.ID, build func(*pb.Header) *pb.ListRequest) (*pb.ListReply, tree.Query, error) {
+	return inquireLocked(ctx, h.client, wire.List, nodeOf(dir), false, build)
+}
+
+func (h treeHost) Renew(ctx context.Context, shard realm.Shard) (*pb.Leases, tree.Query, error) {
+	reply, q, err := inquireLocked(ctx, h.client, wire.Renew, Node{Ino: uint64(realm.FileIno(shard, 0))}, false,
+		func(header *pb.Header) *pb.RenewRequest { return &pb.RenewRequest{Header: header} })
+	return reply.GetLeases(), q, err
+}
+
+func (h treeHost) Finish(q tree.Query) { h.client.finish(q) }
+
+func (h treeHost) Await(ctx context.Context, event <-chan struct{}) error {
+	return h.client.await(ctx, event)
+}
+
+func (h treeHost) Pause(ctx context.Context, sleep func(context.Context) error) error {
+	h.client.mu.Unlock()
+	defer h.client.mu.Lock()
+	if sleep(ctx) != nil {
+		return interrupted(ctx)
+	}
+	return nil
+}
+
+func (h treeHost) Go(task func(context.Context)) {
+	c := h.client
+	c.spawn(func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		task(c.ctx)
+	})
+}
+
+func (h treeHost) Err() error {
+	if h.client.closed {
+		return errClosed
+	}
+	return nil
+}
