@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta"
 	"github.com/realmfs/realmfs/internal/store/engine"
 	"github.com/realmfs/realmfs/internal/wire/transport"
@@ -43,18 +44,18 @@ func newVersion() *cobra.Command {
 		Short: "Show the release, and the formats that it knows",
 		Long: `Show the release, and the formats that it knows.
 
-Releases with the same three formats can replace each other one node at a time. A
+Releases with the same formats can replace each other one node at a time. A
 node refuses a peer or a disk with any other format, and says so.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if asJSON {
 				return printJSON(cmd, map[string]any{
-					"version": release(), "go": runtime.Version(),
+					"version": release(), "go": runtime.Version(), "level": level.Highest,
 					"wire_format": transport.Version, "meta_format": meta.Format, "store_format": engine.Format,
 				})
 			}
 			cmd.Printf("realmfs %s, built with %s for %s\n", release(), runtime.Version(), runtime.GOARCH)
-			cmd.Printf("formats: wire %d, meta disk %d, store disk %d\n", transport.Version, meta.Format, engine.Format)
+			cmd.Printf("formats: wire %d, meta disk %d, store disk %d, level %d\n", transport.Version, meta.Format, engine.Format, level.Highest)
 			return nil
 		},
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 )
@@ -74,25 +75,37 @@ func (g *Group) apply(job applyJob) error {
 
 // applyBatch returns how many of the waiting proposals now have their results.
 func (g *Group) applyBatch(entries []*raftpb.Entry, waiting []*request) (n int, err error) {
-	last := idOf(entries[len(entries)-1])
-	if last.index <= g.applied {
+	if entries[len(entries)-1].GetIndex() <= g.applied {
 		return 0, nil // A state transfer has overtaken them.
 	}
 	g.mu.Lock() // No defer unlocks it: nobody may see what a panic leaves behind.
+	var last entryID
 	for _, e := range entries {
-		if e.GetIndex() <= g.applied || len(e.Data) == 0 { // A new leader's first entry is empty.
+		if e.GetIndex() <= g.applied {
 			continue
 		}
-		result := g.machine.Apply(g.state, e.GetIndex(), e.Data)
-		if n < len(waiting) && waiting[n].index == e.GetIndex() {
-			waiting[n].result = result
-			n++
+		if len(e.Data) > 0 { // A new leader's first entry is empty.
+			result := g.machine.Apply(g.state, e.GetIndex(), e.Data)
+			if unknown, ok := result.(*level.UnknownError); ok {
+				err = unknown
+				break
+			}
+			if n < len(waiting) && waiting[n].index == e.GetIndex() {
+				waiting[n].result = result
+				n++
+			}
 		}
+		last = idOf(e)
 	}
-	kv.Set(g.state, appliedKey(g.id), encodePair(last.term, last.index))
-	g.advance(last.index)
+	if last.index != 0 {
+		kv.Set(g.state, appliedKey(g.id), encodePair(last.term, last.index))
+		g.advance(last.index)
+	}
 	held := g.state.Held()
 	g.mu.Unlock()
+	if err != nil {
+		return n, err
+	}
 	return n, g.noteHeld(held)
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -26,9 +27,10 @@ import (
 
 // ledger is a machine that keeps every command, under its place in the order.
 type ledger struct {
-	group realm.Shard
-	count uint64
-	loads int
+	group    realm.Shard
+	count    uint64
+	loads    int
+	outdated bool // It does not know the command "new".
 }
 
 func (l *ledger) Load(state pebble.Reader) error {
@@ -50,6 +52,9 @@ func (l *ledger) read(state pebble.Reader) (commands []string, err error) {
 }
 
 func (l *ledger) Apply(state *kv.State, _ uint64, command []byte) any {
+	if l.outdated && string(command) == "new" {
+		return level.Unknown("a command")
+	}
 	kv.Set(state, binary.BigEndian.AppendUint64(Prefix(l.group), l.count), command)
 	l.count++
 	return l.count

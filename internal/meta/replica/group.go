@@ -77,6 +77,9 @@ func (g *Group) ID() realm.Shard { return g.id }
 // and is 0 before that. After a change, the group may lack commands that were committed.
 func (g *Group) Forced() uint64 { return g.host.identity().Era.GetNumber() }
 
+// Stop stops the whole host, whose Run returns the reason.
+func (g *Group) Stop(reason error) { g.host.stop(reason) }
+
 // request is a call of Propose, or some calls of Barrier, on the way through the loop.
 type request struct {
 	ctx     context.Context

@@ -66,7 +66,7 @@ type Machine interface {
 	Load(state pebble.Reader) error
 	// Apply runs one committed command, and returns what Propose returns. It is
 	// deterministic, all its keys start with the group's Prefix, and it panics
-	// on a disk error.
+	// on a disk error. A *level.UnknownError means that it has changed nothing, and stops the host.
 	Apply(state *kv.State, index uint64, command []byte) any
 }
 

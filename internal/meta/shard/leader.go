@@ -135,6 +135,11 @@ func (l *leader) follow() {
 			request.AppliedTime, request.Lost = l.machine.totals.EventTime, l.machine.totals.Lost
 		})
 		news, err := wire.Follow.Ask(l.ctx, l.router, realm.Timeline, request)
+		// The wire has stripped an unknown event, so it must not enter the log.
+		if unknown := checkKnownEvents(news); unknown != nil {
+			l.group.Stop(unknown)
+			return
+		}
 		vouched = request.Point // The timeline now has that one, unless it says otherwise.
 		if seen := news.GetSeen(); seen != nil {
 			if err = l.vouch(l.ctx, seen); err == nil {

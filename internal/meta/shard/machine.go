@@ -42,6 +42,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/replica"
 	"github.com/realmfs/realmfs/internal/meta/saved"
@@ -84,6 +85,7 @@ type Machine struct {
 	// Copies of what the totals say, for callers outside a View.
 	era           atomic.Uint64
 	lost, mending atomic.Bool
+	outdated      atomic.Bool                 // Its level is too low to serve at.
 	point         atomic.Pointer[pb.LogPoint] // Of the last command that has been applied in full.
 
 	records  *records.Records
@@ -144,6 +146,9 @@ func NewMachine(id realm.Shard) *Machine {
 
 // Load implements replica.Machine.
 func (m *Machine) Load(state pebble.Reader) error {
+	if err := level.Stored(kv.Get[pb.ShardTotals](state, m.keys.totals).GetLevel()).Check(); err != nil {
+		return err
+	}
 	m.load(state)
 	return nil
 }
@@ -154,6 +159,7 @@ func (m *Machine) load(state pebble.Reader) {
 		m.totals = &pb.ShardTotals{}
 	}
 	m.publishEra()
+	m.publishLevel()
 	m.publishPoint()
 	m.loadSessions(state)
 	m.leases, m.leased = map[realm.Ino]lease{}, map[realm.Session]map[realm.Ino]bool{}
@@ -188,11 +194,15 @@ type update struct {
 
 // Apply implements replica.Machine. It returns a reply or an error.
 func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
+	command := kv.Decode[pb.ShardCommand](encoded)
+	if err := checkKnown(command); err != nil {
+		return err
+	}
 	m.totals.Index = index
 	u := &update{Machine: m, Writer: m.records.Write(state, realm.Position(m.totals.Position)), state: state}
+	u.Level = m.level()
 	defer u.finish()
 	u.watchInodes()
-	command := kv.Decode[pb.ShardCommand](encoded)
 	u.digest(command, encoded)
 	u.recalled = command.Recalled
 	u.unmarkSome(command)
@@ -279,6 +289,8 @@ func (u *update) advance(events []*pb.Event) {
 		u.totals.Position, u.Now = event.Position, realm.Position(event.Position)
 		u.totals.EventTime = event.Time
 		switch what := event.What.(type) {
+		case *pb.Event_Level:
+			u.raise(what.Level)
 		case *pb.Event_Mend:
 			u.mend(what.Mend, event.Time)
 		case *pb.Event_Recovered:

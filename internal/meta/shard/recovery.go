@@ -50,6 +50,8 @@ func (m *Machine) checkEra(method uint16, header *pb.Header) error {
 	switch era := m.era.Load(); {
 	case m.lost.Load(), m.mending.Load() && !servedWhileMending(method, header):
 		return wire.Unavailable("shard %d is recovering from a loss of metadata", m.id)
+	case m.outdated.Load():
+		return wire.Unavailable("shard %d waits for the timeline to raise its format level", m.id)
 	case header.Session != 0 && header.Era < era, method == wire.Judge.ID && header.Position < era:
 		return wire.NewEra()
 	case method == wire.Named.ID && header.Position != 0 && header.Position < era:
@@ -286,7 +288,7 @@ func (l *leader) standing(ctx context.Context, request *pb.StandingRequest) (sta
 		totals := l.machine.totals
 		standing = &pb.ShardStanding{
 			Position: totals.Position, EventTime: totals.EventTime, Lost: totals.Lost, Intact: totals.Intact,
-			Serial: totals.Serial, LastRestore: totals.LastRestore, Map: l.machine.cluster.Since(0),
+			Serial: totals.Serial, LastRestore: totals.LastRestore, Map: l.machine.cluster.Since(0), Level: totals.Level,
 		}
 		if request.TracesFrom != 0 {
 			standing.Traces, standing.NextTrace = l.machine.tracesFrom(state, request.TracesFrom)

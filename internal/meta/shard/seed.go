@@ -24,6 +24,7 @@ func (u *update) seed(page *pb.Seed) {
 	}
 	// Memory is left alone until the end, so that beginning again has nothing to undo.
 	u.Now = realm.Position(page.To.Position)
+	u.raise(page.Level)
 	for _, move := range page.Dirs {
 		u.Move(move)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/replica"
 	"github.com/realmfs/realmfs/internal/meta/shard/namespace"
@@ -35,7 +36,9 @@ type world struct {
 	session uint64 // The one that acts.
 }
 
-func newWorld(t *testing.T) *world {
+func newWorld(t *testing.T) *world { return newWorldAt(t, level.Highest) }
+
+func newWorldAt(t *testing.T, at level.Level) *world {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), FormatMajorVersion: pebble.FormatNewest, DisableWAL: true})
 	if err != nil {
 		t.Fatal(err)
@@ -52,6 +55,9 @@ func newWorld(t *testing.T) *world {
 	}
 	groups := &pb.MapChange{Groups: []*pb.Group{{Id: 1, Members: []uint32{1, 2, 3}}}}
 	w.onTimeline(&pb.TimelineCommand{What: &pb.TimelineCommand_Replan_{Replan: &pb.TimelineCommand_Replan{Base: 3, Change: groups}}})
+	if at > level.One {
+		w.onTimeline(raiseTo(at))
+	}
 	w.open()
 	return w
 }

@@ -84,7 +84,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		stuckShare: share.Ledger{Common: maxSessions}, flushShare: share.Ledger{Own: ownFlushes, Common: commonFlushes},
 		flushes: map[[2]uint64]flushWait{}, health: map[uint32]placement.Health{}, metas: roster.Health{},
 	}
-	for l.beginReign() != nil || l.adoptRoster() != nil || l.adoptSecret() != nil || l.haltIfForced() != nil {
+	for l.beginReign() != nil || l.adoptRoster() != nil || l.adoptSecret() != nil || l.haltIfForced() != nil || l.raiseLevel() != nil {
 		if wire.Sleep(ctx, tick) != nil {
 			return
 		}

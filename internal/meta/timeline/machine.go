@@ -104,6 +104,9 @@ func (m *Machine) Load(state pebble.Reader) error {
 	if m.totals = kv.Get[pb.TimelineTotals](state, totalsKey); m.totals == nil {
 		m.totals = &pb.TimelineTotals{}
 	}
+	if err := m.level().Check(); err != nil {
+		return err
+	}
 	m.sessions, m.nonces = map[realm.Session]*pb.TimelineSession{}, map[uint64]realm.Session{}
 	for key, value := range kv.Under(state, sessionKeys) {
 		id, session := realm.Session(key.LastUint()), kv.Decode[pb.TimelineSession](value)
@@ -139,6 +142,9 @@ type update struct {
 // Apply implements replica.Machine. It returns a reply or an error.
 func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 	command := kv.Decode[pb.TimelineCommand](encoded)
+	if err := checkKnown(command); err != nil {
+		return err
+	}
 	u := update{m, state, command.Time, command.Caller}
 	defer kv.Put(state, totalsKey, m.totals)
 	if reign := command.GetReign(); reign != 0 {
@@ -148,9 +154,15 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 	if !m.admits(command) {
 		return errRecovering
 	}
+	return u.apply(command)
+}
+
+func (u update) apply(command *pb.TimelineCommand) any {
 	switch what := command.What.(type) {
 	case *pb.TimelineCommand_Recovery:
 		return u.stepRecovery(what.Recovery)
+	case *pb.TimelineCommand_Raise:
+		u.raise(what.Raise)
 	case *pb.TimelineCommand_Sighting:
 		u.recordSighting(what.Sighting)
 	case *pb.TimelineCommand_Open:
@@ -184,19 +196,19 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 	case *pb.TimelineCommand_Join:
 		return u.join(what.Join)
 	case *pb.TimelineCommand_Replan_:
-		if realm.Position(what.Replan.Base) == m.cluster.Position {
+		if realm.Position(what.Replan.Base) == u.cluster.Position {
 			u.changeMap(what.Replan.Change)
 		}
 	case *pb.TimelineCommand_Roster:
 		return u.setRoster(what.Roster)
 	case *pb.TimelineCommand_Secret:
-		if m.secret == nil {
-			m.secret = what.Secret
-			kv.Set(state, secretKey, what.Secret)
+		if u.secret == nil {
+			u.secret = what.Secret
+			kv.Set(u.state, secretKey, what.Secret)
 		}
 	case *pb.TimelineCommand_Forget:
-		for ; m.totals.Forgotten < what.Forget; m.totals.Forgotten++ {
-			kv.Delete(state, eventKeys.Uint(m.totals.Forgotten+1))
+		for ; u.totals.Forgotten < what.Forget; u.totals.Forgotten++ {
+			kv.Delete(u.state, eventKeys.Uint(u.totals.Forgotten+1))
 		}
 	}
 	return &pb.Empty{}

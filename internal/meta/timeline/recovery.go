@@ -51,7 +51,7 @@ func servedInRecovery(method uint16) bool {
 // admits reports whether a command may be applied at the present stage of a recovery.
 func (m *Machine) admits(command *pb.TimelineCommand) bool {
 	switch command.What.(type) {
-	case *pb.TimelineCommand_Recovery, *pb.TimelineCommand_Roster, *pb.TimelineCommand_Secret, *pb.TimelineCommand_Reign:
+	case *pb.TimelineCommand_Recovery, *pb.TimelineCommand_Roster, *pb.TimelineCommand_Secret, *pb.TimelineCommand_Reign, *pb.TimelineCommand_Raise:
 		return true
 	case *pb.TimelineCommand_RestoreStep, *pb.TimelineCommand_DiscardRestore:
 		return m.totals.Recovery.GetStage() != pb.Recovery_HALTED
@@ -186,6 +186,7 @@ func (u update) beginEra(begin *pb.RecoveryStep_Begin) {
 	placement.Stamp(begin.Map, begin.Era)
 	u.cluster = u.cluster.With(begin.Map)
 	saved.Change(u.state, mapKeys, begin.Map)
+	u.levelEra(begin.Level)
 }
 
 func (u update) mend(batch *pb.Mend) {
@@ -363,6 +364,7 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 	begin := &pb.RecoveryStep_Begin{Era: era, Restores: realm.RestoresInEra(era, restores), Map: cluster.Renewed(), Resumed: resumed}
 	for _, shard := range standings {
 		begin.Dismissed = slices.Compact(slices.Sorted(slices.Values(append(begin.Dismissed, shard.Dismissed...))))
+		begin.Level = max(begin.Level, shard.Level)
 	}
 	if _, err = l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_Begin_{Begin: begin}}); err == nil {
 		l.log.Warn("a new era begins", "era", era)

@@ -21,6 +21,7 @@ type seeding struct {
 	shard    uint32
 	position uint64
 	era      uint64
+	level    int32
 	cursor   *kv.Cursor
 }
 
@@ -33,10 +34,11 @@ func (l *leader) seed(request *pb.FollowRequest) (*pb.Events, error) {
 	if l.seeding == nil || l.seeding.shard != request.Shard {
 		l.dropSeeding()
 		l.group.View(func(state pebble.Reader) {
-			l.seeding = &seeding{request.Shard, l.machine.totals.Position, l.machine.era(), kv.Open(state, prefix, prefix.End())}
+			m := l.machine
+			l.seeding = &seeding{request.Shard, m.totals.Position, m.era(), m.totals.Level, kv.Open(state, prefix, prefix.End())}
 		})
 	}
-	page := &pb.Seed{From: request.Seeded, To: &pb.Seed_Mark{Position: l.seeding.position}, Era: l.seeding.era}
+	page := &pb.Seed{From: request.Seeded, To: &pb.Seed_Mark{Position: l.seeding.position}, Era: l.seeding.era, Level: l.seeding.level}
 	if page.From.GetPosition() != l.seeding.position {
 		page.From = &pb.Seed_Mark{Position: l.seeding.position}
 	}

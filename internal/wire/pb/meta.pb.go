@@ -94,6 +94,7 @@ type Event struct {
 	//	*Event_Mend
 	//	*Event_Recovered
 	//	*Event_Held
+	//	*Event_Level
 	What          isEvent_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -249,6 +250,15 @@ func (x *Event) GetHeld() *Snapshot {
 	return nil
 }
 
+func (x *Event) GetLevel() int32 {
+	if x != nil {
+		if x, ok := x.What.(*Event_Level); ok {
+			return x.Level
+		}
+	}
+	return 0
+}
+
 type isEvent_What interface {
 	isEvent_What()
 }
@@ -297,6 +307,10 @@ type Event_Held struct {
 	Held *Snapshot `protobuf:"bytes,50,opt,name=held,proto3,oneof"` // Its hold was set or released.
 }
 
+type Event_Level struct {
+	Level int32 `protobuf:"varint,110,opt,name=level,proto3,oneof"` // The format level from here on. See package level.
+}
+
 func (*Event_Created) isEvent_What() {}
 
 func (*Event_Deleted) isEvent_What() {}
@@ -318,6 +332,8 @@ func (*Event_Mend) isEvent_What() {}
 func (*Event_Recovered) isEvent_What() {}
 
 func (*Event_Held) isEvent_What() {}
+
+func (*Event_Level) isEvent_What() {}
 
 // Opened begins a session, whose id is the event's position.
 type Opened struct {
@@ -1151,6 +1167,7 @@ type Seed struct {
 	Map           []*MapChange           `protobuf:"bytes,6,rep,name=map,proto3" json:"map,omitempty"`
 	Quotas        []*Quota               `protobuf:"bytes,80,rep,name=quotas,proto3" json:"quotas,omitempty"`
 	Era           uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`
+	Level         int32                  `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"` // As in Event.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1237,6 +1254,13 @@ func (x *Seed) GetQuotas() []*Quota {
 func (x *Seed) GetEra() uint64 {
 	if x != nil {
 		return x.Era
+	}
+	return 0
+}
+
+func (x *Seed) GetLevel() int32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -1373,6 +1397,7 @@ type TimelineCommand struct {
 	//	*TimelineCommand_AbortRestore
 	//	*TimelineCommand_DiscardRestore
 	//	*TimelineCommand_Roster
+	//	*TimelineCommand_Raise
 	What          isTimelineCommand_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1609,6 +1634,15 @@ func (x *TimelineCommand) GetRoster() *Cluster {
 	return nil
 }
 
+func (x *TimelineCommand) GetRaise() int32 {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_Raise); ok {
+			return x.Raise
+		}
+	}
+	return 0
+}
+
 type isTimelineCommand_What interface {
 	isTimelineCommand_What()
 }
@@ -1693,6 +1727,10 @@ type TimelineCommand_Roster struct {
 	Roster *Cluster `protobuf:"bytes,30,opt,name=roster,proto3,oneof"` // Ignored unless its version is higher.
 }
 
+type TimelineCommand_Raise struct {
+	Raise int32 `protobuf:"varint,110,opt,name=raise,proto3,oneof"` // To this format level. Ignored unless it is higher.
+}
+
 func (*TimelineCommand_Open) isTimelineCommand_What() {}
 
 func (*TimelineCommand_End) isTimelineCommand_What() {}
@@ -1732,6 +1770,8 @@ func (*TimelineCommand_AbortRestore) isTimelineCommand_What() {}
 func (*TimelineCommand_DiscardRestore) isTimelineCommand_What() {}
 
 func (*TimelineCommand_Roster) isTimelineCommand_What() {}
+
+func (*TimelineCommand_Raise) isTimelineCommand_What() {}
 
 // ShardSighting is how far the timeline has seen a shard get.
 type ShardSighting struct {
@@ -1816,6 +1856,7 @@ type TimelineTotals struct {
 	Unused        bool                   `protobuf:"varint,160,opt,name=unused,proto3" json:"unused,omitempty"`                                 // It has replica groups, and has never opened a session.
 	Receipts      uint64                 `protobuf:"varint,330,opt,name=receipts,proto3" json:"receipts,omitempty"`                             // How many there have been.
 	ReceiptsFrom  uint64                 `protobuf:"varint,331,opt,name=receipts_from,json=receiptsFrom,proto3" json:"receipts_from,omitempty"` // None is forgotten of a restore that ended after this position.
+	Level         int32                  `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`                                   // See package level.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1986,6 +2027,13 @@ func (x *TimelineTotals) GetReceipts() uint64 {
 func (x *TimelineTotals) GetReceiptsFrom() uint64 {
 	if x != nil {
 		return x.ReceiptsFrom
+	}
+	return 0
+}
+
+func (x *TimelineTotals) GetLevel() int32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -2686,6 +2734,7 @@ type ShardTotals struct {
 	Reign          uint64 `protobuf:"fixed64,148,opt,name=reign,proto3" json:"reign,omitempty"`                                        // These two are as in LogPoint.
 	Digest         uint64 `protobuf:"fixed64,590,opt,name=digest,proto3" json:"digest,omitempty"`
 	Joined         uint64 `protobuf:"varint,290,opt,name=joined,proto3" json:"joined,omitempty"` // The position of its starting state. It holds nothing of the snapshots up to that.
+	Level          int32  `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`   // See package level.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2877,6 +2926,13 @@ func (x *ShardTotals) GetDigest() uint64 {
 func (x *ShardTotals) GetJoined() uint64 {
 	if x != nil {
 		return x.Joined
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetLevel() int32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -3552,6 +3608,7 @@ type ShardStanding struct {
 	Traces        []*RestoreTrace `protobuf:"bytes,240,rep,name=traces,proto3" json:"traces,omitempty"`                         // By number.
 	NextTrace     uint64          `protobuf:"varint,330,opt,name=next_trace,json=nextTrace,proto3" json:"next_trace,omitempty"` // Where the next page begins, or 0.
 	Dismissed     []uint64        `protobuf:"varint,241,rep,packed,name=dismissed,proto3" json:"dismissed,omitempty"`           // The rescues (see Snapshot) that somebody has deleted.
+	Level         int32           `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`                          // See package level.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3654,6 +3711,13 @@ func (x *ShardStanding) GetDismissed() []uint64 {
 		return x.Dismissed
 	}
 	return nil
+}
+
+func (x *ShardStanding) GetLevel() int32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 // Survey lists, a page at a time, the live records of a shard that other groups must agree with.
@@ -4995,6 +5059,7 @@ type RecoveryStep_Begin struct {
 	Map           *MapChange             `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`                       // The whole of the newest that any group has.
 	Resumed       []uint64               `protobuf:"varint,4,rep,packed,name=resumed,proto3" json:"resumed,omitempty"`       // The rollbacks and clones that go on.
 	Dismissed     []uint64               `protobuf:"varint,241,rep,packed,name=dismissed,proto3" json:"dismissed,omitempty"` // As in ShardStanding: all that any shard knows of.
+	Level         int32                  `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`                // The highest that any shard has.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5062,6 +5127,13 @@ func (x *RecoveryStep_Begin) GetDismissed() []uint64 {
 		return x.Dismissed
 	}
 	return nil
+}
+
+func (x *RecoveryStep_Begin) GetLevel() int32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 // Stopped lists some of the rollbacks and clones that do not go on, and may be half done. It comes before Begin.
@@ -5183,7 +5255,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\arealmfs\x1a\rkeeping.proto\x1a\vquota.proto\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\x8b\x04\n" +
+	"meta.proto\x12\arealmfs\x1a\rkeeping.proto\x1a\vquota.proto\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\xa3\x04\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12-\n" +
@@ -5197,7 +5269,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x05quota\x18P \x01(\v2\x0e.realmfs.QuotaH\x00R\x05quota\x12)\n" +
 	"\x04mend\x18\x8c\x01 \x01(\v2\x12.realmfs.ShardMendH\x00R\x04mend\x123\n" +
 	"\trecovered\x18\x8d\x01 \x01(\v2\x12.realmfs.RecoveredH\x00R\trecovered\x12'\n" +
-	"\x04held\x182 \x01(\v2\x11.realmfs.SnapshotH\x00R\x04heldB\x06\n" +
+	"\x04held\x182 \x01(\v2\x11.realmfs.SnapshotH\x00R\x04held\x12\x16\n" +
+	"\x05level\x18n \x01(\x05H\x00R\x05levelB\x06\n" +
 	"\x04what\"(\n" +
 	"\x06Opened\x12\x1e\n" +
 	"\n" +
@@ -5278,7 +5351,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06secret\x18F \x01(\fR\x06secret\x12$\n" +
 	"\x03era\x18\x8c\x01 \x01(\v2\x11.realmfs.EraStartR\x03era\x12\x1b\n" +
 	"\bdiverged\x18\x8d\x01 \x01(\bR\bdiverged\x12&\n" +
-	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xe1\x03\n" +
+	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xf7\x03\n" +
 	"\x04Seed\x12&\n" +
 	"\x04from\x18\x01 \x01(\v2\x12.realmfs.Seed.MarkR\x04from\x12\"\n" +
 	"\x02to\x18\x02 \x01(\v2\x12.realmfs.Seed.MarkR\x02to\x12*\n" +
@@ -5287,7 +5360,8 @@ const file_meta_proto_rawDesc = "" +
 	"\bsessions\x18\x05 \x03(\v2\x15.realmfs.Seed.SessionR\bsessions\x12$\n" +
 	"\x03map\x18\x06 \x03(\v2\x12.realmfs.MapChangeR\x03map\x12&\n" +
 	"\x06quotas\x18P \x03(\v2\x0e.realmfs.QuotaR\x06quotas\x12\x11\n" +
-	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x1a4\n" +
+	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12\x14\n" +
+	"\x05level\x18n \x01(\x05R\x05level\x1a4\n" +
 	"\x04Mark\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x1af\n" +
@@ -5302,7 +5376,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"I\n" +
 	"\fFlushRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
-	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\xb9\b\n" +
+	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\xd1\b\n" +
 	"\x0fTimelineCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12'\n" +
 	"\x06caller\x18F \x01(\v2\x0f.realmfs.HolderR\x06caller\x121\n" +
@@ -5325,7 +5399,8 @@ const file_meta_proto_rawDesc = "" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x15.realmfs.RecoveryStepH\x00R\brecovery\x12%\n" +
 	"\rabort_restore\x18x \x01(\x04H\x00R\fabortRestore\x12)\n" +
 	"\x0fdiscard_restore\x18y \x01(\x04H\x00R\x0ediscardRestore\x12*\n" +
-	"\x06roster\x18\x1e \x01(\v2\x10.realmfs.ClusterH\x00R\x06roster\x1aH\n" +
+	"\x06roster\x18\x1e \x01(\v2\x10.realmfs.ClusterH\x00R\x06roster\x12\x16\n" +
+	"\x05raise\x18n \x01(\x05H\x00R\x05raise\x1aH\n" +
 	"\x06Replan\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12*\n" +
 	"\x06change\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x06changeB\x06\n" +
@@ -5333,7 +5408,7 @@ const file_meta_proto_rawDesc = "" +
 	"\rShardSighting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12'\n" +
-	"\x05point\x18\x03 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xd1\x04\n" +
+	"\x05point\x18\x03 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xe7\x04\n" +
 	"\x0eTimelineTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12\x1c\n" +
@@ -5356,7 +5431,8 @@ const file_meta_proto_rawDesc = "" +
 	"\rlast_snapshot\x18\x95\x01 \x01(\x04R\flastSnapshot\x12\x17\n" +
 	"\x06unused\x18\xa0\x01 \x01(\bR\x06unused\x12\x1b\n" +
 	"\breceipts\x18\xca\x02 \x01(\x04R\breceipts\x12$\n" +
-	"\rreceipts_from\x18\xcb\x02 \x01(\x04R\freceiptsFrom\"\xa4\x01\n" +
+	"\rreceipts_from\x18\xcb\x02 \x01(\x04R\freceiptsFrom\x12\x14\n" +
+	"\x05level\x18n \x01(\x05R\x05level\"\xa4\x01\n" +
 	"\x0fTimelineSession\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12*\n" +
@@ -5437,7 +5513,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04Void\x12\x18\n" +
 	"\arestore\x18\x01 \x01(\x04R\arestore\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\x04R\x05filesB\x06\n" +
-	"\x04what\"\xbe\x05\n" +
+	"\x04what\"\xd4\x05\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
@@ -5463,7 +5539,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fstopped_restore\x18\x93\x01 \x01(\bR\x0estoppedRestore\x12\x15\n" +
 	"\x05reign\x18\x94\x01 \x01(\x06R\x05reign\x12\x17\n" +
 	"\x06digest\x18\xce\x04 \x01(\x06R\x06digest\x12\x17\n" +
-	"\x06joined\x18\xa2\x02 \x01(\x04R\x06joinedB\t\n" +
+	"\x06joined\x18\xa2\x02 \x01(\x04R\x06joined\x12\x14\n" +
+	"\x05level\x18n \x01(\x05R\x05levelB\t\n" +
 	"\a_intact\"\xa9\x02\n" +
 	"\fShardSession\x121\n" +
 	"\x05lanes\x18\xd6\x03 \x03(\v2\x1a.realmfs.ShardSession.LaneR\x05lanes\x12\x18\n" +
@@ -5477,7 +5554,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x120\n" +
 	"\tmilestone\x18\x02 \x01(\v2\x12.realmfs.MilestoneR\tmilestoneJ\x04\b\x01\x10\x04J\x04\b\x06\x10\a\";\n" +
 	"\vShardAnswer\x12,\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\"\xc2\x06\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\"\xd8\x06\n" +
 	"\fRecoveryStep\x12>\n" +
 	"\tset_aside\x18\xca\x02 \x01(\v2\x1e.realmfs.RecoveryStep.SetAsideH\x00R\bsetAside\x12:\n" +
 	"\astopped\x18\xcb\x02 \x01(\v2\x1d.realmfs.RecoveryStep.StoppedH\x00R\astopped\x12\x14\n" +
@@ -5489,13 +5566,14 @@ const file_meta_proto_rawDesc = "" +
 	"\x06accept\x18\x05 \x01(\x04H\x00R\x06accept\x12*\n" +
 	"\x06repeat\x18\b \x01(\v2\x10.realmfs.RestoreH\x00R\x06repeat\x12-\n" +
 	"\awitness\x18\a \x01(\v2\x11.realmfs.LogPointH\x00R\awitness\x12+\n" +
-	"\x06untold\x18\t \x01(\v2\x11.realmfs.LogPointH\x00R\x06untold\x1a\x9c\x01\n" +
+	"\x06untold\x18\t \x01(\v2\x11.realmfs.LogPointH\x00R\x06untold\x1a\xb2\x01\n" +
 	"\x05Begin\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1a\n" +
 	"\brestores\x18\x02 \x01(\x04R\brestores\x12$\n" +
 	"\x03map\x18\x03 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x18\n" +
 	"\aresumed\x18\x04 \x03(\x04R\aresumed\x12\x1d\n" +
-	"\tdismissed\x18\xf1\x01 \x03(\x04R\tdismissedJ\x06\b\xf0\x01\x10\xf1\x01\x1a8\n" +
+	"\tdismissed\x18\xf1\x01 \x03(\x04R\tdismissed\x12\x14\n" +
+	"\x05level\x18n \x01(\x05R\x05levelJ\x06\b\xf0\x01\x10\xf1\x01\x1a8\n" +
 	"\aStopped\x12-\n" +
 	"\x06traces\x18\x01 \x03(\v2\x15.realmfs.RestoreTraceR\x06traces\x1a\x82\x01\n" +
 	"\bSetAside\x12\x18\n" +
@@ -5528,7 +5606,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fStandingRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12 \n" +
 	"\vtraces_from\x18\xca\x02 \x01(\x04R\n" +
-	"tracesFrom\"\xd6\x02\n" +
+	"tracesFrom\"\xec\x02\n" +
 	"\rShardStanding\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
@@ -5541,7 +5619,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x06traces\x18\xf0\x01 \x03(\v2\x15.realmfs.RestoreTraceR\x06traces\x12\x1e\n" +
 	"\n" +
 	"next_trace\x18\xca\x02 \x01(\x04R\tnextTrace\x12\x1d\n" +
-	"\tdismissed\x18\xf1\x01 \x03(\x04R\tdismissedB\t\n" +
+	"\tdismissed\x18\xf1\x01 \x03(\x04R\tdismissed\x12\x14\n" +
+	"\x05level\x18n \x01(\x05R\x05levelB\t\n" +
 	"\a_intact\"\xbb\x01\n" +
 	"\rSurveyRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12/\n" +
@@ -5844,6 +5923,7 @@ func file_meta_proto_init() {
 		(*Event_Mend)(nil),
 		(*Event_Recovered)(nil),
 		(*Event_Held)(nil),
+		(*Event_Level)(nil),
 	}
 	file_meta_proto_msgTypes[15].OneofWrappers = []any{
 		(*TimelineCommand_Open)(nil),
@@ -5866,6 +5946,7 @@ func file_meta_proto_init() {
 		(*TimelineCommand_AbortRestore)(nil),
 		(*TimelineCommand_DiscardRestore)(nil),
 		(*TimelineCommand_Roster)(nil),
+		(*TimelineCommand_Raise)(nil),
 	}
 	file_meta_proto_msgTypes[22].OneofWrappers = []any{
 		(*ShardCommand_Advance)(nil),

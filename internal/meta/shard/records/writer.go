@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -23,6 +24,8 @@ type Writer struct {
 	Released []*pb.Version
 	// Watch, if set, sees each inode before it is stored, with its last state or nil.
 	Watch func(was, now *pb.Inode)
+	// Level is the shard's stored format level, by whose rules the command is applied.
+	Level level.Level
 
 	recounted      []realm.Position
 	found          searches

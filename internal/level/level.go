@@ -1,0 +1,53 @@
+// Package level numbers the formats of the releases. A level covers everything on which
+// nodes must agree: the stored records, the messages, and the result of each replicated
+// command, with every constant that the result depends on.
+//
+// The level of a cluster is replicated state. The timeline raises it by an event, and each
+// shard stores it as it applies that event, so all replicas of a group change their rules at
+// the same command. CONTRIBUTING.md says which changes need a level.
+package level
+
+import "fmt"
+
+// Level is the format of one release. It never falls.
+type Level int32
+
+const (
+	// One is that of the last release that stored no level.
+	One Level = 1
+	// Two is the first that is stored.
+	Two Level = 2
+
+	// Lowest and Highest bound the levels at which this program serves. It replays
+	// the log of any lower level, and raises the level before it serves.
+	Lowest  = Two
+	Highest = Two
+)
+
+// Stored returns the level that a field of a record or a message means.
+func Stored(field int32) Level { return max(Level(field), One) }
+
+// Check returns an *UnknownError if the level is too high for this program.
+func (l Level) Check() error {
+	if l > Highest {
+		return &UnknownError{What: fmt.Sprintf("format level %d", l), Needs: l}
+	}
+	return nil
+}
+
+// UnknownError reports something that only a later release understands. The process
+// must stop. Its data is sound, and the later release carries on from it.
+type UnknownError struct {
+	What  string
+	Needs Level
+}
+
+// Unknown returns an *UnknownError for something whose level cannot be told.
+func Unknown(format string, args ...any) error {
+	return &UnknownError{What: fmt.Sprintf(format, args...), Needs: Highest + 1}
+}
+
+func (e *UnknownError) Error() string {
+	return fmt.Sprintf("this program does not know %s: it runs format levels up to %d, and a release with level %d or higher "+
+		"is needed ('realmfs version' shows a release's level); this node's data is intact", e.What, Highest, e.Needs)
+}

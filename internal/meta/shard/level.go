@@ -1,0 +1,37 @@
+package shard
+
+import (
+	"github.com/realmfs/realmfs/internal/level"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// level returns the shard's stored level, by whose rules the present command is applied.
+func (m *Machine) level() level.Level { return level.Stored(m.totals.Level) }
+
+// raise never lowers the level.
+func (u *update) raise(to int32) {
+	u.totals.Level = max(u.totals.Level, to)
+	u.Level = u.level()
+	u.publishLevel()
+}
+
+func (m *Machine) publishLevel() { m.outdated.Store(m.level() < level.Lowest) }
+
+// checkKnown returns a *level.UnknownError for a command of a later release.
+func checkKnown(command *pb.ShardCommand) error {
+	if len(command.ProtoReflect().GetUnknown()) > 0 {
+		return level.Unknown("a command in a shard's log")
+	}
+	return checkKnownEvents(command.GetAdvance())
+}
+
+func checkKnownEvents(news *pb.Events) error {
+	highest := news.GetSeed().GetLevel()
+	for _, event := range news.GetEvents() {
+		if event.What == nil {
+			return level.Unknown("the timeline's event at position %d", event.Position)
+		}
+		highest = max(highest, event.GetLevel())
+	}
+	return level.Stored(highest).Check()
+}

@@ -1,0 +1,49 @@
+package timeline
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/level"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// level returns the timeline's stored level, by whose rules the present command is applied.
+func (m *Machine) level() level.Level { return level.Stored(m.totals.Level) }
+
+// checkKnown returns a *level.UnknownError for a command of a later release.
+func checkKnown(command *pb.TimelineCommand) error {
+	step := command.GetRecovery()
+	if command.What == nil || len(command.ProtoReflect().GetUnknown()) > 0 || step != nil && step.What == nil {
+		return level.Unknown("a command in the timeline's log")
+	}
+	return level.Stored(max(command.GetRaise(), step.GetBegin().GetLevel())).Check()
+}
+
+// raise never lowers the level. A halted timeline makes no events, so the shards then hear of it in the next era.
+func (u update) raise(to int32) {
+	if to <= u.totals.Level {
+		return
+	}
+	u.totals.Level = to
+	if u.totals.Recovery.GetStage() != pb.Recovery_HALTED {
+		u.emit(&pb.Event{What: &pb.Event_Level{Level: to}})
+	}
+}
+
+// levelEra brings all groups to the highest level that any has, since each may have lost a raise.
+func (u update) levelEra(ofShards int32) {
+	if u.totals.Level = max(u.totals.Level, ofShards); u.level() >= level.Two {
+		u.emit(&pb.Event{What: &pb.Event_Level{Level: u.totals.Level}})
+	}
+}
+
+// raiseLevel comes before a new leader serves anybody. By then it has applied all of the earlier leaders' commands.
+func (l *leader) raiseLevel() error {
+	var stored level.Level
+	l.group.View(func(pebble.Reader) { stored = l.machine.level() })
+	if stored >= level.Lowest {
+		return nil
+	}
+	_, err := propose[pb.Empty](l.ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Raise{Raise: int32(level.Highest)}})
+	return err
+}
