@@ -23,19 +23,13 @@ func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) err
 		return err
 	}
 	handle := r.files.add(file)
-	// Without its release, the file would count as unfinished for good. This
-	// comes first, so that the pin lasts for as long as the file can be mapped.
-	if flags&openFlags != syscall.O_RDONLY {
-		r.lingering.Store(handle, r.kernel.Linger())
-	}
 	if out.OpenFlags, err = r.admit(handle, flags, attr); err != nil {
 		r.kernel.Relieve()
-		r.endLingering(handle)
 		return cmp.Or(r.files.take(handle).Close(r.fileSystem.ctx), err)
 	}
 	out.Fh = handle
 	r.noteOpen(out.Fh, flags)
-	if r.node.id.ReadOnly() {
+	if r.node.ID.ReadOnly() {
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
 	return nil
@@ -80,21 +74,17 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 		f.mappings.noteOwnRelease(in.Fh)
 		return
 	}
-	n := f.table.node(in.NodeId)
-	f.table.countOpens(n, -1)
-	n.pages.release(in.Fh)
+	n := f.table.Node(in.NodeId)
+	mappable := n.pages.release(in.Fh).mappable
+	if mappable {
+		n.mapped.Release()
+	}
+	f.table.Release(n, mappable)
 	f.mappings.noteRelease(n)
 	file := f.files.take(in.Fh)
 	f.noteRelease(in.Fh, file)
 	if err := file.Release(f.ctx); err != nil && f.ctx.Err() == nil {
-		f.log.Warn("releasing a file", "inode", n.id.Ino, "error", err)
-	}
-	f.endLingering(in.Fh)
-}
-
-func (f *fileSystem) endLingering(handle uint64) {
-	if over, found := f.lingering.LoadAndDelete(handle); found {
-		over.(func())()
+		f.log.Warn("releasing a file", "inode", n.ID.Ino, "error", err)
 	}
 }
 
@@ -124,7 +114,7 @@ func (f *fileSystem) Lseek(interrupt <-chan struct{}, in *fuse.LseekIn, out *fus
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	file, hole := f.files.get(in.Fh), in.Whence == unix.SEEK_HOLE
-	if !f.table.mayHaveStores(r.node.id) {
+	if !f.mayHaveMappedWrites(r.node.ID) {
 		var err error
 		out.Offset, err = file.Find(r.ctx, in.Offset, hole)
 		return r.status(err)

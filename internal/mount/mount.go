@@ -1,5 +1,5 @@
 // Package mount serves a client's view of the file system to the Linux kernel,
-// through FUSE. It owns the table of what the kernel has been told (table.go),
+// through FUSE. It owns the table of what the kernel has been told (package inodes),
 // and turns requests into calls of the client and errors into errnos. Nothing
 // here survives a crash, and the kernel checks the permissions.
 //
@@ -24,10 +24,14 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/mount/device"
+	"github.com/realmfs/realmfs/internal/mount/inodes"
 )
 
 // Config says what to mount, and where.
 type Config struct {
+	// Mounted, if set, detaches this process from its caller once the kernel has the mount.
+	Mounted func() error
+
 	// Client delivers one client. If that is still to come, calls wait for it.
 	Client <-chan *client.Client
 	Dir    string
@@ -46,18 +50,22 @@ type Config struct {
 type fileSystem struct {
 	fuse.RawFileSystem
 
-	ctx     context.Context // Ends with the mount.
-	dir     string          // Where it is mounted.
-	client  *client.Client
-	kernel  *device.Device
-	log     *slog.Logger
-	table   *table
-	secrets *secrets
-	desk    control.Desk
-	proofs  proofs
-	files   handles[client.File]
-	dirs    handles[listing]
-	copies  allowance // For originals.
+	ctx    context.Context // Ends with the mount.
+	dir    string          // Where it is mounted.
+	client *client.Client
+	kernel *device.Device
+	log    *slog.Logger
+	table  *table
+	moves  *moves
+	self   *self
+	desk   control.Desk
+	proofs proofs
+	files  handles[client.File]
+	dirs   handles[listing]
+	copies atomic.Int64 // The memory that originals of mapped pages take.
+
+	reopens retries[uint32] // By their threads (open.go).
+	relinks retries[linkCall]
 
 	mappings mappings
 	symlinks symlinks
@@ -67,7 +75,6 @@ type fileSystem struct {
 
 	pushingOwner sync.Mutex // Each push takes a thread, and Go ends a process that has 10,000 (owner.go).
 
-	lingering sync.Map // Has the result of Linger for the number of each file that is open for writing.
 	audiences sync.Map // Has an *audience for the number of each open file (fenced.go).
 }
 
@@ -89,10 +96,10 @@ func Run(ctx context.Context, config Config) error {
 		dir:           dir,
 		log:           config.Log,
 		table:         newTable(),
+		moves:         newMoves(),
 		shells:        make(chan struct{}, guidesAtOnce),
 	}
-	f.secrets = f.table.newSecrets(dir)
-	f.copies.Store(maxOriginals)
+	f.self = f.newSelf()
 	entrance := &lobby{f, make(chan struct{})}
 	if len(config.Client) > 0 {
 		entrance.admit(<-config.Client)
@@ -100,13 +107,21 @@ func Run(ctx context.Context, config Config) error {
 	if f.kernel, err = device.Mount(dir, entrance, options(config), config.Log); err != nil {
 		return fmt.Errorf("cannot mount %s (that takes /dev/fuse, and root or fusermount3): %w", dir, err)
 	}
+	f.self.kernel = f.kernel
+	f.self.keepCopy(serving, &owned, config.Log)
 	f.mappings.device, f.mappings.files = deviceOf(dir), map[*node]*mapping{}
-	owned.Go(func() { f.prune(config.TableBytes) })
+	exists := func(ctx context.Context, id client.Node) bool { return f.client.Exists(ctx, id) } // The client may be yet to come.
+	owned.Go(func() { inodes.Prune(serving, f.table, f.kernel, exists, config.TableBytes) })
 	owned.Go(f.followGrowth)
 	unmounted := make(chan error, 1)
 	// Serve ends only when the kernel lets go, which a user of a detached mount
 	// can put off until this process exits. So nothing waits for it then.
 	go func() { unmounted <- f.kernel.Serve(stop) }()
+	if config.Mounted != nil {
+		if err := config.Mounted(); err != nil {
+			config.Log.Warn("the mount stays tied to the process that started it", "error", err)
+		}
+	}
 	config.Log.Info("mounted", "dir", dir)
 
 	for {
@@ -176,4 +191,10 @@ func (h *handles[T]) take(number uint64) *T {
 	value := h.open[number]
 	delete(h.open, number)
 	return value
+}
+
+func (h *handles[T]) count() int {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return len(h.open)
 }
