@@ -104,7 +104,7 @@ func (f *File) askLocked(lock Lock, send func(*operation) error) error {
 			n.locks.held = n.locks.held.without(asked)
 		case granted:
 			n.locks.held = n.locks.held.with(asked)
-			c.doubt(n)
+			c.tree.Doubt(n)
 			c.doubtOpenFilesLocked()
 		}
 		c.endClosedLocksLocked(n)
@@ -126,7 +126,7 @@ func (c *Client) doubtOpenFilesLocked() {
 	for _, interest := range c.interests {
 		for _, n := range interest.inodes {
 			if n.lease.state != held {
-				c.doubt(n)
+				c.tree.Doubt(n)
 			}
 		}
 	}

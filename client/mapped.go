@@ -53,7 +53,7 @@ func (f *File) BeginMapping(ctx context.Context) error {
 
 // needsMark reports whether a handle could write the file without its shard's knowing.
 func (n *inode) needsMark() bool {
-	return n.writers > 0 && !n.unfinished && n.record.Voided != uint64(realm.Forever)
+	return n.writers > 0 && !n.unfinished && n.Record().Voided != uint64(realm.Forever)
 }
 
 // standsByMark reports whether the shard must keep a mark that the file has, or is about to get.
@@ -86,12 +86,11 @@ func (c *Client) tryMarkLocked(n *inode) error {
 		return errAgain
 	}
 	header := c.header(shard, s)
-	header.Pin = c.stamp().tick // By this the shard tells a repeat that comes after the answer.
+	header.Pin = c.tree.Stamp().Tick // By this the shard tells a repeat that comes after the answer.
 	c.interest(shard).pins[header.Pin] = true
 	defer c.unpin(shard, header.Pin)
-	defer c.surrender(header, wire.LeasesOn(n.record))()
-	request := &pb.AcquireRequest{Header: header, Ino: n.node.Ino, Claim: s.beginClaim(), WriteBack: true, Mark: s.log.TakeNumber()}
-	defer s.endClaim(request.Claim)
+	defer c.tree.Surrender(header, wire.LeasesOn(n.Record()))()
+	request := &pb.AcquireRequest{Header: header, Ino: n.node.Ino, WriteBack: true, Mark: s.log.TakeNumber()}
 	c.mu.Unlock()
 	_, err := ask(s.ctx, c, wire.Acquire, shard, request)
 	c.mu.Lock()

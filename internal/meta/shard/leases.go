@@ -73,7 +73,7 @@ func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.A
 
 func (l *leader) markMapped(ctx context.Context, request *pb.AcquireRequest) (*pb.AcquireReply, error) {
 	if l.guests.isLate(request.Header) { // The file may have been closed since, and nobody would take the mark back.
-		return nil, wire.Malformed("request %d for a mark was answered long ago", request.Claim)
+		return nil, wire.Malformed("the request for mark %d was answered long ago", request.Mark)
 	}
 	if err := l.proposeAcquire(ctx, request); err != nil {
 		return nil, err

@@ -105,12 +105,12 @@ func TestAnotherMountsFlushAndRollbackFindMappedWrites(t *testing.T) {
 			t.Errorf("%v: %s", err, output)
 		}
 	}
-	writeMapped := func(name string) *writer {
+	writeMapped := func(name string) writer {
 		write(t, shot+name, "old")
 		check(t, os.Mkdir(shot+"/.snap"+name, 0o755))
 		mapper := startWriter(t, cluster.MountPath(1)+"/shot"+name)
 		mapper.do("map", fine)
-		mapper.do("touch", fine)
+		mapper.do("store only", fine)
 		return mapper
 	}
 	check(t, os.Mkdir(shot, 0o755))
