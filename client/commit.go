@@ -132,6 +132,7 @@ func (c *Client) advanceLocked(n *inode, ch *writelog.Change, outcome *pb.Outcom
 	}
 	next := proto.CloneOf(n.Record())
 	next.Generation, next.Size, next.Mtime = generation, ch.Size, ch.Mtime
+	next.Ctime = wire.CtimeAfter(next.Ctime, ch.Mtime)
 	next.Allocated = min(next.Allocated+ch.Written, ch.Size)
 	next.Mode = wire.ModeAfter(ch.Drop, next.Mode, next.Gid)
 	n.Advance(next)

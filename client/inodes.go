@@ -67,7 +67,7 @@ func (c *Client) attr(n *inode) Attr {
 	}
 	for _, ch := range n.changes {
 		attr.Mode = wire.ModeAfter(ch.Drop, attr.Mode, attr.GID)
-		attr.Size, attr.Mtime, attr.Ctime, attr.Dirty = ch.Size, ch.Mtime, max(attr.Ctime, ch.Mtime), true
+		attr.Size, attr.Mtime, attr.Ctime, attr.Dirty = ch.Size, ch.Mtime, wire.CtimeAfter(attr.Ctime, ch.Mtime), true
 		// An estimate, but never 0 for a file with data, which tools take for a hole.
 		attr.Allocated = min(attr.Allocated+ch.Written, ch.Size)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/shard/namespace"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -219,6 +220,9 @@ func (u *update) changeFile(change *pb.FileChange, all *pb.Changes, time int64) 
 	}
 	if kept := keptBy(change); kept < file.Size {
 		u.truncate(file, kept)
+	}
+	if u.level() >= level.Two {
+		time = wire.CtimeAfter(file.Ctime, change.Mtime)
 	}
 	file.Size, file.Mtime, file.Ctime = change.Size, change.Mtime, time
 	file.Mode = wire.ModeAfter(change.Drop, file.Mode, file.Gid)
