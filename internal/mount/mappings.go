@@ -122,7 +122,8 @@ func (m mappedNode) DropPages() {
 }
 
 func (m mappedNode) AwaitsOtherWriter(ctx context.Context) bool {
-	return m.fs.client.AwaitsOtherWriter(ctx, m.node.ID)
+	_, err := m.fs.client.Stat(ctx, m.node.ID, client.Recent) // The client may not know yet who has the lease.
+	return err == nil && m.fs.client.AwaitsOtherWriter(ctx, m.node.ID)
 }
 
 // ownOpens has the files that the mount opens to sync them. Their handles stand for no file of the client.

@@ -19,7 +19,3 @@ func ModeAfter(drop *pb.DropPrivileges, mode, group uint32) uint32 {
 	}
 	return mode &^ syscall.S_ISUID
 }
-
-// CtimeAfter returns the ctime that a file gets from a write. That is the time of the write and not of its commit,
-// so that a close does not move it. But it always rises, whatever the writer's clock says.
-func CtimeAfter(ctime, written int64) int64 { return max(ctime+1, written) }

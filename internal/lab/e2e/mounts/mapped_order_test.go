@@ -106,9 +106,11 @@ func TestAnotherMountsFlushAndRollbackFindMappedWrites(t *testing.T) {
 		}
 	}
 	writeMapped := func(name string) writer {
+		mapper := startWriter(t, cluster.MountPath(1)+"/shot"+name)
+		mapper.do("close", fine)
 		write(t, shot+name, "old")
 		check(t, os.Mkdir(shot+"/.snap"+name, 0o755))
-		mapper := startWriter(t, cluster.MountPath(1)+"/shot"+name)
+		mapper.do("reopen in a thread", fine)
 		mapper.do("map", fine)
 		mapper.do("store only", fine)
 		return mapper
