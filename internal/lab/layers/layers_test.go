@@ -39,7 +39,7 @@ var mayImport = map[string][]string{
 	"internal/meta/timeline/mend":    nil,
 	"internal/meta/timeline":         {"internal/meta/timeline/mend", "internal/meta/timeline/restore", "internal/snapshot/compare", "internal/snapshot/schedule", "internal/meta/replica", "internal/meta/kv", "internal/meta/saved", "internal/meta/share"},
 	"internal/meta/shard":            {"internal/process/cache", "internal/meta/replica", "internal/meta/kv", "internal/meta/saved", "internal/meta/share"},
-	"internal/meta":                  {"internal/meta/replica", "internal/meta/timeline", "internal/meta/shard"},
+	"internal/meta":                  {"internal/meta/kv", "internal/meta/replica", "internal/meta/timeline", "internal/meta/shard"},
 	"internal/store":                 {"internal/process/cache", "internal/process/durable"},
 
 	"internal/snapshot/frames":  {"internal/snapshot/compare"},

@@ -1,0 +1,41 @@
+package shard
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/realmfs/realmfs/internal/meta/kv"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Schema lists the keys of this package, and of package records, that hold messages.
+var Schema = kv.Schema{
+	"c": {Message: &pb.ShardTotals{}},
+	"s": {Message: &pb.ShardSession{}},
+	"y": {Message: &pb.ShardAnswer{}},
+	"Y": {Message: &pb.Claims{}},
+	"p": {Message: &pb.Prepared{}},
+	"k": {Message: &pb.Locks{}},
+	"x": {Message: &pb.Remains{}},
+	"q": {Message: &pb.Notices{}},
+	"j": {Message: &pb.Restore{}},
+	"J": {Message: &pb.RestoreTrace{}, Unpack: unpackJob},
+	"Q": {Message: &pb.Quota{}},
+	"m": {Message: &pb.MapChange{}},
+
+	"rn": {Message: &pb.Snapshot{}},
+	"ri": {Head: 8, Message: &pb.Inode{}},
+	"rI": {Head: 8, Message: &pb.Inode{}},
+	"re": {Head: 8, Message: &pb.Entry{}},
+	"rE": {Head: 8, Message: &pb.Entry{}},
+	"ro": {Head: 8, Message: &pb.Object{}},
+	"rO": {Head: 8, Message: &pb.Object{}},
+	"rt": {Head: 8, Message: &pb.TreeLink{}},
+	"rT": {Head: 8, Message: &pb.TreeLink{}},
+}
+
+func unpackJob(message proto.Message) proto.Message {
+	trace := message.(*pb.RestoreTrace)
+	job := kv.Decode[pb.Restore](trace.Job)
+	trace.Job = nil
+	return job
+}

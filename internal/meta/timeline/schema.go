@@ -1,0 +1,25 @@
+package timeline
+
+import (
+	"github.com/realmfs/realmfs/internal/meta/kv"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Schema lists the keys that hold messages.
+var Schema = kv.Schema{
+	"c": {Message: &pb.TimelineTotals{}},
+	"e": {Message: &pb.Event{}},
+	"d": {Message: &pb.TimelineDir{}},
+	"n": {Message: &pb.Snapshot{}},
+	"s": {Message: &pb.TimelineSession{}},
+	"t": {Message: &pb.SnapshotOutcome{}},
+	"m": {Message: &pb.MapChange{}},
+	"J": {Message: &pb.Restore{}},
+	"o": {Message: &pb.Receipt{}},
+	"H": {Message: &pb.RestoreTrace{}},
+	"S": {Message: &pb.Schedule{}},
+	"A": {Message: &pb.Deed{}},
+	"Q": {Message: &pb.Quota{}},
+	"v": {Message: &pb.ShardSighting{}},
+	"R": {Message: &pb.Cluster{}},
+}
