@@ -1,6 +1,6 @@
 # A write that comes too late for a rollback is in neither the live tree nor the undo snapshot
 
-**State** Open. No fix is possible.
+**State** A limit.
 
 **Kind** Others.
 
@@ -20,11 +20,11 @@ To confirm every `write` before it returns would leave nothing to come too late.
 No confirmed write is affected (B14): such a write is never confirmed, and its program is told. Until it closes the file, that program can still read all that it wrote, and save it elsewhere.
 See [a rollback and its writers](rollback-and-writers.md).
 
-**Test** `TestAnUnconfirmedWriteOfAnUnreachableClientOutlastsARollback` in `internal/lab/sim/rollback_open_test.go`, which is expected to fail. Those in `rivals_test.go` show that no such write is confirmed.
+**Test** `TestAnUnconfirmedWriteThatMissesARollbackIsRefused` in `internal/lab/sim` demands the error. Those in `rivals_test.go` show that no such write is confirmed.
 
 **Cost** None.
 
-**Known issue** A rollback overwrites unconfirmed writes that a mount cannot commit within half a second, and its undo snapshot lacks them. The writer gets ESTALE. Stop a shot's renders before rolling it back.
+**Limit** A rollback overwrites unconfirmed writes that a mount cannot commit within half a second, and its undo snapshot lacks them. The writer gets ESTALE. Stop a shot's renders before rolling it back.
 
 **Attack** There is no fix to attack. A second reader agrees that the write can be in neither of those two places, and adds two ways that the argument leaves out. A rollback could be refused while a writer has not flushed. A dead render node
 would then keep its shot from being rolled back until it is fenced, which S37 forbids, and the write would be lost then. Or the late commit, which reaches the old inode, could be given a name somewhere else. That is possible, but it is a new feature, and no promise asks for it.

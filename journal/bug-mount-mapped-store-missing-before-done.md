@@ -1,6 +1,6 @@
 # A snapshot has a client's done marker without the mapped stores that came before it
 
-**State** Partly fixed.
+**State** A limit.
 
 **Kind** Broken promise.
 
@@ -13,30 +13,29 @@
 **Cause** The mount hears of a store only at write-back (internal/mount/data.go:124), and nothing asks the kernel for it before a later write is committed. (Line numbers are those of 34e1abb.)
 
 **Fix** Before a write, a truncation, a change of a name or an attribute, or a snapshot enters the log, the mount has the kernel write back the files that the caller's user has mapped, or all of them for root (`internal/mount/mappings.go`).
-It opens each and calls `sync_file_range`, which drops no page. Root's mount tries `/proc/PID/map_files` first. If that fails or takes 2 ms, and on any other mount, it opens the file by [a secret name](bug-check-read-beside-overwrite-gives-zeros.md),
-which needs no sight of the mapper. The change waits before it holds anything in the log. Waiting at the commit, as first proposed, would let two mounts wait for each other's leases.
+It opens each and calls `sync_file_range`, which drops no page. Where it cannot open one, it [drops its pages](mapped-writers.md). The change waits before it holds anything in the log. Waiting at the commit, as first proposed, would let two mounts wait for each other's leases.
 
 Before Linux 6.16 that call does not wait for the mount's answers, and on 6.1 a snapshot had 133 of 1,000 stores. There the mount waits for the release of its own descriptor, which queues behind the write-backs, and then for those that it has read.
 A later piece of a `write` does not wait, also where the mount only guesses that it is one, since the pause would cut that write.
 
-What remains:
-- A truncation by `truncate` or `ftruncate`, or a cached write, of a file that is itself mapped for writing, or is open with `O_RDWR` and has been in the kernel's pages. The kernel blocks that file's write-backs or pages until the answer, so two could wait for each other.
+A change waits for another client's lease on a mapped file, however long that takes. It once gave up after 0.2 s, because it may have its directory locked, and a snapshot by a path through that directory
+on the same mount may then wait too. But a fault may cost time, and not a right answer. A snapshot itself still gives up, and then lacks only unconfirmed writes.
+
+What cannot be fixed:
+- A truncation by `truncate` or `ftruncate`, or a cached write, cannot follow the mapped writes to its own file. The kernel blocks that file's write-backs or pages until the answer.
+  It does follow those to other files, except that of two such changes at once, the later does not wait for the earlier one's file.
 - Another user's later change. Otherwise any user could slow down all others with thousands of mappings.
-- A file whose write lease another client keeps for more than 0.2 s. The change may have its directory locked, so waiting would let a paused client delay snapshots (P5).
-- Where procfs does not help: a mount that has been detached or covered, a file that a user's mount may not read, and a secret name that takes 5 s. That happens while the top's shard is down, and to a change
-  in the top if the kernel has dropped the directory of secrets. The mount [pins that](bug-mount-change-waits-for-the-top-that-it-has-locked.md), unless the top has been locked ever since the first mapping.
-- Before Linux 6.16, stores whose write-backs the kernel holds back for another process's `fsync`, `close` or truncation of that file.
-- The order among stores. The kernel does not record it, so no fix is possible for that.
+- Before Linux 6.16, writes whose write-backs the kernel holds back for another process's `fsync`, `close` or truncation of that file.
+- The order among mapped writes. The kernel does not record it.
 
 **Test** "mapped stores precede later changes" in `TestMounts`, `internal/lab/e2e/mounts/mappers_test.go`, and `TestAUsersMountKeepsTheOrderOfStoresAndFinishesAFileThatIsClosedLast`. Those of the order fail without their parts of the fix,
 `TestManyStoresPrecedeAChange` only under `scripts/old-kernel`. The original reproducer passes unchanged.
-`internal/lab/e2e/reproducers/testdata/mount-mapped-store-missing-before-done/run` now makes its marker by truncating a mapped file, and is expected to fail.
+`mapped_order_test.go` has the truncation of a mapped file, and the wait for another writer. Both fail without their fixes. The second also found that a snapshot waited for a paused writer
+of whom its mount had not yet heard.
 
 **Cost** While a user has files mapped for writing, each of that user's changes, and each of root's, opens them all and saves their dirty pages, one change at a time for each file. So a user who maps much can slow down root's changes on that mount.
 A file that is open with `O_RDWR` and has been in the kernel's pages counts as mapped, and costs a few more requests for each change. Before Linux 6.6 any read of it does that.
 Before 6.16 a change also waits while the kernel's queue of 128 background requests is stuck, even if the file has no stores. A mount without such files pays nothing.
-
-**Known issue** A snapshot can have a later change without earlier stores to a mapping: if another mount writes the same file, if the change is another user's, or if it truncates a mapped file or writes one under `O_SYNC`. On a user's mount or in a container, also if the mount has been detached or the top directory's shard is down. Call `msync` before writing a `done` marker.
 
 **Attack** A second reader found and fixed two things. Pages that a write under `O_SYNC` had filled were never read, so stores to them were not waited for ("so do stores to pages that were never read" in `TestMounts`).
 And each waiting change blocked a thread of the mount, so that one user's 10,000 would have ended it (`TestChangesThatWaitForStoresTakeNoThreads`).

@@ -1,6 +1,6 @@
 # A refused write under O_SYNC lost the unsaved stores to a mapping that it had covered
 
-**State** Partly fixed.
+**State** A limit.
 
 **Kind** Wrong answers.
 
@@ -16,21 +16,21 @@ as far as the file's end, with room as a write-back gets it, and returns that co
 
 A write whose caller is killed while it waits goes on in the same way. Giving it up would not free the caller, whose `close` waits in the kernel for the write-back of those pages.
 
-Three kinds of write still fail over stores. Their write-back then reports the loss, with EIO from `msync`, `fsync` and `close` (`pages.covered`).
-- One that [needs bytes which have been given up](bug-patch-of-lost-bytes-hides-lost-stores.md), or for which the shard has no lease to spare.
+Three kinds of write still fail over stores. Their write-back then reports the loss, with EIO from `msync`, `fsync` and `close` (`mapped.File.Cover`).
+- One that [needs bytes which have been given up](bug-patch-of-lost-bytes-hides-lost-stores.md).
 - The rest of a long write that finds even the margins gone. If it kept waiting it would cost a fence, and if it began anew a snapshot could hold half of it.
-- One whose write-back does not come within 2 s, as when 128 others are waiting. The mount cannot tell that from a last page which the write itself keeps locked, and for that it would wait for ever.
-  To accept in doubt would let writes that cover nothing use up the margins.
+- One that finds the cluster full, and whose write-back does not come within 2 s, as when 128 others are waiting. The mount cannot tell that from a last page which the write itself keeps locked, and for that it would wait for ever.
+  It tries such a write again as far as the file's end, which satisfies a quota. To give it the margins too would let writes that cover nothing use them up.
+
+The kernel has destroyed the mapped writes before it asks, so only a write that goes past the pages could avoid this.
 
 The mount never hears of a request that the kernel withdraws because its caller has been killed. By reading, the write-back then saves that write's bytes in place of the stores, unless the page is read again first.
 
 **Test** `TestACachedWriteWithoutRoomLosesNoStoreThatItCovers` and `TestACachedWriteBeyondAQuotaLosesNoStoreThatItCovers` in `internal/lab/e2e` failed without the fix.
-So did `TestACachedWriteThatIsKilledLosesNoStoreThatItCovers` and `TestARefusedWriteLosesNoStoreInSilence`. `TestARefusedWriteLosesNoStoreBehindOtherWriteBacks` is expected to fail.
+So did `TestACachedWriteThatIsKilledLosesNoStoreThatItCovers` and `TestARefusedWriteLosesNoStoreBehindOtherWriteBacks`. `TestAWriteIntoGivenUpBytesLosesNoStoreInSilence` demands the report.
 
 **Cost** Such a write may return a short count, and may take the margins. A refusal takes 2 s longer if the kernel keeps the write's last page locked, and had read that page before.
 So does the end of a killed caller's wait, for which S19 allows 1 s.
-
-**Known issue** If a write under `O_SYNC` (or `O_RDWR` before Linux 6.6) is refused while write-backs are stalled, or with EIO or ENFILE, unsaved stores through a mapping to those same bytes can be lost, and `msync` and `close` then give EIO. Call `msync` before writing over them.
 
 **Attack** A second reader stalled 200 write-backs of another file behind a paused mount. The refusal then came after 2 s, and the store was lost with no error from `close`. Hence the report, and that reader also let a killed write go on.
 The report after the rest of a long write takes the same path, and has no test of its own. By reading, only one node of a file can be mapped, an append covers no store, and a short count names just the bytes that were logged.

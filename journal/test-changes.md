@@ -743,3 +743,12 @@ A second reader agrees, by reading: the wait takes no simulated time, and forces
 ## The unmount of a mount that has moved is an ordinary test
 
 `TestAnUnmountRightAfterACloseOnAMountThatHasMoved` has lost its mark, with the same steps. `TestAnotherFileSystemAtTheDirectoryIsLeftAlone` asks for a private copy where it asked for a reference, and still demands a refusal.
+
+## Five marks of mapped and late writes
+
+- `TestStoresPrecedeAWriteWhileTheTopStaysLocked` is now `TestMappedWritesPrecedeAWriteWhileTheTopStaysLocked`, with the same steps and no mark.
+- The reproducer of mount-mapped-store-missing-before-done gave way to `TestTheTruncationOfAMappedFileFollowsMappedWritesToOthers`, which makes the same marker and reads another mount's snapshot.
+- `TestARefusedWriteLosesNoStoreBehindOtherWriteBacks` has no mark, and also demands that `close` succeeds. It implies `TestARefusedWriteLosesNoStoreInSilence`, which had the same steps and is gone.
+- `TestAWriteBackGetsALeaseThoughItsSessionHasUsedUpTheShare` has no mark. Its file now gets a mapper's mark before the share is used up, as on a mount. It also demands that a later mapping is refused.
+- `TestAnUnconfirmedWriteOfAnUnreachableClientOutlastsARollback` demanded what P5 forbids. `TestAnUnconfirmedWriteThatMissesARollbackIsRefused` has its steps. It demands ESTALE from `fsync` and `close`, the old bytes
+  in the live file and the undo snapshot, and that the writer can still read what it wrote.
