@@ -113,6 +113,7 @@ type GroupReport struct {
 	Leader string      `json:"leader"` // An address, or empty.
 	Term   uint64      `json:"term"`
 	Commit uint64      `json:"commit"`
+	Inodes uint64      `json:"inodes"` // Of a shard that has answered.
 }
 
 // Trouble is one thing that is wrong, however many nodes it concerns.
@@ -444,6 +445,7 @@ func (s *survey) askShards(ctx context.Context) (uninformed []uint32) {
 		}
 		s.TrimBacklog += a.reply.TrimBacklog
 		s.Inodes += a.reply.Inodes
+		shards[i].Inodes = a.reply.Inodes
 		s.OldRecords += a.reply.OldRecords
 		s.ContextClones += a.reply.ContextClones
 		s.LateClones += a.reply.LateClones

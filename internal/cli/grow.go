@@ -16,8 +16,8 @@ func newShards() *cobra.Command {
 	cmd.AddCommand(&cobra.Command{
 		Use:   "add",
 		Short: "Add one shard",
-		Long: `Add one shard. It gets its share of the directories that are made in the top three
-levels from then on; nothing moves to it.
+		Long: `Add one shard. It gets its share of the shows, sequences and shots that are made
+from then on; nothing moves to it.
 
 If enough spares are up, they form a new crew for it. Otherwise it goes to the crew
 that has the fewest. Start spares with 'realmfs meta --join'.`,

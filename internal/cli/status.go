@@ -137,6 +137,7 @@ func printStatus(out io.Writer, r *admin.Report, cluster *local.Cluster, all boo
 	say("Snapshots\t%s", snapshots)
 	say("Clients\t%s", clients)
 	say("Inodes\t%s%d, and %d old records for snapshots", least, r.Inodes, r.OldRecords)
+	say("Shards\t%s", shardShares(r))
 	say("Stored\t%s%s with all copies, in %s of disk", least, formatBytes(r.StoredBytes), formatBytes(r.DiskBytes))
 	say("Clones\t%s%d made by stores, and %d skipped because their snapshot was gone", least, r.ContextClones, r.ExpiredClones)
 	say("Corrections\t%s%d clones made late by shards, and %d needless ones released", least, r.LateClones, r.NeedlessClones)
@@ -161,6 +162,18 @@ func printStatus(out io.Writer, r *admin.Report, cluster *local.Cluster, all boo
 		}
 	}
 	return flush()
+}
+
+// shardShares says how evenly the inodes are spread.
+func shardShares(r *admin.Report) string {
+	var shares []string
+	for _, shard := range r.Groups[min(1, len(r.Groups)):] {
+		shares = append(shares, fmt.Sprintf("%d%%", 100*shard.Inodes/max(1, r.Inodes)))
+	}
+	if r.Partial || r.Inodes == 0 {
+		return fmt.Sprint(len(shares))
+	}
+	return fmt.Sprintf("%d, with %s of the inodes", len(shares), strings.Join(shares, ", "))
 }
 
 func seat(meta admin.MetaReport) string {

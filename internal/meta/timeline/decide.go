@@ -10,11 +10,6 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// spreadDepth is how many levels of directories are dealt out to the shards in
-// turn. It reaches /shows/heron/sq12; all below stays with its parent, so that
-// the work of a shot is local.
-const spreadDepth = 3
-
 // decide ends an attempt, unless it has ended already: the first decision wins (R4).
 func (u update) decide(decision *pb.Decision) *pb.Milestone {
 	session := u.sessions[realm.Session(decision.Attempt.GetSession())]
@@ -93,17 +88,6 @@ func (u update) reshape(decision *pb.Decision) {
 	for _, reach := range decision.Reaches {
 		u.extend(reach.Dir, []uint32{reach.Shard})
 	}
-}
-
-func (u update) placeUnder(parent uint64) realm.Shard {
-	depth := 0
-	for range u.upward(parent) {
-		if depth++; depth > spreadDepth {
-			return realm.Ino(parent).Shard()
-		}
-	}
-	u.totals.Spread++
-	return realm.Shard(u.totals.Spread%uint64(u.roster.Open) + 1)
 }
 
 func union(a, b []uint32) []uint32 {

@@ -94,6 +94,8 @@ func (u update) placeDir(ino uint64, dir *pb.TimelineDir, parent uint64, name []
 	if parent != from {
 		u.changeBranch(parent, none, height(dir))
 		u.changeBranch(from, height(dir), none)
+		u.countDescendants(from, -int64(dir.Descendants)-1)
+		u.countDescendants(parent, int64(dir.Descendants)+1)
 		u.extend(parent, dir.Shards)
 		for _, restore := range dir.Linked {
 			u.markLinked(parent, restore)
@@ -105,6 +107,7 @@ func (u update) removeDir(ino uint64) {
 	dir := readDir(u.state, ino)
 	kv.Delete(u.state, dirKeys.Uint(ino))
 	u.changeBranch(dir.GetParent(), height(dir), none)
+	u.countDescendants(dir.GetParent(), -int64(dir.GetDescendants())-1)
 	u.dropQuota(ino)
 }
 

@@ -2107,12 +2107,13 @@ func (x *TimelineSession) GetOldestTicket() uint64 {
 }
 
 type TimelineDir struct {
-	state    protoimpl.MessageState  `protogen:"open.v1"`
-	Parent   uint64                  `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
-	Shards   []uint32                `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"` // All that may hold something below it. Sorted.
-	Name     []byte                  `protobuf:"bytes,10,opt,name=name,proto3" json:"name,omitempty"`
-	Branches []*TimelineDir_Branches `protobuf:"bytes,120,rep,name=branches,proto3" json:"branches,omitempty"` // By rising height. None has the count 0.
-	Moved    *TimelineDir_Move       `protobuf:"bytes,270,opt,name=moved,proto3" json:"moved,omitempty"`
+	state       protoimpl.MessageState  `protogen:"open.v1"`
+	Parent      uint64                  `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Shards      []uint32                `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"` // All that may hold something below it. Sorted.
+	Name        []byte                  `protobuf:"bytes,10,opt,name=name,proto3" json:"name,omitempty"`
+	Branches    []*TimelineDir_Branches `protobuf:"bytes,120,rep,name=branches,proto3" json:"branches,omitempty"`        // By rising height. None has the count 0.
+	Descendants uint64                  `protobuf:"varint,100,opt,name=descendants,proto3" json:"descendants,omitempty"` // The directories below it, as far as they have been counted.
+	Moved       *TimelineDir_Move       `protobuf:"bytes,270,opt,name=moved,proto3" json:"moved,omitempty"`
 	// The rollbacks that change the link count of a file which has a name at or below it. Its
 	// snapshots wait for their switches. Some may be over.
 	Linked        []uint64      `protobuf:"varint,330,rep,packed,name=linked,proto3" json:"linked,omitempty"`
@@ -2177,6 +2178,13 @@ func (x *TimelineDir) GetBranches() []*TimelineDir_Branches {
 		return x.Branches
 	}
 	return nil
+}
+
+func (x *TimelineDir) GetDescendants() uint64 {
+	if x != nil {
+		return x.Descendants
+	}
+	return 0
 }
 
 func (x *TimelineDir) GetMoved() *TimelineDir_Move {
@@ -5437,13 +5445,14 @@ const file_meta_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12*\n" +
 	"\adecided\x18\x03 \x03(\v2\x10.realmfs.AttemptR\adecided\x12#\n" +
-	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\"\xda\x03\n" +
+	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\"\xfc\x03\n" +
 	"\vTimelineDir\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x12\n" +
 	"\x04name\x18\n" +
 	" \x01(\fR\x04name\x129\n" +
-	"\bbranches\x18x \x03(\v2\x1d.realmfs.TimelineDir.BranchesR\bbranches\x120\n" +
+	"\bbranches\x18x \x03(\v2\x1d.realmfs.TimelineDir.BranchesR\bbranches\x12 \n" +
+	"\vdescendants\x18d \x01(\x04R\vdescendants\x120\n" +
 	"\x05moved\x18\x8e\x02 \x01(\v2\x19.realmfs.TimelineDir.MoveR\x05moved\x12\x17\n" +
 	"\x06linked\x18\xca\x02 \x03(\x04R\x06linked\x122\n" +
 	"\brestored\x18\xcb\x02 \x01(\v2\x15.realmfs.RestoreTraceR\brestored\x1a8\n" +
