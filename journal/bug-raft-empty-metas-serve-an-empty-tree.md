@@ -1,6 +1,6 @@
 # Metas that all started on empty directories founded a new cluster, and told mounts that confirmed files did not exist
 
-**State** Partly fixed.
+**State** Fixed.
 
 **Seen** With the stores running, a new mount got ENOENT for a confirmed file, and its `mkdir` was confirmed, to be lost when the directories returned.
 
@@ -33,9 +33,6 @@ test the limits. The reproducer says "right". `TestMetasThatFoundOnRequestServeN
 **Cost** A mount of a new cluster waits for its first three stores, and for an operator if a store of another cluster has called in. One new call in protocol 4.
 Installing the package takes one more step, once. Founding on request changes no format.
 
-**Known issue** Only for metas that are run without `--found-on-request`, which the packaged service and `realmfs up` give: if all of the first crew and three stores start on empty directories,
-and a mount starts before any store that has data calls in, a new cluster is founded and that mount sees an empty tree.
-
 **Attack** A second reader added the stores' objections. Sessions that are open when an objection comes go on. A third found that [one stray store could outnumber a cluster](bug-stray-store-stops-new-mounts.md).
 By the code, only who may act as a server can object, and that one can already send Raft's messages. The reproducer still says "right".
 
@@ -45,3 +42,11 @@ These held: the first meta emptied, of three and of five; everything emptied; a 
 With all metas emptied under running mounts, `up` now fails with the reason, and leaves the metas running; it used to return 0, though no mount could answer. As before, it waits in vain if only the first of two crews
 is emptied, or if a mount has outlived every disk. The package's steps, and a founder's crash after it has stored the id, were only read.
 Also as before, an `up` that gets SIGKILL between starting a node and writing its pid file leaves a process that `down` does not stop, and that holds its directory against the next `up`.
+
+**Last fix** The above tells of the time when founding on request was an option. It is now the only way: the flag and the automatic founding are gone, and a script that starts bare metas creates `FOUND`.
+The stores' objections went too. They guarded only the automatic founding, needed a store that has data to be heard first, and had [a bug of their own](bug-stray-store-stops-new-mounts.md).
+A cluster that an operator founds by mistake still serves nobody until three empty stores have joined, and stores that have data refuse it.
+The timeline still keeps its flag `unused`, which nothing reads: without it, old log entries would leave another state than they did.
+
+`status` used to advise starting "the meta nodes that do not answer" while all of them were running and waiting for the request. It now gives one trouble, with the file's path.
+`TestEmptyMetasServeNothingWhileAllStoresThatHaveDataAreDown` has lost its mark, and demands that advice too.

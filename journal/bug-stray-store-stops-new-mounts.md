@@ -14,3 +14,5 @@
 
 **Attack** A second reader read it, ran its test, and found no way for one disk to count twice. Several disks whose latest address is the same still count as one, as they did before.
 That matters only to a cluster that has already opened a session, since a single objection stops any other.
+
+**Since then** The objections [have been removed](bug-raft-empty-metas-serve-an-empty-tree.md). `TestStoresOfAnotherClusterExitAndStopNothing` has taken the place of their tests.

@@ -739,3 +739,9 @@ Another reader saw both fail with the fix taken out, so the late reservations do
 If that came just after the write, the index had the version, and nothing was left to misread. In nine failures of nine, the store had rightly not become wary, and it served the version.
 The test now waits for that instant's work before it writes. Its timing and demands are the same, and it passed 512 runs of 512 under the race detector.
 A second reader agrees, by reading: the wait takes no simulated time, and forces the case that the test is named for.
+
+## Clusters are founded only on request
+
+The simulation, two reproducers that start bare metas, and `TestAMountThatIsToldItsClusterJoinsNoOther` now create `FOUND`. The rig of `internal/meta/replica` creates it at every start of the first member, so its tests meet the same danger as under automatic founding.
+The tests of empty metas in `internal/lab/sim/founding_test.go` still demand that no client is served. They demand the advice to found where they demanded an objection. The marked one and its twin with the flag are now one test.
+Three tests of how objections are counted and overruled went with the objections. `TestStoresOfAnotherClusterExitAndStopNothing` keeps what still applies. No limit, timing, workload or seed has changed.

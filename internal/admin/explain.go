@@ -83,6 +83,26 @@ func Abridge(names []string) string {
 	return strings.Join(names, ", ")
 }
 
+// explainFounding is for meta nodes that all answer, and have no cluster. The first of them knows what is missing.
+func (s *survey) explainFounding(first string, status *pb.MetaStatus) {
+	s.Ill(Trouble{
+		What:     "the meta nodes are running, but have no cluster",
+		Response: "stores and mounts wait",
+		Advice:   s.name(first, "meta "+first) + " awaits " + cmp.Or(status.Awaits, "the others' first answers"),
+	})
+}
+
+func (s *survey) explainLeaderless(groups []string, metas []answer[pb.MetaStatus]) {
+	trouble := Trouble{
+		What:     "there is no leader of " + Abridge(groups),
+		Response: "calls that need one wait, and nothing is lost; an election takes about a second",
+	}
+	if slices.ContainsFunc(metas, func(a answer[pb.MetaStatus]) bool { return a.err != nil }) {
+		trouble.Advice = "if it lasts, start the meta nodes that do not answer"
+	}
+	s.Ill(trouble)
+}
+
 func (s *survey) storesThat(match func(StoreReport) bool) []StoreReport {
 	return slices.DeleteFunc(slices.Clone(s.Stores), func(store StoreReport) bool { return !match(store) })
 }

@@ -296,12 +296,11 @@ func (s *survey) askMetas(ctx context.Context) error {
 	if s.roster.Open < s.roster.Shards {
 		s.awaits("shard %d is being added", s.roster.Shards)
 	}
-	if leaderless := s.findLeaders(members, answers); len(leaderless) > 0 {
-		s.Ill(Trouble{
-			What:     "there is no leader of " + Abridge(leaderless),
-			Response: "calls that need one wait, and nothing is lost; an election takes about a second",
-			Advice:   "if it lasts, start the meta nodes that do not answer",
-		})
+	unfounded := !slices.ContainsFunc(answers, func(a answer[pb.MetaStatus]) bool { return !a.reply.GetRecovering() || a.reply.Cluster != 0 })
+	if leaderless := s.findLeaders(members, answers); unfounded {
+		s.explainFounding(members[0], answers[0].reply)
+	} else if len(leaderless) > 0 {
+		s.explainLeaderless(leaderless, answers)
 	} else {
 		fanOut(members, func(i int, address string) {
 			answers[i] = settle(ctx, answers[i], func() answer[pb.MetaStatus] { return s.askMeta(ctx, address) },
@@ -330,7 +329,9 @@ func (s *survey) askMetas(ctx context.Context) error {
 			}
 		} else if why := s.metaBehind(a.reply); why != "" {
 			meta.State = CatchingUp
-			s.awaits("%s %s", meta.Name, why)
+			if !unfounded {
+				s.awaits("%s %s", meta.Name, why)
+			}
 		}
 		s.Metas = append(s.Metas, meta)
 	}
@@ -402,9 +403,6 @@ func (s *survey) askTimeline(ctx context.Context) *placement.Map {
 			What:   fmt.Sprintf("no data can be stored yet: that takes %d stores with room, and %d have joined", placement.Replicas, len(cluster.Present())),
 			Advice: "start more with 'realmfs store'",
 		})
-	}
-	if a.reply.Objection != "" {
-		s.Ill(Trouble{What: a.reply.Objection, Response: "no new client is served"})
 	}
 	s.settled = a.reply.Settled
 	s.noteRecovery(a.reply)

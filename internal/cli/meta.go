@@ -29,16 +29,17 @@ func newMeta() *cobra.Command {
 
 Run three, or five in production, on separate machines. More form several crews,
 which share out the shards, and those left over are spares. Give all the founders
-the same --metas, --shards and --seats; a new cluster forms once they have started.
-Later nodes take --join: see 'realmfs metas' and 'realmfs shards'.
+the same --metas, --shards and --seats. Later nodes take --join: see 'realmfs metas'
+and 'realmfs shards'.
 
-Metas that have all lost their directories would form a new cluster too, with an empty
-tree. So give them --found-on-request, and create the file FOUND in the data directory
-of the first of --metas, once. It is removed when the cluster has formed.
+A new cluster forms only on request, since metas that have all lost their directories
+look just like new ones. Create the empty file FOUND in the data directory of the first
+of --metas, once, before or after they start. It is removed when the cluster has formed.
 
 Beyond loopback it needs a server's --credential (see 'realmfs init'), or --insecure.`,
 		Example: `  realmfs meta --data /var/lib/realmfs/meta --listen :7100 --advertise meta1:7100 \
-      --metas meta1:7100,meta2:7100,meta3:7100 --found-on-request --credential /etc/realmfs/server.pem`,
+      --metas meta1:7100,meta2:7100,meta3:7100 --credential /etc/realmfs/server.pem
+  touch /var/lib/realmfs/meta/FOUND    # on meta1, only for a new cluster`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if !config.Join && !slices.Contains(flags.metas, flags.advertise) {
 				return fmt.Errorf("--metas must list every meta node, and lacks this one, %s. "+
@@ -73,7 +74,6 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
 	cmd.Flags().IntVar(&config.Shards, "shards", local.DefaultShards, "how many shards the metadata is spread over at first")
 	cmd.Flags().IntVar(&config.Seats, "seats", 0, "how many meta nodes hold each shard (default 3, or all of exactly five)")
 	cmd.Flags().BoolVar(&config.Join, "join", false, "join a running cluster as a spare; --metas are then any of its nodes")
-	cmd.Flags().BoolVar(&config.FoundOnRequest, "found-on-request", false, "found a new cluster only if the first meta's data directory has the file FOUND")
 	cmd.Flags().DurationVar(&config.ReplaceAfter, "replace-after", meta.DefaultReplaceAfter, "give a spare the seat of a node that is silent for this long")
 	return cmd
 }

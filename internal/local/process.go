@@ -134,7 +134,7 @@ func (c *Cluster) command(node Node) (cmd *exec.Cmd, err error) {
 	args := []string{string(node.Kind), "--metas", strings.Join(c.Layout.Metas, ","), "--credential=" + c.credentialOf(node)}
 	switch node.Kind {
 	case Meta:
-		args = append(args, "--listen", c.Address(node), "--data", c.path(node), "--shards", strconv.Itoa(c.Layout.Shards), "--found-on-request")
+		args = append(args, "--listen", c.Address(node), "--data", c.path(node), "--shards", strconv.Itoa(c.Layout.Shards))
 		if c.Layout.Seats > 0 {
 			args = append(args, "--seats", strconv.Itoa(c.Layout.Seats))
 		}

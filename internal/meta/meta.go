@@ -52,8 +52,6 @@ type Config struct {
 	Seats     int // In each crew; 0 lets package roster choose.
 	// Join is for a node that is no founder. Metas are then any that are running.
 	Join bool
-	// FoundOnRequest is that of replica.Config.
-	FoundOnRequest bool
 	// ReplaceAfter is how long a node may be silent before a spare takes its seat.
 	ReplaceAfter time.Duration
 	// HandOverLimit is how long the node may go on, once the context has ended, to
@@ -122,7 +120,7 @@ func (n *node) serve(ctx context.Context, founding *pb.Cluster) (err error) {
 	shards := shard.Serve(n.router, n.outage, n.Log)
 	n.host, err = replica.Open(replica.Config{
 		Node: endpoint, FS: n.FS, Dir: n.Dir, Self: n.Advertise, Founding: founding, Latest: n.router.Refresh, Contacts: n.Metas,
-		FoundOnRequest: n.FoundOnRequest, KeepLogBytes: n.KeepLogBytes, ReplaceAfter: n.ReplaceAfter, Restart: n.Restart, Log: n.Log,
+		KeepLogBytes: n.KeepLogBytes, ReplaceAfter: n.ReplaceAfter, Restart: n.Restart, Log: n.Log,
 		Machine: func(group *replica.Group) replica.Machine {
 			if group.ID() == realm.Timeline {
 				return line.Attach(group)

@@ -198,7 +198,6 @@ func discover(ctx context.Context, node *wire.Node, config Config, own stamp) (*
 	node.SetCluster(own.Cluster)
 	router, err := wire.Discover(ctx, node, config.Metas)
 	if own.Cluster != 0 && wire.Is(err, pb.Failure_WRONG_CLUSTER) && ctx.Err() == nil {
-		object(ctx, config, own)
 		return nil, fmt.Errorf("%s belongs to another cluster (%016x) than its metas: give that cluster's metas, "+
 			"or if these are they, put their directories back; only to join a new cluster, give the store an empty directory (%w)",
 			config.Dir, own.Cluster, err)
@@ -298,9 +297,6 @@ func (s *store) reportLoop(ctx context.Context, config Config, dir *directory) e
 			}
 		} else if ctx.Err() == nil && !wire.Passing(err) {
 			s.log.Warn("could not report", "error", err)
-			if wire.Is(err, pb.Failure_WRONG_CLUSTER) {
-				object(ctx, config, dir.stamp)
-			}
 		}
 		if wire.Sleep(ctx, minReportGap) != nil {
 			return nil

@@ -70,8 +70,6 @@ var (
 	// Leader asks whom a node takes for the leader of the header's group. It
 	// fails with NOT_LEADER unless that is the node itself.
 	Leader = Method[pb.Header, pb.Empty]{ID: 2, Who: Everyone}
-	// Object is for a store that finds its meta nodes in another cluster than its own.
-	Object = Method[pb.Objection, pb.Empty]{ID: 18, Who: Servers}
 	// CallBack tells a store whether it can be called.
 	CallBack = Method[pb.CallBackRequest, pb.CallBackReply]{ID: 154, Who: Servers}
 	// Method 3 passes another call on: see Router.ServeRelay.

@@ -35,9 +35,9 @@ import (
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/meta"
+	"github.com/realmfs/realmfs/internal/meta/replica"
 	"github.com/realmfs/realmfs/internal/store"
 	"github.com/realmfs/realmfs/internal/wire"
-	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // DiskCapacity is the size of a new disk.
@@ -51,8 +51,6 @@ type Options struct {
 	// no founders, and join as spares.
 	Seats, Joiners int
 	ReplaceAfter   time.Duration
-	// FoundOnRequest is passed to each meta, and the first one's disk begins with that request.
-	FoundOnRequest bool
 	// Place gives store k its failure domain and capacity. By default each is a domain,
 	// and has its whole disk.
 	Place func(k int) (domain string, capacity int64)
@@ -106,11 +104,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	for i := range cmp.Or(options.Stores, 4) {
 		c.Stores = append(c.Stores, &Server{Name: fmt.Sprint("store", i), cluster: c, run: c.runStore, disk: simdisk.New(DiskCapacity)})
 	}
-	if options.FoundOnRequest {
-		if err := requestFounding(c.Metas[0].disk); err != nil {
-			t.Fatal(err)
-		}
-	}
+	c.requestFounding()
 	t.Cleanup(c.stop)
 	for _, server := range c.Servers() {
 		server.Start()
@@ -128,15 +122,10 @@ func Start(t testing.TB, options Options) *Cluster {
 	return c
 }
 
-func requestFounding(disk *simdisk.Disk) error {
-	if err := disk.MkdirAll("/data", 0o700); err != nil {
-		return err
+func (c *Cluster) requestFounding() {
+	if err := replica.RequestFounding(c.Metas[0].Disk(), "/data"); err != nil {
+		c.t.Fatal(err)
 	}
-	file, err := disk.Create("/data/"+roster.FoundFile, "")
-	if err != nil {
-		return err
-	}
-	return file.Close()
 }
 
 func (c *Cluster) runMeta(ctx context.Context, name string, network wire.Network, disk *simdisk.Disk) error {
@@ -146,7 +135,6 @@ func (c *Cluster) runMeta(ctx context.Context, name string, network wire.Network
 			Network: network, FS: disk, Dir: "/data", Listen: name, Advertise: name, Log: c.logger(name),
 			Metas: founders, Join: !slices.Contains(founders, name), Shards: cmp.Or(c.options.Shards, 3), Seats: c.options.Seats,
 			ReplaceAfter: c.options.ReplaceAfter, KeepLogBytes: c.options.KeepLogBytes, HandOverLimit: c.options.HandOverLimit,
-			FoundOnRequest: c.options.FoundOnRequest,
 		})
 		// One that is removed comes back as a spare.
 		if !errors.Is(err, meta.ErrRemoved) {

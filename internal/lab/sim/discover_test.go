@@ -97,6 +97,7 @@ func TestAMountThatIsToldItsClusterJoinsNoOther(t *testing.T) {
 		d.setUp(connect())
 		servers := d.Servers()
 		disks := restartOn(servers, nil)
+		d.requestFounding()
 		d.setUp(d.boot(d.ctx))
 		if err := connect(); !wire.Is(err, pb.Failure_WRONG_CLUSTER) {
 			t.Errorf("with another cluster at all the addresses, it ends with: %v", err)

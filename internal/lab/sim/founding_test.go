@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,10 +9,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
-	"github.com/realmfs/realmfs/internal/realm"
-	"github.com/realmfs/realmfs/internal/wire"
 )
 
 // restartOn gives servers other disks, or empty ones as when their volumes are not attached. It returns the former ones.
@@ -44,17 +40,17 @@ func (c *Cluster) boot(ctx context.Context) error {
 	return err
 }
 
-func (c *Cluster) expectObjection(ctx context.Context) {
+func (c *Cluster) expectNoCluster(ctx context.Context) {
 	c.t.Helper()
 	if c.boot(ctx) == nil {
 		c.t.Fatal("a new client is served")
 	}
-	router, err := wire.Discover(ctx, wire.NewNode(c.Net.Node("operator")), Names(c.Metas))
+	report, err := admin.Status(ctx, c.Net.Node("operator"), admin.Target{Metas: Names(c.Metas)})
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	if status, err := wire.TimelineStatus.Ask(ctx, router, realm.Timeline, nil); status.GetObjection() == "" {
-		c.t.Errorf("the status gives no reason: %v", err)
+	if len(report.Troubles) != 1 || !strings.Contains(report.Troubles[0].Advice, "create the file /data/FOUND at meta0") {
+		c.t.Errorf("the status should only say how to found a cluster: %q", report.Problems)
 	}
 }
 
@@ -64,76 +60,16 @@ func TestEmptyMetasServeNothingBesideStoresThatHaveData(t *testing.T) {
 			must(frames(ctx, c.Connect("render").FS(), "/frame", 1))
 			servers := slices.Concat(c.Stores[:emptyStores], c.Metas)
 			own := restartOn(servers, nil)
-			c.expectObjection(ctx)
+			c.expectNoCluster(ctx)
 			restartOn(servers, own)
 			must(holdsFrames(ctx, c.Connect("viewer").FS(), "/frame", 1))
 		})
 	}
 }
 
-// startOnce runs a store that has another cluster's disk, and so exits.
-func (c *Cluster) startOnce(ctx context.Context, name string, disk *simdisk.Disk) {
-	c.t.Helper()
-	if err := c.runStore(ctx, name, c.Net.Node(name), disk); err == nil || !strings.Contains(err.Error(), "another cluster") {
-		c.t.Errorf("%s ended with: %v", name, err)
-	}
-}
-
-// foundBeside founds a new cluster with three stores, and returns the others, which are down.
-func (c *Cluster) foundBeside() (others []*Server) {
-	for _, store := range c.Stores[3:] {
-		store.Kill()
-	}
-	restartOn(slices.Concat(c.Stores[:3], c.Metas), nil)
-	time.Sleep(5 * time.Second)
-	return c.Stores[3:]
-}
-
-func TestAnOperatorOverrulesAStoreThatObjectsToANewCluster(t *testing.T) {
-	for _, overrule := range []func(c *Cluster, stray []*Server){
-		func(_ *Cluster, stray []*Server) { restartOn(stray, nil) },
-		func(c *Cluster, _ []*Server) {
-			for _, meta := range c.Metas {
-				meta.Kill()
-				meta.Start()
-			}
-		},
-	} {
-		directed(t, Options{}, func(ctx context.Context, c *Cluster, must func(error)) {
-			stray := c.foundBeside()
-			c.startOnce(ctx, stray[0].Name, stray[0].Disk())
-			c.expectObjection(ctx)
-			overrule(c, stray)
-			must(c.boot(ctx))
-		})
-	}
-}
-
-func TestStrayStoresStopAClusterInUseOnlyIfTheyOutnumberItsOwn(t *testing.T) {
-	directed(t, Options{Stores: 7}, func(ctx context.Context, c *Cluster, must func(error)) {
-		for _, store := range c.foundBeside() {
-			must(c.boot(ctx))
-			c.startOnce(ctx, store.Name, store.Disk())
-		}
-		c.expectObjection(ctx)
-	})
-}
-
-// A container that exits is started again, and may get another address each time.
-func TestOneStrayStoreCountsOnceAtAnyNumberOfAddresses(t *testing.T) {
-	directed(t, Options{}, func(ctx context.Context, c *Cluster, must func(error)) {
-		stray := c.foundBeside()[0]
-		must(c.boot(ctx))
-		for i := range 2 * len(c.Stores) {
-			c.startOnce(ctx, fmt.Sprint("container", i), stray.Disk())
-		}
-		must(c.boot(ctx))
-	})
-}
-
-func TestMetasThatFoundOnRequestServeNothingWhileAllStoresThatHaveDataAreDown(t *testing.T) {
+func TestEmptyMetasServeNothingWhileAllStoresThatHaveDataAreDown(t *testing.T) {
 	for _, metas := range []int{1, 3, 7} {
-		directed(t, Options{Metas: metas, Stores: 6, FoundOnRequest: true}, func(ctx context.Context, c *Cluster, must func(error)) {
+		directed(t, Options{Metas: metas, Stores: 6}, func(ctx context.Context, c *Cluster, must func(error)) {
 			must(frames(ctx, c.Connect("render").FS(), "/frame", 1))
 			for _, store := range c.Stores[3:] {
 				store.Kill()
@@ -141,14 +77,7 @@ func TestMetasThatFoundOnRequestServeNothingWhileAllStoresThatHaveDataAreDown(t 
 			servers := slices.Concat(c.Stores[:3], c.Metas)
 			own := restartOn(servers, nil)
 			time.Sleep(time.Minute)
-			if c.boot(ctx) == nil {
-				t.Fatal("a new client is served")
-			}
-			report, err := admin.Status(ctx, c.Net.Node("operator"), admin.Target{Metas: Names(c.Metas)})
-			must(err)
-			if !strings.Contains(fmt.Sprint(report.Problems), "create the file /data/FOUND at meta0") {
-				t.Errorf("the status does not say what to do: %q", report.Problems)
-			}
+			c.expectNoCluster(ctx)
 			restartOn(servers, own)
 			for _, store := range c.Stores[3:] {
 				store.Start()
@@ -158,13 +87,20 @@ func TestMetasThatFoundOnRequestServeNothingWhileAllStoresThatHaveDataAreDown(t 
 	}
 }
 
-// Without FoundOnRequest, nothing that runs can tell this from a first start.
-func TestEmptyMetasServeNothingWhileAllStoresThatHaveDataAreDown(t *testing.T) {
-	known.Bug(t, "raft-empty-metas-serve-an-empty-tree", func(t *testing.T) {
-		directed(t, Options{Stores: 6}, func(ctx context.Context, c *Cluster, must func(error)) {
-			must(frames(ctx, c.Connect("render").FS(), "/frame", 1))
-			c.foundBeside()
-			c.expectObjection(ctx)
-		})
+func TestStoresOfAnotherClusterExitAndStopNothing(t *testing.T) {
+	directed(t, Options{Stores: 7}, func(ctx context.Context, c *Cluster, must func(error)) {
+		strays := c.Stores[3:]
+		for _, store := range strays {
+			store.Kill()
+		}
+		restartOn(slices.Concat(c.Stores[:3], c.Metas), nil)
+		c.requestFounding()
+		for _, store := range strays {
+			err := c.runStore(ctx, store.Name, c.Net.Node(store.Name), store.Disk())
+			if err == nil || !strings.Contains(err.Error(), "another cluster") {
+				t.Errorf("%s ended with: %v", store.Name, err)
+			}
+		}
+		must(c.boot(ctx))
 	})
 }

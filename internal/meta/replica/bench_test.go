@@ -35,6 +35,7 @@ func realLeaders(bench *testing.B, groups int) []*Group {
 		network := transport.New()
 		config := Config{Node: wire.NewNode(network), FS: vfs.Default, Dir: bench.TempDir(), Self: self, Log: slog.New(slog.DiscardHandler)}
 		config.Founding, config.Machine = founding(bench, groups, members...), func(g *Group) Machine { return &ledger{group: g.id} }
+		requestFounding(bench, config.FS, config.Dir)
 		h, err := Open(config)
 		if err != nil {
 			bench.Fatal(err)

@@ -75,6 +75,8 @@ type cluster struct {
 	groups int
 	disks  []*vfs.MemFS
 	adjust func(m int, config *Config)
+	// Unless this is set, the first member starts with a request to found every time. The other guards must then hold alone.
+	noRequests bool
 
 	mu        sync.Mutex
 	nodes     []*node // Nil while down.
@@ -130,6 +132,13 @@ func founding(t testing.TB, groups int, names ...string) *pb.Cluster {
 	return first
 }
 
+func requestFounding(t testing.TB, files vfs.FS, dir string) {
+	t.Helper()
+	if err := RequestFounding(files, dir); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func (c *cluster) config(m int) (Config, []*ledger) {
 	log := slog.New(slog.DiscardHandler)
 	if os.Getenv("REALMFS_TEST_LOG") != "" {
@@ -161,6 +170,9 @@ func (c *cluster) start(members ...int) {
 	c.t.Helper()
 	for _, m := range members {
 		config, ledgers := c.config(m)
+		if m == 0 && !c.noRequests {
+			requestFounding(c.t, c.disks[m], config.Dir)
+		}
 		h, err := Open(config)
 		if err != nil {
 			c.t.Fatalf("starting %s: %v", c.names[m], err)

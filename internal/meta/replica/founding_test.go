@@ -9,7 +9,7 @@ import (
 
 func TestARequestFoundsOneCluster(t *testing.T) {
 	bubble(t, 3, 1, func(c *cluster) {
-		c.adjust = func(_ int, config *Config) { config.FoundOnRequest = true }
+		c.noRequests = true
 		c.start(c.all()...)
 		c.expectWaiting(a, "create the file /data/meta/FOUND at A")
 		if err := durable.WriteFile(c.disks[a], "/data/meta", roster.FoundFile, nil); err != nil {

@@ -79,8 +79,6 @@ type Config struct {
 	// Founding is the first roster, the same at every founder, or nil at a node
 	// that joins later. Once the roster has changed, the stored one counts.
 	Founding *pb.Cluster
-	// FoundOnRequest keeps this node from founding a cluster unless Dir has roster.FoundFile.
-	FoundOnRequest bool
 	// Latest asks the timeline for the roster. A crew is founded only on its word.
 	Latest func(context.Context) (*pb.Cluster, error)
 	// Contacts are meta nodes that may know the roster while the timeline is down.

@@ -90,7 +90,7 @@ func (h *Host) recoverOnce() (done bool, err error) {
 			return false, err
 		}
 	}
-	if err := h.spendWordToFound(); err != nil {
+	if err := h.removeRequestToFound(); err != nil {
 		return false, err
 	}
 	h.announce(h.identity().Cluster)
@@ -245,7 +245,7 @@ func (h *Host) awaited(p *poll) string {
 	case p.cluster == 0 && h.Group(realm.Timeline) != nil && (h.hasSetDataAside() || slices.ContainsFunc(p.replies, (*pb.PollReply).GetSetAside)):
 		return "an operator: the meta nodes of this crew are empty, but have set data aside in damaged-N. " +
 			"Put their directories back; to found a new cluster, remove those and start them again"
-	case p.cluster == 0 && h.lacksWordToFound():
+	case p.cluster == 0 && h.awaitsRequestToFound():
 		return "an operator: all the meta nodes of this crew are empty. If there has been a cluster, put their directories back. " +
 			"Only to found a new one, create the file " + h.foundFile() + " at " + h.config.Self
 	case p.cluster == 0 && h.self != 0:

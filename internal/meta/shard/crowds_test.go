@@ -81,8 +81,12 @@ func loneLeader(t *testing.T) (_ *leader, depose func()) {
 	founding, _ := roster.Found([]string{"meta"}, 1, 0)
 	ctx, depose := context.WithCancel(t.Context())
 	l, leads := &leader{ctx: ctx, readers: newCrowds()}, make(chan struct{})
+	disk := vfs.NewMem()
+	if err := replica.RequestFounding(disk, "/data"); err != nil {
+		t.Fatal(err)
+	}
 	host, err := replica.Open(replica.Config{
-		Node: wire.NewNode(network.Node("meta")), FS: vfs.NewMem(), Dir: "/data", Self: "meta", Founding: founding, Log: slog.New(slog.DiscardHandler),
+		Node: wire.NewNode(network.Node("meta")), FS: disk, Dir: "/data", Self: "meta", Founding: founding, Log: slog.New(slog.DiscardHandler),
 		Machine: func(group *replica.Group) replica.Machine {
 			machine := NewMachine(1)
 			if group.ID() != realm.Timeline {

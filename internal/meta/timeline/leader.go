@@ -150,7 +150,7 @@ func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, e
 	if awaits := l.recoveryAwaits.Load(); awaits != nil {
 		status.RecoveryAwaits = *awaits
 	}
-	status.Map, status.Objection = cluster.Since(0), l.objection()
+	status.Map = cluster.Since(0)
 	status.Settled = l.plan(cluster) == nil &&
 		!slices.ContainsFunc(cluster.Groups, func(group *pb.Group) bool { return len(group.Former) > 0 })
 	return status, nil

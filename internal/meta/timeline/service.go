@@ -47,14 +47,11 @@ type Service struct {
 	router  *wire.Router
 	log     *slog.Logger
 	leader  atomic.Pointer[leader]
-
-	objectors objectors
 }
 
 // Serve makes the router's node answer calls to the timeline.
 func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	s := &Service{config: config, router: router, log: log}
-	wire.Object.Handle(router.Node, s.hearObjection)
 	wire.CallBack.Handle(router.Node, s.callBack)
 	handle(s, wire.OpenSession, (*leader).openSession)
 	handle(s, wire.EndSession, (*leader).leave)

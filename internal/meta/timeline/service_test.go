@@ -28,8 +28,12 @@ func loneLeader(t *testing.T) *leader {
 	founding, _ := roster.Found([]string{"meta"}, 1, 0)
 	l, leads := &leader{ctx: t.Context(), key: warrant.NewKey(warrant.NewSecret())}, make(chan struct{})
 	quiet := slog.New(slog.DiscardHandler)
+	disk := vfs.NewMem()
+	if err := replica.RequestFounding(disk, "/data"); err != nil {
+		t.Fatal(err)
+	}
 	host, err := replica.Open(replica.Config{
-		Node: wire.NewNode(network.Node("meta")), FS: vfs.NewMem(), Dir: "/data", Self: "meta", Founding: founding, Log: quiet,
+		Node: wire.NewNode(network.Node("meta")), FS: disk, Dir: "/data", Self: "meta", Founding: founding, Log: quiet,
 		Machine: func(group *replica.Group) replica.Machine {
 			machine := &Machine{}
 			if group.ID() == realm.Timeline {

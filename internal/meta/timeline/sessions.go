@@ -116,13 +116,10 @@ func (l *leader) openSession(ctx context.Context, request *pb.OpenSessionRequest
 	if request.Nonce == 0 || len(request.Client) > maxLabel {
 		return nil, wire.Malformed("a session needs a nonce, and a name of at most %d bytes", maxLabel)
 	}
-	// Metas that have all lost their directories cannot tell that from a first start, but stores
-	// can: one that has data joins no other cluster. Until enough have joined, the empty tree is not shown.
+	// A store that has data joins no other cluster. So one that was founded by mistake, in place of
+	// metas that lack their directories, shows nobody its empty tree until three empty stores have joined.
 	if len(l.clusterMap().Groups) == 0 {
 		return nil, wire.Unavailable("the cluster is new, and waits for its first three stores; if it is not, its meta nodes lack their directories")
-	}
-	if objection := l.objection(); objection != "" {
-		return nil, wire.Unavailable("%s", objection)
 	}
 	request.Client = shorten(request.Client, maxClientName)
 	reply, err := propose[pb.OpenSessionReply](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Open{Open: request}})

@@ -1813,7 +1813,7 @@ type TimelineTotals struct {
 	Digest        uint64                 `protobuf:"fixed64,590,opt,name=digest,proto3" json:"digest,omitempty"`
 	Witnessed     uint64                 `protobuf:"varint,148,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                           // The highest position that a store has shown to be of a lost history.
 	LastSnapshot  uint64                 `protobuf:"varint,149,opt,name=last_snapshot,json=lastSnapshot,proto3" json:"last_snapshot,omitempty"` // The sequence of the latest that was taken.
-	Unused        bool                   `protobuf:"varint,160,opt,name=unused,proto3" json:"unused,omitempty"`                                 // It has replica groups, and has never opened a session.
+	Unused        bool                   `protobuf:"varint,160,opt,name=unused,proto3" json:"unused,omitempty"`                                 // It has replica groups, and has never opened a session. Nothing reads it, but all replicas must store the same.
 	Receipts      uint64                 `protobuf:"varint,330,opt,name=receipts,proto3" json:"receipts,omitempty"`                             // How many there have been.
 	ReceiptsFrom  uint64                 `protobuf:"varint,331,opt,name=receipts_from,json=receiptsFrom,proto3" json:"receipts_from,omitempty"` // None is forgotten of a restore that ended after this position.
 	unknownFields protoimpl.UnknownFields

@@ -69,7 +69,7 @@ func (x ArrangeStoresRequest_What) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ArrangeStoresRequest_What.Descriptor instead.
 func (ArrangeStoresRequest_What) EnumDescriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{26, 0}
+	return file_timeline_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type OpenSessionRequest struct {
@@ -1418,7 +1418,6 @@ type TimelineStatus struct {
 	RecoveryAwaits  string                    `protobuf:"bytes,141,opt,name=recovery_awaits,json=recoveryAwaits,proto3" json:"recovery_awaits,omitempty"`     // While one is under way.
 	Stopped         []*TimelineStatus_Restore `protobuf:"bytes,240,rep,name=stopped,proto3" json:"stopped,omitempty"`                                         // The rollbacks and clones that the recovery has found, and may be half done.
 	UnlistedStopped uint64                    `protobuf:"varint,330,opt,name=unlisted_stopped,json=unlistedStopped,proto3" json:"unlisted_stopped,omitempty"` // How many more there are.
-	Objection       string                    `protobuf:"bytes,160,opt,name=objection,proto3" json:"objection,omitempty"`                                     // Why stores of another cluster keep new sessions from being opened, if they do.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1523,13 +1522,6 @@ func (x *TimelineStatus) GetUnlistedStopped() uint64 {
 	return 0
 }
 
-func (x *TimelineStatus) GetObjection() string {
-	if x != nil {
-		return x.Objection
-	}
-	return ""
-}
-
 // AcceptRecoveryRequest lets the stores delete again, and is answered with the Recovery.
 type AcceptRecoveryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1575,67 +1567,6 @@ func (x *AcceptRecoveryRequest) GetEra() uint64 {
 	return 0
 }
 
-// Objection says that a store was told to join this cluster, and belongs to another.
-type Objection struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	Cluster       uint64                 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Store         uint32                 `protobuf:"varint,3,opt,name=store,proto3" json:"store,omitempty"` // Its id there.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Objection) Reset() {
-	*x = Objection{}
-	mi := &file_timeline_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Objection) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Objection) ProtoMessage() {}
-
-func (x *Objection) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Objection.ProtoReflect.Descriptor instead.
-func (*Objection) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *Objection) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
-func (x *Objection) GetCluster() uint64 {
-	if x != nil {
-		return x.Cluster
-	}
-	return 0
-}
-
-func (x *Objection) GetStore() uint32 {
-	if x != nil {
-		return x.Store
-	}
-	return 0
-}
-
 // CallBack has a meta node knock at a store's address. Only the process with that nonce answers a knock.
 type CallBackRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1647,7 +1578,7 @@ type CallBackRequest struct {
 
 func (x *CallBackRequest) Reset() {
 	*x = CallBackRequest{}
-	mi := &file_timeline_proto_msgTypes[21]
+	mi := &file_timeline_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1590,7 @@ func (x *CallBackRequest) String() string {
 func (*CallBackRequest) ProtoMessage() {}
 
 func (x *CallBackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[21]
+	mi := &file_timeline_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1603,7 @@ func (x *CallBackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBackRequest.ProtoReflect.Descriptor instead.
 func (*CallBackRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{21}
+	return file_timeline_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CallBackRequest) GetAddress() string {
@@ -1698,7 +1629,7 @@ type CallBackReply struct {
 
 func (x *CallBackReply) Reset() {
 	*x = CallBackReply{}
-	mi := &file_timeline_proto_msgTypes[22]
+	mi := &file_timeline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1641,7 @@ func (x *CallBackReply) String() string {
 func (*CallBackReply) ProtoMessage() {}
 
 func (x *CallBackReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[22]
+	mi := &file_timeline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1654,7 @@ func (x *CallBackReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBackReply.ProtoReflect.Descriptor instead.
 func (*CallBackReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{22}
+	return file_timeline_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CallBackReply) GetFailure() string {
@@ -1752,7 +1683,7 @@ type MetaReport struct {
 
 func (x *MetaReport) Reset() {
 	*x = MetaReport{}
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1695,7 @@ func (x *MetaReport) String() string {
 func (*MetaReport) ProtoMessage() {}
 
 func (x *MetaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1708,7 @@ func (x *MetaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaReport.ProtoReflect.Descriptor instead.
 func (*MetaReport) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{23}
+	return file_timeline_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MetaReport) GetAddress() string {
@@ -1861,7 +1792,7 @@ type MetaReportReply struct {
 
 func (x *MetaReportReply) Reset() {
 	*x = MetaReportReply{}
-	mi := &file_timeline_proto_msgTypes[24]
+	mi := &file_timeline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1804,7 @@ func (x *MetaReportReply) String() string {
 func (*MetaReportReply) ProtoMessage() {}
 
 func (x *MetaReportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[24]
+	mi := &file_timeline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1817,7 @@ func (x *MetaReportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaReportReply.ProtoReflect.Descriptor instead.
 func (*MetaReportReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{24}
+	return file_timeline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MetaReportReply) GetRoster() *Cluster {
@@ -1927,7 +1858,7 @@ type ArrangeRequest struct {
 
 func (x *ArrangeRequest) Reset() {
 	*x = ArrangeRequest{}
-	mi := &file_timeline_proto_msgTypes[25]
+	mi := &file_timeline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +1870,7 @@ func (x *ArrangeRequest) String() string {
 func (*ArrangeRequest) ProtoMessage() {}
 
 func (x *ArrangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[25]
+	mi := &file_timeline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +1883,7 @@ func (x *ArrangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrangeRequest.ProtoReflect.Descriptor instead.
 func (*ArrangeRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{25}
+	return file_timeline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ArrangeRequest) GetVersion() uint64 {
@@ -2048,7 +1979,7 @@ type ArrangeStoresRequest struct {
 
 func (x *ArrangeStoresRequest) Reset() {
 	*x = ArrangeStoresRequest{}
-	mi := &file_timeline_proto_msgTypes[26]
+	mi := &file_timeline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +1991,7 @@ func (x *ArrangeStoresRequest) String() string {
 func (*ArrangeStoresRequest) ProtoMessage() {}
 
 func (x *ArrangeStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[26]
+	mi := &file_timeline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2004,7 @@ func (x *ArrangeStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrangeStoresRequest.ProtoReflect.Descriptor instead.
 func (*ArrangeStoresRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{26}
+	return file_timeline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ArrangeStoresRequest) GetWhat() ArrangeStoresRequest_What {
@@ -2117,7 +2048,7 @@ type ConfirmSnapshotRequest struct {
 
 func (x *ConfirmSnapshotRequest) Reset() {
 	*x = ConfirmSnapshotRequest{}
-	mi := &file_timeline_proto_msgTypes[27]
+	mi := &file_timeline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2060,7 @@ func (x *ConfirmSnapshotRequest) String() string {
 func (*ConfirmSnapshotRequest) ProtoMessage() {}
 
 func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[27]
+	mi := &file_timeline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2073,7 @@ func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{27}
+	return file_timeline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ConfirmSnapshotRequest) GetSequence() uint64 {
@@ -2182,7 +2113,7 @@ type ConfirmSnapshotReply struct {
 
 func (x *ConfirmSnapshotReply) Reset() {
 	*x = ConfirmSnapshotReply{}
-	mi := &file_timeline_proto_msgTypes[28]
+	mi := &file_timeline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2125,7 @@ func (x *ConfirmSnapshotReply) String() string {
 func (*ConfirmSnapshotReply) ProtoMessage() {}
 
 func (x *ConfirmSnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[28]
+	mi := &file_timeline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2138,7 @@ func (x *ConfirmSnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotReply.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{28}
+	return file_timeline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ConfirmSnapshotReply) GetPromised() bool {
@@ -2230,7 +2161,7 @@ type SessionsReply_State struct {
 
 func (x *SessionsReply_State) Reset() {
 	*x = SessionsReply_State{}
-	mi := &file_timeline_proto_msgTypes[29]
+	mi := &file_timeline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2173,7 @@ func (x *SessionsReply_State) String() string {
 func (*SessionsReply_State) ProtoMessage() {}
 
 func (x *SessionsReply_State) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[29]
+	mi := &file_timeline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2241,7 @@ type TimelineStatus_Restore struct {
 
 func (x *TimelineStatus_Restore) Reset() {
 	*x = TimelineStatus_Restore{}
-	mi := &file_timeline_proto_msgTypes[30]
+	mi := &file_timeline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2253,7 @@ func (x *TimelineStatus_Restore) String() string {
 func (*TimelineStatus_Restore) ProtoMessage() {}
 
 func (x *TimelineStatus_Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[30]
+	mi := &file_timeline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2451,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"K\n" +
 	"\fVouchRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12%\n" +
-	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xad\x05\n" +
+	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\x96\x05\n" +
 	"\x0eTimelineStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x01(\x04R\tsnapshots\x12\x1a\n" +
@@ -2531,8 +2462,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12(\n" +
 	"\x0frecovery_awaits\x18\x8d\x01 \x01(\tR\x0erecoveryAwaits\x12:\n" +
 	"\astopped\x18\xf0\x01 \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\astopped\x12*\n" +
-	"\x10unlisted_stopped\x18\xca\x02 \x01(\x04R\x0funlistedStopped\x12\x1d\n" +
-	"\tobjection\x18\xa0\x01 \x01(\tR\tobjection\x1a\xe6\x01\n" +
+	"\x10unlisted_stopped\x18\xca\x02 \x01(\x04R\x0funlistedStopped\x1a\xe6\x01\n" +
 	"\aRestore\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05clone\x18\x02 \x01(\bR\x05clone\x12\x12\n" +
@@ -2542,13 +2472,9 @@ const file_timeline_proto_rawDesc = "" +
 	"\aaborted\x18\x06 \x01(\bR\aaborted\x12\x13\n" +
 	"\x04undo\x18\x93\x01 \x01(\fR\x04undo\x12\x1c\n" +
 	"\tset_aside\x18\xca\x02 \x01(\fR\bsetAside\x12\x18\n" +
-	"\afailure\x18\a \x01(\tR\afailure\")\n" +
+	"\afailure\x18\a \x01(\tR\afailureJ\x06\b\xa0\x01\x10\xa1\x01\")\n" +
 	"\x15AcceptRecoveryRequest\x12\x10\n" +
-	"\x03era\x18\x01 \x01(\x04R\x03era\"U\n" +
-	"\tObjection\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
-	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05store\x18\x03 \x01(\rR\x05store\"A\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\"A\n" +
 	"\x0fCallBackRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\")\n" +
@@ -2611,7 +2537,7 @@ func file_timeline_proto_rawDescGZIP() []byte {
 }
 
 var file_timeline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_timeline_proto_goTypes = []any{
 	(ArrangeStoresRequest_What)(0), // 0: realmfs.ArrangeStoresRequest.What
 	(*OpenSessionRequest)(nil),     // 1: realmfs.OpenSessionRequest
@@ -2634,54 +2560,53 @@ var file_timeline_proto_goTypes = []any{
 	(*VouchRequest)(nil),           // 18: realmfs.VouchRequest
 	(*TimelineStatus)(nil),         // 19: realmfs.TimelineStatus
 	(*AcceptRecoveryRequest)(nil),  // 20: realmfs.AcceptRecoveryRequest
-	(*Objection)(nil),              // 21: realmfs.Objection
-	(*CallBackRequest)(nil),        // 22: realmfs.CallBackRequest
-	(*CallBackReply)(nil),          // 23: realmfs.CallBackReply
-	(*MetaReport)(nil),             // 24: realmfs.MetaReport
-	(*MetaReportReply)(nil),        // 25: realmfs.MetaReportReply
-	(*ArrangeRequest)(nil),         // 26: realmfs.ArrangeRequest
-	(*ArrangeStoresRequest)(nil),   // 27: realmfs.ArrangeStoresRequest
-	(*ConfirmSnapshotRequest)(nil), // 28: realmfs.ConfirmSnapshotRequest
-	(*ConfirmSnapshotReply)(nil),   // 29: realmfs.ConfirmSnapshotReply
-	(*SessionsReply_State)(nil),    // 30: realmfs.SessionsReply.State
-	(*TimelineStatus_Restore)(nil), // 31: realmfs.TimelineStatus.Restore
-	(*MapChange)(nil),              // 32: realmfs.MapChange
-	(*Cluster)(nil),                // 33: realmfs.Cluster
-	(*Snapshot)(nil),               // 34: realmfs.Snapshot
-	(*LogPoint)(nil),               // 35: realmfs.LogPoint
-	(*Recovery)(nil),               // 36: realmfs.Recovery
-	(*StoreStatus)(nil),            // 37: realmfs.StoreStatus
-	(*Seat)(nil),                   // 38: realmfs.Seat
-	(*Session)(nil),                // 39: realmfs.Session
+	(*CallBackRequest)(nil),        // 21: realmfs.CallBackRequest
+	(*CallBackReply)(nil),          // 22: realmfs.CallBackReply
+	(*MetaReport)(nil),             // 23: realmfs.MetaReport
+	(*MetaReportReply)(nil),        // 24: realmfs.MetaReportReply
+	(*ArrangeRequest)(nil),         // 25: realmfs.ArrangeRequest
+	(*ArrangeStoresRequest)(nil),   // 26: realmfs.ArrangeStoresRequest
+	(*ConfirmSnapshotRequest)(nil), // 27: realmfs.ConfirmSnapshotRequest
+	(*ConfirmSnapshotReply)(nil),   // 28: realmfs.ConfirmSnapshotReply
+	(*SessionsReply_State)(nil),    // 29: realmfs.SessionsReply.State
+	(*TimelineStatus_Restore)(nil), // 30: realmfs.TimelineStatus.Restore
+	(*MapChange)(nil),              // 31: realmfs.MapChange
+	(*Cluster)(nil),                // 32: realmfs.Cluster
+	(*Snapshot)(nil),               // 33: realmfs.Snapshot
+	(*LogPoint)(nil),               // 34: realmfs.LogPoint
+	(*Recovery)(nil),               // 35: realmfs.Recovery
+	(*StoreStatus)(nil),            // 36: realmfs.StoreStatus
+	(*Seat)(nil),                   // 37: realmfs.Seat
+	(*Session)(nil),                // 38: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
-	32, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
-	33, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
-	30, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
+	31, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
+	32, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
+	29, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
 	10, // 3: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	34, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
+	33, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
 	10, // 5: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	34, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	35, // 7: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
-	32, // 8: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	33, // 9: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	36, // 10: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	35, // 11: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
-	37, // 12: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	35, // 13: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
-	32, // 14: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	33, // 15: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	36, // 16: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	35, // 17: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
-	35, // 18: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
-	32, // 19: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	31, // 20: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	36, // 21: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	31, // 22: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	33, // 23: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	38, // 24: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
+	33, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
+	34, // 7: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
+	31, // 8: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	32, // 9: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	35, // 10: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	34, // 11: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
+	36, // 12: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	34, // 13: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
+	31, // 14: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	32, // 15: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	35, // 16: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	34, // 17: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
+	34, // 18: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
+	31, // 19: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	30, // 20: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	35, // 21: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	30, // 22: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	32, // 23: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	37, // 24: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
 	0,  // 25: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	39, // 26: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	38, // 26: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
 	27, // [27:27] is the sub-list for method output_type
 	27, // [27:27] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
@@ -2697,7 +2622,7 @@ func file_timeline_proto_init() {
 	file_store_proto_init()
 	file_types_proto_init()
 	file_timeline_proto_msgTypes[9].OneofWrappers = []any{}
-	file_timeline_proto_msgTypes[25].OneofWrappers = []any{
+	file_timeline_proto_msgTypes[24].OneofWrappers = []any{
 		(*ArrangeRequest_Shard)(nil),
 		(*ArrangeRequest_Drain)(nil),
 		(*ArrangeRequest_Forget)(nil),
@@ -2709,7 +2634,7 @@ func file_timeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_timeline_proto_rawDesc), len(file_timeline_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
