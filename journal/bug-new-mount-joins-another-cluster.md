@@ -1,6 +1,6 @@
 # Without TLS, a new mount could join another cluster that had taken a meta's address
 
-**State** Partly fixed.
+**State** A limit.
 
 **Kind** Wrong answers.
 
@@ -25,7 +25,13 @@ and whose mounts must still start from their old lines in fstab. The id cannot b
 
 **Cost** A mount that is not told its cluster, or a command, starts up to 2 s later if half or more of its addresses do not answer, and one of those is silent. A store whose metas are of another cluster, and mostly down, waits where it used to object and exit. No format changes.
 
-**Known issue** Without TLS, a mount that starts while none of its own metas answers joins another cluster that has taken one of their addresses. Give it `--cluster ID` (`cluster=ID` in fstab), or use TLS.
-
 **Attack** A second reader found the leftover meta. A third read its fix for one and two addresses, a minority up, and every caller's time limit, and found no wrong choice. Commands allow 4 s of silence, which is enough.
 The cost has one more side: with half of the addresses silent, `--connect-timeout` of 2 s or less always runs out. A mount from fstab, whose first try has 1 s, is mounted all the same, and connects at its second.
+
+**Last fix** "No rule can help it", above, was wrong. A cluster whose first metas were removed can remember them, and a stranger cannot. The roster now keeps the last 256 removed addresses.
+A cluster is taken only if most of the given addresses answer for it, or are or were on its roster. Otherwise the mount waits, and says which addresses that cluster does not know. `status` says the same, and is not healthy.
+The roster is replicated whole, so old log entries apply as before. Earlier releases kept no removed addresses, so a list of which half or more were removed back then must be corrected.
+`TestANewMountJoinsNoOtherClusterWhileItsOwnMetasAreDown` has lost its mark. `TestAMountStartsFromTheAddressesOfRemovedMetas` fails if the roster forgets.
+
+**The limit** Without TLS, a cluster is known by its metas' addresses. A mount that starts while none of its own metas answers joins another cluster that has, or once had, most of those addresses. Give it `--cluster ID` (`cluster=ID` in fstab), or use TLS.
+Such a mount has the very arguments of that cluster's own mounts, and hears what they hear. `TestAMountThatIsToldItsClusterJoinsNoOther` pins the safe way.

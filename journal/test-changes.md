@@ -745,3 +745,8 @@ A second reader agrees, by reading: the wait takes no simulated time, and forces
 The simulation, two reproducers that start bare metas, and `TestAMountThatIsToldItsClusterJoinsNoOther` now create `FOUND`. The rig of `internal/meta/replica` creates it at every start of the first member, so its tests meet the same danger as under automatic founding.
 The tests of empty metas in `internal/lab/sim/founding_test.go` still demand that no client is served. They demand the advice to found where they demanded an objection. The marked one and its twin with the flag are now one test.
 Three tests of how objections are counted and overruled went with the objections. `TestStoresOfAnotherClusterExitAndStopNothing` keeps what still applies. No limit, timing, workload or seed has changed.
+
+## A removed meta's address is really one
+
+`TestANewMountJoinsNoOtherClusterThatAnswersFirst` demands that a mount starts from one live meta and the address "removed", which had never been a meta. That is the very case in which a stranger was believed.
+The test now adds and removes that meta first, and calls the addresses that must stay unknown by other names. Its demands are the same, with one more: an address that the cluster never had does not count.

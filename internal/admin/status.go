@@ -236,6 +236,7 @@ func (s *survey) findMetas(ctx context.Context) (members []string, answers []ans
 	if s.roster == nil {
 		return nil, nil, errors.New("none of the meta nodes that answer has joined a cluster yet")
 	}
+	s.checkAddresses(given)
 	return members, answers, nil
 }
 
@@ -256,6 +257,19 @@ func (s *survey) chooseCluster(given []answer[pb.MetaStatus]) {
 		}
 	}
 	s.node.SetCluster(chosen)
+}
+
+// checkAddresses keeps a cluster that a mount would not join from being called healthy.
+func (s *survey) checkAddresses(given []answer[pb.MetaStatus]) {
+	answers := make([]*pb.Cluster, len(given))
+	for i, a := range given {
+		if a.err == nil {
+			answers[i] = s.roster
+		}
+	}
+	if err := wire.CheckAddresses(s.roster, s.target.Metas, answers); err != nil {
+		s.awaits("%v", err)
+	}
 }
 
 // learnRoster reports whether the answers brought a newer one.
@@ -296,7 +310,8 @@ func (s *survey) askMetas(ctx context.Context) error {
 	if s.roster.Open < s.roster.Shards {
 		s.awaits("shard %d is being added", s.roster.Shards)
 	}
-	unfounded := !slices.ContainsFunc(answers, func(a answer[pb.MetaStatus]) bool { return !a.reply.GetRecovering() || a.reply.Cluster != 0 })
+	unfounded := answers[0].reply.GetRecovering() &&
+		!slices.ContainsFunc(answers, func(a answer[pb.MetaStatus]) bool { return a.err != nil || a.reply.Cluster != 0 })
 	if leaderless := s.findLeaders(members, answers); unfounded {
 		s.explainFounding(members[0], answers[0].reply)
 	} else if len(leaderless) > 0 {

@@ -14,8 +14,8 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
-// Discover asks the given meta nodes which cluster they form, until one answers
-// or the context ends. It fails at once if they all refuse for good, or cannot agree.
+// Discover asks the given meta nodes which cluster they form, until one that has most of the
+// addresses answers, or the context ends. It fails at once if they all refuse for good, or cannot agree.
 //
 // A node that knows its cluster takes no other. It fails with WRONG_CLUSTER if its
 // own does not answer, and other clusters have half of the addresses or more.
@@ -71,6 +71,9 @@ func greet(ctx context.Context, node *Node, metas []string) (*pb.Cluster, []erro
 	if err != nil {
 		return nil, []error{err}
 	}
+	if doubtful := cmp.Or(answers...); chosen == nil && doubtful != nil {
+		failures = append(failures, CheckAddresses(doubtful, metas, answers))
+	}
 	return chosen, failures
 }
 
@@ -85,16 +88,13 @@ func askCluster(ctx context.Context, node *Node, address string) (*pb.Cluster, e
 	return cluster, roster.Check(cluster)
 }
 
-// choose returns the only cluster that has answered, if any has, or else the only one that has most of the addresses.
+// choose returns the only cluster that has most of the addresses, or nil if none has.
 func choose(metas []string, answers []*pb.Cluster) (*pb.Cluster, error) {
 	candidates := slices.Clone(answers)
 	for i, cluster := range answers {
-		if cluster != nil && !hasMost(cluster, metas, answers) {
+		if cluster != nil && CheckAddresses(cluster, metas, answers) != nil {
 			candidates[i] = nil
 		}
-	}
-	if cmp.Or(candidates...) == nil {
-		candidates = answers
 	}
 	first := cmp.Or(candidates...)
 	for i, other := range candidates {
@@ -105,13 +105,18 @@ func choose(metas []string, answers []*pb.Cluster) (*pb.Cluster, error) {
 	return first, nil
 }
 
-// hasMost reports whether most of the addresses are in a cluster's roster, or have answered for it.
-func hasMost(cluster *pb.Cluster, metas []string, answers []*pb.Cluster) bool {
-	count := 0
+// CheckAddresses fails unless most of the addresses have answered for a cluster, or are or were on its roster.
+// Otherwise the cluster that is meant may be down, and this one may have taken one of its addresses.
+func CheckAddresses(cluster *pb.Cluster, metas []string, answers []*pb.Cluster) error {
+	var unknown []string
 	for i, address := range metas {
-		if slices.Contains(cluster.Metas, address) || answers[i] != nil && answers[i].Id == cluster.Id {
-			count++
+		if !slices.Contains(cluster.Metas, address) && !slices.Contains(cluster.Removed, address) && (answers[i] == nil || answers[i].Id != cluster.Id) {
+			unknown = append(unknown, address)
 		}
 	}
-	return 2*count > len(metas)
+	if 2*len(unknown) < len(metas) {
+		return nil
+	}
+	return Unavailable("cluster %016x answers, but knows no meta node at %s, so it may not be the one that is meant. "+
+		"If it is, give the addresses that its meta nodes advertise", cluster.Id, strings.Join(unknown, " or "))
 }

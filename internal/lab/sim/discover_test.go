@@ -3,14 +3,15 @@ package sim
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/meta/replica"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"
@@ -64,6 +65,7 @@ func TestANewMountJoinsNoOtherClusterThatAnswersFirst(t *testing.T) {
 	t.Parallel()
 	inDepot(t, Options{Stores: 3}, func(d *depot) {
 		own, seeds := d.Router.Cluster().Id, Names(d.Metas)
+		d.addAndRemoveSpare("removed")
 		defer d.replaceByOtherCluster(d.Metas[0])()
 		d.delayHellos(seeds[0])
 		want := func(cluster uint64, seeds ...string) {
@@ -77,7 +79,8 @@ func TestANewMountJoinsNoOtherClusterThatAnswersFirst(t *testing.T) {
 		d.Metas[1].Kill()
 		want(own, seeds...)
 		want(own, seeds[2], "removed")
-		want(0, seeds[0], seeds[2], "removed", "drained") // Neither has most of the addresses.
+		want(0, seeds[2], "unknown")
+		want(0, seeds[0], seeds[2], "unknown", "mistyped") // Neither has most of the addresses.
 	})
 }
 
@@ -129,18 +132,42 @@ func TestStatusDescribesTheClusterThatHasMostOfTheMetas(t *testing.T) {
 	})
 }
 
-// Unless a mount is told its cluster, nothing tells this from a cluster whose other first metas have been removed.
 func TestANewMountJoinsNoOtherClusterWhileItsOwnMetasAreDown(t *testing.T) {
-	known.Bug(t, "new-mount-joins-another-cluster", func(t *testing.T) {
-		inDepot(t, Options{Stores: 3}, func(d *depot) {
-			defer d.replaceByOtherCluster(d.Metas[0])()
-			d.Metas[1].Kill()
-			d.Metas[2].Kill()
-			if got := d.discover(Names(d.Metas)); got != 0 {
-				t.Errorf("a new mount joins cluster %x", got)
-			}
-		})
+	t.Parallel()
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		defer d.replaceByOtherCluster(d.Metas[0])()
+		d.Metas[1].Kill()
+		d.Metas[2].Kill()
+		if got := d.discover(Names(d.Metas)); got != 0 {
+			t.Errorf("a new mount joins cluster %x", got)
+		}
+		if problems := fmt.Sprint(d.status().Problems); !strings.Contains(problems, "knows no meta node at meta1 or meta2") {
+			t.Errorf("the status does not doubt the cluster: %s", problems)
+		}
 	})
+}
+
+func TestAMountStartsFromTheAddressesOfRemovedMetas(t *testing.T) {
+	t.Parallel()
+	inDepot(t, Options{Metas: 5, Joiners: 2, Stores: 3}, func(d *depot) {
+		time.Sleep(5 * time.Second) // The spares join.
+		for _, meta := range d.Metas[:2] {
+			d.setUp(admin.DrainMeta(d.ctx, d.Net.Node("operator"), Names(d.Metas), meta.Name, true))
+			meta.Kill()
+		}
+		time.Sleep(5 * time.Second) // All hear of the new roster.
+		if got := d.discover(Names(d.Metas[:3])); got != d.Router.Cluster().Id {
+			t.Errorf("the founders' addresses lead to cluster %x", got)
+		}
+	})
+}
+
+// addAndRemoveSpare makes an address that of a removed meta.
+func (d *depot) addAndRemoveSpare(address string) {
+	_, err := wire.ReportMeta.Ask(d.ctx, d.Router, realm.Timeline, &pb.MetaReport{Address: address, Join: true})
+	d.setUp(err)
+	d.setUp(admin.DrainMeta(d.ctx, d.Net.Node("operator"), Names(d.Metas), address, true))
+	time.Sleep(5 * time.Second) // All hear of the new roster.
 }
 
 // replaceByLeftover has a meta of an earlier cluster, which had the same addresses, take a meta's place.

@@ -1528,6 +1528,7 @@ type Cluster struct {
 	Open          uint32   `protobuf:"varint,7,opt,name=open,proto3" json:"open,omitempty"`
 	Tenures       uint64   `protobuf:"varint,8,opt,name=tenures,proto3" json:"tenures,omitempty"`          // The last one given out.
 	Revoked       []uint64 `protobuf:"fixed64,60,rep,packed,name=revoked,proto3" json:"revoked,omitempty"` // The serial numbers of credentials, sorted.
+	Removed       []string `protobuf:"bytes,120,rep,name=removed,proto3" json:"removed,omitempty"`         // Meta nodes that have left, oldest first. Mounts may still be given their addresses.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1621,6 +1622,13 @@ func (x *Cluster) GetTenures() uint64 {
 func (x *Cluster) GetRevoked() []uint64 {
 	if x != nil {
 		return x.Revoked
+	}
+	return nil
+}
+
+func (x *Cluster) GetRemoved() []string {
+	if x != nil {
+		return x.Removed
 	}
 	return nil
 }
@@ -2477,7 +2485,7 @@ const file_types_proto_rawDesc = "" +
 	"\tMapChange\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12&\n" +
 	"\x06stores\x18\x02 \x03(\v2\x0e.realmfs.StoreR\x06stores\x12&\n" +
-	"\x06groups\x18\x03 \x03(\v2\x0e.realmfs.GroupR\x06groups\"\xea\x01\n" +
+	"\x06groups\x18\x03 \x03(\v2\x0e.realmfs.GroupR\x06groups\"\x84\x02\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05metas\x18\x02 \x03(\tR\x05metas\x12\x16\n" +
@@ -2487,7 +2495,8 @@ const file_types_proto_rawDesc = "" +
 	"\bdraining\x18\x06 \x03(\tR\bdraining\x12\x12\n" +
 	"\x04open\x18\a \x01(\rR\x04open\x12\x18\n" +
 	"\atenures\x18\b \x01(\x04R\atenures\x12\x18\n" +
-	"\arevoked\x18< \x03(\x06R\arevoked\"\xa8\x02\n" +
+	"\arevoked\x18< \x03(\x06R\arevoked\x12\x18\n" +
+	"\aremoved\x18x \x03(\tR\aremoved\"\xa8\x02\n" +
 	"\bRecovery\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12-\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x17.realmfs.Recovery.StageR\x05stage\x12\x12\n" +

@@ -122,6 +122,8 @@ func Forget(c *pb.Cluster, address string) (*pb.Cluster, error) {
 	c = next(c)
 	same := func(other string) bool { return other == address }
 	c.Metas, c.Draining = slices.DeleteFunc(c.Metas, same), slices.DeleteFunc(c.Draining, same)
+	c.Removed = append(slices.DeleteFunc(c.Removed, same), address)
+	c.Removed = c.Removed[max(len(c.Removed)-maxRemoved, 0):]
 	return c, nil
 }
 

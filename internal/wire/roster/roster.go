@@ -30,6 +30,8 @@ const (
 	MaxSeats = 7
 	// MaxMetas keeps a roster small enough to be sent whole.
 	MaxMetas = 4096
+	// maxRemoved is how many removed nodes a roster remembers.
+	maxRemoved = 256
 )
 
 // Found returns a new cluster's roster. With 0 seats, a crew has three, unless
