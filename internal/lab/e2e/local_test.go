@@ -12,8 +12,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
+	"github.com/realmfs/realmfs/internal/meta/replica"
 )
 
 func up(t *testing.T, dir string, flags ...string) *local.Cluster {
@@ -213,6 +216,7 @@ func TestNodesStartByHand(t *testing.T) {
 	for _, address := range metas {
 		start("meta", address, metas...)
 	}
+	check(t, replica.RequestFounding(vfs.Default, filepath.Join(ports.Dir, metas[0], "new")))
 	mount := labtest.Dir(t)
 	background(t, "mount", mount, "--metas", metas[2])
 	awaitText(t, "/proc/self/mounts", mount)
