@@ -13,6 +13,14 @@
 // Errors are or wrap a syscall.Errno. An outage of the servers makes calls wait,
 // not fail. If a call's context ends it returns EINTR, and a change that had
 // entered the log may still take effect. The client checks no permissions.
+//
+// # Locks
+//
+// Client.mu comes first. It guards the session with its write log, the tree with its metadata cache,
+// every inode and every File. The other locks are those of the reader and its caches, the pool of
+// stores, the router, each Mirror and the record of the shards' log points. They may be taken with
+// Client.mu held, and whoever holds one of them never takes Client.mu. No lock is held while a call
+// waits for the network, a timer or a channel.
 package client
 
 import (
@@ -28,9 +36,9 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client/internal/diskcache"
-	"github.com/realmfs/realmfs/client/internal/metacache"
+	"github.com/realmfs/realmfs/client/internal/reader"
 	"github.com/realmfs/realmfs/client/internal/stores"
-	"github.com/realmfs/realmfs/internal/process/cache"
+	"github.com/realmfs/realmfs/client/internal/tree"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -80,10 +88,9 @@ type Client struct {
 	sockets *transport.Network // Set if the client made its own network.
 	router  *wire.Router
 	stores  *stores.Pool
-	cache   *cache.Cache[rangeKey, []byte]
-	disk    *diskcache.Cache // Nil without a CacheDir.
-	poke    chan struct{}    // Asks for a heartbeat now.
-	staging chan struct{}    // One token for each object that is being staged.
+	reader  *reader.Reader
+	poke    chan struct{} // Asks for a heartbeat now.
+	staging chan struct{} // One token for each object that is being staged.
 
 	position atomic.Uint64 // The furthest that any server has told of (R3).
 	era      atomic.Uint64 // The cluster's, as far as the client knows (era.go). It changes under mu.
@@ -105,7 +112,6 @@ type Client struct {
 	saves    []byte // For the next heartbeat.
 	counters Counters
 	changed  signal             // The session, or the room in its log, has changed.
-	ticks    uint64             // See stamp.
 	answered [wire.Lanes]uint64 // The tick of the latest answer to a commit in each lane.
 	waiters  waiters
 
@@ -116,11 +122,8 @@ type Client struct {
 	resets      uint64            // How many it has carried out.
 	resetsSaid  uint64            // How many of those the timeline has heard of.
 
-	inodes    map[Node]*inode
-	names     map[name]named
-	meta      *metacache.Cache // Replaced when a session or an era ends.
+	tree      *tree.Tree[*inode]
 	interests map[realm.Shard]*interest
-	sweepAt   int
 }
 
 // Connect finds the cluster and opens a session. The context bounds only that.
@@ -135,12 +138,11 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		config.Log.Info("taking no read leases, so every call by path asks a server; see --read-leases")
 	}
 	c := &Client{
-		config: config, cache: cache.New[rangeKey, []byte](config.CacheBytes),
-		poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
-		holdUps: map[*File]*holdUp{},
-		inodes:  map[Node]*inode{}, names: map[name]named{}, meta: newMetaCache(config),
+		config: config, poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
+		holdUps:   map[*File]*holdUp{},
 		interests: map[realm.Shard]*interest{},
 	}
+	c.tree = newTree(c)
 	if config.Network == nil {
 		var err error
 		if c.sockets, err = transport.Open(config.Credential); err != nil {
@@ -159,12 +161,14 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 }
 
 func (c *Client) start(ctx context.Context, node *wire.Node) (err error) {
+	reading := reader.Config{Fetch: c.stores.Fetch, MemoryBytes: c.config.CacheBytes, Cluster: node.Cluster, Era: c.era.Load}
 	if c.config.CacheDir != "" {
-		c.disk, err = diskcache.Open(c.config.CacheDir, cmp.Or(c.config.CacheDirBytes, defaultCacheDirBytes), c.config.Log)
+		reading.Disk, err = diskcache.Open(c.config.CacheDir, cmp.Or(c.config.CacheDirBytes, defaultCacheDirBytes), c.config.Log)
 		if err != nil {
 			return fmt.Errorf("cannot keep a cache in %s: %w", c.config.CacheDir, err)
 		}
 	}
+	c.reader = reader.New(c.ctx, reading)
 	node.SetCluster(c.config.Cluster)
 	if c.router, err = wire.Discover(ctx, node, c.config.Metas); err != nil {
 		return err
@@ -219,8 +223,8 @@ func (c *Client) stop() error {
 	c.cancel()
 	c.mu.Unlock()
 	c.tasks.Wait()
-	if c.disk != nil {
-		c.disk.Close()
+	if c.reader != nil {
+		c.reader.Close()
 	}
 	c.stores.Wait()
 	if c.sockets != nil {
@@ -308,11 +312,10 @@ func (c *Client) Counters() Counters {
 	counters, pool := c.counters, c.stores
 	counters.StagedObjects, counters.StagedBytes = pool.StagedObjects.Load(), pool.StagedBytes.Load()
 	counters.MovedWrites, counters.HedgedReads = pool.Moved.Load(), pool.Hedged.Load()
-	counters.FetchedBytes, counters.CachedBytes = pool.FetchedBytes.Load(), c.cache.Bytes()
-	counters.CachedMetadataBytes = c.meta.Bytes()
-	if c.disk != nil {
-		counters.DiskCache = c.disk.Counters()
-	}
+	counters.FetchedBytes, counters.CachedMetadataBytes = pool.FetchedBytes.Load(), c.tree.Cache().Bytes()
+	caches := c.reader.Counters()
+	counters.CacheHits, counters.CacheMisses = caches.Hits, caches.Misses
+	counters.CachedBytes, counters.DiskCache = caches.MemoryBytes, caches.Disk
 	counters.DirtyBytes, counters.Stuck = c.session.log.DirtyBytes(), c.stuckLocked()
 	counters.Calls = c.router.Node.Sent.ByName()
 	return counters

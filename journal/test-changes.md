@@ -750,3 +750,6 @@ Three tests of how objections are counted and overruled went with the objections
 
 `TestANewMountJoinsNoOtherClusterThatAnswersFirst` demands that a mount starts from one live meta and the address "removed", which had never been a meta. That is the very case in which a stranger was believed.
 The test now adds and removes that meta first, and calls the addresses that must stay unknown by other names. Its demands are the same, with one more: an address that the cluster never had does not count.
+## The unmount of a mount that has moved is an ordinary test
+
+`TestAnUnmountRightAfterACloseOnAMountThatHasMoved` has lost its mark, with the same steps. `TestAnotherFileSystemAtTheDirectoryIsLeftAlone` asks for a private copy where it asked for a reference, and still demands a refusal.
