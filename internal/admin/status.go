@@ -247,6 +247,7 @@ func (s *survey) findMetas(ctx context.Context) (members []string, answers []ans
 	if s.roster == nil {
 		return nil, nil, errors.New("none of the meta nodes that answer has joined a cluster yet")
 	}
+	s.checkAddresses(given)
 	return members, answers, nil
 }
 
@@ -267,6 +268,19 @@ func (s *survey) chooseCluster(given []answer[pb.MetaStatus]) {
 		}
 	}
 	s.node.SetCluster(chosen)
+}
+
+// checkAddresses keeps a cluster that a mount would not join from being called healthy.
+func (s *survey) checkAddresses(given []answer[pb.MetaStatus]) {
+	answers := make([]*pb.Cluster, len(given))
+	for i, a := range given {
+		if a.err == nil {
+			answers[i] = s.roster
+		}
+	}
+	if err := wire.CheckAddresses(s.roster, s.target.Metas, answers); err != nil {
+		s.awaits("%v", err)
+	}
 }
 
 // learnRoster reports whether the answers brought a newer one.
@@ -307,12 +321,12 @@ func (s *survey) askMetas(ctx context.Context) error {
 	if s.roster.Open < s.roster.Shards {
 		s.awaits("shard %d is being added", s.roster.Shards)
 	}
-	if leaderless := s.findLeaders(members, answers); len(leaderless) > 0 {
-		s.Ill(Trouble{
-			What:     "there is no leader of " + Abridge(leaderless),
-			Response: "calls that need one wait, and nothing is lost; an election takes about a second",
-			Advice:   "if it lasts, start the meta nodes that do not answer",
-		})
+	unfounded := answers[0].reply.GetRecovering() &&
+		!slices.ContainsFunc(answers, func(a answer[pb.MetaStatus]) bool { return a.err != nil || a.reply.Cluster != 0 })
+	if leaderless := s.findLeaders(members, answers); unfounded {
+		s.explainFounding(members[0], answers[0].reply)
+	} else if len(leaderless) > 0 {
+		s.explainLeaderless(leaderless, answers)
 	} else {
 		fanOut(members, func(i int, address string) {
 			answers[i] = settle(ctx, answers[i], func() answer[pb.MetaStatus] { return s.askMeta(ctx, address) },
@@ -341,7 +355,9 @@ func (s *survey) askMetas(ctx context.Context) error {
 			}
 		} else if why := s.metaBehind(a.reply); why != "" {
 			meta.State = CatchingUp
-			s.awaits("%s %s", meta.Name, why)
+			if !unfounded {
+				s.awaits("%s %s", meta.Name, why)
+			}
 		}
 		s.Metas = append(s.Metas, meta)
 	}
@@ -413,9 +429,6 @@ func (s *survey) askTimeline(ctx context.Context) *placement.Map {
 			What:   fmt.Sprintf("no data can be stored yet: that takes %d stores with room, and %d have joined", placement.Replicas, len(cluster.Present())),
 			Advice: "start more with 'realmfs store'",
 		})
-	}
-	if a.reply.Objection != "" {
-		s.Ill(Trouble{What: a.reply.Objection, Response: "no new client is served"})
 	}
 	s.settled = a.reply.Settled
 	s.noteRecovery(a.reply)
