@@ -80,18 +80,18 @@ func (f *File) tellKernelLocked(err error) error {
 // whose stores they were. So every handle that may have made them can confirm nothing any more.
 func (f *File) refuseWriteBackLocked(err error) error {
 	if err != nil {
-		f.inode.lostStores, f.inode.lostStoresAt = err, f.client.tree.Stamp().Tick
+		f.inode.lostMappedWrites, f.inode.lostMappedWritesAt = err, f.client.tree.Stamp().Tick
 	}
 	// What a fence has cost a mapping shows only now, since the kernel had kept the stores.
 	if slices.Contains([]error{errFenced, errLost, errLocks, errStuck}, err) {
 		f.noteWriteBackLocked()
-		f.client.holdUpForStoresLocked(append([]*File{f}, f.inode.mappers...))
+		f.client.holdUpForMappedWritesLocked(append([]*File{f}, f.inode.mappers...))
 	}
 	return f.tellKernelLocked(err)
 }
 
-// holdUpForStoresLocked holds the loss of stores against the handles that may have made them.
-func (c *Client) holdUpForStoresLocked(mappers []*File) {
+// holdUpForMappedWritesLocked holds the loss of stores against the handles that may have made them.
+func (c *Client) holdUpForMappedWritesLocked(mappers []*File) {
 	for _, f := range mappers {
 		if f.heard {
 			continue
@@ -123,11 +123,11 @@ func (f *File) MappedBy(process uint32) {
 	}
 }
 
-// lostStoresLocked returns why stores that this handle would confirm may have been lost, or nil.
+// lostMappedWritesLocked returns why stores that this handle would confirm may have been lost, or nil.
 // The kernel never learns of an EIO, so that goes also to the handles that cannot have made them.
-func (f *File) lostStoresLocked() error {
-	if (f.mappable || Errno(f.inode.lostStores) == syscall.EIO) && f.openedAt < f.inode.lostStoresAt {
-		return f.inode.lostStores
+func (f *File) lostMappedWritesLocked() error {
+	if (f.mappable || Errno(f.inode.lostMappedWrites) == syscall.EIO) && f.openedAt < f.inode.lostMappedWritesAt {
+		return f.inode.lostMappedWrites
 	}
 	return nil
 }

@@ -14,9 +14,9 @@ type inode struct {
 	tree.Inode
 	node Node
 
-	lostStores   error   // Why a write-back was last refused,
-	lostStoresAt uint64  // and the tick of that.
-	mappers      []*File // The open handles that are known to be some process's. See MappedBy.
+	lostMappedWrites   error   // Why a write-back was last refused,
+	lostMappedWritesAt uint64  // and the tick of that.
+	mappers            []*File // The open handles that are known to be some process's. See MappedBy.
 
 	handles    int
 	writers    int      // The handles that may write.

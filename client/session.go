@@ -265,7 +265,7 @@ func (c *Client) abandonLocked(s *session) {
 	for n := range c.tree.All() {
 		c.loseLocksLocked(n)
 		if n.hasMappedChanges() { // Their authors have only carried the pages.
-			c.holdUpForStoresLocked(n.mappers)
+			c.holdUpForMappedWritesLocked(n.mappers)
 		}
 		for _, ch := range n.changes {
 			failure = errLost
