@@ -33,6 +33,8 @@ type DiffOptions struct {
 	// Reserve is told about how much more memory the diff takes, from several goroutines.
 	// It can end the diff with an errno.
 	Reserve func(bytes int) error
+	// Fingerprint receives what RestoreOptions.Expected takes, to roll back these changes and no others.
+	Fingerprint *[]byte
 }
 
 // checkHeld fails with ENOENT unless these snapshots hold the place's directory.
@@ -75,6 +77,12 @@ func (c *Client) Diff(ctx context.Context, at Place, from, to uint64, options Di
 	}
 	var changes []Change
 	err := c.compare(compare.Metered(ctx, options.Reserve), at, from, to, func(ctx context.Context, difference *compare.Comparison) (err error) {
+		// It comes first, so that it covers no save that the list lacks.
+		if options.Fingerprint != nil {
+			if *options.Fingerprint, err = difference.Fingerprint(ctx); err != nil {
+				return err
+			}
+		}
 		changes, err = difference.Changes(ctx, shown)
 		return err
 	})

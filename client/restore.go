@@ -38,7 +38,13 @@ type RestoreOptions struct {
 	// the directory, and could make by hand the changes in all that was moved there since.
 	Limited bool
 	Groups  []uint32
-	// UndoName names it, in place of UndoPrefix and the time.
+	// ID, if set, makes the call safe to repeat, from any client and at any time. Once a call with
+	// this id has taken effect, the others return its outcome and change nothing. It must be unique in the cluster.
+	ID string
+	// Expected, if set, is the DiffOptions.Fingerprint of a diff from the snapshot to the live tree.
+	// A rollback fails with ErrChanged if the tree has changed since.
+	Expected []byte
+	// UndoName names the undo snapshot, in place of UndoPrefix and the time.
 	UndoName string
 	// Flush is how long the writers in a tree get to commit before it is rolled back, so
 	// that the undo snapshot has their unconfirmed writes.
@@ -75,8 +81,8 @@ func (e *InTheWay) Unwrap() error { return syscall.ENOTEMPTY }
 func (c *Client) Rollback(ctx context.Context, at Place, to Snapshot, options RestoreOptions) (undo Snapshot, err error) {
 	place := &pb.Place{Dir: at.Dir.Ino, Name: []byte(at.Name)}
 	for {
-		job := &pb.Restore{Snapshot: &pb.Snapshot{Sequence: to.Sequence, Dir: to.Dir}, Source: place, Target: place, User: options.user()}
-		if job.Occupant, err = c.checkRollback(compare.Metered(ctx, options.Reserve), at, to, job); err != nil {
+		job := &pb.Restore{Snapshot: &pb.Snapshot{Sequence: to.Sequence, Dir: to.Dir}, Source: place, Target: place, User: options.user(), Expected: options.Expected}
+		if err := c.unlessRepeat(ctx, c.checkRollback(compare.Metered(ctx, options.Reserve), at, to, job), at, options.ID); err != nil {
 			return Snapshot{}, err
 		}
 		now := time.Now()
@@ -94,8 +100,11 @@ func (c *Client) Rollback(ctx context.Context, at Place, to Snapshot, options Re
 }
 
 // checkRollback finds what the servers would refuse, before any writer has had its
-// lease voided for nothing. It returns the inode that is at the place now, or 0.
-func (c *Client) checkRollback(ctx context.Context, at Place, to Snapshot, job *pb.Restore) (occupant uint64, err error) {
+// lease voided for nothing. It gives the job its occupant.
+func (c *Client) checkRollback(ctx context.Context, at Place, to Snapshot, job *pb.Restore) (err error) {
+	if at.Name == "" {
+		job.Occupant = at.Dir.Ino
+	}
 	absent := c.checkSource(ctx, at, to)
 	if errors.Is(absent, syscall.ENOENT) && to.IsUndo() {
 		err = c.checkHeld(ctx, at, to.Sequence)
@@ -103,16 +112,19 @@ func (c *Client) checkRollback(ctx context.Context, at Place, to Snapshot, job *
 		err = absent
 	}
 	if err != nil {
-		return 0, err
+		return err
 	}
-	if occupant = at.Dir.Ino; at.Name != "" {
+	if at.Name != "" {
 		attr, err := c.Lookup(ctx, at)
-		if occupant = attr.Node.Ino; err != nil && (absent != nil || !errors.Is(err, syscall.ENOENT)) {
-			return 0, err
+		if job.Occupant = attr.Node.Ino; err != nil && (absent != nil || !errors.Is(err, syscall.ENOENT)) {
+			return err
 		}
 	}
-	return occupant, c.compare(ctx, at, to.Sequence, 0, func(ctx context.Context, difference *compare.Comparison) error {
+	return c.compare(ctx, at, to.Sequence, 0, func(ctx context.Context, difference *compare.Comparison) error {
 		if err := difference.CheckRights(ctx, job.Target, job.User); err != nil {
+			return err
+		}
+		if err := difference.Expect(ctx, job.Expected); err != nil {
 			return err
 		}
 		return difference.Came(ctx, func(e compare.Edge) error {
@@ -156,12 +168,7 @@ func (c *Client) Clone(ctx context.Context, source Place, from Snapshot, destina
 	if destination.Dir.ReadOnly() {
 		return syscall.EROFS
 	}
-	if err := c.checkSource(ctx, source, from); err != nil {
-		return err
-	}
-	if _, err := c.Lookup(ctx, destination); err == nil {
-		return syscall.EEXIST
-	} else if !errors.Is(err, syscall.ENOENT) {
+	if err := c.unlessRepeat(ctx, c.checkClone(ctx, source, from, destination), destination, options.ID); err != nil {
 		return err
 	}
 	_, err := c.restore(ctx, destination.Dir, &pb.Restore{
@@ -172,8 +179,22 @@ func (c *Client) Clone(ctx context.Context, source Place, from Snapshot, destina
 	return err
 }
 
+func (c *Client) checkClone(ctx context.Context, source Place, from Snapshot, destination Place) error {
+	if err := c.checkSource(ctx, source, from); err != nil {
+		return err
+	}
+	if _, err := c.Lookup(ctx, destination); err == nil {
+		return syscall.EEXIST
+	} else if !errors.Is(err, syscall.ENOENT) {
+		return err
+	}
+	return nil
+}
+
 // restore asks again in the next session if one ends before the timeline has begun the job.
+// A job without a snapshot is a recall.
 func (c *Client) restore(ctx context.Context, dir Node, job *pb.Restore, options RestoreOptions) (*pb.SnapshotReply, error) {
+	job.Id = []byte(options.ID)
 	for {
 		if reply, err := c.restoreInSession(ctx, dir, job, options); !errors.Is(err, errAgain) {
 			return reply, err
@@ -184,7 +205,7 @@ func (c *Client) restore(ctx context.Context, dir Node, job *pb.Restore, options
 func (c *Client) restoreInSession(ctx context.Context, dir Node, job *pb.Restore, options RestoreOptions) (*pb.SnapshotReply, error) {
 	reply, err := c.withTicket(AsUser(ctx, options.UID), dir, "", func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		since := c.position.Load()
-		request := &pb.RestoreRequest{Ticket: ticket, Restore: job, Since: since}
+		request := &pb.RestoreRequest{Ticket: ticket, Restore: job, Since: since, Recall: job.Snapshot == nil}
 		if job.Undo != nil {
 			request.FlushNanoseconds = int64(options.Flush)
 		}

@@ -1,6 +1,6 @@
 # A rollback or a clone that reported EIO, or was interrupted, might have happened
 
-**State** Partly fixed. No fix is possible for the rest.
+**State** A limit. The command says when it does not know, and [an id](bug-repeated-rollback-loses-its-undo.md) makes it safe to repeat.
 
 **Kind** Others.
 
@@ -15,11 +15,11 @@ The rest cannot be fixed. A caller that is killed, or whose mount is, must be le
 is added, the last one can be lost too. To take the rollback back instead would show the old state after the new (S35, S36). After a forced recovery the answer itself may be lost, and no finite record serves a client that stays away without limit.
 `realmfs audit` lists every rollback and clone that began, with its outcome.
 
-**Test** The three in `internal/lab/sim/receipts_test.go`, which fail without the fix. `TestAnInterruptedRollbackHasNotHappened` in `rollback_open_test.go` is expected to fail.
+**Test** The three in `internal/lab/sim/receipts_test.go`, which fail without the fix. `TestAnInterruptedRollbackOrCloneIsSafeToRepeat` in `restore_ids_test.go` pins the limit.
 
 **Cost** Up to 4,096 small records in the timeline, which it searches for each such question. Wire 5.
 
-**Known issue** A rollback or a clone that is interrupted may still happen, and so may one that gives EIO because its mount died or a recovery was forced. `realmfs audit` says whether it did.
+**Known issue** A rollback or a clone that is interrupted may still happen, and so may one that gives EIO because its mount died or a recovery was forced. Repeating it with its id says whether it did.
 
 **Attack** A second reader read it, and ran only its tests. "Never began" is said only after the end of the session has been applied, which refuses every late repeat. A receipt that was dropped is later than the client's position,
 and a session from before a recovery gets EIO unless the recovery finished its restore. The argument about an interrupt holds: the mount can only say that it does not know.

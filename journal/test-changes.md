@@ -739,3 +739,10 @@ Another reader saw both fail with the fix taken out, so the late reservations do
 If that came just after the write, the index had the version, and nothing was left to misread. In nine failures of nine, the store had rightly not become wary, and it served the version.
 The test now waits for that instant's work before it writes. Its timing and demands are the same, and it passed 512 runs of 512 under the race detector.
 A second reader agrees, by reading: the wait takes no simulated time, and forces the case that the test is named for.
+
+## An interrupted rollback is repeated
+
+`TestAnInterruptedRollbackHasNotHappened` in `internal/lab/sim` was expected to fail, and demanded what [no system can give](bug-rollback-with-an-unknown-outcome.md).
+`TestAnInterruptedRollbackOrCloneIsSafeToRepeat` replaces it. It has the same lost replies and the same limit of a second, and also lost requests, a crash of the client and a restart of all metas.
+It demands an error that leaves the outcome open, and that a repeat keeps later saves and names the first undo.
+`internal/lab/supervisor` and two tests in `internal/lab/e2e/mounts` pass their progress function, or none, inside the new options, and make the same requests.

@@ -71,10 +71,14 @@ func diff(cmd *cobra.Command, subject control.Subject, from, to uint64) ([]clien
 	progress, erase := showProgress(cmd, "Comparing", 0)
 	defer erase()
 	changes, err := subject.Diff(from, to, progress)
+	return changes, explainDiffError(err)
+}
+
+func explainDiffError(err error) error {
 	if errors.Is(err, syscall.ENOENT) {
-		err = errors.New("the snapshot has just been deleted")
+		return errors.New("the snapshot has just been deleted")
 	}
-	return changes, explainMemory(err)
+	return explainMemory(err)
 }
 
 func explainMemory(err error) error {

@@ -30,6 +30,8 @@ type restoreReport struct {
 	Snapshot    snapshotReport  `json:"snapshot"`
 	Undo        *snapshotReport `json:"undo,omitempty"`
 	Destination string          `json:"destination,omitempty"`
+	ID          string          `json:"id"`
+	Repeated    bool            `json:"repeated"` // An earlier command with this id did it.
 }
 
 func newSnapshotRollback(asJSON *bool) *cobra.Command {
@@ -47,15 +49,22 @@ cluster finishes it, even if you interrupt.
 
 Several paths are rolled back one after another, and each gets its own undo.
 
-` + writersWarning,
+If the tree changes while it asks, it shows the changes and asks again. With --yes it
+takes back whatever has been saved by then.
+
+` + repeatingHelp + "\n\n" + writersWarning,
 		Example: `  realmfs snapshot rollback shots/010 before-review
   realmfs snapshot rollback shots/010/render/beauty.104?.exr before-review --yes`,
 		Args: cobra.MinimumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			paths, name := args[:len(args)-1], args[len(args)-1]
-			reports, err := rollBack(cmd, paths, name, yes)
+			id, err := restoreIDOf(cmd, args)
 			if err != nil {
-				err = fmt.Errorf("cannot roll %s back to snapshot %q: %w", strings.Join(paths[len(reports):], ", "), name, explainRestoreError(err))
+				return err
+			}
+			reports, err := rollBack(cmd, id, paths, name, yes)
+			if err != nil {
+				err = failedTo(fmt.Sprintf("roll %s back to snapshot %q", strings.Join(paths[len(reports):], ", "), name), err)
 			}
 			switch {
 			case !*asJSON:
@@ -69,39 +78,47 @@ Several paths are rolled back one after another, and each gets its own undo.
 		},
 	}
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "don't ask")
+	registerRestoreID(cmd)
 	return cmd
 }
 
 func printRollbacks(cmd *cobra.Command, reports []restoreReport, name string) {
 	for _, report := range reports {
-		undo := report.Undo.Name
-		if report.Undo.Inherited { // Its own name finds it too, and is shorter.
-			undo = undo[1:strings.LastIndexByte(undo, '_')]
+		done := fmt.Sprintf("Rolled %s back to %s", report.Path, name)
+		if report.Repeated {
+			done = fmt.Sprintf("%s had already been rolled back to %s under this id, so nothing was changed now", report.Path, name)
 		}
-		cmd.Printf("Rolled %s back to %s. To undo that:\n  realmfs snapshot rollback %s %s\n", report.Path, name, quote(report.Path), undo)
+		// An undo snapshot's own name finds it from below too, and is shorter.
+		cmd.Printf("%s. To undo that:\n  realmfs snapshot rollback %s %s\n", done, quote(report.Path), ownName(report.Undo.Name))
 	}
 }
 
-// rollback is one that has been checked, and not begun.
+// rollback is that of one path.
 type rollback struct {
+	cmd        *cobra.Command
+	id         restoreID
+	index      int // Among the command's paths.
+	path, name string
+
+	earlier *earlierRestore // If set, there is nothing left to do.
 	subject control.Subject
 	to      client.Snapshot
-	changes int // Known only if they were shown.
+	// These describe the changes that were shown, if any were.
+	changes     int
+	fingerprint []byte
 }
 
 // rollBack begins only once it has found all the paths in the snapshot. Beside an
 // error, it returns the rollbacks that were done before it.
-func rollBack(cmd *cobra.Command, paths []string, name string, yes bool) ([]restoreReport, error) {
-	reports, planned := []restoreReport{}, make([]rollback, len(paths))
+func rollBack(cmd *cobra.Command, id restoreID, paths []string, name string, yes bool) ([]restoreReport, error) {
+	reports, planned := []restoreReport{}, make([]*rollback, len(paths))
+	var shown []string
 	for i, path := range paths {
-		r := &planned[i]
-		var err error
-		r.subject, r.to, err = findSource(cmd, path, name)
-		if errors.Is(err, errAbsentThen) && r.to.IsUndo() && lookIn(r.subject, client.Snapshot{}) == nil {
-			err = nil // It is removed again.
-		}
-		if err == nil && !yes {
-			err = r.preview(cmd, path, name)
+		r := &rollback{cmd: cmd, id: id, index: i, path: path, name: name}
+		planned[i] = r
+		err := r.find()
+		if err == nil && !yes && r.earlier == nil {
+			shown, err = append(shown, path), r.preview()
 		}
 		if err != nil && len(paths) > 1 {
 			return reports, fmt.Errorf("%s: %w", path, err)
@@ -109,33 +126,82 @@ func rollBack(cmd *cobra.Command, paths []string, name string, yes bool) ([]rest
 			return reports, err
 		}
 	}
-	if !yes {
+	if len(shown) > 0 {
 		cmd.PrintErrln(writersWarning)
-		if !confirm(cmd, "Roll "+strings.Join(paths, ", ")+" back? The present state is kept as a snapshot.") {
-			return reports, errors.New("not confirmed; answer y, or pass --yes")
-		}
-	}
-	for i, r := range planned {
-		if err := cmd.Context().Err(); err != nil {
+		if err := confirmRollback(cmd, shown...); err != nil {
 			return reports, err
 		}
-		progress, erase := showProgress(cmd, "Rolling back", r.changes)
-		undo, err := r.subject.Rollback(r.to.Sequence, progress)
-		erase()
+	}
+	for _, r := range planned {
+		report, err := r.run()
 		if err != nil {
-			return reports, explainMemory(err)
+			return reports, err
 		}
-		reports = append(reports, restoreReport{Path: paths[i], Snapshot: reportSnapshot(r.subject.Dir, r.to), Undo: new(reportSnapshot(r.subject.Dir, undo))})
+		reports = append(reports, report)
 	}
 	return reports, nil
 }
 
-func (r *rollback) preview(cmd *cobra.Command, path, name string) error {
-	changes, err := diff(cmd, r.subject, r.to.Sequence, 0)
-	if err != nil {
+func confirmRollback(cmd *cobra.Command, paths ...string) error {
+	if !confirm(cmd, "Roll "+strings.Join(paths, ", ")+" back? The present state is kept as a snapshot.") {
+		return errors.New("not confirmed; answer y, or pass --yes")
+	}
+	return nil
+}
+
+func (r *rollback) find() (err error) {
+	switch r.earlier, err = r.id.recall(r.index, r.path, r.name); {
+	case r.earlier != nil && r.earlier.Undo.Sequence == 0:
+		return client.ErrIDTaken // By a clone.
+	case r.earlier != nil || err != nil:
 		return err
 	}
-	cmd.PrintErrf("Rolling %s back to %s, taken %s, will do this:\n", path, name, r.to.Created.Local().Format(time.DateTime))
+	r.subject, r.to, err = findSource(r.cmd, r.path, r.name)
+	if errors.Is(err, errAbsentThen) && r.to.IsUndo() && lookIn(r.subject, client.Snapshot{}) == nil {
+		return nil // It is removed again.
+	}
+	return err
+}
+
+// run asks again for as long as the cluster finds that the tree is no longer as it was shown.
+func (r *rollback) run() (restoreReport, error) {
+	if r.earlier != nil {
+		return r.report(r.earlier.dir, r.earlier.Restored), nil
+	}
+	for r.cmd.Context().Err() == nil {
+		progress, erase := showProgress(r.cmd, "Rolling back", r.changes)
+		undo, err := r.id.await(func() (client.Snapshot, error) {
+			return r.subject.Rollback(r.to.Sequence, control.RestoreOptions{ID: r.id.of(r.index), Expected: r.fingerprint, Progress: progress})
+		})
+		if erase(); !errors.Is(err, client.ErrChanged) {
+			return r.report(r.subject.Dir, client.Restored{From: r.to, Undo: undo}), explainMemory(err)
+		}
+		r.cmd.PrintErrf("\n%s has changed since that was shown, so it was not rolled back.\n", r.path)
+		if err = r.preview(); err == nil {
+			err = confirmRollback(r.cmd, r.path)
+		}
+		if err != nil {
+			return restoreReport{}, err
+		}
+	}
+	return restoreReport{}, r.cmd.Context().Err()
+}
+
+func (r *rollback) report(dir string, done client.Restored) restoreReport {
+	return restoreReport{
+		Path: r.path, Snapshot: reportSnapshot(dir, done.From), Undo: new(reportSnapshot(dir, done.Undo)),
+		ID: r.id.text, Repeated: r.earlier != nil,
+	}
+}
+
+func (r *rollback) preview() error {
+	cmd := r.cmd
+	progress, erase := showProgress(cmd, "Comparing", 0)
+	changes, fingerprint, err := r.subject.Preview(r.to.Sequence, progress)
+	if erase(); err != nil {
+		return explainDiffError(err)
+	}
+	cmd.PrintErrf("Rolling %s back to %s, taken %s, will do this:\n", r.path, r.name, r.to.Created.Local().Format(time.DateTime))
 	for i := range changes {
 		if change := &changes[i]; change.Kind == client.Renamed {
 			change.Path, change.From = change.From, change.Path
@@ -143,7 +209,7 @@ func (r *rollback) preview(cmd *cobra.Command, path, name string) error {
 	}
 	verbs := map[client.ChangeKind]string{client.Added: "remove", client.Changed: "revert", client.Removed: "restore", client.Renamed: "rename"}
 	printChanges(cmd.ErrOrStderr(), changes, previewLines, func(kind client.ChangeKind) string { return verbs[kind] })
-	r.changes = len(changes)
+	r.changes, r.fingerprint = len(changes), fingerprint
 	return nil
 }
 
@@ -160,7 +226,7 @@ func findSource(cmd *cobra.Command, path, name string) (control.Subject, client.
 }
 
 func newSnapshotClone(asJSON *bool) *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "clone PATH NAME DESTINATION",
 		Short: "Make a writable copy of a snapshot, without copying data",
 		Long: `Make DESTINATION a writable copy of a directory or a file, as it was in a snapshot.
@@ -171,29 +237,51 @@ for data until it is written to, and outlives the snapshot. Once it has begun, t
 cluster finishes it, even if you interrupt.
 
 Unless you are root, you cannot clone what another user owns into a sticky directory,
-such as the top one, nor clone another user's file that you may not both read and write.`,
+such as the top one, nor clone another user's file that you may not both read and write.
+
+` + repeatingHelp,
 		Example: `  realmfs snapshot clone shots/010 approved shots/010-relight
   realmfs snapshot clone shots/010/comp.nk monday shots/010/comp-monday.nk`,
 		Args: cobra.ExactArgs(3),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			report, err := clone(cmd, args[0], args[1], args[2])
+			id, err := restoreIDOf(cmd, args)
 			if err != nil {
-				return fmt.Errorf("cannot clone %s from snapshot %q to %s: %w", args[0], args[1], args[2], explainRestoreError(err))
+				return err
+			}
+			report, err := clone(cmd, id, args[0], args[1], args[2])
+			if err != nil {
+				return failedTo(fmt.Sprintf("clone %s from snapshot %q to %s", args[0], args[1], args[2]), err)
 			}
 			if *asJSON {
 				return printJSON(cmd, report)
 			}
-			cmd.Println("Cloned to", args[2])
+			if report.Repeated {
+				cmd.Println("It had already been cloned to", args[2], "under this id, so nothing was changed now.")
+			} else {
+				cmd.Println("Cloned to", args[2])
+			}
 			return nil
 		},
 	}
+	registerRestoreID(cmd)
+	return cmd
 }
 
-func clone(cmd *cobra.Command, path, name, destination string) (*restoreReport, error) {
-	subject, from, err := findSource(cmd, path, name)
+func clone(cmd *cobra.Command, id restoreID, path, name, destination string) (*restoreReport, error) {
+	earlier, err := id.recall(0, destination, name)
 	if err != nil {
 		return nil, err
 	}
+	report := &restoreReport{Path: path, Destination: destination, ID: id.text, Repeated: earlier != nil}
+	// A repeat is sent too, so that the cluster compares its source, unless that has gone since.
+	subject, from, err := findSource(cmd, path, name)
+	if err != nil && earlier != nil && earlier.Undo.Sequence == 0 {
+		report.Snapshot = reportSnapshot(earlier.dir, earlier.From)
+		return report, nil
+	} else if err != nil {
+		return nil, err
+	}
+	report.Snapshot = reportSnapshot(subject.Dir, from)
 	target := splitPath(destination)
 	if _, err := os.Stat(target.Dir); err != nil {
 		return nil, fmt.Errorf("%s: %w", target.Dir, errors.Unwrap(err))
@@ -203,10 +291,13 @@ func clone(cmd *cobra.Command, path, name, destination string) (*restoreReport, 
 	}
 	progress, erase := showProgress(cmd, "Cloning", 0)
 	defer erase()
-	if err = subject.Clone(from.Sequence, target, progress); errors.Is(err, syscall.EPERM) {
+	_, err = id.await(func() (client.Snapshot, error) {
+		return client.Snapshot{}, subject.Clone(from.Sequence, target, control.RestoreOptions{ID: id.of(0), Progress: progress})
+	})
+	if errors.Is(err, syscall.EPERM) {
 		err = errors.New("a clone keeps its owner, so another user's may not go into a sticky directory, and another user's file must be one that you may read and write; use cp")
 	}
-	return &restoreReport{Path: path, Snapshot: reportSnapshot(subject.Dir, from), Destination: destination}, err
+	return report, err
 }
 
 func explainRestoreError(err error) error {
@@ -217,6 +308,10 @@ func explainRestoreError(err error) error {
 		return fmt.Errorf("that would change %q, which was moved there since the snapshot and which you may not change; move it away, or ask root", protected.Path)
 	}
 	switch {
+	case errors.Is(err, client.ErrIDTaken):
+		return errors.New("that --id belongs to another rollback or clone; repeat a command exactly as it was, or choose a new id")
+	case errors.Is(err, client.ErrOutcomeLost):
+		return errors.New("it was begun under that --id, but a forced recovery may have undone it; look at the tree, and if need be run it without the id")
 	case errors.Is(err, syscall.ENOTEMPTY):
 		return errors.New("that would remove a directory which has snapshots of its own")
 	case errors.Is(err, syscall.EEXIST):

@@ -54,6 +54,11 @@ func (r controlled) Diff(name string, from, to uint64, options client.DiffOption
 	if _, err := r.dir(fuse.X_OK); err != nil {
 		return nil, err
 	}
+	if options.Fingerprint != nil { // It also covers the directories that the caller may not list.
+		if err := r.mayRollBack(); err != nil {
+			return nil, err
+		}
+	}
 	for _, sequence := range []uint64{from, to} {
 		if sequence == 0 || r.caller.Uid == 0 {
 			continue
@@ -76,23 +81,34 @@ func (r controlled) Diff(name string, from, to uint64, options client.DiffOption
 	return r.client.Diff(r.ctx, r.at(name), from, to, options)
 }
 
-// Rollback takes more than the right to write, since it changes everyone's files.
-func (r controlled) Rollback(name string, to uint64, progress func(uint64), reserve func(int) error) (client.Snapshot, error) {
+// mayRollBack asks for more than the right to write, since a rollback changes everyone's files.
+func (r controlled) mayRollBack() error {
 	dir, err := r.dir(fuse.X_OK)
-	if err != nil {
+	if err == nil && !r.isRootOr(dir.UID) {
+		return syscall.EPERM
+	}
+	return err
+}
+
+func (r controlled) Recall(name, id string) (client.Restored, error) {
+	if _, err := r.dir(fuse.X_OK); err != nil {
+		return client.Restored{}, err
+	}
+	return r.client.Recall(r.ctx, r.at(name), id)
+}
+
+func (r controlled) Rollback(name string, to uint64, options client.RestoreOptions) (client.Snapshot, error) {
+	if err := r.mayRollBack(); err != nil {
 		return client.Snapshot{}, err
-	} else if r.caller.Uid != 0 && r.caller.Uid != dir.UID {
-		return client.Snapshot{}, syscall.EPERM
 	}
 	snapshot, err := r.snapshot(to)
 	if err != nil {
 		return client.Snapshot{}, err
 	}
 	defer r.forgetAttr(r.node)
-	return r.client.Rollback(r.ctx, r.at(name), snapshot, client.RestoreOptions{
-		UID: r.caller.Uid, Limited: r.caller.Uid != 0, Groups: append([]uint32{r.caller.Gid}, r.caller.groups...),
-		Flush: client.RollbackFlush, Progress: progress, Reserve: r.metered(reserve),
-	})
+	options.UID, options.Limited, options.Groups = r.caller.Uid, r.caller.Uid != 0, append([]uint32{r.caller.Gid}, r.caller.groups...)
+	options.Flush, options.Reserve = client.RollbackFlush, r.metered(options.Reserve)
+	return r.client.Rollback(r.ctx, r.at(name), snapshot, options)
 }
 
 // Offer asks for what reading the source through .snap would. The clone keeps all
@@ -115,7 +131,7 @@ func (r controlled) Offer(name string, from uint64) (source control.Source, err 
 	return source, err
 }
 
-func (r controlled) Clone(source control.Source, name string, progress func(uint64)) error {
+func (r controlled) Clone(source control.Source, name string, options client.RestoreOptions) error {
 	dir, err := r.dir(fuse.W_OK | fuse.X_OK)
 	if err != nil {
 		return err
@@ -123,5 +139,6 @@ func (r controlled) Clone(source control.Source, name string, progress func(uint
 		return syscall.EPERM
 	}
 	defer r.forgetAttr(r.node)
-	return r.client.Clone(r.ctx, source.At, source.Snapshot, r.at(name), client.RestoreOptions{UID: r.caller.Uid, Progress: progress})
+	options.UID = r.caller.Uid
+	return r.client.Clone(r.ctx, source.At, source.Snapshot, r.at(name), options)
 }

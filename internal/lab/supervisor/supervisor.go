@@ -23,7 +23,7 @@ func (Requests) Rollback(dir, name, snapshot string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	undo, err := control.Subject{Dir: dir, Name: name}.Rollback(to.Sequence, nil)
+	undo, err := control.Subject{Dir: dir, Name: name}.Rollback(to.Sequence, control.RestoreOptions{})
 	return undo.Name, err
 }
 
@@ -32,7 +32,7 @@ func (Requests) Clone(dir, name, snapshot, toDir, toName string) error {
 	if err != nil {
 		return err
 	}
-	return control.Subject{Dir: dir, Name: name}.Clone(from.Sequence, control.Subject{Dir: toDir, Name: toName}, nil)
+	return control.Subject{Dir: dir, Name: name}.Clone(from.Sequence, control.Subject{Dir: toDir, Name: toName}, control.RestoreOptions{})
 }
 
 func (Requests) Snapshots(dir string) (map[string]history.Entry, error) {

@@ -162,11 +162,11 @@ func (l *leader) guardRestore(ctx context.Context, request *pb.RestoreRequest) e
 // askedRestore returns what a client may say of a restore that has passed checkRestore.
 func askedRestore(job *pb.Restore) *pb.Restore {
 	plain := &pb.Restore{
-		Snapshot: &pb.Snapshot{Sequence: job.Snapshot.Sequence, Dir: job.Snapshot.Dir}, Occupant: job.Occupant,
+		Snapshot: &pb.Snapshot{Sequence: job.Snapshot.Sequence, Dir: job.Snapshot.Dir}, Occupant: job.Occupant, Id: job.Id,
 		Source: &pb.Place{Dir: job.Source.Dir, Name: job.Source.Name}, Target: &pb.Place{Dir: job.Target.Dir, Name: job.Target.Name},
 	}
 	if job.Undo != nil {
-		plain.Undo, plain.User = asked(job.Undo), job.User
+		plain.Undo, plain.User, plain.Expected = asked(job.Undo), job.User, job.Expected
 	}
 	return plain
 }

@@ -78,7 +78,7 @@ type leader struct {
 
 func (s *Service) lead(ctx context.Context, term uint64) {
 	l := &leader{
-		Service: s, ctx: ctx, snapshotTerms: newSnapshotTerms(term),
+		Service: s, ctx: ctx, snapshotTerms: newSnapshotTerms(term), saves: latency.History{Since: time.Now().UnixNano()},
 		silent: map[realm.Session]time.Duration{}, stuck: map[realm.Session]*stuckClient{}, rollCalls: map[uint32][]uint64{},
 		applied: map[uint32]uint64{}, advanced: make(chan struct{}), sightings: map[uint32]sighting{}, told: map[uint32]uint64{},
 		stuckShare: share.Ledger{Common: maxSessions}, flushShare: share.Ledger{Own: ownFlushes, Common: commonFlushes},

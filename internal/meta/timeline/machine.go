@@ -22,6 +22,7 @@
 //	J number             pb.Restore: a rollback or a clone that is under way
 //	U serial             how many of those a credential that is limited to subtrees has ever begun
 //	o slot               pb.Receipt: how one of the latest of those ended
+//	I id                 pb.RestoreRecord: one that was given an id
 //	H number             pb.RestoreTrace: one that the latest recovery has found, and may be half done
 //	S id                 pb.Schedule
 //	A number             pb.Deed
@@ -72,6 +73,7 @@ var (
 	reignKeys    = prefix.Byte('r')
 	sightingKeys = prefix.Byte('v')
 
+	restoreIDKeys = prefix.Byte('I')
 	dismissedKeys = prefix.Byte('D')
 	rosterKey     = prefix.Byte('R')
 	digests       = replica.Digests(prefix.Byte('h'))

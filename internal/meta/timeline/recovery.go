@@ -152,7 +152,7 @@ func (u update) stop(job *pb.Restore) {
 	trace := cmp.Or(stoppedTrace(u.state, job.Number), wire.TraceOf(job))
 	trace.Tried, trace.CutShort = true, job.Stage == pb.Restore_SWITCHING
 	u.putStopped(trace)
-	job.Ticket = &pb.Ticket{} // Its client must not hear that it has succeeded.
+	job.Ticket, job.Id = &pb.Ticket{}, nil // Its client must not hear that it has succeeded.
 	u.stepRestore(&pb.RestoreStep{Restore: job.Number, Stage: pb.Restore_OVER})
 }
 

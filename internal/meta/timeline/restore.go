@@ -95,7 +95,9 @@ func (u update) sourceOf(request *pb.RestoreRequest) *pb.Snapshot {
 
 // beginRestore freezes the target.
 func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
-	if request.Refusal != 0 {
+	if earlier := u.earlierOutcome(request.Restore); earlier != nil {
+		return earlier
+	} else if request.Refusal != 0 {
 		return refusal(syscall.Errno(request.Refusal))
 	}
 	job, from := request.Restore, u.sourceOf(request)
@@ -132,6 +134,7 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 	u.totals.Frozen = u.next()
 	job.Number, job.Stage, job.Ticket, job.Time, job.Applied = u.totals.Restores, pb.Restore_BUILDING, request.Ticket, u.time, 0
 	job.Asker, job.Deed = request.Asker, u.recordRestore(job, from)
+	u.claimID(job, from)
 	u.emit(&pb.Event{What: &pb.Event_Restoring{Restoring: &pb.Restoring{Restore: job}}})
 	u.restores[job.Number] = job
 	kv.Put(u.state, restoreKeys.Uint(job.Number), job)
@@ -293,5 +296,6 @@ func (u update) answerRestore(job *pb.Restore, errno uint32) {
 	if key := ticketKeys.Uint(job.Ticket.Session).Uint(job.Ticket.Number); kv.Get[pb.SnapshotOutcome](u.state, key) != nil {
 		kv.Put(u.state, key, &pb.SnapshotOutcome{Errno: errno, Snapshot: job.Undo, Milestone: milestone})
 	}
+	u.settleID(job, errno, milestone)
 	u.keepReceipt(&pb.Receipt{Session: job.Ticket.Session, Ticket: job.Ticket.Number, Errno: errno, Undo: job.Undo, Milestone: milestone})
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/timeline/restore"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/snapshot/compare"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -168,18 +169,19 @@ func (r restorer) HasSnapshots(dir uint64) (has bool) {
 	return has
 }
 
+func isSoundPlace(place *pb.Place) bool {
+	return realm.Ino(place.GetDir()).IsDir() && (len(place.Name) == 0 || realm.CheckName(place.Name) == 0)
+}
+
 func checkRestore(job *pb.Restore) error {
-	sound := func(place *pb.Place) bool {
-		return realm.Ino(place.GetDir()).IsDir() && (len(place.Name) == 0 || realm.CheckName(place.Name) == 0)
-	}
 	switch {
-	case job.GetSnapshot() == nil || !sound(job.Source) || !sound(job.Target):
+	case job.GetSnapshot() == nil || !isSoundPlace(job.Source) || !isSoundPlace(job.Target):
 		return wire.Malformed("a rollback or a clone needs a snapshot, a source and a target")
 	case job.Undo == nil && (len(job.Target.Name) == 0 || job.Occupant != 0):
 		return wire.Malformed("a clone needs a free name")
 	case job.Undo != nil && (!proto.Equal(job.Source, job.Target) || (len(job.Target.Name) == 0) != (job.Occupant == job.Target.Dir)):
 		return wire.Malformed("a rollback restores a directory, or one name, to its own place")
-	case job.Undo != nil && realm.CheckSnapshotName(job.Undo.Name) != 0:
+	case job.Undo != nil && realm.CheckSnapshotName(job.Undo.Name) != 0, len(job.Id) > wire.MaxRestoreID, len(job.Expected) > compare.FingerprintSize:
 		return wire.Refused(syscall.EINVAL)
 	}
 	return nil
@@ -187,6 +189,9 @@ func checkRestore(job *pb.Restore) error {
 
 // restore begins a rollback or a clone, unless its ticket has, and waits a while.
 func (l *leader) restore(ctx context.Context, request *pb.RestoreRequest) (*pb.SnapshotReply, error) {
+	if request.Recall {
+		return l.recall(ctx, request)
+	}
 	if err := checkRestore(request.Restore); err != nil {
 		return nil, err
 	}

@@ -187,7 +187,7 @@ func (l *leader) snapshotRequest(ctx context.Context, command *pb.TimelineComman
 	if err != nil {
 		return nil, err
 	}
-	return &pb.SnapshotReply{Position: outcome.Milestone.Position, Snapshot: outcome.Snapshot}, nil
+	return &pb.SnapshotReply{Position: outcome.Milestone.Position, Snapshot: outcome.Snapshot, Earlier: outcome.Earlier}, nil
 }
 
 // flushWait is kept by ticket, since a long wait outlasts one attempt at the call.

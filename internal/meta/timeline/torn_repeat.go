@@ -116,7 +116,7 @@ func (u update) repeat(recovery *pb.Recovery, job *pb.Restore) {
 	}
 	name := fmt.Appendf(nil, "before-recovery-%d-%d", recovery.Era, job.Number)
 	job.Undo = &pb.Snapshot{Name: name, Created: u.time, Uid: job.Undo.Uid, Rescue: true, RescueOf: job.Number}
-	job.Levels, job.Top, job.Shards = 0, 0, nil
+	job.Levels, job.Top, job.Shards, job.Id, job.Expected = 0, 0, nil, nil, nil
 	if u.beginRestore(&pb.RestoreRequest{Ticket: &pb.Ticket{}, Restore: job}).Errno == 0 {
 		// The era has ended every session, so there is no writer whose lease must be void first.
 		u.createSnapshot(job.Undo)

@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	version    = 6
+	version    = 7
 	bufferSize = 16000 // An ioctl's number has 14 bits for it.
 	pageSize   = 24    // So many snapshots fit, with the longest names.
 
@@ -100,6 +100,12 @@ type message struct {
 	InTheWay  []byte
 	Protected []byte
 
+	// For rollbacks and clones.
+	ID          []byte   `json:",omitzero"`
+	Preview     bool     `json:",omitzero"` // A diff is to come with its fingerprint.
+	Fingerprint []byte   `json:",omitzero"`
+	Earlier     snapshot `json:",omitzero"` // The one that was restored under the id.
+
 	Numbers  []uint64        // Sequences, or their bytes.
 	Schedule client.Schedule `json:",omitzero"`
 	Path     []byte          // The schedule's, as is the pattern.
@@ -146,6 +152,8 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		out.Snapshot.Snapshot, err = dir.CreateSnapshot(name, client.SnapshotOptions{Flush: in.Flush})
 	case opFind:
 		err = serveFind(name, &out, dir)
+	case opRecall:
+		err = serveRecall(in, &out, dir)
 	case opDelete:
 		err = dir.DeleteSnapshot(name, in.From)
 	case opHold:

@@ -29,6 +29,7 @@ const (
 	opRollback operation = "rollback"
 	opOffer    operation = "offer" // Names the source of a clone, on that directory.
 	opClone    operation = "clone"
+	opRecall   operation = "recall"
 	opProgress operation = "progress"
 	opFetch    operation = "fetch"
 )
@@ -53,9 +54,10 @@ type Reviewer interface {
 	UID() uint32
 	FindSnapshot(name string) (client.Snapshot, error)
 	Diff(name string, from, to uint64, options client.DiffOptions) ([]client.Change, error)
-	Rollback(name string, to uint64, progress func(uint64), reserve func(bytes int) error) (undo client.Snapshot, err error)
+	Rollback(name string, to uint64, options client.RestoreOptions) (undo client.Snapshot, err error)
 	Offer(name string, from uint64) (Source, error)
-	Clone(source Source, name string, progress func(uint64)) error
+	Clone(source Source, name string, options client.RestoreOptions) error
+	Recall(name, id string) (client.Restored, error)
 }
 
 // Desk answers for a mount, and keeps what must last from one message to the next.
@@ -88,14 +90,19 @@ func (d *Desk) work(key folderKey, in message, out *message, dir Reviewer) (err 
 	var result bytes.Buffer
 	var source *Source
 	reserve := func(bytes int) error { return d.reserve(key, uint64(bytes)) }
+	restore := client.RestoreOptions{ID: string(in.ID), Expected: in.Fingerprint, Progress: f.names.Store, Reserve: reserve}
 	switch name := string(in.Name); {
 	case in.Operation == opDiff:
 		var changes []client.Change
-		if changes, err = dir.Diff(name, in.From, in.To, client.DiffOptions{Progress: f.names.Store, Reserve: reserve}); err == nil {
+		options := client.DiffOptions{Progress: f.names.Store, Reserve: reserve}
+		if in.Preview {
+			options.Fingerprint = &out.Fingerprint
+		}
+		if changes, err = dir.Diff(name, in.From, in.To, options); err == nil {
 			err = gob.NewEncoder(&result).Encode(changes)
 		}
 	case in.Operation == opRollback:
-		out.Snapshot.Snapshot, err = dir.Rollback(name, in.From, f.names.Store, reserve)
+		out.Snapshot.Snapshot, err = dir.Rollback(name, in.From, restore)
 		if blocked, ok := errors.AsType[*client.InTheWay](err); ok {
 			out.InTheWay, err = []byte(blocked.Path[:min(len(blocked.Path), chunkSize)]), nil
 		} else if protected, ok := errors.AsType[*client.Protected](err); ok {
@@ -107,7 +114,7 @@ func (d *Desk) work(key folderKey, in message, out *message, dir Reviewer) (err 
 	case offered == nil:
 		err = syscall.EXDEV // The source is in another mount.
 	default:
-		err = dir.Clone(*offered, name, f.names.Store)
+		err = dir.Clone(*offered, name, restore)
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()

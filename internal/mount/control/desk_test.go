@@ -19,17 +19,18 @@ type visitor uint32
 
 var longDiff = slices.Repeat([]client.Change{{Kind: client.Added, Path: strings.Repeat("\xff", 4000)}}, 9)
 
-func (v visitor) UID() uint32                                { return uint32(v) }
-func (visitor) FindSnapshot(string) (client.Snapshot, error) { return largest(1), nil }
-func (visitor) Offer(string, uint64) (Source, error)         { return Source{}, nil }
-func (visitor) Clone(Source, string, func(uint64)) error     { return nil }
+func (v visitor) UID() uint32                                     { return uint32(v) }
+func (visitor) FindSnapshot(string) (client.Snapshot, error)      { return largest(1), nil }
+func (visitor) Offer(string, uint64) (Source, error)              { return Source{}, nil }
+func (visitor) Clone(Source, string, client.RestoreOptions) error { return nil }
+func (visitor) Recall(string, string) (client.Restored, error)    { return client.Restored{}, nil }
 
 // Diff takes as many bytes of memory as its first sequence says.
 func (visitor) Diff(_ string, from, _ uint64, options client.DiffOptions) ([]client.Change, error) {
 	return longDiff, options.Reserve(int(min(from, diffMemory())))
 }
 
-func (visitor) Rollback(string, uint64, func(uint64), func(int) error) (client.Snapshot, error) {
+func (visitor) Rollback(string, uint64, client.RestoreOptions) (client.Snapshot, error) {
 	return client.Snapshot{}, &client.InTheWay{Path: strings.Repeat("deep/", bufferSize)}
 }
 

@@ -77,27 +77,46 @@ func (s Subject) FindSnapshot(name string) (client.Snapshot, error) {
 
 // Diff is client.Client.Diff. It leaves out what is in directories that the caller
 // may not list. It gives ENOMEM if the mount has too little memory for this user.
-func (s Subject) Diff(from, to uint64, progress func(names uint64)) (changes []client.Change, err error) {
-	in := message{dir: s.Ino, Operation: opDiff, Token: rand.Uint64(), Name: []byte(s.Name), From: from, To: to}
-	if _, err := watch(s.Dir, in, progress); err != nil {
-		return nil, err
+func (s Subject) Diff(from, to uint64, progress func(names uint64)) ([]client.Change, error) {
+	changes, _, err := s.diff(message{From: from, To: to}, progress)
+	return changes, err
+}
+
+// Preview is Diff with the live tree, for those who may roll back. It also returns the fingerprint that Rollback can expect.
+func (s Subject) Preview(from uint64, progress func(names uint64)) (changes []client.Change, fingerprint []byte, err error) {
+	return s.diff(message{From: from, Preview: true}, progress)
+}
+
+func (s Subject) diff(in message, progress func(names uint64)) (changes []client.Change, fingerprint []byte, err error) {
+	in.dir, in.Operation, in.Token, in.Name = s.Ino, opDiff, rand.Uint64(), []byte(s.Name)
+	done, err := watch(s.Dir, in, progress)
+	if err != nil {
+		return nil, nil, err
 	}
 	var result bytes.Buffer
 	for more := true; more; {
 		out, err := call(s.Dir, message{Operation: opFetch, Token: in.Token, Offset: result.Len()})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		result.Write(out.Chunk)
 		more = out.More
 	}
 	err = gob.NewDecoder(&result).Decode(&changes)
-	return changes, err
+	return changes, done.Fingerprint, err
+}
+
+// RestoreOptions are those of client.RestoreOptions that a mount leaves to its caller.
+type RestoreOptions struct {
+	ID       string
+	Expected []byte
+	Progress func(names uint64)
 }
 
 // Rollback is client.Client.Rollback, for root and the directory's owner.
-func (s Subject) Rollback(to uint64, progress func(names uint64)) (undo client.Snapshot, err error) {
-	out, err := watch(s.Dir, message{dir: s.Ino, Operation: opRollback, Token: rand.Uint64(), Name: []byte(s.Name), From: to}, progress)
+func (s Subject) Rollback(to uint64, options RestoreOptions) (undo client.Snapshot, err error) {
+	in := message{dir: s.Ino, Operation: opRollback, Token: rand.Uint64(), Name: []byte(s.Name), From: to, ID: []byte(options.ID), Fingerprint: options.Expected}
+	out, err := watch(s.Dir, in, options.Progress)
 	if len(out.InTheWay) > 0 {
 		err = &client.InTheWay{Path: string(out.InTheWay)}
 	} else if len(out.Protected) > 0 {
@@ -107,11 +126,23 @@ func (s Subject) Rollback(to uint64, progress func(names uint64)) (undo client.S
 }
 
 // Clone is client.Client.Clone. Both must be in one mount, or it gives EXDEV.
-func (s Subject) Clone(from uint64, destination Subject, progress func(names uint64)) error {
+func (s Subject) Clone(from uint64, destination Subject, options RestoreOptions) error {
 	token := rand.Uint64()
 	_, err := call(s.Dir, message{dir: s.Ino, Operation: opOffer, Token: token, Name: []byte(s.Name), From: from})
 	if err == nil {
-		_, err = watch(destination.Dir, message{Operation: opClone, Token: token, Name: []byte(destination.Name)}, progress)
+		_, err = watch(destination.Dir, message{Operation: opClone, Token: token, Name: []byte(destination.Name), ID: []byte(options.ID)}, options.Progress)
 	}
+	return err
+}
+
+// Recall is client.Client.Recall.
+func (s Subject) Recall(id string) (client.Restored, error) {
+	out, err := call(s.Dir, message{Operation: opRecall, Name: []byte(s.Name), ID: []byte(id)})
+	return client.Restored{From: out.Earlier.unpack(), Undo: out.Snapshot.unpack()}, err
+}
+
+func serveRecall(in message, out *message, dir Reviewer) error {
+	done, err := dir.Recall(string(in.Name), string(in.ID))
+	out.Snapshot.Snapshot, out.Earlier = done.Undo, snapshot{done.From, []byte(done.From.Name)}
 	return err
 }

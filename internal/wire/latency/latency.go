@@ -50,6 +50,8 @@ func (h *histogram) summary(end int64) *pb.SaveTimes_Window {
 
 // History holds the last three minutes. The zero value is empty.
 type History struct {
+	Since int64 // When it began to take reports, in nanoseconds since 1970.
+
 	ring [windows]struct {
 		number int64
 		counts histogram
@@ -70,7 +72,7 @@ func (h *History) Add(now time.Time, report []byte) {
 
 // Summary describes the windows that are complete.
 func (h *History) Summary(now time.Time) *pb.SaveTimes {
-	times, current := &pb.SaveTimes{}, now.UnixNano()/int64(window)
+	times, current := &pb.SaveTimes{Since: h.Since}, now.UnixNano()/int64(window)
 	var all histogram
 	for number := current - windows + 1; number < current; number++ {
 		counts := &histogram{}

@@ -800,6 +800,7 @@ type SaveTimes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Windows       []*SaveTimes_Window    `protobuf:"bytes,1,rep,name=windows,proto3" json:"windows,omitempty"` // Oldest first.
 	All           *SaveTimes_Window      `protobuf:"bytes,2,opt,name=all,proto3" json:"all,omitempty"`
+	Since         int64                  `protobuf:"varint,180,opt,name=since,proto3" json:"since,omitempty"` // When this leader began to count. It knows of no earlier save.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -846,6 +847,13 @@ func (x *SaveTimes) GetAll() *SaveTimes_Window {
 		return x.All
 	}
 	return nil
+}
+
+func (x *SaveTimes) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
 }
 
 // Deed is one line of the record of who did what to snapshots.
@@ -1444,10 +1452,11 @@ const file_keeping_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12*\n" +
 	"\aversion\x18\x02 \x01(\v2\x10.realmfs.VersionR\aversion\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12\x18\n" +
-	"\arecords\x18\x04 \x01(\x04R\arecords\"\xf2\x01\n" +
+	"\arecords\x18\x04 \x01(\x04R\arecords\"\x89\x02\n" +
 	"\tSaveTimes\x123\n" +
 	"\awindows\x18\x01 \x03(\v2\x19.realmfs.SaveTimes.WindowR\awindows\x12+\n" +
-	"\x03all\x18\x02 \x01(\v2\x19.realmfs.SaveTimes.WindowR\x03all\x1a\x82\x01\n" +
+	"\x03all\x18\x02 \x01(\v2\x19.realmfs.SaveTimes.WindowR\x03all\x12\x15\n" +
+	"\x05since\x18\xb4\x01 \x01(\x03R\x05since\x1a\x82\x01\n" +
 	"\x06Window\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05saves\x18\x02 \x01(\x04R\x05saves\x12'\n" +

@@ -73,7 +73,7 @@ func (x SurveyRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SurveyRequest_Kind.Descriptor instead.
 func (SurveyRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32, 0}
+	return file_meta_proto_rawDescGZIP(), []int{33, 0}
 }
 
 // Event is one entry of the timeline, which every shard applies in order.
@@ -2229,6 +2229,91 @@ func (x *Receipt) GetMilestone() *Milestone {
 	return nil
 }
 
+// RestoreRecord is what the timeline keeps under the id of a rollback or a clone.
+type RestoreRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot      *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Source        *Place                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	Target        *Place                 `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
+	Path          []byte                 `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"` // Of the target, as the restore began.
+	End           *Milestone             `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`   // Set once it has succeeded,
+	Undo          *Snapshot              `protobuf:"bytes,6,opt,name=undo,proto3" json:"undo,omitempty"` // as is this for a rollback.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreRecord) Reset() {
+	*x = RestoreRecord{}
+	mi := &file_meta_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreRecord) ProtoMessage() {}
+
+func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreRecord.ProtoReflect.Descriptor instead.
+func (*RestoreRecord) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RestoreRecord) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *RestoreRecord) GetSource() *Place {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *RestoreRecord) GetTarget() *Place {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *RestoreRecord) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *RestoreRecord) GetEnd() *Milestone {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *RestoreRecord) GetUndo() *Snapshot {
+	if x != nil {
+		return x.Undo
+	}
+	return nil
+}
+
 // SnapshotOutcome is the remembered answer to a ticket.
 type SnapshotOutcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2236,13 +2321,14 @@ type SnapshotOutcome struct {
 	Snapshot      *Snapshot              `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Milestone     *Milestone             `protobuf:"bytes,3,opt,name=milestone,proto3" json:"milestone,omitempty"`
 	Schedule      *Schedule              `protobuf:"bytes,50,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	Earlier       *Snapshot              `protobuf:"bytes,180,opt,name=earlier,proto3" json:"earlier,omitempty"` // As in SnapshotReply.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotOutcome) Reset() {
 	*x = SnapshotOutcome{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2340,7 @@ func (x *SnapshotOutcome) String() string {
 func (*SnapshotOutcome) ProtoMessage() {}
 
 func (x *SnapshotOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2353,7 @@ func (x *SnapshotOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOutcome.ProtoReflect.Descriptor instead.
 func (*SnapshotOutcome) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SnapshotOutcome) GetErrno() uint32 {
@@ -2294,6 +2380,13 @@ func (x *SnapshotOutcome) GetMilestone() *Milestone {
 func (x *SnapshotOutcome) GetSchedule() *Schedule {
 	if x != nil {
 		return x.Schedule
+	}
+	return nil
+}
+
+func (x *SnapshotOutcome) GetEarlier() *Snapshot {
+	if x != nil {
+		return x.Earlier
 	}
 	return nil
 }
@@ -2330,7 +2423,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2435,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2448,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardCommand) GetLimits() *Holder {
@@ -2692,7 +2785,7 @@ type ShardTotals struct {
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2797,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2810,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardTotals) GetPosition() uint64 {
@@ -2894,7 +2987,7 @@ type ShardSession struct {
 
 func (x *ShardSession) Reset() {
 	*x = ShardSession{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +2999,7 @@ func (x *ShardSession) String() string {
 func (*ShardSession) ProtoMessage() {}
 
 func (x *ShardSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3012,7 @@ func (x *ShardSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSession.ProtoReflect.Descriptor instead.
 func (*ShardSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardSession) GetLanes() []*ShardSession_Lane {
@@ -2967,7 +3060,7 @@ type ShardAnswer struct {
 
 func (x *ShardAnswer) Reset() {
 	*x = ShardAnswer{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3072,7 @@ func (x *ShardAnswer) String() string {
 func (*ShardAnswer) ProtoMessage() {}
 
 func (x *ShardAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3085,7 @@ func (x *ShardAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAnswer.ProtoReflect.Descriptor instead.
 func (*ShardAnswer) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardAnswer) GetOutcomes() []*Outcome {
@@ -3025,7 +3118,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3037,7 +3130,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3050,7 +3143,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RecoveryStep) GetWhat() isRecoveryStep_What {
@@ -3244,7 +3337,7 @@ type EraStart struct {
 
 func (x *EraStart) Reset() {
 	*x = EraStart{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3256,7 +3349,7 @@ func (x *EraStart) String() string {
 func (*EraStart) ProtoMessage() {}
 
 func (x *EraStart) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3269,7 +3362,7 @@ func (x *EraStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraStart.ProtoReflect.Descriptor instead.
 func (*EraStart) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EraStart) GetEra() uint64 {
@@ -3329,7 +3422,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3341,7 +3434,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3354,7 +3447,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Mend) GetTree() []*TreeEdit {
@@ -3414,7 +3507,7 @@ type ShardMend struct {
 
 func (x *ShardMend) Reset() {
 	*x = ShardMend{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3519,7 @@ func (x *ShardMend) String() string {
 func (*ShardMend) ProtoMessage() {}
 
 func (x *ShardMend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3532,7 @@ func (x *ShardMend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMend.ProtoReflect.Descriptor instead.
 func (*ShardMend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShardMend) GetShard() uint32 {
@@ -3494,7 +3587,7 @@ type StandingRequest struct {
 
 func (x *StandingRequest) Reset() {
 	*x = StandingRequest{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3506,7 +3599,7 @@ func (x *StandingRequest) String() string {
 func (*StandingRequest) ProtoMessage() {}
 
 func (x *StandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3519,7 +3612,7 @@ func (x *StandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingRequest.ProtoReflect.Descriptor instead.
 func (*StandingRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StandingRequest) GetHeader() *Header {
@@ -3558,7 +3651,7 @@ type ShardStanding struct {
 
 func (x *ShardStanding) Reset() {
 	*x = ShardStanding{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3570,7 +3663,7 @@ func (x *ShardStanding) String() string {
 func (*ShardStanding) ProtoMessage() {}
 
 func (x *ShardStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3583,7 +3676,7 @@ func (x *ShardStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStanding.ProtoReflect.Descriptor instead.
 func (*ShardStanding) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShardStanding) GetPosition() uint64 {
@@ -3668,7 +3761,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3680,7 +3773,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +3786,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SurveyRequest) GetHeader() *Header {
@@ -3730,7 +3823,7 @@ type SurveyReply struct {
 
 func (x *SurveyReply) Reset() {
 	*x = SurveyReply{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3742,7 +3835,7 @@ func (x *SurveyReply) String() string {
 func (*SurveyReply) ProtoMessage() {}
 
 func (x *SurveyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3755,7 +3848,7 @@ func (x *SurveyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyReply.ProtoReflect.Descriptor instead.
 func (*SurveyReply) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SurveyReply) GetEntries() []*Part_EntryEdit {
@@ -3805,7 +3898,7 @@ type TreeLink struct {
 
 func (x *TreeLink) Reset() {
 	*x = TreeLink{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3817,7 +3910,7 @@ func (x *TreeLink) String() string {
 func (*TreeLink) ProtoMessage() {}
 
 func (x *TreeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3830,7 +3923,7 @@ func (x *TreeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeLink.ProtoReflect.Descriptor instead.
 func (*TreeLink) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TreeLink) GetParent() uint64 {
@@ -3863,7 +3956,7 @@ type Locks struct {
 
 func (x *Locks) Reset() {
 	*x = Locks{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3875,7 +3968,7 @@ func (x *Locks) String() string {
 func (*Locks) ProtoMessage() {}
 
 func (x *Locks) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3888,7 +3981,7 @@ func (x *Locks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locks.ProtoReflect.Descriptor instead.
 func (*Locks) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Locks) GetLocks() []*Lock {
@@ -3909,7 +4002,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3921,7 +4014,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3934,7 +4027,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Remains) GetInode() *Inode {
@@ -3965,7 +4058,7 @@ type Relayed struct {
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3977,7 +4070,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3990,7 +4083,7 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Relayed) GetAddress() string {
@@ -4039,7 +4132,7 @@ type Decision_Move struct {
 
 func (x *Decision_Move) Reset() {
 	*x = Decision_Move{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4051,7 +4144,7 @@ func (x *Decision_Move) String() string {
 func (*Decision_Move) ProtoMessage() {}
 
 func (x *Decision_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4098,7 +4191,7 @@ type Decision_Reach struct {
 
 func (x *Decision_Reach) Reset() {
 	*x = Decision_Reach{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4110,7 +4203,7 @@ func (x *Decision_Reach) String() string {
 func (*Decision_Reach) ProtoMessage() {}
 
 func (x *Decision_Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4151,7 +4244,7 @@ type Part_EntryEdit struct {
 
 func (x *Part_EntryEdit) Reset() {
 	*x = Part_EntryEdit{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4163,7 +4256,7 @@ func (x *Part_EntryEdit) String() string {
 func (*Part_EntryEdit) ProtoMessage() {}
 
 func (x *Part_EntryEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4212,7 +4305,7 @@ type Part_LinkEdit struct {
 
 func (x *Part_LinkEdit) Reset() {
 	*x = Part_LinkEdit{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4224,7 +4317,7 @@ func (x *Part_LinkEdit) String() string {
 func (*Part_LinkEdit) ProtoMessage() {}
 
 func (x *Part_LinkEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4278,7 +4371,7 @@ type Seed_Mark struct {
 
 func (x *Seed_Mark) Reset() {
 	*x = Seed_Mark{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4290,7 +4383,7 @@ func (x *Seed_Mark) String() string {
 func (*Seed_Mark) ProtoMessage() {}
 
 func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4331,7 +4424,7 @@ type Seed_Session struct {
 
 func (x *Seed_Session) Reset() {
 	*x = Seed_Session{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4343,7 +4436,7 @@ func (x *Seed_Session) String() string {
 func (*Seed_Session) ProtoMessage() {}
 
 func (x *Seed_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4390,7 +4483,7 @@ type TimelineCommand_Replan struct {
 
 func (x *TimelineCommand_Replan) Reset() {
 	*x = TimelineCommand_Replan{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4402,7 +4495,7 @@ func (x *TimelineCommand_Replan) String() string {
 func (*TimelineCommand_Replan) ProtoMessage() {}
 
 func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4444,7 +4537,7 @@ type TimelineDir_Branches struct {
 
 func (x *TimelineDir_Branches) Reset() {
 	*x = TimelineDir_Branches{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4456,7 +4549,7 @@ func (x *TimelineDir_Branches) String() string {
 func (*TimelineDir_Branches) ProtoMessage() {}
 
 func (x *TimelineDir_Branches) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4497,7 +4590,7 @@ type TimelineDir_Move struct {
 
 func (x *TimelineDir_Move) Reset() {
 	*x = TimelineDir_Move{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4509,7 +4602,7 @@ func (x *TimelineDir_Move) String() string {
 func (*TimelineDir_Move) ProtoMessage() {}
 
 func (x *TimelineDir_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4550,7 +4643,7 @@ type TimelineDir_Move_Stay struct {
 
 func (x *TimelineDir_Move_Stay) Reset() {
 	*x = TimelineDir_Move_Stay{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4562,7 +4655,7 @@ func (x *TimelineDir_Move_Stay) String() string {
 func (*TimelineDir_Move_Stay) ProtoMessage() {}
 
 func (x *TimelineDir_Move_Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4606,7 +4699,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4618,7 +4711,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4631,7 +4724,7 @@ func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Acquire.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Acquire) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22, 0}
+	return file_meta_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *ShardCommand_Acquire) GetSession() uint64 {
@@ -4686,7 +4779,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4698,7 +4791,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4711,7 +4804,7 @@ func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Orphan.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Orphan) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22, 1}
+	return file_meta_proto_rawDescGZIP(), []int{23, 1}
 }
 
 func (x *ShardCommand_Orphan) GetSince() uint64 {
@@ -4737,7 +4830,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4749,7 +4842,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4762,7 +4855,7 @@ func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Reap.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Reap) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22, 2}
+	return file_meta_proto_rawDescGZIP(), []int{23, 2}
 }
 
 func (x *ShardCommand_Reap) GetOrphans() []*ShardCommand_Orphan {
@@ -4781,7 +4874,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4793,7 +4886,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4806,7 +4899,7 @@ func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Delivered.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Delivered) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22, 3}
+	return file_meta_proto_rawDescGZIP(), []int{23, 3}
 }
 
 func (x *ShardCommand_Delivered) GetStretches() []*ShardCommand_Delivered_Stretch {
@@ -4826,7 +4919,7 @@ type ShardCommand_Void struct {
 
 func (x *ShardCommand_Void) Reset() {
 	*x = ShardCommand_Void{}
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4838,7 +4931,7 @@ func (x *ShardCommand_Void) String() string {
 func (*ShardCommand_Void) ProtoMessage() {}
 
 func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4851,7 +4944,7 @@ func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Void.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Void) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22, 4}
+	return file_meta_proto_rawDescGZIP(), []int{23, 4}
 }
 
 func (x *ShardCommand_Void) GetRestore() uint64 {
@@ -4880,7 +4973,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4892,7 +4985,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4905,7 +4998,7 @@ func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Delivered_Stretch.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Delivered_Stretch) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22, 3, 0}
+	return file_meta_proto_rawDescGZIP(), []int{23, 3, 0}
 }
 
 func (x *ShardCommand_Delivered_Stretch) GetStore() uint32 {
@@ -4946,7 +5039,7 @@ type ShardSession_Lane struct {
 
 func (x *ShardSession_Lane) Reset() {
 	*x = ShardSession_Lane{}
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4958,7 +5051,7 @@ func (x *ShardSession_Lane) String() string {
 func (*ShardSession_Lane) ProtoMessage() {}
 
 func (x *ShardSession_Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4971,7 +5064,7 @@ func (x *ShardSession_Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSession_Lane.ProtoReflect.Descriptor instead.
 func (*ShardSession_Lane) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24, 0}
+	return file_meta_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *ShardSession_Lane) GetNumber() uint64 {
@@ -5001,7 +5094,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5013,7 +5106,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5026,7 +5119,7 @@ func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_Begin.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_Begin) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26, 0}
+	return file_meta_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *RecoveryStep_Begin) GetEra() uint64 {
@@ -5074,7 +5167,7 @@ type RecoveryStep_Stopped struct {
 
 func (x *RecoveryStep_Stopped) Reset() {
 	*x = RecoveryStep_Stopped{}
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5086,7 +5179,7 @@ func (x *RecoveryStep_Stopped) String() string {
 func (*RecoveryStep_Stopped) ProtoMessage() {}
 
 func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5099,7 +5192,7 @@ func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_Stopped.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_Stopped) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26, 1}
+	return file_meta_proto_rawDescGZIP(), []int{27, 1}
 }
 
 func (x *RecoveryStep_Stopped) GetTraces() []*RestoreTrace {
@@ -5122,7 +5215,7 @@ type RecoveryStep_SetAside struct {
 
 func (x *RecoveryStep_SetAside) Reset() {
 	*x = RecoveryStep_SetAside{}
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5134,7 +5227,7 @@ func (x *RecoveryStep_SetAside) String() string {
 func (*RecoveryStep_SetAside) ProtoMessage() {}
 
 func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5147,7 +5240,7 @@ func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_SetAside.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_SetAside) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26, 2}
+	return file_meta_proto_rawDescGZIP(), []int{27, 2}
 }
 
 func (x *RecoveryStep_SetAside) GetRestore() uint64 {
@@ -5385,12 +5478,20 @@ const file_meta_proto_rawDesc = "" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x14\n" +
 	"\x05errno\x18\x03 \x01(\rR\x05errno\x12%\n" +
 	"\x04undo\x18\x04 \x01(\v2\x11.realmfs.SnapshotR\x04undo\x120\n" +
-	"\tmilestone\x18\x05 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\"\xb7\x01\n" +
+	"\tmilestone\x18\x05 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\"\xef\x01\n" +
+	"\rRestoreRecord\x12-\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12&\n" +
+	"\x06source\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x06source\x12&\n" +
+	"\x06target\x18\x03 \x01(\v2\x0e.realmfs.PlaceR\x06target\x12\x12\n" +
+	"\x04path\x18\x04 \x01(\fR\x04path\x12$\n" +
+	"\x03end\x18\x05 \x01(\v2\x12.realmfs.MilestoneR\x03end\x12%\n" +
+	"\x04undo\x18\x06 \x01(\v2\x11.realmfs.SnapshotR\x04undo\"\xe5\x01\n" +
 	"\x0fSnapshotOutcome\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
-	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xad\v\n" +
+	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\x12,\n" +
+	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\xad\v\n" +
 	"\fShardCommand\x12'\n" +
 	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
@@ -5589,7 +5690,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -5613,212 +5714,219 @@ var file_meta_proto_goTypes = []any{
 	(*TimelineSession)(nil),                // 19: realmfs.TimelineSession
 	(*TimelineDir)(nil),                    // 20: realmfs.TimelineDir
 	(*Receipt)(nil),                        // 21: realmfs.Receipt
-	(*SnapshotOutcome)(nil),                // 22: realmfs.SnapshotOutcome
-	(*ShardCommand)(nil),                   // 23: realmfs.ShardCommand
-	(*ShardTotals)(nil),                    // 24: realmfs.ShardTotals
-	(*ShardSession)(nil),                   // 25: realmfs.ShardSession
-	(*ShardAnswer)(nil),                    // 26: realmfs.ShardAnswer
-	(*RecoveryStep)(nil),                   // 27: realmfs.RecoveryStep
-	(*EraStart)(nil),                       // 28: realmfs.EraStart
-	(*Mend)(nil),                           // 29: realmfs.Mend
-	(*ShardMend)(nil),                      // 30: realmfs.ShardMend
-	(*StandingRequest)(nil),                // 31: realmfs.StandingRequest
-	(*ShardStanding)(nil),                  // 32: realmfs.ShardStanding
-	(*SurveyRequest)(nil),                  // 33: realmfs.SurveyRequest
-	(*SurveyReply)(nil),                    // 34: realmfs.SurveyReply
-	(*TreeLink)(nil),                       // 35: realmfs.TreeLink
-	(*Locks)(nil),                          // 36: realmfs.Locks
-	(*Remains)(nil),                        // 37: realmfs.Remains
-	(*Relayed)(nil),                        // 38: realmfs.Relayed
-	(*Decision_Move)(nil),                  // 39: realmfs.Decision.Move
-	(*Decision_Reach)(nil),                 // 40: realmfs.Decision.Reach
-	(*Part_EntryEdit)(nil),                 // 41: realmfs.Part.EntryEdit
-	(*Part_LinkEdit)(nil),                  // 42: realmfs.Part.LinkEdit
-	(*Seed_Mark)(nil),                      // 43: realmfs.Seed.Mark
-	(*Seed_Session)(nil),                   // 44: realmfs.Seed.Session
-	(*TimelineCommand_Replan)(nil),         // 45: realmfs.TimelineCommand.Replan
-	(*TimelineDir_Branches)(nil),           // 46: realmfs.TimelineDir.Branches
-	(*TimelineDir_Move)(nil),               // 47: realmfs.TimelineDir.Move
-	(*TimelineDir_Move_Stay)(nil),          // 48: realmfs.TimelineDir.Move.Stay
-	(*ShardCommand_Acquire)(nil),           // 49: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 50: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 51: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 52: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Void)(nil),              // 53: realmfs.ShardCommand.Void
-	(*ShardCommand_Delivered_Stretch)(nil), // 54: realmfs.ShardCommand.Delivered.Stretch
-	(*ShardSession_Lane)(nil),              // 55: realmfs.ShardSession.Lane
-	(*RecoveryStep_Begin)(nil),             // 56: realmfs.RecoveryStep.Begin
-	(*RecoveryStep_Stopped)(nil),           // 57: realmfs.RecoveryStep.Stopped
-	(*RecoveryStep_SetAside)(nil),          // 58: realmfs.RecoveryStep.SetAside
-	(*Snapshot)(nil),                       // 59: realmfs.Snapshot
-	(*MapChange)(nil),                      // 60: realmfs.MapChange
-	(*Quota)(nil),                          // 61: realmfs.Quota
-	(*Restore)(nil),                        // 62: realmfs.Restore
-	(*RestoreTrace)(nil),                   // 63: realmfs.RestoreTrace
-	(*EditCounts)(nil),                     // 64: realmfs.EditCounts
-	(*Inode)(nil),                          // 65: realmfs.Inode
-	(*Changes)(nil),                        // 66: realmfs.Changes
-	(*Header)(nil),                         // 67: realmfs.Header
-	(*LogPoint)(nil),                       // 68: realmfs.LogPoint
-	(*Holder)(nil),                         // 69: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 70: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 71: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 72: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 73: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 74: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 75: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 76: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 77: realmfs.KeepRequest
-	(*Chore)(nil),                          // 78: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 79: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 80: realmfs.Cluster
-	(*Recovery)(nil),                       // 81: realmfs.Recovery
-	(*Session)(nil),                        // 82: realmfs.Session
-	(*Schedule)(nil),                       // 83: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 84: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 85: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 86: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 87: realmfs.LossRequest
-	(*Mark)(nil),                           // 88: realmfs.Mark
-	(*Outcome)(nil),                        // 89: realmfs.Outcome
-	(*Empty)(nil),                          // 90: realmfs.Empty
-	(*TreeEdit)(nil),                       // 91: realmfs.TreeEdit
-	(*Lock)(nil),                           // 92: realmfs.Lock
-	(*Entry)(nil),                          // 93: realmfs.Entry
-	(*Place)(nil),                          // 94: realmfs.Place
+	(*RestoreRecord)(nil),                  // 22: realmfs.RestoreRecord
+	(*SnapshotOutcome)(nil),                // 23: realmfs.SnapshotOutcome
+	(*ShardCommand)(nil),                   // 24: realmfs.ShardCommand
+	(*ShardTotals)(nil),                    // 25: realmfs.ShardTotals
+	(*ShardSession)(nil),                   // 26: realmfs.ShardSession
+	(*ShardAnswer)(nil),                    // 27: realmfs.ShardAnswer
+	(*RecoveryStep)(nil),                   // 28: realmfs.RecoveryStep
+	(*EraStart)(nil),                       // 29: realmfs.EraStart
+	(*Mend)(nil),                           // 30: realmfs.Mend
+	(*ShardMend)(nil),                      // 31: realmfs.ShardMend
+	(*StandingRequest)(nil),                // 32: realmfs.StandingRequest
+	(*ShardStanding)(nil),                  // 33: realmfs.ShardStanding
+	(*SurveyRequest)(nil),                  // 34: realmfs.SurveyRequest
+	(*SurveyReply)(nil),                    // 35: realmfs.SurveyReply
+	(*TreeLink)(nil),                       // 36: realmfs.TreeLink
+	(*Locks)(nil),                          // 37: realmfs.Locks
+	(*Remains)(nil),                        // 38: realmfs.Remains
+	(*Relayed)(nil),                        // 39: realmfs.Relayed
+	(*Decision_Move)(nil),                  // 40: realmfs.Decision.Move
+	(*Decision_Reach)(nil),                 // 41: realmfs.Decision.Reach
+	(*Part_EntryEdit)(nil),                 // 42: realmfs.Part.EntryEdit
+	(*Part_LinkEdit)(nil),                  // 43: realmfs.Part.LinkEdit
+	(*Seed_Mark)(nil),                      // 44: realmfs.Seed.Mark
+	(*Seed_Session)(nil),                   // 45: realmfs.Seed.Session
+	(*TimelineCommand_Replan)(nil),         // 46: realmfs.TimelineCommand.Replan
+	(*TimelineDir_Branches)(nil),           // 47: realmfs.TimelineDir.Branches
+	(*TimelineDir_Move)(nil),               // 48: realmfs.TimelineDir.Move
+	(*TimelineDir_Move_Stay)(nil),          // 49: realmfs.TimelineDir.Move.Stay
+	(*ShardCommand_Acquire)(nil),           // 50: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 51: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 52: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 53: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Void)(nil),              // 54: realmfs.ShardCommand.Void
+	(*ShardCommand_Delivered_Stretch)(nil), // 55: realmfs.ShardCommand.Delivered.Stretch
+	(*ShardSession_Lane)(nil),              // 56: realmfs.ShardSession.Lane
+	(*RecoveryStep_Begin)(nil),             // 57: realmfs.RecoveryStep.Begin
+	(*RecoveryStep_Stopped)(nil),           // 58: realmfs.RecoveryStep.Stopped
+	(*RecoveryStep_SetAside)(nil),          // 59: realmfs.RecoveryStep.SetAside
+	(*Snapshot)(nil),                       // 60: realmfs.Snapshot
+	(*MapChange)(nil),                      // 61: realmfs.MapChange
+	(*Quota)(nil),                          // 62: realmfs.Quota
+	(*Restore)(nil),                        // 63: realmfs.Restore
+	(*RestoreTrace)(nil),                   // 64: realmfs.RestoreTrace
+	(*EditCounts)(nil),                     // 65: realmfs.EditCounts
+	(*Inode)(nil),                          // 66: realmfs.Inode
+	(*Changes)(nil),                        // 67: realmfs.Changes
+	(*Header)(nil),                         // 68: realmfs.Header
+	(*LogPoint)(nil),                       // 69: realmfs.LogPoint
+	(*Holder)(nil),                         // 70: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 71: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 72: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 73: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 74: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 75: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 76: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 77: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 78: realmfs.KeepRequest
+	(*Chore)(nil),                          // 79: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 80: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 81: realmfs.Cluster
+	(*Recovery)(nil),                       // 82: realmfs.Recovery
+	(*Session)(nil),                        // 83: realmfs.Session
+	(*Place)(nil),                          // 84: realmfs.Place
+	(*Schedule)(nil),                       // 85: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 86: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 87: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 88: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 89: realmfs.LossRequest
+	(*Mark)(nil),                           // 90: realmfs.Mark
+	(*Outcome)(nil),                        // 91: realmfs.Outcome
+	(*Empty)(nil),                          // 92: realmfs.Empty
+	(*TreeEdit)(nil),                       // 93: realmfs.TreeEdit
+	(*Lock)(nil),                           // 94: realmfs.Lock
+	(*Entry)(nil),                          // 95: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	59,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	60,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
 	2,   // 1: realmfs.Event.opened:type_name -> realmfs.Opened
 	6,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	60,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	61,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	4,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	61,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
-	30,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
+	62,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	31,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
 	3,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
-	59,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	62,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
-	39,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	63,  // 11: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
-	64,  // 12: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
+	60,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	63,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	40,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	64,  // 11: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
+	65,  // 12: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
 	5,   // 13: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	39,  // 14: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	65,  // 15: realmfs.Decision.made:type_name -> realmfs.Inode
-	40,  // 16: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	41,  // 17: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	42,  // 18: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	66,  // 19: realmfs.Part.changes:type_name -> realmfs.Changes
+	40,  // 14: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	66,  // 15: realmfs.Decision.made:type_name -> realmfs.Inode
+	41,  // 16: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	42,  // 17: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	43,  // 18: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	67,  // 19: realmfs.Part.changes:type_name -> realmfs.Changes
 	5,   // 20: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	7,   // 21: realmfs.Prepared.part:type_name -> realmfs.Part
-	67,  // 22: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	68,  // 22: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	8,   // 23: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	43,  // 24: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	68,  // 25: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	68,  // 26: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	44,  // 24: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	69,  // 25: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	69,  // 26: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
 	1,   // 27: realmfs.Events.events:type_name -> realmfs.Event
 	13,  // 28: realmfs.Events.seed:type_name -> realmfs.Seed
-	28,  // 29: realmfs.Events.era:type_name -> realmfs.EraStart
-	68,  // 30: realmfs.Events.seen:type_name -> realmfs.LogPoint
-	43,  // 31: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	43,  // 32: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	39,  // 33: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	59,  // 34: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	44,  // 35: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	60,  // 36: realmfs.Seed.map:type_name -> realmfs.MapChange
-	61,  // 37: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	67,  // 38: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	69,  // 39: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	70,  // 40: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	71,  // 41: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	72,  // 42: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	73,  // 43: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	29,  // 29: realmfs.Events.era:type_name -> realmfs.EraStart
+	69,  // 30: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	44,  // 31: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	44,  // 32: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	40,  // 33: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	60,  // 34: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	45,  // 35: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	61,  // 36: realmfs.Seed.map:type_name -> realmfs.MapChange
+	62,  // 37: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	68,  // 38: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	70,  // 39: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	71,  // 40: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	72,  // 41: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	73,  // 42: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	74,  // 43: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
 	6,   // 44: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	74,  // 45: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	45,  // 46: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	75,  // 47: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	76,  // 48: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	77,  // 49: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	75,  // 45: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	46,  // 46: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	76,  // 47: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	77,  // 48: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	78,  // 49: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
 	17,  // 50: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	78,  // 51: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	79,  // 52: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	27,  // 53: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	80,  // 54: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	68,  // 55: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	81,  // 56: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	82,  // 57: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	79,  // 51: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	80,  // 52: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	28,  // 53: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	81,  // 54: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	69,  // 55: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	82,  // 56: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	83,  // 57: realmfs.TimelineSession.session:type_name -> realmfs.Session
 	5,   // 58: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	46,  // 59: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	47,  // 60: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	63,  // 61: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	59,  // 62: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	47,  // 59: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	48,  // 60: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	64,  // 61: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	60,  // 62: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
 	14,  // 63: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	59,  // 64: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	14,  // 65: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	83,  // 66: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	69,  // 67: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	12,  // 68: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	84,  // 69: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	8,   // 70: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	49,  // 71: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	51,  // 72: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	52,  // 73: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	85,  // 74: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	68,  // 75: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	86,  // 76: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	53,  // 77: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	87,  // 78: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	87,  // 79: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	88,  // 80: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	43,  // 81: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	55,  // 82: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
-	5,   // 83: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	89,  // 84: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	58,  // 85: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	57,  // 86: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	56,  // 87: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	29,  // 88: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	90,  // 89: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	62,  // 90: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	68,  // 91: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	68,  // 92: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	60,  // 93: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	61,  // 94: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	91,  // 95: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	59,  // 96: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	59,  // 97: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	30,  // 98: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	39,  // 99: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	7,   // 100: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	59,  // 101: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	65,  // 102: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	67,  // 103: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	60,  // 104: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	63,  // 105: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	67,  // 106: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 107: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	41,  // 108: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	65,  // 109: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	39,  // 110: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	59,  // 111: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	92,  // 112: realmfs.Locks.locks:type_name -> realmfs.Lock
-	65,  // 113: realmfs.Remains.inode:type_name -> realmfs.Inode
-	69,  // 114: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	93,  // 115: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	5,   // 116: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	60,  // 117: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	48,  // 118: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	50,  // 119: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	54,  // 120: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	14,  // 121: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	60,  // 122: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	63,  // 123: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	94,  // 124: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	30,  // 125: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	126, // [126:126] is the sub-list for method output_type
-	126, // [126:126] is the sub-list for method input_type
-	126, // [126:126] is the sub-list for extension type_name
-	126, // [126:126] is the sub-list for extension extendee
-	0,   // [0:126] is the sub-list for field type_name
+	60,  // 64: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
+	84,  // 65: realmfs.RestoreRecord.source:type_name -> realmfs.Place
+	84,  // 66: realmfs.RestoreRecord.target:type_name -> realmfs.Place
+	14,  // 67: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
+	60,  // 68: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
+	60,  // 69: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	14,  // 70: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	85,  // 71: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	60,  // 72: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
+	70,  // 73: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	12,  // 74: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	86,  // 75: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	8,   // 76: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	50,  // 77: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	52,  // 78: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	53,  // 79: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	87,  // 80: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	69,  // 81: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	88,  // 82: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	54,  // 83: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	89,  // 84: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	89,  // 85: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	90,  // 86: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	44,  // 87: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	56,  // 88: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	5,   // 89: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	91,  // 90: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	59,  // 91: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	58,  // 92: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	57,  // 93: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	30,  // 94: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	92,  // 95: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	63,  // 96: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	69,  // 97: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	69,  // 98: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	61,  // 99: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	62,  // 100: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	93,  // 101: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	60,  // 102: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	60,  // 103: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	31,  // 104: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	40,  // 105: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 106: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	60,  // 107: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	66,  // 108: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	68,  // 109: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	61,  // 110: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	64,  // 111: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	68,  // 112: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 113: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	42,  // 114: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	66,  // 115: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	40,  // 116: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	60,  // 117: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	94,  // 118: realmfs.Locks.locks:type_name -> realmfs.Lock
+	66,  // 119: realmfs.Remains.inode:type_name -> realmfs.Inode
+	70,  // 120: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	95,  // 121: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	5,   // 122: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	61,  // 123: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	49,  // 124: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	51,  // 125: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	55,  // 126: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	14,  // 127: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	61,  // 128: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	64,  // 129: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	84,  // 130: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	31,  // 131: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	132, // [132:132] is the sub-list for method output_type
+	132, // [132:132] is the sub-list for method input_type
+	132, // [132:132] is the sub-list for extension type_name
+	132, // [132:132] is the sub-list for extension extendee
+	0,   // [0:132] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -5867,7 +5975,7 @@ func file_meta_proto_init() {
 		(*TimelineCommand_DiscardRestore)(nil),
 		(*TimelineCommand_Roster)(nil),
 	}
-	file_meta_proto_msgTypes[22].OneofWrappers = []any{
+	file_meta_proto_msgTypes[23].OneofWrappers = []any{
 		(*ShardCommand_Advance)(nil),
 		(*ShardCommand_Commit)(nil),
 		(*ShardCommand_Prepare)(nil),
@@ -5887,8 +5995,8 @@ func file_meta_proto_init() {
 		(*ShardCommand_SweepFile)(nil),
 		(*ShardCommand_SweepSession)(nil),
 	}
-	file_meta_proto_msgTypes[23].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[26].OneofWrappers = []any{
+	file_meta_proto_msgTypes[24].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[27].OneofWrappers = []any{
 		(*RecoveryStep_SetAside_)(nil),
 		(*RecoveryStep_Stopped_)(nil),
 		(*RecoveryStep_Halt)(nil),
@@ -5901,14 +6009,14 @@ func file_meta_proto_init() {
 		(*RecoveryStep_Witness)(nil),
 		(*RecoveryStep_Untold)(nil),
 	}
-	file_meta_proto_msgTypes[31].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   58,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

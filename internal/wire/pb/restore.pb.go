@@ -337,6 +337,10 @@ type Restore struct {
 	// it takes the snapshot, which is after the shards have voided the target's leases.
 	Undo *Snapshot `protobuf:"bytes,5,opt,name=undo,proto3" json:"undo,omitempty"`
 	User *User     `protobuf:"bytes,270,opt,name=user,proto3" json:"user,omitempty"` // Whose rights limit a rollback. Unset if nobody's do.
+	Id   []byte    `protobuf:"bytes,180,opt,name=id,proto3" json:"id,omitempty"`     // If set, it takes effect at most once under this: see RestoreRecord.
+	// If set, a rollback is refused unless this is the fingerprint (see package compare) of
+	// what differs between its snapshot and its undo snapshot.
+	Expected []byte `protobuf:"bytes,181,opt,name=expected,proto3" json:"expected,omitempty"`
 	// The rest is the timeline's.
 	Number uint64        `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
 	Stage  Restore_Stage `protobuf:"varint,7,opt,name=stage,proto3,enum=realmfs.Restore_Stage" json:"stage,omitempty"`
@@ -428,6 +432,20 @@ func (x *Restore) GetUndo() *Snapshot {
 func (x *Restore) GetUser() *User {
 	if x != nil {
 		return x.User
+	}
+	return nil
+}
+
+func (x *Restore) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Restore) GetExpected() []byte {
+	if x != nil {
+		return x.Expected
 	}
 	return nil
 }
@@ -534,6 +552,7 @@ type RestoreRequest struct {
 	Asker            uint64                 `protobuf:"fixed64,351,opt,name=asker,proto3" json:"asker,omitempty"`                                              // Set by the leader: the serial of the caller's credential, if that is limited to subtrees.
 	SnapshotName     []byte                 `protobuf:"bytes,350,opt,name=snapshot_name,json=snapshotName,proto3" json:"snapshot_name,omitempty"`              // Set by the leader, so that applying the request takes no search.
 	Since            uint64                 `protobuf:"varint,330,opt,name=since,proto3" json:"since,omitempty"`                                               // A position that the timeline had reached before the ticket was first sent.
+	Recall           bool                   `protobuf:"varint,180,opt,name=recall,proto3" json:"recall,omitempty"`                                             // It only asks what was done under the restore's id to its target.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -615,6 +634,13 @@ func (x *RestoreRequest) GetSince() uint64 {
 		return x.Since
 	}
 	return 0
+}
+
+func (x *RestoreRequest) GetRecall() bool {
+	if x != nil {
+		return x.Recall
+	}
+	return false
 }
 
 // Edit is one step of a restore at a shard.
@@ -1862,14 +1888,16 @@ const file_restore_proto_rawDesc = "" +
 	"\x04Pair\x12 \n" +
 	"\x03was\x18\x01 \x01(\v2\x0e.realmfs.EntryR\x03was\x12 \n" +
 	"\x03now\x18\x02 \x01(\v2\x0e.realmfs.EntryR\x03now\x12\x14\n" +
-	"\x05alone\x18\x03 \x01(\bR\x05alone\"\x8a\x05\n" +
+	"\x05alone\x18\x03 \x01(\bR\x05alone\"\xb8\x05\n" +
 	"\aRestore\x12-\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12&\n" +
 	"\x06source\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x06source\x12&\n" +
 	"\x06target\x18\x03 \x01(\v2\x0e.realmfs.PlaceR\x06target\x12\x1a\n" +
 	"\boccupant\x18\x04 \x01(\x04R\boccupant\x12%\n" +
 	"\x04undo\x18\x05 \x01(\v2\x11.realmfs.SnapshotR\x04undo\x12\"\n" +
-	"\x04user\x18\x8e\x02 \x01(\v2\r.realmfs.UserR\x04user\x12\x16\n" +
+	"\x04user\x18\x8e\x02 \x01(\v2\r.realmfs.UserR\x04user\x12\x0f\n" +
+	"\x02id\x18\xb4\x01 \x01(\fR\x02id\x12\x1b\n" +
+	"\bexpected\x18\xb5\x01 \x01(\fR\bexpected\x12\x16\n" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12,\n" +
 	"\x05stage\x18\a \x01(\x0e2\x16.realmfs.Restore.StageR\x05stage\x12'\n" +
 	"\x06ticket\x18\b \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12\x12\n" +
@@ -1888,7 +1916,7 @@ const file_restore_proto_rawDesc = "" +
 	"\x05Stage\x12\f\n" +
 	"\bBUILDING\x10\x00\x12\r\n" +
 	"\tSWITCHING\x10\x01\x12\b\n" +
-	"\x04OVER\x10\x02J\x04\b\f\x10\r\"\x81\x02\n" +
+	"\x04OVER\x10\x02J\x04\b\f\x10\r\"\x9a\x02\n" +
 	"\x0eRestoreRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12*\n" +
 	"\arestore\x18\x02 \x01(\v2\x10.realmfs.RestoreR\arestore\x12+\n" +
@@ -1896,7 +1924,8 @@ const file_restore_proto_rawDesc = "" +
 	"\arefusal\x18\x8e\x02 \x01(\rR\arefusal\x12\x15\n" +
 	"\x05asker\x18\xdf\x02 \x01(\x06R\x05asker\x12$\n" +
 	"\rsnapshot_name\x18\xde\x02 \x01(\fR\fsnapshotName\x12\x15\n" +
-	"\x05since\x18\xca\x02 \x01(\x04R\x05since\"\x82\x03\n" +
+	"\x05since\x18\xca\x02 \x01(\x04R\x05since\x12\x17\n" +
+	"\x06recall\x18\xb4\x01 \x01(\bR\x06recall\"\x82\x03\n" +
 	"\x04Edit\x12(\n" +
 	"\x04copy\x18\x01 \x01(\v2\x12.realmfs.Edit.CopyH\x00R\x04copy\x12(\n" +
 	"\x04name\x18\x02 \x01(\v2\x12.realmfs.Edit.NameH\x00R\x04name\x12(\n" +

@@ -903,6 +903,7 @@ type SnapshotReply struct {
 	Pending       bool                   `protobuf:"varint,40,opt,name=pending,proto3" json:"pending,omitempty"`                          // A rollback or a clone is not over yet,
 	Restored      uint64                 `protobuf:"varint,41,opt,name=restored,proto3" json:"restored,omitempty"`                        // and has dealt with so many names.
 	NeverBegan    bool                   `protobuf:"varint,330,opt,name=never_began,json=neverBegan,proto3" json:"never_began,omitempty"` // Nor will it, since the session has ended. Another session may ask again.
+	Earlier       *Snapshot              `protobuf:"bytes,180,opt,name=earlier,proto3" json:"earlier,omitempty"`                          // An earlier request with the same id has restored this snapshot, so nothing was done now.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -970,6 +971,13 @@ func (x *SnapshotReply) GetNeverBegan() bool {
 		return x.NeverBegan
 	}
 	return false
+}
+
+func (x *SnapshotReply) GetEarlier() *Snapshot {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
 }
 
 // A store joins each time it starts, and gets a new incarnation. With id 0 it
@@ -2475,14 +2483,15 @@ const file_timeline_proto_rawDesc = "" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12!\n" +
 	"\vsurrendered\x18\xb4\x01 \x01(\x06R\vsurrendered\x12\x1b\n" +
-	"\bsequence\x18\x8e\x02 \x01(\x04R\bsequence\"\xb2\x01\n" +
+	"\bsequence\x18\x8e\x02 \x01(\x04R\bsequence\"\xe0\x01\n" +
 	"\rSnapshotReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12\x18\n" +
 	"\apending\x18( \x01(\bR\apending\x12\x1a\n" +
 	"\brestored\x18) \x01(\x04R\brestored\x12 \n" +
 	"\vnever_began\x18\xca\x02 \x01(\bR\n" +
-	"neverBegan\"\xee\x01\n" +
+	"neverBegan\x12,\n" +
+	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\xee\x01\n" +
 	"\vJoinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -2662,31 +2671,32 @@ var file_timeline_proto_depIdxs = []int32{
 	34, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
 	10, // 5: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
 	34, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	35, // 7: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
-	32, // 8: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	33, // 9: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	36, // 10: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	35, // 11: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
-	37, // 12: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	35, // 13: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
-	32, // 14: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	33, // 15: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	36, // 16: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	35, // 17: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
-	35, // 18: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
-	32, // 19: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	31, // 20: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	36, // 21: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	31, // 22: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	33, // 23: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	38, // 24: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
-	0,  // 25: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	39, // 26: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	34, // 7: realmfs.SnapshotReply.earlier:type_name -> realmfs.Snapshot
+	35, // 8: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
+	32, // 9: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	33, // 10: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	36, // 11: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	35, // 12: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
+	37, // 13: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	35, // 14: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
+	32, // 15: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	33, // 16: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	36, // 17: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	35, // 18: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
+	35, // 19: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
+	32, // 20: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	31, // 21: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	36, // 22: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	31, // 23: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	33, // 24: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	38, // 25: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
+	0,  // 26: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
+	39, // 27: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_timeline_proto_init() }

@@ -2109,7 +2109,7 @@ type RestoreTrace struct {
 	SetAsideFrom *Place                 `protobuf:"bytes,334,opt,name=set_aside_from,json=setAsideFrom,proto3" json:"set_aside_from,omitempty"` // which was here.
 	Renamed      bool                   `protobuf:"varint,333,opt,name=renamed,proto3" json:"renamed,omitempty"`                                // That was done, or found done, in the present era.
 	// If set, this traces a directory, the target, that was later moved out of what the restore with
-	// this number had made. See timeline/departures.go.
+	// this number had made. See timeline/torn_moved_out.go.
 	DepartedFrom  uint64   `protobuf:"varint,335,opt,name=departed_from,json=departedFrom,proto3" json:"departed_from,omitempty"`
 	Shards        []uint32 `protobuf:"varint,336,rep,packed,name=shards,proto3" json:"shards,omitempty"` // Those that then had a part of that directory.
 	Top           uint64   `protobuf:"varint,337,opt,name=top,proto3" json:"top,omitempty"`              // The directory that it has made, or else what it has rolled back.

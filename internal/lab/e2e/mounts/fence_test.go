@@ -346,7 +346,7 @@ func TestRollbackUnderAWriter(t *testing.T) {
 	eachStore(t, cluster, cluster.Pause) // So that the writes cannot be flushed.
 	inside.do("late", fine)
 	outside.do("bystander", fine)
-	_, err = control.Subject{Dir: b + "/shot"}.Rollback(approved.Sequence, nil)
+	_, err = control.Subject{Dir: b + "/shot"}.Rollback(approved.Sequence, control.RestoreOptions{})
 	eachStore(t, cluster, cluster.Resume)
 	check(t, err)
 

@@ -51,7 +51,7 @@ func testListingBesideRollback(t *testing.T, d dirs) {
 	first, err := control.CreateSnapshot(d.a, "take1", 0)
 	check(t, err)
 	rollBack := func(name string) {
-		_, err := control.Subject{Dir: d.a, Name: name}.Rollback(first.Sequence, func(uint64) {})
+		_, err := control.Subject{Dir: d.a, Name: name}.Rollback(first.Sequence, control.RestoreOptions{Progress: func(uint64) {}})
 		check(t, err)
 	}
 

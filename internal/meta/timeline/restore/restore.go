@@ -175,6 +175,9 @@ func (p *plan) rollBack(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := p.checkExpected(ctx, difference); err != nil {
+		return err
+	}
 	difference.CountVoidLeases = true
 	if target := p.job.Target; len(target.Name) > 0 {
 		// A name that the snapshot lacks is removed, which undoes a rollback that brought it back.
@@ -222,6 +225,19 @@ func (r *rollback) run(ctx context.Context) error {
 		}
 	}
 	return r.out.markLinked(ctx, slices.Sorted(maps.Keys(r.linked)))
+}
+
+// checkExpected refuses a rollback that would take back more, or less, than its user was shown.
+// The undo snapshot has all that will ever be confirmed in the frozen tree, so no save can slip past.
+func (p *plan) checkExpected(ctx context.Context, difference *compare.Comparison) error {
+	if p.job.Stage != pb.Restore_BUILDING {
+		return nil
+	}
+	err := difference.Expect(ctx, p.job.Expected)
+	if errors.Is(err, wire.ErrChanged) {
+		return refused{wire.ErrChanged}
+	}
+	return err
 }
 
 // checkRights judges by the undo snapshot and the frozen tree, so nothing can be moved in afterwards.

@@ -24,6 +24,16 @@ echo new >shot/next/frame
 fails 'was left alone' meanwhile 'mv "$B"/shot/{render,old}; mv "$B"/shot/{next,render}' realmfs snapshot rollback shot/render s
 is new cat shot/render/frame
 
+# A frame that is saved while the command asks is not removed unseen.
+mkdir night night/.snap/s
+fails 'remove    late.1001.exr' meanwhile 'echo new >"$B/night/late.1001.exr"' realmfs snapshot rollback night s
+grep -qF 'night has changed since that was shown' "$T/screen"
+is new cat night/late.1001.exr
+meanwhile 'echo newer >"$B/night/late.1001.exr"; echo y; until [[ $(grep -cF "[y/N]" "$T/screen") == 2 ]]; do sleep 0.05; done' \
+  realmfs snapshot rollback night s >/dev/null
+test ! -e night/late.1001.exr
+is newer cat night/.snap/before-rollback-*/late.1001.exr
+
 # The command may delete no more than rmdir may.
 mkdir -m 1777 sticky
 mkdir sticky/.snap/s

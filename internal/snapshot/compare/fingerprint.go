@@ -1,0 +1,67 @@
+package compare
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// FingerprintSize is the length of a fingerprint.
+const FingerprintSize = sha256.Size
+
+// Fingerprint sums up all that a rollback to the old tree would take back. Two comparisons with
+// one old tree have the same fingerprint only if their new trees differ from it in the same
+// names, and those lead to the same contents. Leases and the times of directories do not count.
+func (c *Comparison) Fingerprint(ctx context.Context) ([]byte, error) {
+	sum := sha256.New()
+	err := c.Gone(ctx, func(e Edge) error {
+		describe(sum, "gone", e, nil)
+		return nil
+	})
+	if err == nil {
+		err = c.Came(ctx, func(e Edge) error {
+			inode, err := c.New.Target(ctx, e)
+			describe(sum, "came", e, inode)
+			return err
+		})
+	}
+	if err == nil {
+		err = c.Stayed(ctx, func(e Edge) error {
+			describe(sum, "altered", e, c.Rewritten[e.Ino].GetNow())
+			return nil
+		})
+	}
+	for _, dir := range c.Dirs {
+		if pair := c.Rewritten[dir]; !sameAccess(pair.Was, pair.Now) {
+			describe(sum, "altered", Edge{Ino: dir}, pair.Now)
+		}
+	}
+	return sum.Sum(nil), err
+}
+
+// Expect fails with wire.ErrChanged unless the comparison has a fingerprint, or that is empty.
+func (c *Comparison) Expect(ctx context.Context, expected []byte) error {
+	if len(expected) == 0 {
+		return nil
+	}
+	found, err := c.Fingerprint(ctx)
+	if err == nil && !bytes.Equal(found, expected) {
+		return wire.ErrChanged
+	}
+	return err
+}
+
+func describe(w io.Writer, kind string, e Edge, inode *pb.Inode) {
+	fmt.Fprintf(w, "\n%s %d %q %d %o %d %d", kind, e.Dir, e.Name, e.Ino, inode.GetMode(), inode.GetUid(), inode.GetGid())
+	if !e.IsDir() {
+		fmt.Fprintf(w, " %d %d %d", inode.GetGeneration(), inode.GetSize(), inode.GetMtime())
+	}
+	for _, attribute := range inode.GetXattrs() {
+		fmt.Fprintf(w, " %q %q", attribute.Name, attribute.Value)
+	}
+}
