@@ -26,9 +26,17 @@ const (
 
 var errVoided = fmt.Errorf("the file has been rolled back since it was opened: %w", syscall.ESTALE)
 
+// OwnName returns the name that a snapshot has in its own directory. Below that, its Name is _NAME_INODE.
+func (s Snapshot) OwnName() string {
+	if end := strings.LastIndexByte(s.Name, '_'); end > 0 && s.Name[0] == '_' {
+		return s.Name[1:end]
+	}
+	return s.Name
+}
+
 // IsUndo reports whether a snapshot has the name of one that a rollback took first.
 func (s Snapshot) IsUndo() bool {
-	return strings.HasPrefix(strings.TrimPrefix(s.Name, "_"), UndoPrefix)
+	return strings.HasPrefix(s.OwnName(), UndoPrefix)
 }
 
 // RestoreOptions say how to roll back or clone.

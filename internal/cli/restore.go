@@ -89,7 +89,7 @@ func printRollbacks(cmd *cobra.Command, reports []restoreReport, name string) {
 			done = fmt.Sprintf("%s had already been rolled back to %s under this id, so nothing was changed now", report.Path, name)
 		}
 		// An undo snapshot's own name finds it from below too, and is shorter.
-		cmd.Printf("%s. To undo that:\n  realmfs snapshot rollback %s %s\n", done, quote(report.Path), ownName(report.Undo.Name))
+		cmd.Printf("%s. To undo that:\n  realmfs snapshot rollback %s %s\n", done, quote(report.Path), client.Snapshot{Name: report.Undo.Name}.OwnName())
 	}
 }
 

@@ -75,18 +75,10 @@ func (id restoreID) recall(index int, path, snapshot string) (*earlierRestore, e
 		return nil, nil
 	case err != nil:
 		return nil, id.explain(err)
-	case ownName(snapshot) != ownName(done.From.Name):
+	case client.Snapshot{Name: snapshot}.OwnName() != done.From.OwnName():
 		return nil, client.ErrIDTaken
 	}
 	return &earlierRestore{done, subject.Dir}, nil
-}
-
-// ownName returns the name that a snapshot has in its own directory.
-func ownName(name string) string {
-	if end := strings.LastIndexByte(name, '_'); end > 0 && name[0] == '_' {
-		return name[1:end]
-	}
-	return name
 }
 
 // await makes a request of the mount. The request cannot be cancelled, so after an

@@ -3,6 +3,7 @@ package console
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"net/http"
 	"os/user"
 	"slices"
@@ -51,18 +52,25 @@ type subject struct {
 // whatever has since been given the same name.
 func (c *console) onSnapshot(handle func(context.Context, subject) (any, error)) handler {
 	return c.linked(func(ctx context.Context, l *link, r *http.Request) (any, error) {
-		ino, badDir := strconv.ParseUint(r.FormValue("dir"), 10, 64)
-		sequence, badSequence := strconv.ParseUint(r.FormValue("sequence"), 10, 64)
-		if badDir != nil || badSequence != nil {
-			return nil, problem{http.StatusBadRequest, "The call needs the numbers dir and sequence."}
+		dir, sequence, err := numbersOf(r)
+		if err != nil {
+			return nil, err
 		}
-		dir := client.Node{Ino: ino}
 		snapshot, err := l.SnapshotBySequence(ctx, dir, sequence)
-		if err != nil || snapshot.Dir != ino {
+		if err != nil || snapshot.Dir != dir.Ino {
 			return nil, cmp.Or[error](err, syscall.ENOENT)
 		}
 		return handle(ctx, subject{l, snapshot, dir, r})
 	})
+}
+
+func numbersOf(r *http.Request) (dir client.Node, sequence uint64, _ error) {
+	ino, badDir := strconv.ParseUint(r.FormValue("dir"), 10, 64)
+	sequence, badSequence := strconv.ParseUint(r.FormValue("sequence"), 10, 64)
+	if badDir != nil || badSequence != nil {
+		return dir, 0, problem{http.StatusBadRequest, "The call needs the numbers dir and sequence."}
+	}
+	return client.Node{Ino: ino}, sequence, nil
 }
 
 func saveTimes(ctx context.Context, l *link, _ *http.Request) (any, error) {
@@ -79,7 +87,11 @@ func saveTimes(ctx context.Context, l *link, _ *http.Request) (any, error) {
 	for _, w := range times.GetWindows() {
 		windows = append(windows, convert(w))
 	}
-	return map[string]any{"windows": windows, "all": convert(times.GetAll())}, err
+	answer := map[string]any{"windows": windows, "all": convert(times.GetAll())}
+	if len(windows) > 0 && times.Since > times.Windows[0].End {
+		answer["since_ms"] = times.Since / 1e6 // The leader is new, and the earlier windows only seem empty.
+	}
+	return answer, err
 }
 
 // shot is a directory that has snapshots.
@@ -149,13 +161,18 @@ type diffLine struct {
 	Count int               `json:"count"`
 }
 
-// diff compares with the snapshot "to", or without that with the live tree.
+// diff compares with the snapshot "to", or without that with the live tree. A preview has a fingerprint for its rollback.
 func diff(ctx context.Context, s subject) (any, error) {
 	to, err := strconv.ParseUint(cmp.Or(s.request.FormValue("to"), "0"), 10, 64)
 	if err != nil {
 		return nil, problem{http.StatusBadRequest, "The argument to must be a sequence."}
 	}
-	changes, err := s.Diff(ctx, client.Place{Dir: s.dir}, s.Sequence, to, client.DiffOptions{})
+	var fingerprint []byte
+	var options client.DiffOptions
+	if s.request.FormValue("preview") != "" {
+		options.Fingerprint = &fingerprint
+	}
+	changes, err := s.Diff(ctx, client.Place{Dir: s.dir}, s.Sequence, to, options)
 	if err != nil {
 		return nil, err
 	}
@@ -166,7 +183,7 @@ func diff(ctx context.Context, s subject) (any, error) {
 	}
 	slices.SortFunc(lines, func(a, b diffLine) int { return cmp.Or(cmp.Compare(a.Text, b.Text), cmp.Compare(a.Kind, b.Kind)) })
 	shown := min(len(lines), maxDiffLines)
-	return map[string]any{"lines": lines[:shown], "left_out": len(lines) - shown, "totals": totals}, nil
+	return map[string]any{"lines": lines[:shown], "left_out": len(lines) - shown, "totals": totals, "fingerprint": hex.EncodeToString(fingerprint)}, nil
 }
 
 // changed is the answer to a change: the snapshot that the page should show next.
@@ -192,8 +209,4 @@ func (c *console) hold(ctx context.Context, s subject) (any, error) {
 
 func (c *console) release(ctx context.Context, s subject) (any, error) {
 	return changed(s.Release(client.OnlySnapshot(client.AsUser(ctx, c.UID), s.Sequence), s.dir, s.Name))
-}
-
-func (c *console) rollback(ctx context.Context, s subject) (any, error) {
-	return changed(s.Rollback(ctx, client.Place{Dir: s.dir}, s.Snapshot, client.RestoreOptions{UID: c.UID, Flush: client.RollbackFlush}))
 }

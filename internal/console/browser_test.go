@@ -161,6 +161,26 @@ func (b *browser) write(selector, text string) {
 	b.call("Input.insertText", args{"text": text})
 }
 
+func (b *browser) press(key string) {
+	b.t.Helper()
+	code := map[string]int{"Tab": 9, "Enter": 13, "Escape": 27, "ArrowRight": 39}[key]
+	text := map[string]string{"Enter": "\r"}[key]
+	b.call("Input.dispatchKeyEvent", args{"type": "keyDown", "key": key, "windowsVirtualKeyCode": code, "text": text})
+	b.call("Input.dispatchKeyEvent", args{"type": "keyUp", "key": key, "windowsVirtualKeyCode": code})
+}
+
+// open loads the page afresh, even if only the fragment of its address differs.
+func (b *browser) open(url string) {
+	b.t.Helper()
+	b.call("Page.navigate", args{"url": "about:blank"})
+	b.call("Page.navigate", args{"url": url})
+}
+
+func (b *browser) reload() {
+	b.t.Helper()
+	b.open(b.on("body", "location.href").(string))
+}
+
 // await waits until an element is visible and says something.
 func (b *browser) await(selector, want string) {
 	b.t.Helper()

@@ -128,7 +128,7 @@ func (c *console) routes() http.Handler {
 	routes.Handle("POST /api/snapshot", c.answer(askLimit, c.linked(c.create)))
 	routes.Handle("POST /api/hold", c.answer(askLimit, c.onSnapshot(c.hold)))
 	routes.Handle("POST /api/release", c.answer(askLimit, c.onSnapshot(c.release)))
-	routes.Handle("POST /api/rollback", c.answer(workLimit, c.onSnapshot(c.rollback)))
+	routes.Handle("POST /api/rollback", c.answer(workLimit, c.linked(c.rollback)))
 	guarded := http.NewCrossOriginProtection().Handler(routes)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'none'")
@@ -180,6 +180,14 @@ func explain(err error) problem {
 		return problem{http.StatusGatewayTimeout, "The cluster has not answered in time. A change may still take effect."}
 	case errors.Is(err, syscall.ENOENT), errors.Is(err, syscall.ESTALE):
 		return problem{http.StatusNotFound, "There is no such directory or snapshot."}
+	case errors.Is(err, client.ErrChanged):
+		return problem{http.StatusPreconditionFailed, "It has changed since you were asked, so it was not rolled back. Look at the new list, and confirm again."}
+	case errors.Is(err, client.ErrIDTaken):
+		return problem{http.StatusConflict, "That id belongs to another rollback."}
+	case errors.Is(err, client.ErrOutcomeLost):
+		return problem{http.StatusGone, "It was begun, but a forced recovery may have undone it. Look at the shot before you roll back again."}
+	case errors.Is(err, syscall.ECANCELED):
+		return problem{http.StatusConflict, "The rollback was aborted, and changed nothing."}
 	case errors.Is(err, syscall.EEXIST):
 		return problem{http.StatusConflict, "It has a snapshot of that name already."}
 	case errors.Is(err, syscall.ENOTEMPTY):

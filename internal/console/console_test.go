@@ -40,9 +40,31 @@ func check(t *testing.T, err error) {
 	}
 }
 
+// studio is a real cluster, with its console and a client.
+type studio struct {
+	t       *testing.T
+	cluster *local.Cluster
+	url     string
+	client  *client.Client
+	fs      *client.FS
+}
+
+func (s *studio) save(path, data string) {
+	s.t.Helper()
+	check(s.t, s.fs.WriteFile(s.t.Context(), path, []byte(data)))
+}
+
+func (s *studio) wantFile(path, want string) {
+	s.t.Helper()
+	if data, err := s.fs.ReadFile(s.t.Context(), path); string(data) != want {
+		s.t.Fatalf("%s has %q, %v; want %q", path, data, err, want)
+	}
+}
+
 // start serves the console of a real cluster, whose status is padded to 600 stores.
-func start(t *testing.T) (url string, c *client.Client) {
-	cluster := labtest.Start(t, local.Options{Stores: 3, Shards: 2})
+func start(t *testing.T, options local.Options) *studio {
+	options.Stores, options.Shards = 3, 2
+	cluster := labtest.Start(t, options)
 	network := transport.New()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
@@ -65,18 +87,20 @@ func start(t *testing.T) (url string, c *client.Client) {
 			t.Error(err)
 		}
 	})
-	c, err = client.Connect(t.Context(), client.Config{Metas: config.Metas})
+	c, err := client.Connect(t.Context(), client.Config{Metas: config.Metas})
 	check(t, err)
 	t.Cleanup(func() {
 		serving.Wait()
 		c.Close(t.Context())
 		network.Close()
 	})
-	return "http://" + listener.Addr().String(), c
+	return &studio{t, cluster, "http://" + listener.Addr().String(), c, c.FS()}
 }
 
 func TestConsole(t *testing.T) {
-	url, c := start(t)
+	t.Parallel()
+	s := start(t, local.Options{})
+	url, c := s.url, s.client
 	check(t, c.FS().MkdirAll(t.Context(), shot, 0o755))
 	t.Run("only the token's owner gets in", func(t *testing.T) { testRefusals(t, url, c) })
 	t.Run("in a browser", func(t *testing.T) {
@@ -166,7 +190,8 @@ func testReview(t *testing.T, b *browser, fs *client.FS) {
 	b.await("dialog .preview", "revert\nbeauty.1001-1002.exr")
 	b.photograph("rollback")
 	b.click("[type=submit]")
-	b.await("#toast", "To undo that")
+	b.await("#outcome", "What it held before")
+	b.await("#snapshots", client.UndoPrefix)
 	b.await("#diff", "Nothing has changed")
 	if data, err := fs.ReadFile(ctx, frame(1001)); string(data) != "good" {
 		t.Fatalf("after the rollback: %q, %v", data, err)

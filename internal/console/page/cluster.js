@@ -1,5 +1,5 @@
 // The cluster's health, and how long saves take.
-import { $, bytes, count, duration, element, getPromptly } from "./kit.js";
+import { $, bytes, clock, count, duration, element, getPromptly } from "./kit.js";
 
 const maxProblems = 12;
 // With more stores than this, each is a square without a name.
@@ -14,6 +14,13 @@ function describe(store) {
   return `${state} It holds ${bytes(store.stored_bytes)}, has ${bytes(store.free_bytes)} free, and lacks ${store.missing_copies} copies.`;
 }
 
+let pointedAt; // The name of the store that the line below them describes.
+
+function describePointedAt(stores) {
+  const store = stores.find((s) => s.name === pointedAt);
+  $("#store").textContent = store ? describe(store) : "Point at a store for its figures.";
+}
+
 function brief(tone, text) {
   Object.assign($("#health-brief"), { className: `pill ${tone}`, textContent: text });
 }
@@ -21,6 +28,8 @@ function brief(tone, text) {
 export async function refreshHealth() {
   const report = await getPromptly("health").catch((error) => {
     brief("bad", "Unknown");
+    for (const stale of ["#figures", "#metas", "#stores", "#store"]) $(stale).replaceChildren();
+    $("#problems").hidden = true;
     throw error;
   });
   if (report.healthy) brief("good", "Healthy");
@@ -52,7 +61,10 @@ export async function refreshHealth() {
   $("#metas").replaceChildren(...metas.map((meta) => chip(meta, meta.crew < 0 ? "spare" : `leads ${count(led(meta), "group")}`)));
   const show = (store) => {
     const shown = stores.length > maxNamed ? element(`i.${stateOf(store)}`, { title: store.name }) : chip(store, stateOf(store) === "silent" ? "" : bytes(store.stored_bytes));
-    shown.onpointerenter = () => ($("#store").textContent = describe(store));
+    shown.onpointerenter = () => {
+      pointedAt = store.name;
+      describePointedAt(stores);
+    };
     return shown;
   };
   const domains = [...Map.groupBy(stores, (store) => store.domain)].sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
@@ -60,12 +72,18 @@ export async function refreshHealth() {
   $("#stores").replaceChildren(...(rows ?
     domains.map(([name, these]) => element("div.domain", null, element("span", null, name), element("span.dim", null, `${up(these)} up`), element("div", null, ...these.map(show)))) :
     stores.map(show)));
+  describePointedAt(stores);
 }
 
 export async function refreshSaves() {
-  const { windows, all } = await getPromptly("saves");
-  $("#saves-brief").textContent = all.saves === 0 ? "No saves in the last 3 minutes" :
-    `${count(all.saves, "save")} in 3 minutes · median ${duration(all.p50_ms)} · p99 ${duration(all.p99_ms)}`;
+  const { windows, all, since_ms: since } = await getPromptly("saves").catch((error) => {
+    $("#saves-brief").textContent = "";
+    $("#chart").replaceChildren();
+    throw error;
+  });
+  const period = since ? `since a new leader began to count at ${clock(since)}` : "in the last 3 minutes";
+  $("#saves-brief").textContent = all.saves === 0 ? `No saves reported ${period}` :
+    `${count(all.saves, "save")} ${period} · median ${duration(all.p50_ms)} · p99 ${duration(all.p99_ms)}`;
   drawChart(windows);
 }
 

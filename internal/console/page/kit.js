@@ -25,13 +25,15 @@ export function takeToken() {
   }
 }
 
+/** An error is `undecided` if the change that was asked for may have been made all the same. */
 async function call(path, options) {
   const headers = { Authorization: `Bearer ${localStorage.getItem("token")}` };
-  const response = await fetch(`api/${path}`, { ...options, headers }).catch(() => {
-    throw new Error("The console's server does not answer.");
-  });
-  const result = await response.json();
-  if (!response.ok) throw new Error(result.error);
+  const silent = () => {
+    throw Object.assign(new Error("The console's server does not answer."), { undecided: true });
+  };
+  const response = await fetch(`api/${path}`, { ...options, headers }).catch(silent);
+  const result = await response.json().catch(silent);
+  if (!response.ok) throw Object.assign(new Error(result.error), { status: response.status, undecided: response.status >= 500 });
   return result;
 }
 
@@ -58,6 +60,8 @@ export async function load(target, name, args, render) {
   }
 }
 
+export const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
+
 const troubles = new Map();
 
 /** Refreshes something for as long as the page is in view, and shows why if it cannot. */
@@ -68,7 +72,7 @@ export async function poll(milliseconds, refresh) {
       $("#trouble").textContent = [...new Set(troubles.values())].join(" ");
       $("#trouble").hidden = troubles.size === 0;
     }
-    await new Promise((resolve) => setTimeout(resolve, milliseconds));
+    await sleep(milliseconds);
   }
 }
 
@@ -78,27 +82,6 @@ export function toast(text) {
   Object.assign($("#toast"), { textContent: text, hidden: false });
   clearTimeout(toastTimer);
   toastTimer = setTimeout(() => ($("#toast").hidden = true), 8000);
-}
-
-/** Asks before acting. The dialog stays open if the action fails, and says why. */
-export function ask({ title, body, verb, tone, act }) {
-  const dialog = $("#dialog");
-  const submit = dialog.querySelector("[type=submit]");
-  const failure = dialog.querySelector("form > .error");
-  dialog.querySelector("h2").textContent = title;
-  dialog.querySelector(".body").replaceChildren(...body);
-  dialog.querySelector(".cancel").onclick = () => dialog.close();
-  Object.assign(submit, { textContent: verb, className: tone, disabled: false });
-  failure.textContent = "";
-  dialog.querySelector("form").onsubmit = async (event) => {
-    event.preventDefault();
-    submit.disabled = true;
-    failure.replaceChildren(element("progress", { ariaLabel: "Working" }));
-    await act().then(() => dialog.close(), (error) => (failure.textContent = error.message));
-    submit.disabled = false;
-  };
-  dialog.showModal();
-  return submit;
 }
 
 export const count = (n, noun) => `${n.toLocaleString("en")} ${noun}${n === 1 ? "" : "s"}`;

@@ -1,5 +1,6 @@
 import { $, poll, takeToken } from "./kit.js";
 import { refreshHealth, refreshSaves } from "./cluster.js";
+import { showOutcome } from "./rollback.js";
 import { refreshShots } from "./shots.js";
 
 const views = ["shots", "cluster"];
@@ -13,6 +14,7 @@ for (const chosen of views) {
 }
 
 takeToken();
+showOutcome();
 addEventListener("hashchange", takeToken);
 poll(3000, refreshShots);
 poll(3000, refreshHealth);

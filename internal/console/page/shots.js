@@ -1,6 +1,8 @@
 // The shots on their timeline, the history of the chosen one, and the changes to it.
-import { $, ask, clock, count, element, getPromptly, load, note, post, toast, when } from "./kit.js";
-import { describe, diffLines, showSnapshot } from "./snapshot.js";
+import { $, clock, count, element, getPromptly, note, post, toast, when } from "./kit.js";
+import { ask } from "./dialog.js";
+import { askRollback } from "./rollback.js";
+import { describe, showSnapshot } from "./snapshot.js";
 
 // However many snapshots there are, the timeline draws so many rows and marks in each.
 const maxRows = 300;
@@ -115,25 +117,9 @@ $("#hold").onclick = () => {
   ask({ title: `Release ${name}?`, body: [note(risk)], verb: "Release", tone: "danger", act: change });
 };
 
-$("#rollback").onclick = () => {
-  const { sequence, name } = snapshot;
-  const args = { dir: shot.dir, sequence };
-  const preview = element("div.preview");
-  const submit = ask({
-    title: `Roll ${shot.path} back to ${name}?`,
-    body: [note("The present state is snapshotted first, so this can be undone. Programs that are writing there get an error."), preview],
-    verb: "Roll back",
-    tone: "danger",
-    act: async () => {
-      const undo = await post("rollback", args);
-      await refreshShots(args); // So that the undo is in the list when it is spoken of.
-      showSnapshot(shot, snapshot);
-      toast(`Rolled back to ${name}. To undo that, roll back to ${undo.name}.`);
-    },
-  });
-  submit.disabled = true; // Until it has shown what it will do.
-  load(preview, "diff", args, (diff) => {
-    if (preview.isConnected) submit.disabled = false;
-    return diffLines(diff, { added: "remove", changed: "revert", removed: "restore", renamed: "undo" });
-  });
-};
+$("#rollback").onclick = () => askRollback({ dir: shot.dir, path: shot.path, sequence: snapshot.sequence, name: snapshot.name });
+
+addEventListener("changed", async () => {
+  await refreshShots({}).catch((error) => toast(error.message));
+  showSnapshot(shot, snapshot);
+});

@@ -1,5 +1,6 @@
 // One snapshot: its frames, and what has changed.
 import { $, bytes, count, element, load, note, when } from "./kit.js";
+import { diffLines, followChanges } from "./changes.js";
 
 const maxStrips = 200;
 const maxRanges = 400;
@@ -24,7 +25,10 @@ export function showSnapshot(shot, snapshot) {
   $("#against").onchange = () => {
     const other = Number($("#against").value);
     const [sequence, to] = other && other < snapshot.sequence ? [other, snapshot.sequence] : [snapshot.sequence, other];
-    load($("#diff"), "diff", { dir: shot.dir, sequence, to }, diffLines);
+    const target = element("div");
+    $("#diff").replaceChildren(target);
+    if (to) load(target, "diff", { dir: shot.dir, sequence, to }, diffLines);
+    else followChanges(target, args, { isWanted: () => target.checkVisibility() });
   };
   $("#against").onchange();
 }
@@ -103,18 +107,4 @@ function strip(sequence, axis) {
   ];
   const range = element("span.dim.grow", null, facts.filter(Boolean).join(" · "));
   return element("div.sequence", null, element("div.bar", null, element("code", null, sequence.path), range, ...words), bar);
-}
-
-/** Returns a diff's lines. Verbs, if given, say what will be done about each kind. */
-export function diffLines(diff, verbs) {
-  const lines = diff.lines.map(({ kind, text, count: frames }) =>
-    element("div.change", null,
-      element(verbs ? "span.verb" : `span.${kind}`, null, verbs?.[kind] ?? kind),
-      element("code", null, text),
-      element("span.dim", null, frames > 1 ? count(frames, "frame") : "")));
-  if (diff.left_out > 0) {
-    const totals = Object.entries(diff.totals).map(([kind, n]) => `${n} ${kind}`).join(", ");
-    lines.unshift(note(`${totals} in all. These are the first lines; “realmfs snapshot diff” lists the rest.`));
-  }
-  return lines.length > 0 ? lines : [note("Nothing has changed.")];
 }

@@ -1,0 +1,40 @@
+// What differs between a snapshot and another, or the live tree.
+import { clock, count, element, get, note, sleep } from "./kit.js";
+
+const liveEvery = 2000;
+
+/** Returns a diff's lines. Verbs, if given, say what will be done about each kind. */
+export function diffLines(diff, verbs) {
+  const lines = diff.lines.map(({ kind, text, count: frames }) =>
+    element("div.change", null,
+      element(verbs ? "span.verb" : `span.${kind}`, null, verbs?.[kind] ?? kind),
+      element("code", null, text),
+      element("span.dim", null, frames > 1 ? count(frames, "frame") : "")));
+  if (diff.left_out > 0) {
+    const totals = Object.entries(diff.totals).map(([kind, n]) => `${n} ${kind}`).join(", ");
+    lines.unshift(note(`${totals} in all. These are the first lines; “realmfs snapshot diff” lists the rest.`));
+  }
+  return lines.length > 0 ? lines : [note("Nothing has changed.")];
+}
+
+/**
+ * Keeps an element filled with the changes since a snapshot, for as long as they are wanted. It says
+ * when it last looked, since a large diff is repeated less often, and a hidden page repeats none.
+ */
+export async function followChanges(target, args, { isWanted, verbs, onShown }) {
+  const [lines, time] = [element("div", null, element("progress", { ariaLabel: "Loading" })), element("p.dim.small")];
+  target.replaceChildren(lines, time);
+  let shown;
+  do {
+    const began = Date.now();
+    const diff = await get("diff", args).catch((error) => ({ error }));
+    if (!lines.isConnected) return;
+    if (diff.error) lines.replaceChildren(element("p.error", null, diff.error.message));
+    else if (JSON.stringify(diff) !== shown) lines.replaceChildren(...diffLines(diff, verbs));
+    shown = JSON.stringify(diff);
+    time.textContent = diff.error ? "" : `As of ${clock(began)}`;
+    if (!diff.error) onShown?.(diff);
+    await sleep(Math.max(liveEvery, diff.error ? 0 : 4 * (Date.now() - began)));
+    while (lines.isConnected && (document.hidden || !isWanted())) await sleep(250);
+  } while (lines.isConnected);
+}
