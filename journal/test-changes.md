@@ -746,3 +746,6 @@ A second reader agrees, by reading: the wait takes no simulated time, and forces
 `TestAnInterruptedRollbackOrCloneIsSafeToRepeat` replaces it. It has the same lost replies and the same limit of a second, and also lost requests, a crash of the client and a restart of all metas.
 It demands an error that leaves the outcome open, and that a repeat keeps later saves and names the first undo.
 `internal/lab/supervisor` and two tests in `internal/lab/e2e/mounts` pass their progress function, or none, inside the new options, and make the same requests.
+## The unmount of a mount that has moved is an ordinary test
+
+`TestAnUnmountRightAfterACloseOnAMountThatHasMoved` has lost its mark, with the same steps. `TestAnotherFileSystemAtTheDirectoryIsLeftAlone` asks for a private copy where it asked for a reference, and still demands a refusal.

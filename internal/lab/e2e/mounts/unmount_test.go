@@ -30,6 +30,17 @@ func TestAnUnmountRightAfterACloseLeavesTheFileFinished(t *testing.T) {
 	}
 }
 
+func TestAnUnmountRightAfterACloseOnAMountThatHasMoved(t *testing.T) {
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root can bind a mount")
+	}
+	cluster, top := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2}), labtest.Dir(t)
+	check(t, unix.Mount(cluster.MountPath(1), top, "", unix.MS_BIND, ""))
+	t.Cleanup(func() { _ = unix.Unmount(top, unix.MNT_DETACH) })
+	check(t, unix.Unmount(cluster.MountPath(1), 0))
+	testUnmountRightAfterAClose(t, cluster, top, false)
+}
+
 // The mapping puts the file's release off until the mount is paused, so that the unmount overtakes it.
 func testUnmountRightAfterAClose(t *testing.T, cluster *local.Cluster, top string, pinned bool) {
 	file := open(t, top+"/cache.0001.vdb", os.O_CREATE|os.O_RDWR)
