@@ -113,6 +113,7 @@ type GroupReport struct {
 	Leader string      `json:"leader"` // An address, or empty.
 	Term   uint64      `json:"term"`
 	Commit uint64      `json:"commit"`
+	Inodes uint64      `json:"inodes"` // Of a shard that has answered.
 }
 
 // Trouble is one thing that is wrong, however many nodes it concerns.
@@ -246,6 +247,7 @@ func (s *survey) findMetas(ctx context.Context) (members []string, answers []ans
 	if s.roster == nil {
 		return nil, nil, errors.New("none of the meta nodes that answer has joined a cluster yet")
 	}
+	s.checkAddresses(given)
 	return members, answers, nil
 }
 
@@ -266,6 +268,19 @@ func (s *survey) chooseCluster(given []answer[pb.MetaStatus]) {
 		}
 	}
 	s.node.SetCluster(chosen)
+}
+
+// checkAddresses keeps a cluster that a mount would not join from being called healthy.
+func (s *survey) checkAddresses(given []answer[pb.MetaStatus]) {
+	answers := make([]*pb.Cluster, len(given))
+	for i, a := range given {
+		if a.err == nil {
+			answers[i] = s.roster
+		}
+	}
+	if err := wire.CheckAddresses(s.roster, s.target.Metas, answers); err != nil {
+		s.awaits("%v", err)
+	}
 }
 
 // learnRoster reports whether the answers brought a newer one.
@@ -306,12 +321,12 @@ func (s *survey) askMetas(ctx context.Context) error {
 	if s.roster.Open < s.roster.Shards {
 		s.awaits("shard %d is being added", s.roster.Shards)
 	}
-	if leaderless := s.findLeaders(members, answers); len(leaderless) > 0 {
-		s.Ill(Trouble{
-			What:     "there is no leader of " + Abridge(leaderless),
-			Response: "calls that need one wait, and nothing is lost; an election takes about a second",
-			Advice:   "if it lasts, start the meta nodes that do not answer",
-		})
+	unfounded := answers[0].reply.GetRecovering() &&
+		!slices.ContainsFunc(answers, func(a answer[pb.MetaStatus]) bool { return a.err != nil || a.reply.Cluster != 0 })
+	if leaderless := s.findLeaders(members, answers); unfounded {
+		s.explainFounding(members[0], answers[0].reply)
+	} else if len(leaderless) > 0 {
+		s.explainLeaderless(leaderless, answers)
 	} else {
 		fanOut(members, func(i int, address string) {
 			answers[i] = settle(ctx, answers[i], func() answer[pb.MetaStatus] { return s.askMeta(ctx, address) },
@@ -340,7 +355,9 @@ func (s *survey) askMetas(ctx context.Context) error {
 			}
 		} else if why := s.metaBehind(a.reply); why != "" {
 			meta.State = CatchingUp
-			s.awaits("%s %s", meta.Name, why)
+			if !unfounded {
+				s.awaits("%s %s", meta.Name, why)
+			}
 		}
 		s.Metas = append(s.Metas, meta)
 	}
@@ -413,9 +430,6 @@ func (s *survey) askTimeline(ctx context.Context) *placement.Map {
 			Advice: "start more with 'realmfs store'",
 		})
 	}
-	if a.reply.Objection != "" {
-		s.Ill(Trouble{What: a.reply.Objection, Response: "no new client is served"})
-	}
 	s.settled = a.reply.Settled
 	s.noteRecovery(a.reply)
 	s.noteRestores(a.reply.Restores)
@@ -444,6 +458,7 @@ func (s *survey) askShards(ctx context.Context) (uninformed []uint32) {
 		}
 		s.TrimBacklog += a.reply.TrimBacklog
 		s.Inodes += a.reply.Inodes
+		shards[i].Inodes = a.reply.Inodes
 		s.OldRecords += a.reply.OldRecords
 		s.ContextClones += a.reply.ContextClones
 		s.LateClones += a.reply.LateClones
