@@ -740,6 +740,12 @@ If that came just after the write, the index had the version, and nothing was le
 The test now waits for that instant's work before it writes. Its timing and demands are the same, and it passed 512 runs of 512 under the race detector.
 A second reader agrees, by reading: the wait takes no simulated time, and forces the case that the test is named for.
 
+## An interrupted rollback is repeated
+
+`TestAnInterruptedRollbackHasNotHappened` in `internal/lab/sim` was expected to fail, and demanded what [no system can give](bug-rollback-with-an-unknown-outcome.md).
+`TestAnInterruptedRollbackOrCloneIsSafeToRepeat` replaces it. It has the same lost replies and the same limit of a second, and also lost requests, a crash of the client and a restart of all metas.
+It demands an error that leaves the outcome open, and that a repeat keeps later saves and names the first undo.
+`internal/lab/supervisor` and two tests in `internal/lab/e2e/mounts` pass their progress function, or none, inside the new options, and make the same requests.
 ## Clusters are founded only on request
 
 The simulation, two reproducers that start bare metas, and `TestAMountThatIsToldItsClusterJoinsNoOther` now create `FOUND`. The rig of `internal/meta/replica` creates it at every start of the first member, so its tests meet the same danger as under automatic founding.
