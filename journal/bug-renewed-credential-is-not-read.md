@@ -22,4 +22,7 @@ Both must have equal limits, so an old permit opens nothing that the new credent
 
 **Test** `TestRunningNodesTakeUpRenewedCredentials` keeps a frame open for writing and an asset for reading through the renewal of the mount's and the servers' credentials. `internal/credential/renewal_test.go` has the refusals.
 
+**A wrong first version** chose the certificate before the handshake. A connection that was being made during the renewal then kept the old one, and the servers' old credential could not be revoked.
+The test above met that under load, since one meta's renewal makes the others dial just as they renew. `TestARenewalDuringAHandshakeIsShown` forces the order.
+
 **Cost** One small file read and one signature check every 3 s. A renewed node's handshake has two more signatures to check. The largest credentials, with over 20 KiB of paths, cannot be renewed while running, since the handshake's limit was kept.

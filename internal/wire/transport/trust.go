@@ -101,6 +101,8 @@ func (t *trust) dial(ctx context.Context, end context.CancelCauseFunc, establish
 		}
 		return nil
 	}
+	// This comes after admit. So a renewal during the handshake either ends the connection, or is shown on it.
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &t.own.Load().Certificate, nil }
 	return handshake(established, func(beneath net.Conn) *tls.Conn { return tls.Client(beneath, config) })
 }
 
