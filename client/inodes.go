@@ -185,7 +185,7 @@ func (c *Client) attr(n *inode) Attr {
 		Node: n.node, Mode: r.Mode, UID: r.Uid, GID: r.Gid, Links: r.Links, Rdev: r.Rdev,
 		Size: r.Size, Allocated: min(r.Allocated, r.Size), Atime: r.Atime, Mtime: r.Mtime, Ctime: r.Ctime,
 		Generation: n.era + r.Generation, Writing: wire.Unfinished(r), Expires: n.expiry(),
-		version: c.versionOf(n),
+		Rewrites: r.Rewrites, ReplacedSize: r.ReplacedSize, version: c.versionOf(n),
 	}
 	for _, ch := range n.changes {
 		attr.Mode = wire.ModeAfter(ch.Drop, attr.Mode, attr.GID)

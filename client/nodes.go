@@ -64,6 +64,10 @@ type Attr struct {
 	Dirty      bool
 	// Writing means that some client has made or changed the file, and has yet to close it.
 	Writing bool
+	// Rewrites counts how often all the committed contents under the file's name have been replaced.
+	// ReplacedSize is the size of the last of them, or 0 if their writer had not finished.
+	Rewrites     uint32
+	ReplacedSize uint64
 	// Expires is until when the caller may cache it.
 	Expires time.Time
 

@@ -739,3 +739,7 @@ Another reader saw both fail with the fix taken out, so the late reservations do
 If that came just after the write, the index had the version, and nothing was left to misread. In nine failures of nine, the store had rightly not become wary, and it served the version.
 The test now waits for that instant's work before it writes. Its timing and demands are the same, and it passed 512 runs of 512 under the race detector.
 A second reader agrees, by reading: the wait takes no simulated time, and forces the case that the test is named for.
+
+## The fault test's supervisor uses `Ranges.Has`
+
+`Requests.Frames` in `internal/lab/supervisor` had its own search for a number in a list of runs, and now calls `frames.Ranges.Has`. The load, the judge and what is recorded are unchanged.

@@ -35,7 +35,8 @@ type creation struct {
 	flush        time.Duration
 	whenComplete bool
 	timeout      time.Duration
-	wanted       rangeFlag
+	review       reviewFlags
+	options      frames.Options // What review comes to.
 	unchecked    uncheckedFiles
 }
 
@@ -73,10 +74,14 @@ still being written. Only 'realmfs snapshot frames' tells whether it is safe to 
 
 With --when-complete it first waits until the directory is safe to review, which takes
 a frame range. It then checks the snapshot itself. If a frame was touched in between,
-it deletes that snapshot and waits again. The exit code is 0 only for a safe snapshot.`,
+it deletes that snapshot and waits again. The exit code is 0 only for a safe snapshot.
+
+It waits for a second take to reach every frame, unless you give --mixed. Until that take
+has written its first frame, the old one is complete: give --since to wait for the new one.`,
 		Example: `  realmfs snapshot create shots/010 before-review
   realmfs snapshot create shots/010 --flush 2s
-  realmfs snapshot create shots/010 dailies --when-complete --timeout 2h`,
+  realmfs snapshot create shots/010 dailies --when-complete --timeout 2h
+  realmfs snapshot create shots/010 take2 --when-complete --since take1`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			c.dir = args[0]
@@ -102,7 +107,7 @@ it deletes that snapshot and waits again. The exit code is 0 only for a safe sna
 	flags.DurationVar(&c.flush, "flush", 0, "first let reachable writers flush for up to this `DURATION`, 1m at most")
 	flags.BoolVar(&c.whenComplete, "when-complete", false, "wait until every frame is there and whole")
 	flags.DurationVar(&c.timeout, "timeout", 0, "with --when-complete: fail after this `DURATION` (default: never)")
-	flags.Var(&c.wanted, "range", "with --when-complete: the frames to wait for, in place of any declared range")
+	c.review.addTo(flags, "with --when-complete: ")
 	return cmd
 }
 
@@ -115,8 +120,8 @@ func (c *creation) run(cmd *cobra.Command) (snapshotReport, error) {
 	case c.whenComplete:
 		snapshot, err := c.takeWhenComplete(cmd)
 		return reportSnapshot(c.dir, snapshot), err
-	case c.timeout > 0 || c.wanted.given != nil:
-		return snapshotReport{}, errors.New("--timeout and --range go with --when-complete")
+	case c.timeout > 0 || c.review.anyGiven():
+		return snapshotReport{}, errors.New("--timeout, --range, --since, --mixed and --ignore go with --when-complete")
 	}
 	snapshot, err := c.take()
 	if err != nil {
@@ -131,7 +136,10 @@ func (c *creation) take() (client.Snapshot, error) {
 	return control.CreateSnapshot(c.dir, *cmp.Or(c.name, new(client.TimeName(time.Now()))), c.flush)
 }
 
-func (c *creation) takeWhenComplete(cmd *cobra.Command) (client.Snapshot, error) {
+func (c *creation) takeWhenComplete(cmd *cobra.Command) (_ client.Snapshot, err error) {
+	if c.options, err = c.review.options(c.dir); err != nil {
+		return client.Snapshot{}, err
+	}
 	ctx := cmd.Context()
 	if c.timeout > 0 {
 		var cancel context.CancelFunc
@@ -196,21 +204,23 @@ func (c *creation) look() (*frames.Report, error) {
 	if err := c.checkName(); err != nil {
 		return nil, err
 	}
-	declared, err := control.FrameRange(c.dir, 0)
+	declared, err := control.FrameRule(c.dir, frames.RangeAttribute)
 	if err != nil {
 		return nil, err
 	}
 	// No frame is read until all are there, since that costs far more than a listing.
-	report, err := control.Survey(c.dir, client.Snapshot{}, frames.Options{Range: c.wanted.given, NamesOnly: true})
+	glance := c.options
+	glance.NamesOnly = true
+	report, err := control.Survey(c.dir, client.Snapshot{}, glance)
 	if err == nil && report.Ready {
-		report, err = control.Survey(c.dir, client.Snapshot{}, frames.Options{Range: c.wanted.given})
+		report, err = control.Survey(c.dir, client.Snapshot{}, c.options)
 	}
 	switch {
 	case errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE):
 		return nil, errChanging
 	case err != nil:
 		return nil, err
-	case report.LacksRange(), report.Verdict == frames.NoFrames && declared == "" && c.wanted.given == nil:
+	case report.LacksRange(), report.Verdict == frames.NoFrames && declared == "" && c.options.Range == nil:
 		return nil, errUnknownRange
 	case report.Obstacle() != "", c.unchecked.lasts(report, time.Now()):
 		return nil, cannotCheck(report)
@@ -239,7 +249,7 @@ func (c *creation) takeIfSafe() (client.Snapshot, *frames.Report, error) {
 	if err != nil {
 		return snapshot, nil, err
 	}
-	report, err := control.Survey(c.dir, snapshot, frames.Options{Range: c.wanted.given})
+	report, err := control.Survey(c.dir, snapshot, c.options)
 	if err == nil && report.Ready {
 		return snapshot, report, nil
 	}
@@ -251,12 +261,18 @@ func (c *creation) takeIfSafe() (client.Snapshot, *frames.Report, error) {
 }
 
 func describeLack(report *frames.Report) string {
-	faults := slices.Concat(report.Faults(), report.Unchecked)
+	faults := slices.Concat(report.Faults(), report.Mixtures(), report.Unchecked)
 	if len(faults) == 0 {
 		return "the first frame"
 	}
 	if rest := len(faults) - maxWarnings; rest > 0 {
 		faults = append(faults[:maxWarnings], count(rest, "more sequence"))
 	}
-	return printable(strings.Join(faults, " and "))
+	lack := printable(strings.Join(faults, " and "))
+	if report.Verdict == frames.Mixed {
+		return lack + " (" + mixedAdvice + ")"
+	} else if len(report.Emptied) > 0 {
+		return lack + " (" + emptiedAdvice + ")"
+	}
+	return lack
 }

@@ -3,6 +3,9 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"regexp"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -16,10 +19,13 @@ const inheritRange = "inherit"
 
 func newSnapshotRange(asJSON *bool) *cobra.Command {
 	return &cobra.Command{
-		Use:   "range PATH [FIRST-LAST | inherit | ignore]",
+		Use:   "range PATH [FRAMES | inherit | ignore]",
 		Short: "Declare or show the frames that a shot must have",
 		Long: `Declare the frames that every sequence in a directory must have before it is safe to
 review, or show the range that applies to the directory.
+
+FRAMES is a range such as 1001-1096, one with a step such as 1001-1099x2, or a list such
+as 1,5,10-20. Frames may be negative.
 
 Subdirectories inherit the range, unless they have their own. 'inherit' removes a
 directory's own range. 'ignore' leaves a directory, such as one of textures, out of the
@@ -29,6 +35,7 @@ The range is the extended attribute ` + frames.RangeAttribute + `, so a snapshot
 of its directory and of those below it. If they declare none, the snapshot is held to
 the range that its directory inherits at the time of the check.`,
 		Example: `  realmfs snapshot range shots/010 1001-1096
+  realmfs snapshot range shots/010/sim -10-96
   realmfs snapshot range shots/010/textures ignore`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -38,7 +45,7 @@ the range that its directory inherits at the time of the check.`,
 					return fmt.Errorf("cannot declare the frame range of %s: %w", dir, explainDenial(err))
 				}
 			}
-			declared, err := control.FrameRange(dir, 0)
+			declared, err := control.FrameRule(dir, frames.RangeAttribute)
 			switch {
 			case err != nil:
 				return fmt.Errorf("cannot find the frame range of %s: %w", dir, explainDenial(err))
@@ -56,18 +63,43 @@ the range that its directory inherits at the time of the check.`,
 	}
 }
 
+var negativeFrame = regexp.MustCompile(`^-\d`)
+
+// protectNegativeFrames moves the frames of "snapshot range" behind a --, if they would pass for a flag.
+func protectNegativeFrames(args []string) []string {
+	i := slices.IndexFunc(args, negativeFrame.MatchString)
+	if i < 0 || args[0] != "snapshot" || !slices.Contains(args[:min(i, 3)], "range") || args[i-1] == "--range" || slices.Contains(args, "--") {
+		return args
+	}
+	return slices.Concat(args[:i], args[i+1:], []string{"--", args[i]})
+}
+
 func declareRange(dir, value string) error {
+	switch value = strings.ToLower(strings.TrimSpace(value)); value {
+	case inheritRange:
+		return declareRule(dir, frames.RangeAttribute, "")
+	case frames.Ignore:
+		return declareRule(dir, frames.RangeAttribute, value)
+	}
+	wanted, err := frames.ParseSet(value)
+	if err != nil {
+		return err
+	}
+	return declareRule(dir, frames.RangeAttribute, wanted.String())
+}
+
+// declareRule sets one of a directory's attributes for frames, or removes it if the value is empty.
+func declareRule(dir, attribute, value string) error {
 	if _, err := control.Counters(dir); err != nil { // Another file system would take the attribute too.
 		return err
 	}
-	if value == inheritRange {
-		if err := syscall.Removexattr(dir, frames.RangeAttribute); !errors.Is(err, syscall.ENODATA) {
-			return err
-		}
-		return nil
+	if len(value) > frames.MaxAttribute {
+		return fmt.Errorf("that is longer than %d bytes", frames.MaxAttribute)
+	} else if value != "" {
+		return syscall.Setxattr(dir, attribute, []byte(value), 0)
 	}
-	if _, err := frames.ParseRange(value); err != nil && value != frames.Ignore {
+	if err := syscall.Removexattr(dir, attribute); !errors.Is(err, syscall.ENODATA) {
 		return err
 	}
-	return syscall.Setxattr(dir, frames.RangeAttribute, []byte(value), 0)
+	return nil
 }

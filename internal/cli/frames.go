@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -27,52 +28,44 @@ const (
 var errUnknownRange = errors.New("the frame range is unknown: give it with --range, or declare it with 'realmfs snapshot range' before taking a snapshot")
 
 func cannotCheck(report *frames.Report) error {
-	return fmt.Errorf("not all of it can be checked (%s); 'realmfs snapshot range DIR ignore' leaves a directory out",
+	return fmt.Errorf("not all of it can be checked (%s); --ignore PATTERN or 'realmfs snapshot ignore' leaves it out",
 		printable(cmp.Or(report.Obstacle(), report.Unchecked[0])))
 }
 
-// rangeFlag is --range. Its range is nil unless the flag is given.
-type rangeFlag struct{ given *frames.Range }
-
-func (f *rangeFlag) Type() string   { return "FIRST-LAST" }
-func (f *rangeFlag) String() string { return "" }
-
-func (f *rangeFlag) Set(text string) error {
-	parsed, err := frames.ParseRange(text)
-	f.given = &parsed
-	return err
-}
-
 func newSnapshotFrames(asJSON *bool) *cobra.Command {
-	var wanted rangeFlag
+	var review reviewFlags
 	cmd := &cobra.Command{
 		Use:   "frames PATH NAME",
 		Short: "Tell whether a snapshot is safe to review",
 		Long: `List each frame sequence in a snapshot, with the frames that are missing, empty, cut
-short, or were still open for writing. The snapshot may be that of a directory above PATH.
+short, of another size or with other channels than the rest, or were still open for
+writing. The snapshot may be that of a directory above PATH.
 
 The exit code is 0 only if it is safe to review: it has frames, the range of every
-sequence is known, no frame in that range has a fault, nor has any other picture, and
-nothing had to be left unchecked. The range is the one that
-'realmfs snapshot range' declared, or --range. Without either, the sequences of each
-directory are held against each other, and the snapshot is never called safe.
+sequence is known, no frame in that range has a fault, nor has any other picture, no
+sequence is mixed, no pass has been emptied, and nothing had to be left unchecked.
+The range is the one that 'realmfs snapshot range' declared, or --range. Without either,
+the sequences of each directory are held against each other, and none is called safe.
 
-A sequence is the files of one directory whose names differ only in their last
-number, padded alike, apart from hidden files and versions such as comp_v003.nk.
+A sequence is mixed if it was complete, and only some of its frames have since been
+written again. Give --mixed if that was on purpose. A second take that has not begun
+leaves no trace, so give --since to be sure of getting the new one.
 
 Each EXR, PNG, JPEG, DPX, Cineon and TIFF picture is checked to be whole. No pixels are
-decoded. A sequence of another format cannot be checked, nor can a symbolic link that
-leads out of PATH. Keep those in a directory that 'realmfs snapshot range DIR ignore'
-leaves out.
+decoded. Caches such as .vdb and .bgeo.sc must be there and closed. Logs, movies, scenes,
+UDIM textures, and hidden and temporary files are no frames. A sequence of any other format
+cannot be checked, nor can a symbolic link that leads out of PATH. Leave those out with
+--ignore or 'realmfs snapshot ignore'.
 
 A file counts as open from when it is created or first written until it is closed, on
 any machine. Word of the last close takes a moment, so one that has just been finished
 may still be listed.`,
 		Example: `  realmfs snapshot frames shots/010 before-review
-  realmfs snapshot frames shots/010/render before-review --range 1001-1096 && start-dailies`,
+  realmfs snapshot frames shots/010/render before-review --range 1001-1096 && start-dailies
+  realmfs snapshot frames shots/010 take2 --since take1 --ignore 'ref_*'`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			report, err := surveyFrames(cmd, args[0], args[1], wanted.given)
+			report, err := surveyFrames(cmd, args[0], args[1], &review)
 			if err != nil {
 				return fmt.Errorf("cannot check snapshot %q of %s: %w", args[1], args[0], explainSnapshotError(err))
 			}
@@ -81,24 +74,32 @@ may still be listed.`,
 			} else {
 				err = printFrames(cmd.OutOrStdout(), report)
 			}
-			switch {
-			case err != nil || report.Ready:
-				return err
-			case report.Verdict == frames.NoFrames:
-				return fmt.Errorf("snapshot %q has no frames under %s, so there is nothing to review", args[1], args[0])
-			case report.Verdict == frames.UnknownRange:
-				return fmt.Errorf("snapshot %q may lack its first or last frames, since %w", args[1], errUnknownRange)
-			case report.Verdict == frames.Unchecked:
-				return fmt.Errorf("snapshot %q may be unfinished, since %w", args[1], cannotCheck(report))
-			}
-			return fmt.Errorf("snapshot %q has frames that are missing or unfinished", args[1])
+			return cmp.Or(err, whyNotSafe(report, args[0], args[1]))
 		},
 	}
-	cmd.Flags().Var(&wanted, "range", "the frames that each sequence must have, in place of any declared range")
+	review.addTo(cmd.Flags(), "")
 	return cmd
 }
 
-func surveyFrames(cmd *cobra.Command, dir, name string, wanted *frames.Range) (*frames.Report, error) {
+func whyNotSafe(report *frames.Report, dir, name string) error {
+	switch {
+	case report.Ready:
+		return nil
+	case report.Verdict == frames.NoFrames:
+		return fmt.Errorf("snapshot %q has no frames under %s, so there is nothing to review", name, dir)
+	case report.Verdict == frames.UnknownRange:
+		return fmt.Errorf("snapshot %q may lack its first or last frames, since %w", name, errUnknownRange)
+	case report.Verdict == frames.Mixed:
+		return fmt.Errorf("snapshot %q has frames of more than one take; %s", name, mixedAdvice)
+	case len(report.Emptied) > 0:
+		return fmt.Errorf("snapshot %q has frames that are missing or unfinished; %s", name, emptiedAdvice)
+	case report.Verdict == frames.Unchecked:
+		return fmt.Errorf("snapshot %q may be unfinished, since %w", name, cannotCheck(report))
+	}
+	return fmt.Errorf("snapshot %q has frames that are missing or unfinished", name)
+}
+
+func surveyFrames(cmd *cobra.Command, dir, name string, review *reviewFlags) (*frames.Report, error) {
 	subject := control.Subject{Dir: dir, Ino: identify(dir).Ino}
 	snapshot, err := findSnapshot(subject, name)
 	if errors.Is(err, syscall.ENOENT) && isMounted(dir) {
@@ -106,17 +107,22 @@ func surveyFrames(cmd *cobra.Command, dir, name string, wanted *frames.Range) (*
 	} else if err != nil {
 		return nil, err
 	}
+	options, err := review.options(dir)
+	if err != nil {
+		return nil, err
+	}
 	tellChoice(cmd, dir, name, snapshot)
 	progress, erase := showProgress(cmd, "Checking", 0)
 	defer erase()
 	shown := time.Now()
-	return subject.Survey(snapshot, frames.Options{Range: wanted, GoOn: func(names uint64) error {
+	options.GoOn = func(names uint64) error {
 		if progress != nil && time.Since(shown) > 200*time.Millisecond {
 			shown = time.Now()
 			progress(names)
 		}
 		return cmd.Context().Err()
-	}})
+	}
+	return subject.Survey(snapshot, options)
 }
 
 // frameWarnings takes a bounded look at a new snapshot. It reads no frame, so that
@@ -155,7 +161,7 @@ func printFrames(out io.Writer, report *frames.Report) error {
 		say("SEQUENCE\tRANGE\tFRAMES\tSTATE")
 	}
 	for _, s := range report.Sequences {
-		span, sound, remarks := frames.Range{s.First, s.Last}.String(), "complete", ""
+		span, sound, remarks := s.Range, "complete", ""
 		if !s.RangeKnown {
 			span, sound = span+"?", "no gaps"
 		}
@@ -165,16 +171,20 @@ func printFrames(out io.Writer, report *frames.Report) error {
 		if s.Outside > 0 {
 			remarks += fmt.Sprintf(" (%d more outside the range)", s.Outside)
 		}
-		say("%s\t%s\t%d\t%s%s", printable(s.Path), span, s.Frames, cmp.Or(s.Faults(), sound), remarks)
+		state := strings.Trim(s.Faults()+"; "+s.Mixture(), "; ")
+		say("%s\t%s\t%d\t%s%s", printable(s.Path), span, s.Frames, cmp.Or(state, sound), remarks)
 	}
 	for _, dir := range report.NotBegun {
 		say("%s has a frame range, and no frames.", printable(dir))
 	}
-	for _, line := range slices.Concat(report.BadStills, report.Unchecked) {
+	for _, line := range slices.Concat(report.Emptied, report.BadStills, report.Unchecked) {
 		say("%s.", printable(line))
 	}
 	for _, path := range report.OtherOpen {
 		say("%s was being written too, but is no frame.", printable(path))
+	}
+	for _, note := range report.Notes {
+		say("Note: %s.", printable(note))
 	}
 	if report.Ready {
 		say("Safe to review.")

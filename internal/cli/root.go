@@ -31,7 +31,7 @@ func Main(args []string) int {
 	if filepath.Base(args[0]) == fstab.Helper {
 		root = newMountHelper()
 	}
-	root.SetArgs(args[1:])
+	root.SetArgs(protectNegativeFrames(args[1:]))
 	root.SetOut(os.Stdout)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "realmfs:", err)

@@ -15,8 +15,7 @@ import (
 const maxSurveyed = 200_000
 
 func survey(ctx context.Context, s subject) (any, error) {
-	tree := snapshotTree{ctx, s, map[string]client.Node{".": {Snapshot: s.Sequence, Ino: s.Dir}}, map[string]client.Node{}}
-	return frames.Survey(tree, frames.Options{GoOn: func(names uint64) error {
+	return frames.Survey(newSnapshotTree(ctx, s), frames.Options{GoOn: func(names uint64) error {
 		if names > maxSurveyed {
 			return frames.ErrEnough
 		}
@@ -32,30 +31,66 @@ type snapshotTree struct {
 	dirs, links map[string]client.Node
 }
 
-func (t snapshotTree) List(dir, after string) (entries []frames.Entry, more bool, err error) {
-	listed, err := t.snapshot.List(t.ctx, t.dirs[dir], after, 0, true)
+func newSnapshotTree(ctx context.Context, s subject) snapshotTree {
+	return snapshotTree{ctx, s, map[string]client.Node{".": {Snapshot: s.Sequence, Ino: s.dir.Ino}}, map[string]client.Node{}}
+}
+
+func (t snapshotTree) List(dir, after string) (frames.Page, error) {
+	node, err := t.dir(dir)
+	if err != nil {
+		return frames.Page{}, err
+	}
+	listed, err := t.snapshot.List(t.ctx, node, after, 0, true)
+	if err != nil {
+		return frames.Page{}, err
+	}
 	for _, e := range listed.Entries {
-		isDir := e.Node.IsDir()
-		if e.Attr == nil {
-			return nil, false, syscall.ESTALE
-		} else if isDir {
+		if e.Node.IsDir() {
 			t.dirs[path.Join(dir, e.Name)] = e.Node
 		} else if e.Type == syscall.S_IFLNK {
 			t.links[path.Join(dir, e.Name)] = e.Node
 		}
-		entries = append(entries, frames.Entry{
-			Name: e.Name, Dir: isDir, Empty: e.Attr.Size == 0, Writing: e.Attr.Writing, Special: !isDir && e.Type != syscall.S_IFREG,
-		})
 	}
-	return entries, listed.More, err
+	return frames.PageOf(listed)
 }
 
-func (t snapshotTree) Declared(dir string) (string, error) {
+// dir looks up a directory, unless List has come across it.
+func (t snapshotTree) dir(p string) (client.Node, error) {
+	if node, ok := t.dirs[p]; ok {
+		return node, nil
+	}
+	parent, err := t.dir(path.Dir(p))
+	if err != nil {
+		return parent, err
+	}
+	attr, err := t.snapshot.Lookup(t.ctx, client.Place{Dir: parent, Name: path.Base(p)})
+	if err == nil {
+		t.dirs[p] = attr.Node
+	}
+	return attr.Node, err
+}
+
+func (t snapshotTree) Earlier() (earlier []frames.Snapshot, _ error) {
+	all, err := t.snapshot.Snapshots(t.ctx, t.snapshot.dir)
+	for _, s := range all {
+		if then := t.snapshot; s.Sequence < then.Sequence {
+			then.Snapshot = s
+			earlier = append(earlier, frames.Snapshot{Tree: newSnapshotTree(t.ctx, then), Name: s.Name, Sequence: s.Sequence})
+		}
+	}
+	return earlier, err
+}
+
+func (t snapshotTree) Attribute(dir, name string) (string, error) {
 	if dir == "." {
-		value, err := t.snapshot.InheritedXattr(t.ctx, t.snapshot.dir, t.snapshot.Snapshot, frames.RangeAttribute)
+		value, err := t.snapshot.InheritedXattr(t.ctx, t.snapshot.dir, t.snapshot.Snapshot, name)
 		return string(value), err
 	}
-	value, err := t.snapshot.GetXattr(t.ctx, t.dirs[dir], frames.RangeAttribute, client.Recent)
+	node, err := t.dir(dir)
+	if err != nil {
+		return "", err
+	}
+	value, err := t.snapshot.GetXattr(t.ctx, node, name, client.Recent)
 	if errors.Is(err, syscall.ENODATA) {
 		return "", nil
 	}
@@ -70,7 +105,7 @@ func (t snapshotTree) Target(p string) (string, error) {
 	return t.snapshot.Readlink(t.ctx, link)
 }
 
-func (t snapshotTree) Read(p string, use func(io.ReaderAt, int64) error) error {
+func (t snapshotTree) Read(p string, use func(frames.File) error) error {
 	var size int64
 	noteSize := func(_ *client.File, attr client.Attr) error { size = int64(attr.Size); return nil }
 	file, err := t.snapshot.Open(t.ctx, client.Place{Dir: t.dirs[path.Dir(p)], Name: path.Base(p)}, client.OpenOptions{Check: noteSize})
@@ -83,7 +118,11 @@ func (t snapshotTree) Read(p string, use func(io.ReaderAt, int64) error) error {
 	} else if givenUp {
 		return frames.ErrGivenUp
 	}
-	return use(fileReader{t.ctx, file}, size)
+	hole, err := file.Find(t.ctx, 0, true)
+	if err != nil {
+		return err
+	}
+	return use(frames.File{ReaderAt: fileReader{t.ctx, file}, Size: size, FirstHole: int64(hole)})
 }
 
 // fileReader makes a file an io.ReaderAt.

@@ -163,8 +163,11 @@ func (r controlled) QuotasBelow(after uint64) ([]client.Quota, bool, error) {
 	}
 }
 
-// List asks for what stat would.
-func (r controlled) FrameRange(sequence uint64) (declared []byte, err error) {
+// FrameRule gives no other attributes than those of frames, since it asks for no right to read the ancestors.
+func (r controlled) FrameRule(attribute string, sequence uint64) (declared []byte, err error) {
+	if attribute != frames.RangeAttribute && attribute != frames.IgnoreAttribute {
+		return nil, syscall.EINVAL
+	}
 	var snapshot client.Snapshot
 	_, err = r.dir(fuse.X_OK)
 	if err == nil && sequence != 0 {
@@ -173,7 +176,7 @@ func (r controlled) FrameRange(sequence uint64) (declared []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.client.InheritedXattr(r.ctx, r.node.id, snapshot, frames.RangeAttribute)
+	return r.client.InheritedXattr(r.ctx, r.node.id, snapshot, attribute)
 }
 
 // GivenUp asks for what reading the file would.
@@ -197,6 +200,7 @@ func (r controlled) GivenUp(name string) (bool, error) {
 	return file.GivenUp(r.ctx)
 }
 
+// List asks for what stat would.
 func (r controlled) List(after string, limit int) (client.Page, error) {
 	page, err := r.client.List(r.ctx, r.here(), after, limit, true)
 	if err == nil && !mayAccess(r.caller, page.Dir, fuse.X_OK) {

@@ -51,7 +51,9 @@ func TestAGivenUpFrameIsNotSafeToReview(t *testing.T) {
 	check(t, os.Mkdir(shot, 0o755))
 	check(t, os.WriteFile(shot+"/beauty.1001.png", frame.Bytes(), 0o644))
 	judged := func(snapshot client.Snapshot, want frames.Verdict) error {
-		report, err := control.Survey(shot, snapshot, frames.Options{Range: &frames.Range{1001, 1001}})
+		wanted, err := frames.ParseSet("1001")
+		check(t, err)
+		report, err := control.Survey(shot, snapshot, frames.Options{Range: wanted})
 		if err == nil && report.Verdict != want {
 			return fmt.Errorf("want the verdict %s, but got %+v", want, report)
 		}

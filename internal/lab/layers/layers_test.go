@@ -41,7 +41,7 @@ var mayImport = map[string][]string{
 	"internal/meta":                  {"internal/meta/replica", "internal/meta/timeline", "internal/meta/shard"},
 	"internal/store":                 {"internal/process/cache", "internal/process/durable"},
 
-	"internal/snapshot/frames":  {"internal/snapshot/compare"},
+	"internal/snapshot/frames":  {"client", "internal/snapshot/compare"},
 	"internal/snapshot/compare": nil,
 	"client":                    {"internal/process/cache", "internal/snapshot/compare", "internal/process/private", "internal/snapshot/schedule", "internal/wire/transport"},
 	"internal/mount/control":    {"client", "internal/snapshot/frames"},

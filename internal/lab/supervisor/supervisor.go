@@ -72,17 +72,14 @@ func (Requests) Frames(dir, snapshot string) (map[string]history.Entry, error) {
 	found := map[string]history.Entry{}
 	for _, s := range report.Sequences {
 		for number := s.First; number <= s.Last; number++ {
-			among := func(ranges frames.Ranges) bool {
-				return slices.ContainsFunc(ranges, func(pair frames.Range) bool { return pair[0] <= number && number <= pair[1] })
-			}
 			var state []string
-			if among(s.Empty) {
+			if s.Empty.Has(number) {
 				state = append(state, history.IsEmpty)
 			}
-			if among(s.Open) {
+			if s.Open.Has(number) {
 				state = append(state, history.IsOpen)
 			}
-			if !among(s.Missing) {
+			if !s.Missing.Has(number) {
 				found[strings.Replace(s.Path, "####", fmt.Sprint(number), 1)] = history.Entry{Data: strings.Join(state, " ")}
 			}
 		}

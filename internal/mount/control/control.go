@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	version    = 6
+	version    = 7
 	bufferSize = 16000 // An ioctl's number has 14 bits for it.
 	pageSize   = 24    // So many snapshots fit, with the longest names.
 
@@ -68,7 +68,7 @@ const (
 func (op operation) changes() bool {
 	return !slices.Contains([]operation{
 		opList, opCounters, opFind, opDiff, opOffer, opProgress, opFetch,
-		opNextSchedule, opExclusive, opEntries, opFrameRange, opGivenUp, opQuotas, opQuotasBelow,
+		opNextSchedule, opExclusive, opEntries, opFrameRule, opGivenUp, opQuotas, opQuotasBelow,
 	}, op)
 }
 
@@ -104,7 +104,7 @@ type message struct {
 	Schedule client.Schedule `json:",omitzero"`
 	Path     []byte          // The schedule's, as is the pattern.
 	Pattern  []byte
-	Entries  []byte       // For each: | flags | length of the name | name |
+	Entries  []byte       // For the directory, and then each entry: | frames.Stat | length of the name | name |
 	Quota    client.Quota `json:",omitzero"` // The limits to set, or in Dir where to go on.
 	Quotas   []quota
 	GivenUp  bool `json:",omitzero"`
@@ -160,13 +160,14 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		out.Numbers, err = dir.Exclusive(in.Numbers)
 	case opEntries:
 		var page client.Page
-		page, err = dir.List(name, maxEntries)
-		out.setEntries(page)
+		if page, err = dir.List(name, maxEntries); err == nil {
+			err = out.setEntries(page)
+		}
 	case opGivenUp:
 		out.GivenUp, err = dir.GivenUp(name)
-	case opFrameRange:
-		out.Chunk, err = dir.FrameRange(in.From)
-		out.Chunk = out.Chunk[:min(len(out.Chunk), maxRange)]
+	case opFrameRule:
+		out.Chunk, err = dir.FrameRule(name, in.From)
+		out.Chunk = out.Chunk[:min(len(out.Chunk), maxRule)]
 	case opAddSchedule, opRemoveSchedule, opNextSchedule:
 		err = serveSchedules(in, &out, dir)
 	case opSetQuota, opQuotas, opQuotasBelow:
@@ -208,11 +209,13 @@ func CreateSnapshot(dir, name string, flush time.Duration) (client.Snapshot, err
 }
 
 // Snapshots returns those that hold a directory, oldest first.
-func Snapshots(dir string) ([]client.Snapshot, error) {
+func Snapshots(dir string) ([]client.Snapshot, error) { return snapshotsAt(unix.AT_FDCWD, dir) }
+
+func snapshotsAt(base int, dir string) ([]client.Snapshot, error) {
 	var all []client.Snapshot
 	for in := (message{Operation: opList}); ; {
-		out, err := call(dir, in)
-		if err != nil {
+		var out message
+		if err := exchange(base, dir, in, &out); err != nil {
 			return nil, err
 		}
 		for _, s := range out.Snapshots {

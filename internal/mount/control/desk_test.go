@@ -40,7 +40,7 @@ func (visitor) AddSchedule(client.Schedule) (client.Schedule, error) { return cl
 func (visitor) RemoveSchedule(uint64) error                          { return nil }
 func (visitor) NextSchedule(uint64) (client.Schedule, error)         { return client.Schedule{}, nil }
 func (visitor) GivenUp(string) (bool, error)                         { return false, nil }
-func (visitor) FrameRange(uint64) ([]byte, error)                    { return nil, nil }
+func (visitor) FrameRule(string, uint64) ([]byte, error)             { return nil, nil }
 func (visitor) Exclusive([]uint64) ([]uint64, error)                 { return nil, nil }
 func (visitor) SetQuota(uint64, uint64) error                        { return nil }
 func (visitor) QuotasAbove(uint64) ([]client.Quota, bool, error)     { return nil, false, nil }

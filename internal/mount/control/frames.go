@@ -1,8 +1,8 @@
 package control
 
 import (
+	"encoding/binary"
 	"errors"
-	"io"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -14,44 +14,40 @@ import (
 	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
-// maxRange is more than any frame range needs. What is longer is cut, and then refused as a range.
-const maxRange = 256
+// maxRule is how much of an attribute is sent. It is enough to show that one is too long.
+const maxRule = frames.MaxAttribute + 1
 
-// The flags of an entry.
-const (
-	isDir = 1 << iota
-	isEmpty
-	isWriting
-	isSpecial
-)
-
-func (m *message) setEntries(page client.Page) {
+func (m *message) setEntries(listed client.Page) error {
+	page, err := frames.PageOf(listed)
 	m.More = page.More
-	for _, entry := range page.Entries {
-		if len(m.Entries) > chunkSize {
+	for _, entry := range append([]frames.Entry{page.Dir}, page.Entries...) {
+		if len(m.Entries) > chunkSize || err != nil {
 			m.More = true
-			return
+			break
 		}
-		var flags byte
-		if entry.Node.IsDir() {
-			flags |= isDir
-		} else if entry.Type != syscall.S_IFREG {
-			flags |= isSpecial
-		}
-		if entry.Attr != nil && entry.Attr.Size == 0 {
-			flags |= isEmpty
-		}
-		if entry.Attr != nil && entry.Attr.Writing {
-			flags |= isWriting
-		}
-		m.Entries = append(append(m.Entries, flags, byte(len(entry.Name))), entry.Name...)
+		m.Entries, err = binary.Append(m.Entries, binary.LittleEndian, entry.Stat)
+		m.Entries = append(append(m.Entries, byte(len(entry.Name))), entry.Name...)
 	}
+	return err
 }
 
-// FrameRange returns the frame range that a directory declares or inherits, or "". It
-// looks in the snapshot with that sequence, or with 0 in the live tree.
-func FrameRange(dir string, sequence uint64) (string, error) {
-	out, err := call(dir, message{Operation: opFrameRange, From: sequence})
+func (m *message) entries() (frames.Page, error) {
+	var all []frames.Entry
+	for rest := m.Entries; len(rest) > 0 || len(all) == 0; {
+		var entry frames.Entry
+		n, err := binary.Decode(rest, binary.LittleEndian, &entry.Stat)
+		if rest = rest[n:]; err != nil || len(rest) == 0 || len(rest) <= int(rest[0]) {
+			return frames.Page{}, syscall.EPROTO
+		}
+		entry.Name, rest = string(rest[1:][:rest[0]]), rest[1:][rest[0]:]
+		all = append(all, entry)
+	}
+	return frames.Page{Dir: all[0], Entries: all[1:], More: m.More}, nil
+}
+
+// FrameRule returns the frames.RangeAttribute or frames.IgnoreAttribute that a live directory has or inherits, or "".
+func FrameRule(dir, attribute string) (string, error) {
+	out, err := call(dir, message{Operation: opFrameRule, Name: []byte(attribute)})
 	return string(out.Chunk), err
 }
 
@@ -71,12 +67,11 @@ func (s Subject) Survey(snapshot client.Snapshot, options frames.Options) (*fram
 	if err := checkIdentity(live, s.Ino); err != nil {
 		return nil, err
 	}
-	tree := mountedTree{live: int(live.Fd()), sequence: snapshot.Sequence}
+	tree := mountedTree{live: int(live.Fd())}
 	if snapshot.Sequence == 0 {
 		return frames.Survey(tree, options)
 	}
-	tree.top = realm.SnapDir + "/" + snapshot.Name + "/"
-	report, err := frames.Survey(tree, options)
+	report, err := frames.Survey(tree.in(snapshot), options)
 	if err != nil {
 		return nil, err
 	}
@@ -97,22 +92,32 @@ type mountedTree struct {
 }
 
 // List asks the mount since, unlike stat, that tells what is being written.
-func (t mountedTree) List(dir, after string) (entries []frames.Entry, more bool, err error) {
+func (t mountedTree) List(dir, after string) (frames.Page, error) {
 	var out message
-	err = exchange(t.live, t.top+dir, message{Operation: opEntries, Name: []byte(after)}, &out)
-	for rest := out.Entries; len(rest) > 2 && len(rest) >= 2+int(rest[1]); rest = rest[2+int(rest[1]):] {
-		has := func(flag byte) bool { return rest[0]&flag != 0 }
-		entries = append(entries, frames.Entry{
-			Name: string(rest[2:][:rest[1]]), Dir: has(isDir), Empty: has(isEmpty), Writing: has(isWriting), Special: has(isSpecial),
-		})
+	if err := exchange(t.live, t.top+dir, message{Operation: opEntries, Name: []byte(after)}, &out); err != nil {
+		return frames.Page{}, err
 	}
-	return entries, out.More, err
+	return out.entries()
 }
 
-func (t mountedTree) Declared(dir string) (string, error) {
+func (t mountedTree) Earlier() (earlier []frames.Snapshot, _ error) {
+	all, err := snapshotsAt(t.live, ".")
+	for _, s := range all {
+		if t.sequence == 0 || s.Sequence < t.sequence {
+			earlier = append(earlier, frames.Snapshot{Tree: t.in(s), Name: s.Name, Sequence: s.Sequence})
+		}
+	}
+	return earlier, err
+}
+
+func (t mountedTree) in(s client.Snapshot) mountedTree {
+	return mountedTree{t.live, realm.SnapDir + "/" + s.Name + "/", s.Sequence}
+}
+
+func (t mountedTree) Attribute(dir, name string) (string, error) {
 	if dir == "." {
 		var out message
-		err := exchange(t.live, dir, message{Operation: opFrameRange, From: t.sequence}, &out)
+		err := exchange(t.live, dir, message{Operation: opFrameRule, Name: []byte(name), From: t.sequence}, &out)
 		return string(out.Chunk), err
 	}
 	file, err := openAt(t.live, t.top+dir, os.O_RDONLY|syscall.O_DIRECTORY)
@@ -120,8 +125,8 @@ func (t mountedTree) Declared(dir string) (string, error) {
 		return "", err
 	}
 	defer file.Close()
-	value := make([]byte, maxRange)
-	n, err := unix.Fgetxattr(int(file.Fd()), frames.RangeAttribute, value)
+	value := make([]byte, maxRule)
+	n, err := unix.Fgetxattr(int(file.Fd()), name, value)
 	if errors.Is(err, syscall.ENODATA) {
 		return "", nil
 	} else if err != nil {
@@ -142,7 +147,7 @@ func (t mountedTree) Target(path string) (string, error) {
 	}
 }
 
-func (t mountedTree) Read(path string, use func(io.ReaderAt, int64) error) error {
+func (t mountedTree) Read(path string, use func(frames.File) error) error {
 	file, err := openAt(t.live, t.top+path, os.O_RDONLY)
 	if err != nil {
 		return err
@@ -161,5 +166,9 @@ func (t mountedTree) Read(path string, use func(io.ReaderAt, int64) error) error
 	}
 	// Reading ahead would fetch pixels. The advice only saves time, so its failure does not matter.
 	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM)
-	return use(file, info.Size())
+	hole, err := file.Seek(0, unix.SEEK_HOLE)
+	if err != nil && !errors.Is(err, syscall.ENXIO) { // That is the answer for a file that has just been emptied.
+		return err
+	}
+	return use(frames.File{ReaderAt: file, Size: info.Size(), FirstHole: hole})
 }

@@ -9,7 +9,7 @@ import (
 // So much fits in a message.
 const (
 	maxSequences = 256
-	maxEntries   = 400
+	maxEntries   = 128
 	maxPath      = 4096
 )
 
@@ -22,7 +22,7 @@ const (
 	opNextSchedule   operation = "next-schedule"
 	opExclusive      operation = "exclusive"
 	opEntries        operation = "entries"
-	opFrameRange     operation = "frame-range"
+	opFrameRule      operation = "frame-rule"
 	opGivenUp        operation = "given-up"
 )
 
@@ -49,7 +49,7 @@ type Keeper interface {
 	NextSchedule(after uint64) (client.Schedule, error) // Its ID is 0 at the end.
 	Exclusive(sequences []uint64) ([]uint64, error)
 	List(after string, limit int) (client.Page, error)
-	FrameRange(sequence uint64) ([]byte, error)
+	FrameRule(attribute string, sequence uint64) ([]byte, error)
 	GivenUp(name string) (bool, error)
 	SetQuota(bytes, files uint64) error
 	QuotasAbove(after uint64) (quotas []client.Quota, more bool, err error)

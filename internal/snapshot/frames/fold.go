@@ -1,5 +1,3 @@
-// Package frames knows how the files of an image sequence are named, and finds
-// what a sequence lacks. It does no I/O of its own, and keeps no state.
 package frames
 
 import (
@@ -32,23 +30,6 @@ func split(p string) frame {
 	}
 	number, _ := strconv.ParseUint(parts[2], 10, 64)
 	return frame{dir + parts[1], parts[2], parts[3] + extension, number}
-}
-
-// splitFrame is split, but takes no version for a frame's number: comp_v003.nk has
-// none, and that of depth.0001.v003.png is 1. If it is no picture, the number must follow
-// a dot, since that in sh010_comp_v003.nk is a shot's.
-func splitFrame(p string) frame {
-	f := split(p)
-	for f.digits != "" && version.MatchString(f.before) {
-		dir, name := path.Split(f.before)
-		parts := lastNumber.FindStringSubmatch(name)
-		if parts == nil || !picture.MatchString(p) && !dottedNumber.MatchString(name) {
-			return frame{before: p}
-		}
-		number, _ := strconv.ParseUint(parts[2], 10, 64)
-		f = frame{dir + parts[1], parts[2], parts[3] + f.digits + f.after, number}
-	}
-	return f
 }
 
 // Run is one path, or several that differ only in a frame number that counts up.

@@ -2,8 +2,8 @@ package frames
 
 import (
 	"math/rand/v2"
+	"path"
 	"slices"
-	"strings"
 	"testing"
 )
 
@@ -26,19 +26,23 @@ func TestGroupsHoldEachFileOnceWhateverItsName(t *testing.T) {
 		paths = slices.Compact(paths)
 		var files []*member
 		for _, p := range paths {
-			files = append(files, &member{frame: splitFrame(p), Entry: Entry{Name: strings.TrimPrefix(p, "d1/")}})
+			files = append(files, newMember(path.Dir(p), Entry{Name: path.Base(p)}, false))
 		}
-		groups, others := group(files, []*Range{nil, {1, 2}}[random.IntN(2)])
-		for _, m := range slices.Concat(append(groups, others)...) {
-			found = append(found, m.path())
+		groups, others := group(path.Dir(dir), files, rules{wanted: []*Set{nil, {runs: Ranges{{1, 2}}}}[random.IntN(2)]})
+		for _, q := range groups {
+			others = append(others, q.files...)
+		}
+		for _, m := range others {
+			found = append(found, m.path)
 		}
 		if slices.Sort(found); !slices.Equal(found, paths) {
 			t.Fatalf("%q became %q", paths, found)
 		}
-		for _, sequence := range groups {
+		for _, q := range groups {
+			sequence := q.files
 			for i := 1; i < len(sequence); i++ {
 				if sequence[i-1].number >= sequence[i].number {
-					t.Fatalf("%q comes before %q", sequence[i-1].path(), sequence[i].path())
+					t.Fatalf("%q comes before %q", sequence[i-1].path, sequence[i].path)
 				}
 			}
 		}

@@ -6,14 +6,15 @@ import (
 	"strings"
 )
 
-// Sequence is the files of one directory whose names differ only in their last number,
-// which they all pad alike.
+// Sequence is the files whose paths differ only in their frame number, which they all pad alike.
 type Sequence struct {
 	Path string `json:"path"` // Such as render/beauty.####.exr.
-	// First and Last are the range that it was held to. If that is not known, they are
-	// the lowest and the highest number in any sequence of its directory.
-	First      uint64 `json:"first"`
-	Last       uint64 `json:"last"`
+	// Range, Wanted, First and Last are the frames that it was held to. If those are not known, they
+	// are all from the lowest to the highest number in any sequence of its directory.
+	Range      string `json:"range"`
+	Wanted     Ranges `json:"wanted"`
+	First      int64  `json:"first"`
+	Last       int64  `json:"last"`
 	RangeKnown bool   `json:"range_known"`
 	Frames     int    `json:"frames"`  // How many files are in the range.
 	Outside    int    `json:"outside"` // How many are not. Nothing else is said about those.
@@ -24,10 +25,31 @@ type Sequence struct {
 	Open    Ranges `json:"open"` // For writing.
 	Damaged Ranges `json:"damaged"`
 	// Links are symbolic links and the like. A snapshot does not keep what they lead to.
-	Links Ranges `json:"links"`
+	Links     Ranges `json:"links"`
+	Unwritten Ranges `json:"unwritten"` // They have holes.
+	Odd       Ranges `json:"odd"`       // Their width, height or channels differ from those of most frames.
+	Old       Ranges `json:"old"`       // They are not newer than Options.Since.
+	// Rewritten are the frames that have been written again since the sequence was complete, unless all have.
+	Rewritten Ranges `json:"rewritten"`
 }
 
-// Faults describes what is wrong with a sequence, or is empty.
+// The words for the faults that frames and stills share.
+const (
+	isEmpty     = "empty"
+	isDamaged   = "cut short or damaged"
+	isUnwritten = "partly never written"
+	isOpen      = "still being written"
+)
+
+// Mixture names the newer frames of a mixed sequence, or is empty.
+func (s Sequence) Mixture() string {
+	if len(s.Rewritten) == 0 {
+		return ""
+	}
+	return "mixed: " + s.Rewritten.String() + " rewritten since it was complete"
+}
+
+// Faults describes what is unfinished in a sequence, or is empty.
 func (s Sequence) Faults() string {
 	var faults []string
 	note := func(fault string, frames Ranges) {
@@ -36,10 +58,13 @@ func (s Sequence) Faults() string {
 		}
 	}
 	note("missing", s.Missing)
-	note("empty", s.Empty)
-	note("cut short or damaged", s.Damaged)
+	note(isEmpty, s.Empty)
+	note(isDamaged, s.Damaged)
+	note(isUnwritten, s.Unwritten)
+	note("different size or channels", s.Odd)
 	note("not a regular file", s.Links)
-	note("still being written", s.Open)
+	note(isOpen, s.Open)
+	note("too old", s.Old)
 	return strings.Join(faults, "; ")
 }
 
@@ -48,7 +73,8 @@ type Verdict string
 
 // The verdicts. Of those that apply, a report has the first.
 const (
-	Unfinished   Verdict = "unfinished"     // A sequence or a still has a fault, or a sequence has not been begun.
+	Unfinished   Verdict = "unfinished"     // A sequence or a still has a fault, or a pass has no frames.
+	Mixed        Verdict = "mixed"          // A sequence has frames of two takes.
 	PartlySeen   Verdict = "partly_checked" // The survey was ended early.
 	NoFrames     Verdict = "no_frames"
 	UnknownRange Verdict = "unknown_range" // Frames may be missing at either end.
@@ -65,15 +91,26 @@ type Report struct {
 	Sequences []Sequence `json:"sequences"`
 	// NotBegun lists the directories that have a range of their own, and no frames in or below them.
 	NotBegun []string `json:"not_begun"`
-	// BadStills has a line for each unfinished picture that has no frame number.
+	// Emptied has a line for each pass that had frames, and has none.
+	Emptied []string `json:"emptied"`
+	// BadStills has a line for each unfinished picture or cache that has no frame number.
 	BadStills []string `json:"bad_stills"`
 	// Unchecked has a line for each sequence or still of an unknown format, and for each
 	// symbolic link that may lead to frames outside the tree.
 	Unchecked []string `json:"unchecked"`
 	// OtherOpen lists what was being written and is no frame, such as a log.
 	OtherOpen []string `json:"other_open"`
+	// Notes say what was assumed, and what cannot be known. They do not change the verdict.
+	Notes []string `json:"notes"`
 
 	lasting string // The first line of Unchecked that is about no temporary file.
+}
+
+func newReport() *Report {
+	return &Report{
+		Sequences: []Sequence{}, NotBegun: []string{}, Emptied: []string{}, BadStills: []string{},
+		Unchecked: []string{}, OtherOpen: []string{}, Notes: []string{},
+	}
 }
 
 func (r *Report) noteUnchecked(path, why string, lasting bool) {
@@ -101,13 +138,33 @@ func (r *Report) Faults() (lines []string) {
 	for _, dir := range r.NotBegun {
 		lines = append(lines, dir+": has a frame range, and no frames")
 	}
-	return append(lines, r.BadStills...)
+	return slices.Concat(lines, r.Emptied, r.BadStills)
 }
 
-func (r *Report) judge() Verdict {
+// Mixtures has a line for each sequence that is mixed.
+func (r *Report) Mixtures() (lines []string) {
+	for _, s := range r.Sequences {
+		if mixture := s.Mixture(); mixture != "" {
+			lines = append(lines, s.Path+": "+mixture)
+		}
+	}
+	return lines
+}
+
+func (r *Report) conclude(options Options) {
+	r.Verdict = r.judge(options.Mixed)
+	r.Ready = r.Verdict == Safe
+	if r.Ready && options.Since.IsZero() && !options.Mixed {
+		r.Notes = append(r.Notes, "a second take that has not begun cannot be known, nor can every one that no snapshot preceded: --since makes sure")
+	}
+}
+
+func (r *Report) judge(mayBeMixed bool) Verdict {
 	switch {
 	case len(r.Faults()) > 0:
 		return Unfinished
+	case len(r.Mixtures()) > 0 && !mayBeMixed:
+		return Mixed
 	case r.Partial:
 		return PartlySeen
 	case len(r.Sequences) == 0:

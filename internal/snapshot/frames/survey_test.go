@@ -1,63 +1,11 @@
 package frames
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"image"
-	"image/png"
-	"io"
-	"path"
-	"slices"
-	"strings"
 	"syscall"
 	"testing"
 )
-
-// fakeTree has the words of each directory. A word that starts with = is its range. A
-// name ends in / for a directory, ! if empty, + if open, @ for a link, < if it is cut
-// short, and ? if it cannot be read. The key of a link's target is its path and an @.
-type fakeTree map[string]string
-
-func (f fakeTree) List(dir, after string) (entries []Entry, more bool, err error) {
-	for _, word := range slices.Sorted(strings.FieldsSeq(f[dir])) {
-		has := func(mark string) bool { return strings.Contains(word, mark) }
-		if name := strings.TrimRight(word, "/!+@<?"); name > after && !has("=") {
-			entries = append(entries, Entry{name, has("/"), has("!"), has("+"), has("@")})
-		}
-	}
-	return entries[:min(2, len(entries))], len(entries) > 2, nil
-}
-
-func (f fakeTree) Declared(dir string) (string, error) {
-	_, rest, _ := strings.Cut(f[dir], "=")
-	declared, _, _ := strings.Cut(rest, " ")
-	return declared, nil
-}
-
-func (f fakeTree) Target(p string) (string, error) { return f[p+"@"], nil }
-
-func (f fakeTree) Read(p string, use func(io.ReaderAt, int64) error) error {
-	var data bytes.Buffer
-	_ = png.Encode(&data, image.NewGray(image.Rect(0, 0, 1, 1)))
-	has := func(mark string) bool { return strings.Contains(f[path.Dir(p)], path.Base(p)+mark) }
-	if has("?") {
-		return syscall.EIO
-	} else if has("<") {
-		data.Truncate(data.Len() - 1)
-	}
-	return use(bytes.NewReader(data.Bytes()), int64(data.Len()))
-}
-
-func summary(tree fakeTree, options Options) string {
-	report, err := Survey(tree, options)
-	if err != nil {
-		return err.Error()
-	} else if report.Ready != (report.Verdict == Safe) {
-		return "ready disagrees with the verdict"
-	}
-	return strings.Join(slices.Concat([]string{string(report.Verdict)}, report.Faults(), report.OtherOpen), " | ")
-}
 
 func TestVerdicts(t *testing.T) {
 	for _, test := range []struct {
@@ -85,11 +33,11 @@ func TestVerdicts(t *testing.T) {
 		{fakeTree{".": "a/ b/", "a": "=1 1.png", "b": "1.png"}, "", "unknown_range"},
 		{fakeTree{".": "a/ b/", "a": "=1 1.png", "b": "=1"}, "", "unfinished | b: has a frame range, and no frames"},
 		{fakeTree{".": "=1 1.png?"}, "", `"1.png": input/output error`},
-		{fakeTree{".": "=2-1 1.png"}, "", `the attribute user.realmfs.frames that applies to "." is wrong: "2-1" is not a frame range such as 1001-1096`},
+		{fakeTree{".": "=2-1 1.png"}, "", `the attribute user.realmfs.frames that applies to "." is wrong: "2-1" is not a frame range such as 1001-1096, 1001-1099x2 or 1,5,10-20`},
 	} {
 		var options Options
-		if given, err := ParseRange(test.given); err == nil {
-			options.Range = &given
+		if given, err := ParseSet(test.given); err == nil {
+			options.Range = given
 		}
 		if got := summary(test.tree, options); got != test.want {
 			t.Errorf("%v with range %q:\n got %s\nwant %s", test.tree, test.given, got, test.want)
@@ -135,7 +83,7 @@ func TestARenderersTemporaryFileIsWorthWaitingFor(t *testing.T) {
 		"a.1.png a.2.png.tmp+":            false,
 		"a.1.png a.2.png.tmp":             false,
 		"a.1.png b.1.tga":                 true,
-		"a.1.png a.2.png b.1.vdb b.2.vdb": false,
+		"a.1.png a.2.png b.1.xyz b.2.xyz": false,
 	} {
 		report, err := Survey(fakeTree{".": "=1-2 " + files}, Options{NamesOnly: true})
 		if err != nil || report.Ready || (report.Obstacle() != "") != hopeless {

@@ -569,6 +569,10 @@ type Inode struct {
 	Superseded []uint64 `protobuf:"varint,270,rep,packed,name=superseded,proto3" json:"superseded,omitempty"`
 	// A writer's session ended before it had closed the file, and nobody has changed the contents since.
 	Abandoned bool `protobuf:"varint,271,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// How often all the contents under its name have been replaced, by a truncation or by a rename
+	// over it, and the size of what was replaced last. That is 0 if its writer had not finished.
+	Rewrites     uint32 `protobuf:"varint,170,opt,name=rewrites,proto3" json:"rewrites,omitempty"`
+	ReplacedSize uint64 `protobuf:"varint,171,opt,name=replaced_size,json=replacedSize,proto3" json:"replaced_size,omitempty"`
 	// Of an orphan: the directories above its last link, which decide who may use it.
 	Ancestors []uint64     `protobuf:"varint,75,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
 	Cuts      []*Inode_Cut `protobuf:"bytes,240,rep,name=cuts,proto3" json:"cuts,omitempty"`
@@ -776,6 +780,20 @@ func (x *Inode) GetAbandoned() bool {
 		return x.Abandoned
 	}
 	return false
+}
+
+func (x *Inode) GetRewrites() uint32 {
+	if x != nil {
+		return x.Rewrites
+	}
+	return 0
+}
+
+func (x *Inode) GetReplacedSize() uint64 {
+	if x != nil {
+		return x.ReplacedSize
+	}
+	return 0
 }
 
 func (x *Inode) GetAncestors() []uint64 {
@@ -2109,7 +2127,7 @@ type RestoreTrace struct {
 	SetAsideFrom *Place                 `protobuf:"bytes,334,opt,name=set_aside_from,json=setAsideFrom,proto3" json:"set_aside_from,omitempty"` // which was here.
 	Renamed      bool                   `protobuf:"varint,333,opt,name=renamed,proto3" json:"renamed,omitempty"`                                // That was done, or found done, in the present era.
 	// If set, this traces a directory, the target, that was later moved out of what the restore with
-	// this number had made. See timeline/departures.go.
+	// this number had made. See timeline/torn_moved_out.go.
 	DepartedFrom  uint64   `protobuf:"varint,335,opt,name=departed_from,json=departedFrom,proto3" json:"departed_from,omitempty"`
 	Shards        []uint32 `protobuf:"varint,336,rep,packed,name=shards,proto3" json:"shards,omitempty"` // Those that then had a part of that directory.
 	Top           uint64   `protobuf:"varint,337,opt,name=top,proto3" json:"top,omitempty"`              // The directory that it has made, or else what it has rolled back.
@@ -2376,7 +2394,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xcd\x06\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x90\a\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -2407,7 +2425,9 @@ const file_types_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\x8e\x02 \x03(\x04R\n" +
 	"superseded\x12\x1d\n" +
-	"\tabandoned\x18\x8f\x02 \x01(\bR\tabandoned\x12\x1c\n" +
+	"\tabandoned\x18\x8f\x02 \x01(\bR\tabandoned\x12\x1b\n" +
+	"\brewrites\x18\xaa\x01 \x01(\rR\brewrites\x12$\n" +
+	"\rreplaced_size\x18\xab\x01 \x01(\x04R\freplacedSize\x12\x1c\n" +
 	"\tancestors\x18K \x03(\x04R\tancestors\x12'\n" +
 	"\x04cuts\x18\xf0\x01 \x03(\v2\x12.realmfs.Inode.CutR\x04cuts\x12 \n" +
 	"\vrolled_back\x18\xa2\x02 \x01(\x04R\n" +

@@ -1,6 +1,10 @@
 package images
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+)
 
 // An OpenEXR file is laid out like this (see https://openexr.com, "OpenEXR File Layout"):
 //
@@ -14,11 +18,11 @@ const (
 	exrMaxName   = 255
 )
 
-// isWholeEXR checks that every chunk has an offset, and that the last one ends within the file.
-func isWholeEXR(c *cursor) bool {
+// checkEXR demands that every chunk has an offset, and that the last one ends within the file.
+func checkEXR(c *cursor) (_ Shape, whole bool) {
 	c.seek(int64(len(exrStart)))
 	flags := c.int32()
-	parts := exrParts(c, flags)
+	parts, shape := exrParts(c, flags)
 
 	// The table ends where the first chunk begins. Using that, we need not know how
 	// many chunks each kind of compression and tiling makes.
@@ -26,7 +30,7 @@ func isWholeEXR(c *cursor) bool {
 	for c.at < first {
 		offset := c.int64()
 		if offset < c.at || offset >= c.size {
-			return false
+			return shape, false
 		}
 		first, last = min(first, offset), max(last, offset)
 	}
@@ -35,11 +39,13 @@ func isWholeEXR(c *cursor) bool {
 	if flags&exrMultiPart != 0 {
 		part = c.int32()
 	}
-	return last > 0 && part >= 0 && part < int64(len(parts)) && exrChunk(c, parts[part])
+	return shape, last > 0 && part >= 0 && part < int64(len(parts)) && exrChunk(c, parts[part])
 }
 
-// exrParts reads the headers, and returns the type of each part.
-func exrParts(c *cursor, flags int64) (types []string) {
+// exrParts reads the headers, and returns the type of each part. The shape has the display window,
+// since the data window follows what is in the picture.
+func exrParts(c *cursor, flags int64) (types []string, shape Shape) {
+	var channels []string
 	for name := c.name(); name != ""; name = c.name() {
 		kind := "scanlineimage"
 		if flags&exrTiled != 0 {
@@ -48,9 +54,15 @@ func exrParts(c *cursor, flags int64) (types []string) {
 		for ; name != ""; name = c.name() {
 			c.name() // The type of the attribute's value.
 			size := c.int32()
-			if name == "type" && size > 0 && size <= exrMaxName {
+			switch {
+			case name == "type" && size > 0 && size <= exrMaxName:
 				kind = string(c.next(int(size)))
-			} else {
+			case name == "displayWindow" && size == 16:
+				left, top, right, bottom := c.int32(), c.int32(), c.int32(), c.int32()
+				shape.Width, shape.Height = right-left+1, bottom-top+1
+			case name == "channels":
+				channels = append(channels, exrChannels(c)...)
+			default:
 				c.skip(size)
 			}
 		}
@@ -59,7 +71,17 @@ func exrParts(c *cursor, flags int64) (types []string) {
 			break
 		}
 	}
-	return types
+	slices.Sort(channels)
+	shape.Channels = strings.Join(channels, ",")
+	return types, shape
+}
+
+func exrChannels(c *cursor) (names []string) {
+	for name := c.name(); name != ""; name = c.name() {
+		names = append(names, name)
+		c.skip(16) // Its type and sampling.
+	}
+	return names
 }
 
 // exrChunk passes over a chunk, and reports whether it has any data.

@@ -20,7 +20,10 @@ import (
 	"github.com/realmfs/realmfs/internal/snapshot/frames/images"
 )
 
-func check(data []byte) error { return images.Check(bytes.NewReader(data), int64(len(data))) }
+func check(data []byte) error {
+	_, err := images.Check(bytes.NewReader(data), int64(len(data)))
+	return err
+}
 
 // checkCuts demands that a file is whole, and that no shorter start of it is.
 func checkCuts(t *testing.T, data []byte) {
@@ -176,11 +179,11 @@ func TestLittleIsReadAndAFailedReadIsNoVerdict(t *testing.T) {
 	}
 	for _, data := range [][]byte{large.Bytes(), written(t, "a.exr", "--resample 500x500 --compression none -o")} {
 		m := &meter{data: data, failsFrom: len(data)}
-		if err := images.Check(m, int64(len(data))); err != nil || m.read > 20<<10 {
+		if _, err := images.Check(m, int64(len(data))); err != nil || m.read > 20<<10 {
 			t.Errorf("got %v after reading %d of %d bytes", err, m.read, len(data))
 		}
 		m.failsFrom /= 2
-		if err := images.Check(m, int64(len(data))); !errors.Is(err, syscall.EIO) {
+		if _, err := images.Check(m, int64(len(data))); !errors.Is(err, syscall.EIO) {
 			t.Errorf("got %v, want EIO", err)
 		}
 	}

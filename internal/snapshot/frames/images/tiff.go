@@ -1,6 +1,9 @@
 package images
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"fmt"
+)
 
 // maxTIFFValues bounds the work for one file, whose directories may form a loop, or
 // all name the same long list.
@@ -9,8 +12,10 @@ const maxTIFFValues = 1 << 24
 // tiffSizes gives the size of one value of each type. Readers skip the other types.
 var tiffSizes = map[uint64]uint64{1: 1, 2: 1, 3: 2, 4: 4, 5: 8, 6: 1, 7: 1, 8: 2, 9: 4, 10: 8, 11: 4, 12: 8, 13: 4, 16: 8, 17: 8, 18: 8}
 
-// The tags that say where the pixels are.
+// The tags that say how many pixels there are, and where.
 const (
+	imageWidth, imageLength, samplesPerPixel = 256, 257, 277
+
 	stripOffsets, stripLengths = 273, 279
 	tileOffsets, tileLengths   = 324, 325
 )
@@ -20,11 +25,12 @@ type tiff struct {
 	order binary.ByteOrder
 	word  uint64 // The size of an offset: 4, or 8 in a BigTIFF.
 	left  uint64 // Of maxTIFFValues.
+	shape Shape  // That of the first image.
 }
 
-// isWholeTIFF demands that each directory, each of its values, and each strip or tile
+// checkTIFF demands that each directory, each of its values, and each strip or tile
 // lies within the file. A writer fills in the first directory's offset last.
-func isWholeTIFF(c *cursor, order binary.ByteOrder) bool {
+func checkTIFF(c *cursor, order binary.ByteOrder) (_ Shape, whole bool) {
 	t := tiff{cursor: c, order: order, word: 4, left: maxTIFFValues}
 	c.seek(2)
 	const bigTIFF = 43
@@ -33,12 +39,11 @@ func isWholeTIFF(c *cursor, order binary.ByteOrder) bool {
 		c.skip(4)
 	}
 	for next := t.number(t.word); next != 0 && c.err == nil; {
-		var whole bool
 		if next, whole = t.directory(next); !whole || next == 0 {
-			return whole
+			return t.shape, whole
 		}
 	}
-	return false
+	return t.shape, false
 }
 
 func (t *tiff) number(size uint64) uint64 {
@@ -56,7 +61,11 @@ func (t *tiff) number(size uint64) uint64 {
 
 // holds reports whether the file has count values of that size at the offset.
 func (t *tiff) holds(offset, count, size uint64) bool {
-	return offset <= uint64(t.size) && count <= (uint64(t.size)-offset)/size
+	if offset > uint64(t.size) || count > (uint64(t.size)-offset)/size {
+		return false
+	}
+	t.end = max(t.end, int64(offset+count*size))
+	return true
 }
 
 // spend reports whether that many more values may be read.
@@ -100,6 +109,9 @@ func (t *tiff) directory(offset uint64) (next uint64, whole bool) {
 		fields[tag] = field
 	}
 	next = t.number(t.word)
+	if t.shape == (Shape{}) {
+		t.shape = Shape{t.value(fields[imageWidth]), t.value(fields[imageLength]), fmt.Sprint(t.value(fields[samplesPerPixel]))}
+	}
 	if _, tiled := fields[tileOffsets]; tiled {
 		return next, t.holdsPixels(fields[tileOffsets], fields[tileLengths])
 	}
@@ -118,6 +130,14 @@ func (t *tiff) holdsPixels(offsets, lengths tiffField) bool {
 		}
 	}
 	return true
+}
+
+// value returns a field's only value, or 1 if the field is absent.
+func (t *tiff) value(field tiffField) int64 {
+	if field.count != 1 {
+		return 1
+	}
+	return int64(t.values(field)[0])
 }
 
 func (t *tiff) values(field tiffField) []uint64 {

@@ -1,0 +1,147 @@
+package frames
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// A sequence is mixed if it was complete, and some of its frames but not all have since been
+// written again. Earlier snapshots prove that. Without them, each file still counts how often
+// its name was written anew. journal/mixed-takes.md has the cases behind these rules.
+
+// take is the frames of a sequence at one time.
+type take struct {
+	snapshot Snapshot // It is zero for the tree that is being surveyed.
+	frames   []*member
+}
+
+func takesOf(q sequence, wanted *Set, past history) (takes []take) {
+	for _, m := range past.changes() {
+		takes = append(takes, take{m.snapshot, m.sequence(q.path).within(wanted)})
+	}
+	return takes
+}
+
+// frame returns nil if the take lacks that frame.
+func (t take) frame(number int64) *member {
+	if i, found := slices.BinarySearchFunc(t.frames, number, func(m *member, n int64) int { return cmp.Compare(m.number, n) }); found {
+		return t.frames[i]
+	}
+	return nil
+}
+
+// holds reports whether the take has a frame of another time, unchanged.
+func (t take) holds(m *member) bool {
+	own := t.frame(m.number)
+	return own != nil && own.sameContents(m.Stat)
+}
+
+func (t take) lacks(m *member) bool { return !t.holds(m) }
+
+// seemsComplete goes by the listing alone.
+func (t take) seemsComplete(wanted *Set) bool {
+	return slices.Equal(numbers(t.frames, (*member).seemsFinished), wanted.runs)
+}
+
+// rewrittenFrames returns the newer frames of a mixed sequence, or none.
+func (s *survey) rewrittenFrames(q sequence, wanted *Set, past history) (counted Ranges, err error) {
+	now := take{frames: q.within(wanted)}
+	takes := append(takesOf(q, wanted, past), now)
+	// base is the complete, unmixed take that is being replaced. A snapshot from the middle of a
+	// second render has every frame too, but must not become the base: its end would seem mixed.
+	var base take
+	baseRead := false
+	for i, t := range takes {
+		shares := slices.ContainsFunc(t.frames, base.holds)
+		if shares && !baseRead && slices.ContainsFunc(t.frames, base.lacks) {
+			whole, err := s.wasWhole(base, wanted)
+			if err != nil {
+				return nil, err
+			}
+			shares, baseRead = whole, true
+		}
+		if shares {
+			continue
+		}
+		base, baseRead, counted = take{}, false, Ranges{}
+		if t.seemsComplete(wanted) {
+			if counted, err = s.rewrittenByCounts(t, takes[:i]); err != nil {
+				return nil, err
+			} else if len(counted) == 0 {
+				base = t
+			}
+		}
+	}
+	if base.frames == nil {
+		return counted, nil
+	}
+	return numbers(now.frames, base.lacks), nil
+}
+
+// wasWhole reads an earlier take. To mend a damaged frame mixes nothing.
+func (s *survey) wasWhole(t take, wanted *Set) (bool, error) {
+	err := s.excuse(t.snapshot, s.read(t.snapshot, t.frames))
+	return describe(sequence{files: t.frames}, wanted).Faults() == "", err
+}
+
+// rewrittenByCounts judges a take that has all its frames. If the newest replaced a whole frame,
+// the sequence was complete before. If the oldest has been rewritten less often, the second render has not reached it.
+func (s *survey) rewrittenByCounts(t take, earlier []take) (Ranges, error) {
+	byTime := func(a, b *member) int {
+		return cmp.Or(cmp.Compare(a.Mtime, b.Mtime), cmp.Compare(a.Rewrites, b.Rewrites))
+	}
+	oldest, newest := slices.MinFunc(t.frames, byTime), slices.MaxFunc(t.frames, byTime)
+	if newest.Rewrites <= oldest.Rewrites || !t.replacedWhole(newest) || slices.ContainsFunc(earlier, t.followsInFull) {
+		return Ranges{}, nil
+	}
+	// A snapshot that has the replaced frame tells better than its size whether it was whole.
+	if i := slices.IndexFunc(earlier, func(e take) bool { return e.holdsPredecessor(newest) }); i >= 0 {
+		e, was := earlier[i], earlier[i].frame(newest.number)
+		err := s.excuse(e.snapshot, s.read(e.snapshot, e.frames))
+		if err != nil || was.damaged || was.unwritten || was.differsFrom(usualShape(e.frames)) {
+			return Ranges{}, err
+		}
+	}
+	return numbers(t.frames, func(m *member) bool { return m.Rewrites > oldest.Rewrites }), nil
+}
+
+// replacedWhole reports whether what a frame replaced was about as large as the frames are.
+// A smaller one was left by a task that crashed, and this is its second try.
+func (t take) replacedWhole(m *member) bool {
+	least, most := ^uint64(0), uint64(0)
+	for _, other := range t.frames {
+		if other.Rewrites < m.Rewrites {
+			least, most = min(least, other.Size), max(most, other.Size)
+		}
+	}
+	return m.ReplacedSize >= min(m.Size, least-min(2*(most-least), least/4))
+}
+
+// followsInFull reports whether every frame has been written exactly once since an earlier
+// take. Unequal counts then come from before that one.
+func (t take) followsInFull(earlier take) bool {
+	return !slices.ContainsFunc(t.frames, func(m *member) bool {
+		if was := earlier.frame(m.number); was != nil {
+			return was.sameContents(m.Stat) || m.Rewrites > was.Rewrites+1
+		}
+		return m.Rewrites > 0
+	})
+}
+
+func (t take) holdsPredecessor(m *member) bool {
+	was := t.frame(m.number)
+	return was != nil && was.Rewrites+1 == m.Rewrites && was.Size == m.ReplacedSize
+}
+
+// oldFrames returns those that are not newer than Options.Since.
+func (s *survey) oldFrames(q sequence, wanted *Set, past history) Ranges {
+	if s.Since.IsZero() {
+		return Ranges{}
+	}
+	then := slices.DeleteFunc(takesOf(q, wanted, past), func(t take) bool { return t.snapshot.Sequence > s.SinceSnapshot })
+	return numbers(q.within(wanted), func(m *member) bool {
+		// A program can set the mtime, and a chmod moves the ctime, so both must be later.
+		return !time.Unix(0, min(m.Mtime, m.Ctime)).After(s.Since) || slices.ContainsFunc(then, func(t take) bool { return t.holds(m) })
+	})
+}

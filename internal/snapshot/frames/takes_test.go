@@ -1,0 +1,104 @@
+package frames
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// story takes the states of a directory, between bars: its snapshots, and last the present.
+// A word that begins with a digit is that frame of #.exr.
+func story(states string) Tree {
+	var trees []Tree
+	for state := range strings.SplitSeq(states, "|") {
+		trees = append(trees, treeOf("1-3", strings.Fields(regexp.MustCompile(`(^|[ /.])\d`).ReplaceAllString(state, "$0.exr"))...))
+	}
+	return fakeHistory{trees[len(trees)-1], trees[:len(trees)-1]}
+}
+
+func TestMixedTakes(t *testing.T) {
+	for _, test := range []struct{ what, states, rewritten string }{
+		{"nothing has changed", `1 2 3 | 1 2 3`, ""},
+		{"a first render, with stragglers", `1 | 1 3+ | 1 2 3`, ""},
+		{"half a second take", `1 2 3 | 1' 2' 3`, "1-2"},
+		{"the same after removing the frames", `1 2 3 | 3 | 1" 2" 3`, "1-2"},
+		{"a snapshot of half a take", `1 2 3 | 1" 2 3 | 1" 2 3`, "1"},
+		{"a whole second take, with snapshots on the way", `1 2 3 | 1" 2 3 | 1" 2" 3 | 1" 2" 3"`, ""},
+		{"half a third take", `1 2 3 | 1' 2' 3' | 1' 2'' 3'`, "2"},
+		{"the same without a snapshot of the second", `1 2 3 | 1' 2'' 3'`, "2"},
+		{"half a second take, and no snapshot", `1' 2' 3`, "1-2"},
+		{"a whole second take, and no snapshot", `1' 2' 3'`, ""},
+		{"only a snapshot of half the take is left", `1' 2 3 | 1' 2' 3'`, ""},
+		{"a whole take after a mended one", `1 2 3 | 1 2 3' | 1' 2' 3''`, ""},
+		{"a whole take after an unfinished one", `2 3 | 1 2' 3'`, ""},
+		{"a cut frame is mended", `1 2< 3 | 1 2' 3`, ""},
+		{"an odd frame is mended", `1 2> 3 | 1 2' 3`, ""},
+		{"a cut frame is mended last", `1 2< | 1 2' 3`, ""},
+		{"a rollback", `1 2 3 | 1' 2 3 | 1 2 3`, ""},
+	} {
+		want := "safe"
+		if test.rewritten != "" {
+			want = "mixed | #.exr: mixed: " + test.rewritten + " rewritten since it was complete"
+		}
+		if got := summary(story(test.states), Options{}); got != want {
+			t.Errorf("%s:\n got %s\nwant %s", test.what, got, want)
+		}
+		if got := summary(story(test.states), Options{Mixed: true}); !strings.HasPrefix(got, "safe") {
+			t.Errorf("%s, if it may be mixed: %s", test.what, got)
+		}
+	}
+}
+
+func TestSince(t *testing.T) {
+	const old = "unfinished | #.exr: too old 3 | #.exr: mixed: 1-2 rewritten since it was complete"
+	for what, options := range map[string]Options{
+		"a time": {Since: time.Unix(0, 1), Mixed: true},
+		"a snapshot of frames whose writer's clock was ahead": {Since: time.Unix(0, 0), SinceSnapshot: 1},
+	} {
+		for states, want := range map[string]string{`1 2 3 | 1' 2' 3`: old, `1 2 3 | 1' 2' 3' | 1' 2' 3'`: "safe"} {
+			if got := summary(story(states), options); got != want {
+				t.Errorf("%s since %s: %s", states, what, got)
+			}
+		}
+	}
+}
+
+func TestEmptiedPasses(t *testing.T) {
+	for states, want := range map[string]string{
+		"1 2 3 z.1 z.2 z.3 | 1 2 3":                         `unfinished | z.#.exr: has been emptied since snapshot "1"`,
+		"1 2 3 | 1 2 3 a/z/1 a/z/2 a/z/3 | 1 2 3 log":       "safe", // Its frames have the inodes of those that are left, so it was moved.
+		"1 | 1 a/b/z.1 a/b/z.2 a/b/z.3 | 1 2 | 1 2 3":       `unfinished | a/b/z.#.exr: has been emptied since snapshot "2"`,
+		"1 2 3 z.1 z.2 z.3 | 1 2 3 %z.*":                    "safe",
+		"1 2 3 | 1 2 3 z.1 z.2 z.3 | 1 2 3":                 "safe", // The directory has its old mtime, as after a rollback.
+		"v1/a.1 v1/a.2 v1/a.3 | v2/a.1\" v2/a.2\" v2/a.3\"": "safe",
+		"tmp/z.1 tmp/z.2 tmp/z.3 | 1 2 3":                   "safe",
+	} {
+		if got := summary(story(states), Options{Mixed: true}); got != want {
+			t.Errorf("%s:\n got %s\nwant %s", states, got, want)
+		}
+	}
+	tree := fakeTree{".": "=1 beauty/ depth/ unused/ tmp/", "beauty": "1.exr", "depth": "", "tmp": ""}
+	if got := summary(tree, Options{}); got != "unfinished | depth: has been emptied" {
+		t.Errorf("without a snapshot: %s", got)
+	}
+}
+
+type countedTree struct {
+	Tree
+	lists *int
+}
+
+func (c countedTree) List(dir, after string) (Page, error) {
+	*c.lists++
+	return c.Tree.List(dir, after)
+}
+
+func TestSnapshotsWithoutChangesAreNotListed(t *testing.T) {
+	tree, lists := treeOf("1", "render/1.exr"), 0
+	got := summary(fakeHistory{tree, slices.Repeat([]Tree{countedTree{tree, &lists}}, 2000)}, Options{})
+	if got != "safe" || lists != 4 {
+		t.Errorf("got %s after %d listings", got, lists)
+	}
+}

@@ -1,0 +1,100 @@
+package frames
+
+import (
+	"fmt"
+	"io"
+	"syscall"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/snapshot/frames/images"
+)
+
+// Tree is what a survey looks at: a directory and all below it, live or in one snapshot.
+// Paths start at its top directory, which is ".".
+type Tree interface {
+	// List returns a page of a directory's names, in order, after the given one.
+	List(dir, after string) (Page, error)
+	// Attribute returns a directory's RangeAttribute or IgnoreAttribute, or "" if it has
+	// none. For the top directory, it also looks at the ancestors.
+	Attribute(dir, name string) (string, error)
+	// Target returns where a symbolic link leads, or "" if the path is no link.
+	Target(path string) (string, error)
+	// Read opens a file for the duration of a call to use. It is called concurrently. If an
+	// operator has given up any part of the file for lost, it fails with ErrGivenUp instead.
+	Read(path string, use func(File) error) error
+	// Earlier returns the same directory in each older snapshot that holds it, oldest first.
+	Earlier() ([]Snapshot, error)
+}
+
+// ErrGivenUp, from Tree.Read, makes a picture count as damaged. Its check reads too little of it to notice.
+var ErrGivenUp = fmt.Errorf("%w: a part of it has been given up for lost", images.ErrDamaged)
+
+// Snapshot is an earlier state of a Tree.
+type Snapshot struct {
+	Tree
+	Name     string
+	Sequence uint64
+}
+
+// File is a regular file that is open for reading.
+type File struct {
+	io.ReaderAt
+	Size      int64
+	FirstHole int64 // The first byte that was never written, or Size.
+}
+
+// Page is a part of a directory's listing.
+type Page struct {
+	Entries []Entry
+	More    bool
+	Dir     Entry // The directory itself, without its name.
+}
+
+// PageOf converts a page that was listed with attributes.
+func PageOf(listed client.Page) (Page, error) {
+	stat := func(a *client.Attr) Stat {
+		return Stat{
+			Ino: a.Node.Ino, Size: a.Size, Generation: a.Generation, Atime: a.Atime, Mtime: a.Mtime, Ctime: a.Ctime,
+			ReplacedSize: a.ReplacedSize, Mode: a.Mode, Rewrites: a.Rewrites, Writing: a.Writing,
+		}
+	}
+	page := Page{More: listed.More, Dir: Entry{Stat: stat(&listed.Dir)}}
+	for _, entry := range listed.Entries {
+		if entry.Attr == nil { // It has been removed meanwhile.
+			return page, syscall.ESTALE
+		}
+		page.Entries = append(page.Entries, Entry{entry.Name, stat(entry.Attr)})
+	}
+	return page, nil
+}
+
+// Entry is what a survey needs to know of a name.
+type Entry struct {
+	Name string
+	Stat
+}
+
+// Stat has the fields of client.Attr that a survey uses.
+type Stat struct {
+	Ino, Size, Generation uint64
+	Atime, Mtime, Ctime   int64
+	ReplacedSize          uint64
+	Mode, Rewrites        uint32
+	Writing               bool
+}
+
+func (s Stat) isDir() bool     { return s.Mode&syscall.S_IFMT == syscall.S_IFDIR }
+func (s Stat) isRegular() bool { return s.Mode&syscall.S_IFMT == syscall.S_IFREG }
+func (s Stat) isEmpty() bool   { return s.Size == 0 }
+
+// seemsFinished reports whether a listing shows no fault of the file.
+func (s Stat) seemsFinished() bool { return s.isRegular() && !s.isEmpty() && !s.Writing }
+
+// sameContents compares a name at two times. A rollback, like cp -p, gives old contents
+// a new inode and their old mtime.
+func (s Stat) sameContents(other Stat) bool {
+	if s.Ino == other.Ino && s.Generation == other.Generation {
+		return true
+	}
+	return s.Mtime == other.Mtime && s.Size == other.Size && (s.Ino != other.Ino || s.Rewrites == other.Rewrites)
+}

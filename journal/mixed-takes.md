@@ -1,0 +1,22 @@
+# Mixed takes
+
+With 5 of 12 frames overwritten by a second take, every frame is there, closed and whole, so `--when-complete` succeeded at once.
+We need to know that the sequence was complete before, and to tell that from a first render with stragglers and retries.
+
+| Evidence | Fate |
+|---|---|
+| A gap in the mtimes | Rejected on paper. A straggler that is retried two hours later leaves the same gap. |
+| A mark that the check writes on the directory | Rejected on paper. It needs the right to write, shows in diffs, defeats `--skip-unchanged`, and misses `mkdir .snap/NAME` and schedules. |
+| The inode's snapshot context | Rejected on paper. It is lost when a renderer renames a temporary file, as oiiotool does, and is not set if the snapshot expired before the second take. |
+| Earlier snapshots | Used. They are exact, and see frames that were removed and written anew, but they expire. |
+| A count of rewrites in each inode, with the replaced size | Used. It lasts, and adds no request to a save. A rename hands it on if both files are on one shard. Removing the file loses it. |
+
+**The latest complete snapshot is the wrong base.** A scheduled snapshot from the middle of the second take has every frame too, and against it the finished
+take is "rewritten in part". So we walk forward, and move the base only when none of its frames is left. The counts say whether the oldest snapshot that remains is itself mixed.
+The base is read only once it matters, since mending a cut frame is no second take. Directories are listed by bisection: 2,000 equal snapshots cost two listings of each.
+
+**Unequal counts are not enough.** A crashed task's retry rewrites frames too. But its last frame is new, or replaces a cut one, so we ask whether the newest frame replaced one of
+about the usual size. Our first rule compared the newest frame with the lowest count. That calls a whole take mixed if the take before it had a gap, so we compare with the oldest frame.
+Some histories stay alike: a take, a mended last frame and a whole take leave the counts and the order of two takes and a mended last frame. Without a snapshot in between we say mixed.
+
+**`--mixed` does not excuse an emptied pass.** Whoever mends a few frames has not said that a pass may go.
