@@ -743,3 +743,6 @@ A second reader agrees, by reading: the wait takes no simulated time, and forces
 ## The fault test's supervisor uses `Ranges.Has`
 
 `Requests.Frames` in `internal/lab/supervisor` had its own search for a number in a list of runs, and now calls `frames.Ranges.Has`. The load, the judge and what is recorded are unchanged.
+## The unmount of a mount that has moved is an ordinary test
+
+`TestAnUnmountRightAfterACloseOnAMountThatHasMoved` has lost its mark, with the same steps. `TestAnotherFileSystemAtTheDirectoryIsLeftAlone` asks for a private copy where it asked for a reference, and still demands a refusal.

@@ -21,7 +21,7 @@ import (
 // that is issued after the store must not get into the log before it (P2). So the change first
 // has the kernel write back what its user has mapped. FUSE has no request for that which spares the
 // pages, so the mount opens the file itself: by way of procfs if it is root's and sees who has the file
-// mapped, and otherwise by a secret name (gauge.go).
+// mapped, and otherwise by a secret name (self.go).
 //
 // Other users' mappings are left alone, or any user could hold up all the others. A truncation or a
 // cached write() of a file that may itself be mapped cannot wait, since it holds up that file's write-backs.
@@ -79,13 +79,13 @@ func deviceOf(dir string) uint64 {
 // noteMapper follows a read of pages or a cached write, without which there are none to store to.
 // It must not wait once a piece of the write is in the log, since that would pass for the write's end.
 func (r *request) noteMapper(mayWait bool) {
-	if !r.node.isMappable() {
+	if !r.node.mapped.IsMappable() {
 		return
 	}
 	if isNew := r.mappings.of(r.node) == nil; isNew && mayWait {
-		r.prepareSecrets() // First, or the holder of the top's lock could be waiting for this file.
+		r.self.prepare() // First, or the holder of the top's lock could be waiting for this file.
 	} else if isNew {
-		go r.prepareSecrets()
+		go r.self.prepare()
 	}
 	r.mappings.note(r.node, r.caller.Caller)
 }
@@ -93,7 +93,7 @@ func (r *request) noteMapper(mayWait bool) {
 func (all *mappings) note(n *node, by fuse.Caller) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if !n.isMappable() {
+	if !n.mapped.IsMappable() {
 		return
 	}
 	m := all.files[n]
@@ -111,7 +111,7 @@ func (all *mappings) note(n *node, by fuse.Caller) {
 func (all *mappings) noteRelease(n *node) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if !n.isMappable() {
+	if !n.mapped.IsMappable() {
 		delete(all.files, n)
 	}
 }
@@ -120,7 +120,7 @@ func (all *mappings) noteRelease(n *node) {
 func (all *mappings) of(n *node) *mapping {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if m := all.files[n]; m != nil && n.isMappable() {
+	if m := all.files[n]; m != nil && n.mapped.IsMappable() {
 		return m
 	}
 	return nil
@@ -171,7 +171,7 @@ func (r *request) awaitStoresTo(n *node, processes []uint32, unreachable *atomic
 	f, all := r.fileSystem, &r.mappings
 	m := all.of(n)
 	givesUp := func() bool {
-		return all.of(n) == nil || r.holdsUpStores && all.of(r.node) != nil || r.client.AwaitsOtherWriter(r.ctx, n.id)
+		return all.of(n) == nil || r.holdsUpStores && all.of(r.node) != nil || r.client.AwaitsOtherWriter(r.ctx, n.ID)
 	}
 	if m == nil || givesUp() {
 		return
@@ -237,13 +237,13 @@ func (f *fileSystem) find(n *node, m *mapping, processes []uint32, unreachable *
 		})
 	}
 	try(m.searching, func() (path int) {
-		if len(f.table.openNodes(n.id)) > 1 {
+		if len(f.table.OpenNodes(n.ID)) > 1 {
 			m.link = "" // Another node may be mapped there by now, and would look the same.
 		}
-		m.link, path = f.mappings.search(m.link, inodeNumber(n.id), processes)
+		m.link, path = f.mappings.search(m.link, inodeNumber(n.ID), processes)
 		return path
 	})
-	ways, ask := 2, sync.OnceFunc(func() { try(m.asking, func() int { return f.secrets.pathOf(n) }) })
+	ways, ask := 2, sync.OnceFunc(func() { try(m.asking, func() int { fd, _ := f.self.open(n); return fd }) })
 	if unreachable.Load() {
 		ways, ask = 1, func() {}
 	}
@@ -320,7 +320,7 @@ func (f *fileSystem) writeBackAll(n *node, path int) {
 	}
 	select {
 	case <-own.released:
-		f.kernel.AwaitWriteBacks(n.number)
+		f.kernel.AwaitWriteBacks(n.Number)
 	case <-f.ctx.Done():
 	}
 }

@@ -247,19 +247,6 @@ func TestAMountThatDiesWithItsGuardFreesItsCallers(t *testing.T) {
 	})
 }
 
-// A mount that has left its directory cannot keep its connection, any more than one that is not root's.
-func TestAnUnmountRightAfterACloseOnAMountThatHasMoved(t *testing.T) {
-	known.RacyBug(t, "mount-unmount-leaves-closed-file-unfinished", func(t *testing.T) {
-		cluster, top := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2}), labtest.Dir(t)
-		if err := unix.Mount(cluster.MountPath(1), top, "", unix.MS_BIND, ""); err != nil {
-			t.Skip("this user cannot bind a mount: ", err)
-		}
-		t.Cleanup(func() { _ = unix.Unmount(top, unix.MNT_DETACH) })
-		check(t, unix.Unmount(cluster.MountPath(1), 0))
-		testUnmountRightAfterAClose(t, cluster, top, false)
-	})
-}
-
 // sendAll reads a file through the kernel's pages.
 func sendAll(path string) ([]byte, error) {
 	file, err := os.Open(path)
