@@ -45,13 +45,15 @@ func (t snapshotTree) List(dir, after string) (frames.Page, error) {
 		return frames.Page{}, err
 	}
 	for _, e := range listed.Entries {
-		if e.Node.IsDir() {
+		if e.Attr == nil { // The snapshot has been deleted.
+			return frames.Page{}, syscall.ESTALE
+		} else if e.Node.IsDir() {
 			t.dirs[path.Join(dir, e.Name)] = e.Node
 		} else if e.Type == syscall.S_IFLNK {
 			t.links[path.Join(dir, e.Name)] = e.Node
 		}
 	}
-	return frames.PageOf(listed)
+	return frames.PageOf(listed), nil
 }
 
 // dir looks up a directory, unless List has come across it.

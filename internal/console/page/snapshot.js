@@ -3,7 +3,10 @@ import { $, bytes, count, element, load, note, when } from "./kit.js";
 
 const maxStrips = 200;
 const maxRanges = 400;
-const faults = { missing: "missing", empty: "empty", damaged: "cut short or damaged", links: "not a regular file", open: "being written" };
+const faults = {
+  rewritten: "mixed: rewritten", missing: "missing", empty: "empty", damaged: "cut short or damaged", unwritten: "partly never written",
+  odd: "different size or channels", links: "not a regular file", open: "being written",
+};
 
 /** Shows what may change while a snapshot is being looked at. */
 export function describe(snapshot) {
@@ -36,6 +39,7 @@ function verdict(report, unfinished) {
   const [tone, words] = {
     safe: ["good", "Safe to review"],
     unfinished: ["bad", `Not ready: ${count(unfinished, unfinished > report.bad_stills.length ? "unfinished sequence" : "unfinished picture")}`],
+    mixed: ["bad", "Not ready: mixed takes"],
     unknown_range: ["unsure", "Frame range unknown"],
     partly_checked: ["unsure", "Only partly checked"],
     unchecked: ["unsure", "Cannot be checked"],
@@ -46,7 +50,7 @@ function verdict(report, unfinished) {
 
 function strips(report) {
   const faulty = report.sequences.filter(isFaulty);
-  $("#verdict").append(verdict(report, faulty.length + report.not_begun.length + report.bad_stills.length));
+  $("#verdict").append(verdict(report, faulty.length + report.not_begun.length + report.emptied.length + report.bad_stills.length));
   const ordered = [...faulty, ...report.sequences.filter((s) => !isFaulty(s))];
   const shown = ordered.slice(0, maxStrips);
   const axis = { first: Math.min(...shown.map((s) => s.first)), last: Math.max(...shown.map((s) => s.last)) };
@@ -54,8 +58,8 @@ function strips(report) {
   if (shown.length > 0) parts.push(ruler(axis));
   if (ordered.length > maxStrips) parts.push(note(`And ${count(ordered.length - maxStrips, "more sequence")}.`));
   parts.push(...report.not_begun.slice(0, maxStrips).map((dir) => element("p.says-missing", null, `${dir} has a frame range, and no frames.`)));
-  parts.push(...report.bad_stills.slice(0, maxStrips).map((line) => element("p.says-missing", null, line)));
-  parts.push(...report.unchecked.slice(0, maxStrips).map((line) => note(line)));
+  parts.push(...[...report.emptied, ...report.bad_stills].slice(0, maxStrips).map((line) => element("p.says-missing", null, line)));
+  parts.push(...[...report.unchecked, ...report.notes].slice(0, maxStrips).map((line) => note(line)));
   if (ordered.some((s) => !s.range_known)) {
     parts.push(note("Where no range is declared, frames may be missing at either end. “realmfs snapshot range PATH FIRST-LAST” declares one for later snapshots."));
   }
@@ -83,7 +87,8 @@ function ruler(axis) {
 function strip(sequence, axis) {
   const bar = element(axis.last - axis.first < 300 ? "div.strip.ruled" : "div.strip");
   bar.style.setProperty("--frame", place([0, 0], axis).width);
-  bar.append(element("i.done", { style: place([sequence.first, sequence.last], axis) }));
+  const wanted = sequence.wanted.length <= maxRanges ? sequence.wanted : [[sequence.first, sequence.last]];
+  bar.append(...wanted.map((range) => element("i.done", { style: place(range, axis) })));
   const words = [];
   for (const [kind, word] of Object.entries(faults)) {
     const ranges = sequence[kind];
@@ -96,7 +101,7 @@ function strip(sequence, axis) {
     }
   }
   const facts = [
-    span([sequence.first, sequence.last]) + (sequence.range_known ? "" : "?"),
+    (sequence.wanted.length > 1 ? sequence.range : span(sequence.wanted[0])) + (sequence.range_known ? "" : "?"),
     count(sequence.frames, "frame"),
     sequence.outside > 0 && `${sequence.outside} outside the range`,
     !sequence.contents_checked && "contents not checked",

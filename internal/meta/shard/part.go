@@ -123,7 +123,7 @@ func (u *update) carryOut(session realm.Session, part *pb.Part, made *pb.Inode) 
 		note(u.editEntry(edit, made, part.Time))
 	}
 	for _, edit := range part.Links {
-		note(u.editLink(edit, part.Time))
+		note(u.editLink(edit, part))
 	}
 	if changes := part.Changes; changes != nil {
 		for _, file := range changes.Files {
@@ -177,9 +177,10 @@ func (u *update) editEntry(edit *pb.Part_EntryEdit, made *pb.Inode, time int64) 
 	return dir
 }
 
-func (u *update) editLink(edit *pb.Part_LinkEdit, time int64) *pb.Inode {
+func (u *update) editLink(edit *pb.Part_LinkEdit, part *pb.Part) *pb.Inode {
 	inode := u.Edit(realm.Ino(edit.Ino))
-	u.changeLink(inode, edit, time)
+	u.countRewrite(inode, u.replacedBy(edit, part))
+	u.changeLink(inode, edit, part.Time)
 	u.putInode(inode)
 	return inode
 }
@@ -211,6 +212,9 @@ func (u *update) noteOrphan(inode *pb.Inode) {
 func (u *update) changeFile(change *pb.FileChange, all *pb.Changes, time int64) *pb.Inode {
 	file := u.Edit(realm.Ino(change.Ino))
 	file.Generation++
+	if keptBy(change) == 0 {
+		u.countRewrite(file, file)
+	}
 	takeOver(file, change)
 	// Objects are put before the rest is cut, so that one that is replaced leaves
 	// no shortened record behind, and its clone is counted as what it is.

@@ -17,8 +17,8 @@ import (
 // maxRule is how much of an attribute is sent. It is enough to show that one is too long.
 const maxRule = frames.MaxAttribute + 1
 
-func (m *message) setEntries(listed client.Page) error {
-	page, err := frames.PageOf(listed)
+func (m *message) setEntries(listed client.Page) (err error) {
+	page := frames.PageOf(listed)
 	m.More = page.More
 	for _, entry := range append([]frames.Entry{page.Dir}, page.Entries...) {
 		if len(m.Entries) > chunkSize || err != nil {

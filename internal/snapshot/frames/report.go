@@ -38,6 +38,7 @@ const (
 	isEmpty     = "empty"
 	isDamaged   = "cut short or damaged"
 	isUnwritten = "partly never written"
+	isSpecial   = "not a regular file"
 	isOpen      = "still being written"
 )
 
@@ -62,7 +63,7 @@ func (s Sequence) Faults() string {
 	note(isDamaged, s.Damaged)
 	note(isUnwritten, s.Unwritten)
 	note("different size or channels", s.Odd)
-	note("not a regular file", s.Links)
+	note(isSpecial, s.Links)
 	note(isOpen, s.Open)
 	note("too old", s.Old)
 	return strings.Join(faults, "; ")
@@ -155,7 +156,7 @@ func (r *Report) conclude(options Options) {
 	r.Verdict = r.judge(options.Mixed)
 	r.Ready = r.Verdict == Safe
 	if r.Ready && options.Since.IsZero() && !options.Mixed {
-		r.Notes = append(r.Notes, "a second take that has not begun cannot be known, nor can every one that no snapshot preceded: --since makes sure")
+		r.Notes = append(r.Notes, "a second take cannot always be known, as before its first frame or once the snapshots of the first have gone; --since makes sure")
 	}
 }
 

@@ -46,7 +46,9 @@ func (s *survey) noteOther(m *member) error {
 		if err != nil {
 			return fmt.Errorf("%q: %w", m.path, err)
 		}
-		if target != "" && !staysWithin(m.path, target) {
+		if target == "" && m.kind.isRendered() {
+			bad(isSpecial)
+		} else if target != "" && !staysWithin(m.path, target) {
 			s.report.noteUnchecked(m.path, "a symbolic link that leads out of the tree", true)
 		}
 	case !m.kind.isRendered():

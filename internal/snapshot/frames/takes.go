@@ -92,7 +92,10 @@ func (s *survey) rewrittenByCounts(t take, earlier []take) (Ranges, error) {
 		return cmp.Or(cmp.Compare(a.Mtime, b.Mtime), cmp.Compare(a.Rewrites, b.Rewrites))
 	}
 	oldest, newest := slices.MinFunc(t.frames, byTime), slices.MaxFunc(t.frames, byTime)
-	if newest.Rewrites <= oldest.Rewrites || !t.replacedWhole(newest) || slices.ContainsFunc(earlier, t.followsInFull) {
+	// What is smaller than the frames are was left by a task that crashed, and its second try is no take.
+	least := t.leastWholeSize(oldest.Rewrites)
+	retaken := func(m *member) bool { return m.Rewrites > oldest.Rewrites && m.ReplacedSize >= min(m.Size, least) }
+	if !retaken(newest) || slices.ContainsFunc(earlier, t.followsInFull) {
 		return Ranges{}, nil
 	}
 	// A snapshot that has the replaced frame tells better than its size whether it was whole.
@@ -103,19 +106,18 @@ func (s *survey) rewrittenByCounts(t take, earlier []take) (Ranges, error) {
 			return Ranges{}, err
 		}
 	}
-	return numbers(t.frames, func(m *member) bool { return m.Rewrites > oldest.Rewrites }), nil
+	return numbers(t.frames, retaken), nil
 }
 
-// replacedWhole reports whether what a frame replaced was about as large as the frames are.
-// A smaller one was left by a task that crashed, and this is its second try.
-func (t take) replacedWhole(m *member) bool {
+// leastWholeSize goes a little below the sizes of the frames with so many rewrites, by as much as they vary.
+func (t take) leastWholeSize(rewrites uint32) uint64 {
 	least, most := ^uint64(0), uint64(0)
 	for _, other := range t.frames {
-		if other.Rewrites < m.Rewrites {
+		if other.Rewrites == rewrites {
 			least, most = min(least, other.Size), max(most, other.Size)
 		}
 	}
-	return m.ReplacedSize >= min(m.Size, least-min(2*(most-least), least/4))
+	return least - min(2*(most-least), least/4)
 }
 
 // followsInFull reports whether every frame has been written exactly once since an earlier

@@ -51,7 +51,7 @@ type Page struct {
 }
 
 // PageOf converts a page that was listed with attributes.
-func PageOf(listed client.Page) (Page, error) {
+func PageOf(listed client.Page) Page {
 	stat := func(a *client.Attr) Stat {
 		return Stat{
 			Ino: a.Node.Ino, Size: a.Size, Generation: a.Generation, Atime: a.Atime, Mtime: a.Mtime, Ctime: a.Ctime,
@@ -60,12 +60,12 @@ func PageOf(listed client.Page) (Page, error) {
 	}
 	page := Page{More: listed.More, Dir: Entry{Stat: stat(&listed.Dir)}}
 	for _, entry := range listed.Entries {
-		if entry.Attr == nil { // It has been removed meanwhile.
-			return page, syscall.ESTALE
+		if entry.Attr == nil { // It has been removed meanwhile, and counts as empty.
+			entry.Attr = &client.Attr{Node: entry.Node, Mode: entry.Type}
 		}
 		page.Entries = append(page.Entries, Entry{entry.Name, stat(entry.Attr)})
 	}
-	return page, nil
+	return page
 }
 
 // Entry is what a survey needs to know of a name.

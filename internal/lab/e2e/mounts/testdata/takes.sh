@@ -48,3 +48,19 @@ judged 'different size or channels 1003' --mixed
 truncate -s -100 render/depth.1002.exr
 truncate -s +100 render/depth.1002.exr
 judged 'partly never written 1002' --mixed
+
+# With no snapshot of the first take, the files themselves tell. A crashed task's second try is no take.
+mv "$A/shot" "$A/old"
+mkdir -p "$A/shot/render"
+cd "$A/shot"
+realmfs snapshot range . 1001-1004
+render beauty 1001-1004
+copy depth 1001 1003
+head -c 9000 "$T/frame.exr" >render/depth.1004.exr
+copy depth 1004 1004
+await expired
+rmdir .snap/expired
+render beauty 1003-1004
+copy depth 1001 1001
+judged 'mixed: 1003-1004 rewritten' --ignore 'depth.*'
+judged 'mixed: 1001 rewritten' --ignore 'beauty.*'
