@@ -75,11 +75,11 @@ type Verdict string
 // The verdicts. Of those that apply, a report has the first.
 const (
 	Unfinished   Verdict = "unfinished"     // A sequence or a still has a fault, or a pass has no frames.
-	Mixed        Verdict = "mixed"          // A sequence has frames of two takes.
 	PartlySeen   Verdict = "partly_checked" // The survey was ended early.
 	NoFrames     Verdict = "no_frames"
 	UnknownRange Verdict = "unknown_range" // Frames may be missing at either end.
 	Unchecked    Verdict = "unchecked"     // Something may be unfinished, and there is no way to tell.
+	Mixed        Verdict = "mixed"          // A sequence has frames of two takes.
 	Safe         Verdict = "safe"
 )
 
@@ -164,8 +164,6 @@ func (r *Report) judge(mayBeMixed bool) Verdict {
 	switch {
 	case len(r.Faults()) > 0:
 		return Unfinished
-	case len(r.Mixtures()) > 0 && !mayBeMixed:
-		return Mixed
 	case r.Partial:
 		return PartlySeen
 	case len(r.Sequences) == 0:
@@ -174,6 +172,8 @@ func (r *Report) judge(mayBeMixed bool) Verdict {
 		return UnknownRange
 	case len(r.Unchecked) > 0:
 		return Unchecked
+	case len(r.Mixtures()) > 0 && !mayBeMixed:
+		return Mixed
 	}
 	return Safe
 }
