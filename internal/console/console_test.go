@@ -263,7 +263,7 @@ func testScale(t *testing.T, b *browser, fs *client.FS) {
 		taking.Go(func() error { return fs.Mkdir(t.Context(), fmt.Sprint(dir, "/.snap/take-", i), 0o755) })
 	}
 	check(t, taking.Wait())
-	b.await("#census", "52 shots, 2,006 snapshots")
+	b.await("#census", "52 shots, 2,007 snapshots")
 	b.write("#filter", "WREN/sq10")
 	b.await("#census", "1 shot, 1,020 snapshots")
 	b.write("#filter", "sq1")
