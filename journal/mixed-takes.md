@@ -20,3 +20,6 @@ about the usual size. Our first rule compared the newest frame with the lowest c
 Some histories stay alike: a take, a mended last frame and a whole take leave the counts and the order of two takes and a mended last frame. Without a snapshot in between we say mixed.
 
 **`--mixed` does not excuse an emptied pass.** Whoever mends a few frames has not said that a pass may go.
+
+**A pass that a rollback removed is not emptied.** At first we went only by the directory's mtime, which a rollback restores. In a trial with oiiotool, the next take
+changed that mtime, and `--when-complete` then waited for a fog pass that had been rolled back. Now a pass is also excused if a rollback's own snapshot is the last to hold it, and an older one lacks it.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 )
 
@@ -15,6 +16,11 @@ type history []moment
 type moment struct {
 	snapshot Snapshot
 	*listing
+}
+
+// precedesRollback reports whether a rollback took the snapshot, so that it could be undone.
+func (m moment) precedesRollback() bool {
+	return strings.HasPrefix(strings.TrimPrefix(m.snapshot.Name, "_"), "before-rollback-")
 }
 
 // historyOf lists a directory in earlier snapshots. It skips those between two in which the

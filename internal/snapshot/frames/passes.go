@@ -67,10 +67,16 @@ func (s *survey) notePasses(dir string, r rules, now *listing, past history) err
 // noteFormer records the sequences that a directory had, also in the subdirectories that it has lost.
 func (s *survey) noteFormer(dir string, r rules, now *listing, past history) error {
 	lost := map[string]bool{}
-	for _, m := range past.changes() {
+	for i, m := range past {
+		if i > 0 && m.listing == past[i-1].listing && m.precedesRollback() == past[i-1].precedesRollback() {
+			continue
+		}
 		for _, q := range m.sequences {
+			lacks := func(then moment) bool { return then.sequence(q.path).files == nil }
 			lasting := q.kind().isRendered() && !slices.Contains(exportedScenes, q.files[0].extension)
-			if lasting && r.wanted != nil && (take{frames: q.within(r.wanted)}).seemsComplete(r.wanted) {
+			if m.precedesRollback() && (past[0].snapshot.Sequence > s.oldest || slices.ContainsFunc(past[:i], lacks)) {
+				delete(s.passes.former, q.path) // The rollback may have gone to a snapshot without it.
+			} else if lasting && r.wanted != nil && (take{frames: q.within(r.wanted)}).seemsComplete(r.wanted) {
 				s.passes.former[q.path] = formerPass{m.snapshot.Name, q.within(r.wanted)[0].Ino}
 			}
 		}

@@ -79,7 +79,7 @@ const (
 	NoFrames     Verdict = "no_frames"
 	UnknownRange Verdict = "unknown_range" // Frames may be missing at either end.
 	Unchecked    Verdict = "unchecked"     // Something may be unfinished, and there is no way to tell.
-	Mixed        Verdict = "mixed"          // A sequence has frames of two takes.
+	Mixed        Verdict = "mixed"         // A sequence has frames of two takes.
 	Safe         Verdict = "safe"
 )
 

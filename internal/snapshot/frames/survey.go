@@ -52,6 +52,7 @@ type survey struct {
 	report *Report
 	passes passes
 	stills []still
+	oldest uint64 // The sequence number of the oldest snapshot that holds the tree.
 }
 
 // Survey finds the sequences in a tree, and what they lack.
@@ -67,6 +68,9 @@ func Survey(tree Tree, options Options) (_ *Report, err error) {
 	}
 	report := newReport()
 	s := survey{Options: options, tree: tree, queue: []directory{top}, report: report, passes: newPasses()}
+	if len(top.earlier) > 0 {
+		s.oldest = top.earlier[0].Sequence
+	}
 	for ; len(s.queue) > 0 && !report.Partial; s.queue = s.queue[1:] {
 		// A directory that is cut off adds no sequence, since half of it would show gaps that are none.
 		err := s.visit(s.queue[0])

@@ -85,6 +85,27 @@ func TestEmptiedPasses(t *testing.T) {
 	}
 }
 
+// rolledBack is a tree whose last snapshot was taken by a rollback.
+type rolledBack struct{ Tree }
+
+func (r rolledBack) Earlier() ([]Snapshot, error) {
+	all, err := r.Tree.Earlier()
+	all[len(all)-1].Name = "before-rollback-1"
+	return all, err
+}
+
+func TestAPassThatARollbackRemovedIsNotMissedLater(t *testing.T) {
+	for states, want := range map[string]string{
+		"1 2 3 | 1 2 3 z.1 z.2 z.3 | 1 2 3 z.1 z.2 z.3 | 1 2 3 log": "safe",
+		"1 2 3 | 1 2 3 a/z.1 a/z.2 a/z.3 | 1 2 3 log":               "safe",
+		"1 2 3 z.1 z.2 z.3 | 1 2 z.1 z.2 z.3 | 1 2 3 log":           "unfinished",
+	} {
+		if got := summary(rolledBack{story(states)}, Options{}); !strings.HasPrefix(got, want) {
+			t.Errorf("%s: got %s, want %s", states, got, want)
+		}
+	}
+}
+
 type countedTree struct {
 	Tree
 	lists *int
