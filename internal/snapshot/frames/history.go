@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"github.com/realmfs/realmfs/client"
 )
 
 // history is one directory in each earlier snapshot, oldest first. Neighbours in which
@@ -20,7 +22,7 @@ type moment struct {
 
 // precedesRollback reports whether a rollback took the snapshot, so that it could be undone.
 func (m moment) precedesRollback() bool {
-	return strings.HasPrefix(strings.TrimPrefix(m.snapshot.Name, "_"), "before-rollback-")
+	return strings.HasPrefix(strings.TrimPrefix(m.snapshot.Name, "_"), client.UndoPrefix)
 }
 
 // historyOf lists a directory in earlier snapshots. It skips those between two in which the
