@@ -105,6 +105,9 @@ func (r controlled) Rollback(name string, to uint64, options client.RestoreOptio
 	if err != nil {
 		return client.Snapshot{}, err
 	}
+	if err := r.offerMappedWrites(); err != nil {
+		return client.Snapshot{}, err
+	}
 	defer r.forgetAttr(r.node)
 	options.UID, options.Limited, options.Groups = r.caller.Uid, r.caller.Uid != 0, append([]uint32{r.caller.Gid}, r.caller.groups...)
 	options.Flush, options.Reserve = client.RollbackFlush, r.metered(options.Reserve)
