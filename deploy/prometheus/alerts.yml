@@ -52,6 +52,12 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.kind }} {{ $labels.instance }} has returned wrong bytes."
 
+      - alert: RealmfsReplicasDisagree
+        expr: realmfs_group_disagrees == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Meta {{ $labels.instance }} has other records of group {{ $labels.group }} than its peers. 'realmfs status' says what to do."
+
       - alert: RealmfsSpaceIsLow
         expr: sum(realmfs_store_free_bytes) / sum(realmfs_store_capacity_bytes) < 0.15
         for: 10m

@@ -35,6 +35,7 @@ type scene struct {
 	held    [][]uint64 // By store.
 	damaged []uint64   // At the first store.
 	audit   []string
+	absent  []string // From each comparison of replicas.
 	scrub   func(ctx context.Context, meta int) error
 }
 
@@ -121,6 +122,7 @@ func (s *scene) newMeta(i int) *wire.Node {
 		defer s.mu.Lock()
 		return &pb.Empty{}, s.scrub(ctx, i)
 	})
+	serve(node, replica.Compare, func(*pb.CompareRequest) *pb.CompareReply { return &pb.CompareReply{Absent: s.absent} })
 	serve(node, wire.TimelineStatus, func(*pb.Empty) *pb.TimelineStatus { return s.timeline })
 	serve(node, wire.ShardStatus, func(*pb.ShardStatusRequest) *pb.ShardStatus { return s.shard })
 	serve(node, wire.Audit, func(*pb.AuditRequest) *pb.AuditReply { return &pb.AuditReply{Problems: s.audit} })

@@ -97,8 +97,9 @@ type finding struct {
 }
 
 type fsck struct {
-	router *wire.Router
-	quick  bool
+	router    *wire.Router
+	quick     bool
+	metaIsIll bool // checkMetas has reported a node.
 	// givenUp holds the shards that have versions which were given up.
 	givenUp map[uint32]bool
 	stores  map[uint32]string // What to call them; changed only between passes.
@@ -135,6 +136,9 @@ func Fsck(ctx context.Context, network wire.Network, metas []string, options Fsc
 	patience := cmp.Or(options.Patience, DefaultPatience)
 	// These come first: an audit that meets rot makes its node start afresh, and tells nobody.
 	if err := f.checkMetas(ctx, network, patience); err != nil {
+		return nil, err
+	}
+	if err := f.compareReplicas(ctx, network, patience); err != nil {
 		return nil, err
 	}
 	if err := f.firstPass(ctx); err != nil {

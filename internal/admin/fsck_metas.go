@@ -22,8 +22,7 @@ func (f *fsck) checkMetas(ctx context.Context, network wire.Network, patience ti
 	var s *survey
 	var seated []string
 	for {
-		next := &survey{target: Target{Metas: f.router.Cluster().Metas}, node: wire.NewNode(network)}
-		next.node.SetCluster(f.router.Cluster().Id)
+		next := f.newSurvey(network)
 		found, err := next.findSeated(ctx)
 		if err != nil {
 			return err
@@ -39,6 +38,7 @@ func (f *fsck) checkMetas(ctx context.Context, network wire.Network, patience ti
 			for _, address := range seated {
 				if err, _ := verdicts.Load(roster.Tenure(s.roster, address)); err != nil {
 					f.problem("meta %s %v", address, err)
+					f.metaIsIll = true
 				}
 			}
 			return ctx.Err()
@@ -51,6 +51,12 @@ func (f *fsck) checkMetas(ctx context.Context, network wire.Network, patience ti
 			verdicts.Store(roster.Tenure(s.roster, address), err)
 		})
 	}
+}
+
+func (f *fsck) newSurvey(network wire.Network) *survey {
+	s := &survey{target: Target{Metas: f.router.Cluster().Metas}, node: wire.NewNode(network)}
+	s.node.SetCluster(f.router.Cluster().Id)
+	return s
 }
 
 // findSeated returns the meta nodes that have seats, and notes how much they must have applied.
@@ -71,7 +77,7 @@ func (s *survey) findSeated(ctx context.Context) ([]string, error) {
 	return slices.DeleteFunc(slices.Clone(members), func(address string) bool { return roster.Tenure(s.roster, address) == 0 }), nil
 }
 
-// hearMeta rides out a short outage. Its error, like those below, reads on from the node's name.
+// hearMeta rides out a short outage.
 func (s *survey) hearMeta(ctx context.Context, address string) (*pb.MetaStatus, error) {
 	retries, cancel := context.WithTimeout(ctx, 2*askLimit)
 	defer cancel()
@@ -81,17 +87,18 @@ func (s *survey) hearMeta(ctx context.Context, address string) (*pb.MetaStatus, 
 			return a.reply, nil
 		}
 		if !wire.Passing(a.err) || backoff.Wait(retries) != nil {
-			return nil, fmt.Errorf("could not be checked: %w", a.err)
+			return nil, a.err
 		}
 	}
 }
 
 // awaitMeta gives a node time to catch up. Damage is told at once, since a refill would hide it.
+// Its error, like that of scrubMeta, reads on from the node's name.
 func (s *survey) awaitMeta(ctx context.Context, address string, patience time.Duration) error {
 	for deadline := time.Now().Add(patience); ; {
 		status, err := s.hearMeta(ctx, address)
 		if err != nil {
-			return err
+			return fmt.Errorf("could not be checked: %w", err)
 		}
 		why := s.metaBehind(status)
 		if why == "" {
@@ -103,31 +110,37 @@ func (s *survey) awaitMeta(ctx context.Context, address string, patience time.Du
 	}
 }
 
-// scrubMeta has a node read all its files. That takes as long as they are large, so it
-// has no limit but that the node and its disk go on answering.
+// scrubMeta has a node read all its files.
 func (s *survey) scrubMeta(ctx context.Context, address string) error {
+	_, err := callAtLength(ctx, s, address, replica.Scrub, &pb.Empty{})
+	if wire.Is(err, pb.Failure_REFUSED) {
+		return fmt.Errorf("has a damaged copy of the metadata: %w", err)
+	} else if err != nil {
+		return fmt.Errorf("could not be checked: %w", err)
+	}
+	return nil
+}
+
+// callAtLength makes a call that takes as long as a meta node's data is large. It
+// has no limit but that the node and its disk go on answering.
+func callAtLength[Q, R any](ctx context.Context, s *survey, address string, method wire.Method[Q, R], request *Q) (*R, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	outcome := make(chan error, 1)
+	outcome := make(chan answer[R], 1)
 	go func() {
-		_, err := replica.Scrub.Call(ctx, s.node, address, &pb.Empty{})
-		outcome <- err
+		reply, err := method.Call(ctx, s.node, address, request)
+		outcome <- answer[R]{reply, err}
 	}()
 	for {
 		select {
-		case err := <-outcome:
-			if wire.Is(err, pb.Failure_REFUSED) {
-				return fmt.Errorf("has a damaged copy of the metadata: %w", err)
-			} else if err != nil {
-				return fmt.Errorf("could not be checked: %w", err)
-			}
-			return nil
+		case a := <-outcome:
+			return a.reply, a.err
 		case <-time.After(askLimit):
 		}
 		if status, err := s.hearMeta(ctx, address); err != nil {
-			return err
+			return nil, wire.Unavailable("%v", err)
 		} else if status.Hung {
-			return errors.New("could not be checked: its disk does not answer")
+			return nil, errors.New("its disk does not answer")
 		}
 	}
 }

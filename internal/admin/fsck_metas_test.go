@@ -43,13 +43,17 @@ func TestFsckChecksEveryCopyOfTheMetadata(t *testing.T) {
 	}
 	rot := wire.Denied(syscall.EINVAL, "a table has rotted")
 	play(t, map[string]scenario{
-		"a follower has rot":  {func(s *scene) { scrubs(s, 0, rot) }, "meta m2 has a damaged copy of the metadata"},
-		"far into its files":  {func(s *scene) { scrubs(s, time.Hour, rot) }, "a table has rotted"},
-		"its files are large": {func(s *scene) { scrubs(s, time.Hour, nil) }, ""},
-		"it knows of rot":     {func(s *scene) { s.metas[2].Rot = "a table has rotted" }, "meta m2 has a damaged disk"},
-		"it is paused":        {func(s *scene) { s.paused["m2"] = true }, "meta m2 could not be checked"},
-		"it is refilling":     {func(s *scene) { s.metas[2].Recovering = true }, "meta m2 is recovering"},
-		"it stays behind":     {func(s *scene) { s.metas[2].Groups[1].Applied = 40 }, "meta m2 is 10 entries behind"},
+		"a follower has rot":    {func(s *scene) { scrubs(s, 0, rot) }, "meta m2 has a damaged copy of the metadata"},
+		"far into its files":    {func(s *scene) { scrubs(s, time.Hour, rot) }, "a table has rotted"},
+		"its files are large":   {func(s *scene) { scrubs(s, time.Hour, nil) }, ""},
+		"it knows of rot":       {func(s *scene) { s.metas[2].Rot = "a table has rotted" }, "meta m2 has a damaged disk"},
+		"it is paused":          {func(s *scene) { s.paused["m2"] = true }, "meta m2 could not be checked"},
+		"it is refilling":       {func(s *scene) { s.metas[2].Recovering = true }, "meta m2 is recovering"},
+		"it stays behind":       {func(s *scene) { s.metas[2].Groups[1].Applied = 40 }, "meta m2 is 10 entries behind"},
+		"it cannot be compared": {func(s *scene) { s.absent = []string{"m2"} }, "could not be compared: m2 did not take part"},
+		"it knows that it differs": {func(s *scene) {
+			s.metas[2].Groups[1].Disagreement = &pb.Disagreement{Others: []string{"m0"}}
+		}, "meta m2 disagrees with m0 about the records of shard 1; no majority"},
 		"it catches up": {func(s *scene) {
 			s.metas[2].Groups[1].Applied = 40
 			s.after(10*time.Second, func() { s.metas[2].Groups[1].Applied = 50 })

@@ -361,6 +361,9 @@ func (s *survey) askMetas(ctx context.Context) error {
 		}
 		s.Metas = append(s.Metas, meta)
 	}
+	for _, trouble := range s.disagreements(answers) {
+		s.Ill(trouble)
+	}
 	return nil
 }
 

@@ -24,7 +24,8 @@ the right checksums, in as many failure domains as the cluster allows, and the
 stores must hold nothing that nobody names. All the data is read. Directory
 entries must agree with their inodes, with the directory tree and with the table
 of snapshots. Every meta node that has a seat must be up to date, and reads all its
-files, at 8 MiB/s.
+files, at 8 MiB/s. The replicas of the timeline and of each shard must have the same
+records, which are compared at the same pace.
 The exit code is 0 only if there is no problem.
 
 fsck changes nothing, but a server repairs a copy that it finds damaged, so a second

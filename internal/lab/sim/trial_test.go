@@ -70,7 +70,11 @@ func forSeeds(t *testing.T, few uint64, test func(*trial) error) {
 			cryptotest.SetGlobalRandom(t, seed)
 			synctest.Test(t, func(t *testing.T) {
 				r := &trial{t: t, seed: seed, start: time.Now(), trace: fnv.New64a(), counts: map[string]int{}, firstSeen: map[client.Node]image{}}
-				if err := test(r); err != nil {
+				err := test(r)
+				if err == nil {
+					err = r.compareReplicas(t.Context())
+				}
+				if err != nil {
 					t.Errorf("seed %d, at %v: %v", seed, time.Since(r.start), err)
 				}
 				r.report()
@@ -199,5 +203,12 @@ func (t *trial) awaitTidy(ctx context.Context, limit time.Duration) error {
 	}); err != nil {
 		return fmt.Errorf("not tidy after %v: %w", limit, err)
 	}
-	return nil
+	return t.compareReplicas(context.WithoutCancel(ctx))
+}
+
+func (t *trial) compareReplicas(ctx context.Context) error {
+	t.count("comparisons of all replicas", 1)
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	return t.ReplicasAgree(ctx)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -52,13 +53,25 @@ func (s Schema) Canonical(out []byte, key Key, value []byte) []byte {
 	return out
 }
 
+// Records yields a machine's keys from one on, without its prefix. Each comes with a canonical
+// form of the key and its value. Both last until the next step.
+func (s Schema) Records(state pebble.Reader, prefix, from Key) iter.Seq2[Key, []byte] {
+	return func(yield func(Key, []byte) bool) {
+		var record []byte
+		for key, value := range Range(state, prefix.Bytes(from), prefix.End()) {
+			record = s.Canonical(protowire.AppendBytes(record[:0], key), key[len(prefix):], value)
+			if !yield(key[len(prefix):], record) {
+				return
+			}
+		}
+	}
+}
+
 // Hash returns the SHA-256 of all the decoded records under a machine's prefix. Replicas that
 // have applied the same commands have the same hash. The state may be a frozen one.
 func (s Schema) Hash(state pebble.Reader, prefix Key) [sha256.Size]byte {
 	hash := sha256.New()
-	var record []byte
-	for key, value := range Under(state, prefix) {
-		record = s.Canonical(protowire.AppendBytes(record[:0], key), key[len(prefix):], value)
+	for _, record := range s.Records(state, prefix, nil) {
 		hash.Write(record)
 	}
 	return [sha256.Size]byte(hash.Sum(nil))

@@ -15,6 +15,7 @@ import (
 // The state of all groups is one Pebble, in which each group has a span:
 //
 //	| group (2) | 0 |       ->  | term (8) | index (8) |  the last entry applied
+//	| group (2) | 0 | d |   ->  pb.Disagreement, if there is one (compare_verdict.go)
 //	| group (2) | 1 | ... | ->  the machine's own
 
 // Prefix returns what all keys of a group's machine start with.
@@ -85,7 +86,7 @@ func (g *Group) applyBatch(entries []*raftpb.Entry, waiting []*request) (n int, 
 			continue
 		}
 		if len(e.Data) > 0 { // A new leader's first entry is empty.
-			result := g.machine.Apply(g.state, e.GetIndex(), e.Data)
+			result := g.applyCommand(e.GetIndex(), e.Data)
 			if unknown, ok := result.(*level.UnknownError); ok {
 				err = unknown
 				break

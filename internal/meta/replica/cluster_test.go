@@ -30,7 +30,8 @@ type ledger struct {
 	group    realm.Shard
 	count    uint64
 	loads    int
-	outdated bool // It does not know the command "new".
+	outdated bool   // It does not know the command "new".
+	quirk    string // It stores this in place of the command "odd".
 }
 
 func (l *ledger) Load(state pebble.Reader) error {
@@ -55,10 +56,17 @@ func (l *ledger) Apply(state *kv.State, _ uint64, command []byte) any {
 	if l.outdated && string(command) == "new" {
 		return level.Unknown("a command")
 	}
+	if l.quirk != "" && string(command) == "odd" {
+		command = []byte(l.quirk)
+	}
 	kv.Set(state, binary.BigEndian.AppendUint64(Prefix(l.group), l.count), command)
 	l.count++
 	return l.count
 }
+
+func (*ledger) Skip(*kv.State, uint64, []byte) {}
+
+func (*ledger) Schema() kv.Schema { return nil }
 
 // node is one life of a member.
 type node struct {

@@ -123,6 +123,9 @@ func (g *Group) step(m *raftpb.Message) {
 
 func (g *Group) behind() bool { return g.recovering && g.log.last().before(g.floor) }
 
+// barred reports whether the member must not stand for election.
+func (g *Group) barred() bool { return g.behind() || g.outvoted() }
+
 func (g *Group) campaign() {
 	_ = g.raft.Campaign()
 	g.touch()
@@ -132,7 +135,7 @@ func (g *Group) campaign() {
 // would each encourage the other, and then split the vote. The earlier seat goes
 // first, but only within the tick, since it may be unable to win.
 func (g *Group) outranks(rival member, last entryID) bool {
-	return g.role == raft.StatePreCandidate && g.stood == g.host.ticks && !g.behind() && g.host.self < rival && last == g.log.last()
+	return g.role == raft.StatePreCandidate && g.stood == g.host.ticks && !g.barred() && g.host.self < rival && last == g.log.last()
 }
 
 // resume makes up at once for what a handshake with a peer has dropped.
@@ -208,7 +211,7 @@ func (g *Group) balance() {
 			r.abreast |= m.bit()
 		}
 		l := h.linkTo(m)
-		if l.stalls {
+		if l.stalls || slices.Contains(l.outvoted, uint32(g.id)) {
 			return
 		}
 		if h.draining&m.bit() != 0 {
@@ -362,7 +365,7 @@ func (g *Group) route(m *raftpb.Message) {
 		g.step(m)
 	case m.GetType() == raftpb.MsgSnap:
 		g.startTransfer(memberOf(m.GetTo()))
-	case m.GetType() == raftpb.MsgPreVote && g.behind():
+	case m.GetType() == raftpb.MsgPreVote && g.barred():
 	default:
 		if m.GetType() == raftpb.MsgPreVote {
 			g.stood = g.host.ticks

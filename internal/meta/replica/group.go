@@ -10,6 +10,7 @@ import (
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 // MaxCommand is the size of the largest command.
@@ -37,6 +38,11 @@ type Group struct {
 	receiving chan struct{} // Full while somebody uses incoming.
 	incoming  *incoming
 
+	comparing chan struct{}                   // Full while this member runs a comparison.
+	hashing   atomic.Pointer[hashing]         // For the latest command of one.
+	frozen    atomic.Int32                    // How many states are being hashed.
+	recorded  atomic.Pointer[pb.Disagreement] // As in the state.
+
 	gatherMu  sync.Mutex
 	gathering *request // The barrier that the loop has yet to see, which any caller may join.
 
@@ -56,6 +62,7 @@ func loadGroup(h *Host, id realm.Shard) (*Group, error) {
 		changed:     make(chan struct{}),
 		applies:     make(chan applyJob, 1),
 		installs:    make(chan install),
+		comparing:   make(chan struct{}, 1),
 		receiving:   make(chan struct{}, 1),
 	}
 	g.recovering = true
@@ -67,7 +74,7 @@ func loadGroup(h *Host, id realm.Shard) (*Group, error) {
 		return nil, err
 	}
 	g.machine = h.config.Machine(g)
-	return g, g.machine.Load(g.state)
+	return g, g.loadState()
 }
 
 // ID returns the group's number.
@@ -146,7 +153,11 @@ func (g *Group) Barrier(ctx context.Context) error {
 	if err := g.outcome(ctx, r); err != nil {
 		return err
 	}
-	return g.Await(ctx, func(pebble.Reader) bool { return g.applied >= r.index })
+	return g.awaitApplied(ctx, r.index)
+}
+
+func (g *Group) awaitApplied(ctx context.Context, index uint64) error {
+	return g.Await(ctx, func(pebble.Reader) bool { return g.applied >= index })
 }
 
 // gather returns a barrier about which no majority has been asked yet. Readers share
@@ -206,7 +217,7 @@ func (g *Group) look(ready func(pebble.Reader) bool) (done bool, changed <-chan 
 // Leading returns nil if this member takes itself for the leader, and else
 // NOT_LEADER. Only Barrier and Propose can be sure.
 func (g *Group) Leading() error {
-	if g.host.disk.watchdog.wedged.Load() {
+	if g.host.disk.watchdog.wedged.Load() || g.outvoted() {
 		return wire.NotLeader("")
 	}
 	if g.leader.Load() == g.host.self.raftID() {

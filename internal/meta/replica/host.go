@@ -68,6 +68,10 @@ type Machine interface {
 	// deterministic, all its keys start with the group's Prefix, and it panics
 	// on a disk error. A *level.UnknownError means that it has changed nothing, and stops the host.
 	Apply(state *kv.State, index uint64, command []byte) any
+	// Skip takes the place of Apply for a command of this package, which is part of the group's history too.
+	Skip(state *kv.State, index uint64, command []byte)
+	// Schema says how the records are decoded, for comparing replicas. It needs no View.
+	Schema() kv.Schema
 }
 
 // Config describes one meta node.
@@ -97,6 +101,7 @@ type Config struct {
 	Restart func(reason error)
 
 	tableBytes uint64 // In place of maxTableBytes, so that a test can fill several.
+	sliceBytes uint64 // Likewise.
 }
 
 // member is a place in the crew.
@@ -150,8 +155,9 @@ type Host struct {
 	groups      []*Group // In the crew's order.
 	links       []*link  // To the other members.
 	running     bool
-	draining    uint64 // The set of members that are being drained.
-	leaving     bool   // HandOver has been called.
+	draining    uint64   // The set of members that are being drained.
+	outvotedIn  []uint32 // The groups that it must not lead, as of the last tick.
+	leaving     bool     // HandOver has been called.
 	writer      logWriter
 	touched     []*Group // May have work that settle has yet to see.
 	ticks       uint64
@@ -201,6 +207,7 @@ func Open(config Config) (*Host, error) {
 	sendChunk.Handle(config.Node, h.receiveChunk)
 	askLegacy.Handle(config.Node, h.answerLegacy)
 	askPiece.Handle(config.Node, h.answerPiece)
+	h.serveComparisons()
 	return h, nil
 }
 
@@ -276,6 +283,7 @@ func (h *Host) Run(ctx context.Context) error {
 	if h.seats > 0 {
 		h.workers.Go(h.recoverGroups)
 		h.workers.Go(h.watchEras)
+		h.workers.Go(h.keepComparing)
 	}
 	for _, g := range h.groups {
 		h.workers.Go(g.applyCommitted)

@@ -56,6 +56,7 @@ type link struct {
 	run, polls, challenge, echo uint64
 	flow                        flow
 	limps, stalls               bool
+	outvoted                    []uint32
 	received                    uint64
 	heard                       uint64 // The tick of the last batch that counted.
 	early                       []*pb.RaftBatch
@@ -170,7 +171,7 @@ func (h *Host) flushLink(l *link, tick bool) {
 		id := h.identity()
 		batch := &pb.RaftBatch{
 			Cluster: id.Cluster, Era: id.Era, Tenure: id.Tenure, Run: h.run, Number: l.sent,
-			Polls: h.polls, Challenge: h.challenge, Echo: l.challenge, Messages: l.outbox[:n:n],
+			Polls: h.polls, Challenge: h.challenge, Echo: l.challenge, Messages: l.outbox[:n:n], Outvoted: h.outvotedIn,
 			Limps: h.limps(), Stalls: h.stalls(), Padding: h.pad(l), Clock: time.Since(h.born).Milliseconds(), Hitches: l.flow.hitches,
 		}
 		if l.outbox = l.outbox[n:]; len(l.outbox) == 0 {
@@ -279,7 +280,7 @@ func (h *Host) takeBatch(l *link, batch *pb.RaftBatch) {
 	if batch.Echo != h.challenge || !sameEra(batch.Era, h.identity().Era) {
 		return
 	}
-	l.heard, l.limps, l.stalls = h.ticks, batch.Limps, batch.Stalls
+	l.heard, l.limps, l.stalls, l.outvoted = h.ticks, batch.Limps, batch.Stalls, batch.Outvoted
 	for _, m := range batch.Messages {
 		if g := h.Group(realm.Shard(m.Group)); g != nil { // A new one may not be known yet.
 			g.receive(l.peer, m)
@@ -369,7 +370,7 @@ func (g *Group) receive(from member, in *pb.RaftMessage) {
 			return
 		}
 	default: // These lead to a campaign, or to its success.
-		if g.behind() {
+		if g.barred() {
 			return
 		}
 	}

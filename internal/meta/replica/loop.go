@@ -169,6 +169,7 @@ func (h *Host) tick() {
 	if !h.started {
 		return
 	}
+	h.resignWhereOutvoted()
 	for _, g := range h.groups {
 		g.tick()
 	}

@@ -183,7 +183,8 @@ func (g *Group) writeChunk(chunk *pb.StateChunk) (err error) {
 	}
 	prefix := Prefix(g.id)
 	for i, key := range chunk.Keys {
-		if in.lastKey != nil && (bytes.Compare(key, in.lastKey) <= 0 || !bytes.HasPrefix(key, prefix)) {
+		ours := bytes.HasPrefix(key, prefix) || bytes.Equal(key, disagreementKey(g.id))
+		if in.lastKey != nil && (bytes.Compare(key, in.lastKey) <= 0 || !ours) {
 			return wire.Malformed("a key is out of order, or of another group")
 		}
 		in.lastKey = key
@@ -264,7 +265,7 @@ func (g *Group) install(job install) error {
 	// Even after a failure the tables may be in, and nothing older may be written over them.
 	g.installing, g.state = false, kv.NewState(h.disk.state)
 	if err == nil {
-		err = g.machine.Load(g.state)
+		err = g.loadState()
 	}
 	if err != nil {
 		g.advance(g.applied)

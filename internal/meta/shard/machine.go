@@ -198,6 +198,15 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 	if err := checkKnown(command); err != nil {
 		return err
 	}
+	return m.applyDecoded(state, index, encoded, command)
+}
+
+// Skip implements replica.Machine.
+func (m *Machine) Skip(state *kv.State, index uint64, encoded []byte) {
+	m.applyDecoded(state, index, encoded, &pb.ShardCommand{})
+}
+
+func (m *Machine) applyDecoded(state *kv.State, index uint64, encoded []byte, command *pb.ShardCommand) any {
 	m.totals.Index = index
 	u := &update{Machine: m, Writer: m.records.Write(state, realm.Position(m.totals.Position)), state: state}
 	u.Level = m.level()

@@ -39,3 +39,6 @@ func unpackJob(message proto.Message) proto.Message {
 	trace.Job = nil
 	return job
 }
+
+// Schema implements replica.Machine.
+func (*Machine) Schema() kv.Schema { return Schema }

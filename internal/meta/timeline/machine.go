@@ -147,6 +147,15 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 	if err := checkKnown(command); err != nil {
 		return err
 	}
+	return m.applyDecoded(state, index, encoded, command)
+}
+
+// Skip implements replica.Machine.
+func (m *Machine) Skip(state *kv.State, index uint64, encoded []byte) {
+	m.applyDecoded(state, index, encoded, &pb.TimelineCommand{})
+}
+
+func (m *Machine) applyDecoded(state *kv.State, index uint64, encoded []byte, command *pb.TimelineCommand) any {
 	u := update{m, state, command.Time, command.Caller}
 	defer kv.Put(state, totalsKey, m.totals)
 	if reign := command.GetReign(); reign != 0 {

@@ -23,3 +23,6 @@ var Schema = kv.Schema{
 	"v": {Message: &pb.ShardSighting{}},
 	"R": {Message: &pb.Cluster{}},
 }
+
+// Schema implements replica.Machine.
+func (*Machine) Schema() kv.Schema { return Schema }

@@ -205,9 +205,10 @@ type RaftBatch struct {
 	Messages      []*RaftMessage         `protobuf:"bytes,9,rep,name=messages,proto3" json:"messages,omitempty"`
 	Limps         bool                   `protobuf:"varint,10,opt,name=limps,proto3" json:"limps,omitempty"` // The sender is often held up, or all its links are, so it should not lead.
 	Padding       []byte                 `protobuf:"bytes,11,opt,name=padding,proto3" json:"padding,omitempty"`
-	Clock         int64                  `protobuf:"varint,12,opt,name=clock,proto3" json:"clock,omitempty"`     // Milliseconds since the sender started.
-	Hitches       uint64                 `protobuf:"varint,13,opt,name=hitches,proto3" json:"hitches,omitempty"` // How often batches of the receiver have come late.
-	Stalls        bool                   `protobuf:"varint,14,opt,name=stalls,proto3" json:"stalls,omitempty"`   // The sender's disk hangs, or lately did, so even one that limps is a better leader.
+	Clock         int64                  `protobuf:"varint,12,opt,name=clock,proto3" json:"clock,omitempty"`               // Milliseconds since the sender started.
+	Hitches       uint64                 `protobuf:"varint,13,opt,name=hitches,proto3" json:"hitches,omitempty"`           // How often batches of the receiver have come late.
+	Stalls        bool                   `protobuf:"varint,14,opt,name=stalls,proto3" json:"stalls,omitempty"`             // The sender's disk hangs, or lately did, so even one that limps is a better leader.
+	Outvoted      []uint32               `protobuf:"varint,190,rep,packed,name=outvoted,proto3" json:"outvoted,omitempty"` // The groups that the sender must not lead: see Disagreement.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +339,13 @@ func (x *RaftBatch) GetStalls() bool {
 		return x.Stalls
 	}
 	return false
+}
+
+func (x *RaftBatch) GetOutvoted() []uint32 {
+	if x != nil {
+		return x.Outvoted
+	}
+	return nil
 }
 
 // RaftMessage is the part of an etcd raft message that a peer may set.
@@ -1353,6 +1361,7 @@ type MetaStatus_Group struct {
 	Awaits        string                 `protobuf:"bytes,7,opt,name=awaits,proto3" json:"awaits,omitempty"` // Empty if the group has caught up and has a leader.
 	LogBytes      uint64                 `protobuf:"varint,8,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	Abreast       uint64                 `protobuf:"varint,9,opt,name=abreast,proto3" json:"abreast,omitempty"` // From a leader: a bit for each seat that has all that was committed a moment ago.
+	Disagreement  *Disagreement          `protobuf:"bytes,190,opt,name=disagreement,proto3" json:"disagreement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1450,11 +1459,18 @@ func (x *MetaStatus_Group) GetAbreast() uint64 {
 	return 0
 }
 
+func (x *MetaStatus_Group) GetDisagreement() *Disagreement {
+	if x != nil {
+		return x.Disagreement
+	}
+	return nil
+}
+
 var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
 	"\n" +
-	"\rreplica.proto\x12\arealmfs\x1a\vtypes.proto\"\xd9\x01\n" +
+	"\rreplica.proto\x12\arealmfs\x1a\rcompare.proto\x1a\vtypes.proto\"\xd9\x01\n" +
 	"\fMetaIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12(\n" +
 	"\x06roster\x18\x02 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x18\n" +
@@ -1468,7 +1484,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
 	"\bprevious\x18\x8c\x01 \x01(\x04R\bprevious\x12\x12\n" +
 	"\x04kept\x18\x02 \x01(\x04R\x04kept\x12\x12\n" +
-	"\x04runs\x18\x03 \x03(\x06R\x04runs\"\xf9\x02\n" +
+	"\x04runs\x18\x03 \x03(\x06R\x04runs\"\x96\x03\n" +
 	"\tRaftBatch\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1e\n" +
 	"\x03era\x18\x02 \x01(\v2\f.realmfs.EraR\x03era\x12\x16\n" +
@@ -1484,7 +1500,8 @@ const file_replica_proto_rawDesc = "" +
 	"\apadding\x18\v \x01(\fR\apadding\x12\x14\n" +
 	"\x05clock\x18\f \x01(\x03R\x05clock\x12\x18\n" +
 	"\ahitches\x18\r \x01(\x04R\ahitches\x12\x16\n" +
-	"\x06stalls\x18\x0e \x01(\bR\x06stalls\"\xd4\x02\n" +
+	"\x06stalls\x18\x0e \x01(\bR\x06stalls\x12\x1b\n" +
+	"\boutvoted\x18\xbe\x01 \x03(\rR\boutvoted\"\xd4\x02\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -1548,7 +1565,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x06length\x18\x05 \x01(\rR\x06length\x12\x12\n" +
 	"\x04held\x18\x06 \x01(\fR\x04held\"!\n" +
 	"\vLegacyPiece\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xf4\x03\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xb0\x04\n" +
 	"\n" +
 	"MetaStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -1561,7 +1578,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x06roster\x18\x06 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x16\n" +
 	"\x06tenure\x18\a \x01(\x04R\x06tenure\x12\x10\n" +
 	"\x03rot\x18\b \x01(\tR\x03rot\x12\x12\n" +
-	"\x04hung\x18\t \x01(\bR\x04hung\x1a\xde\x01\n" +
+	"\x04hung\x18\t \x01(\bR\x04hung\x1a\x9a\x02\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -1571,7 +1588,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x06commit\x18\x06 \x01(\x04R\x06commit\x12\x16\n" +
 	"\x06awaits\x18\a \x01(\tR\x06awaits\x12\x1b\n" +
 	"\tlog_bytes\x18\b \x01(\x04R\blogBytes\x12\x18\n" +
-	"\aabreast\x18\t \x01(\x04R\aabreast\"@\n" +
+	"\aabreast\x18\t \x01(\x04R\aabreast\x12:\n" +
+	"\fdisagreement\x18\xbe\x01 \x01(\v2\x15.realmfs.DisagreementR\fdisagreement\"@\n" +
 	"\x14ForceRecoveryRequest\x12(\n" +
 	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\"`\n" +
 	"\x12ForceRecoveryReply\x12\x12\n" +
@@ -1612,6 +1630,7 @@ var file_replica_proto_goTypes = []any{
 	(*Legacy_File)(nil),          // 16: realmfs.Legacy.File
 	(*MetaStatus_Group)(nil),     // 17: realmfs.MetaStatus.Group
 	(*Cluster)(nil),              // 18: realmfs.Cluster
+	(*Disagreement)(nil),         // 19: realmfs.Disagreement
 }
 var file_replica_proto_depIdxs = []int32{
 	18, // 0: realmfs.MetaIdentity.roster:type_name -> realmfs.Cluster
@@ -1628,11 +1647,12 @@ var file_replica_proto_depIdxs = []int32{
 	0,  // 11: realmfs.Legacy.identity:type_name -> realmfs.MetaIdentity
 	17, // 12: realmfs.MetaStatus.groups:type_name -> realmfs.MetaStatus.Group
 	18, // 13: realmfs.MetaStatus.roster:type_name -> realmfs.Cluster
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	19, // 14: realmfs.MetaStatus.Group.disagreement:type_name -> realmfs.Disagreement
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1640,6 +1660,7 @@ func file_replica_proto_init() {
 	if File_replica_proto != nil {
 		return
 	}
+	file_compare_proto_init()
 	file_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
+	"github.com/realmfs/realmfs/internal/meta/kv"
+	"github.com/realmfs/realmfs/internal/meta/replica"
+	"github.com/realmfs/realmfs/internal/process/durable"
+	"github.com/realmfs/realmfs/internal/realm"
+)
+
+// Each meta in turn loses the root's entries, with sound checksums. One of them is that shard's leader.
+func TestAMetaWithOtherRecordsIsFoundAndAnswersNoMore(t *testing.T) {
+	for m := range 3 {
+		directed(t, Options{}, func(ctx context.Context, c *Cluster, must func(error)) {
+			must(c.Connect("render").FS().WriteFile(ctx, "/frame", []byte("pixels")))
+			time.Sleep(time.Second) // The followers apply it.
+			victim, network := c.Metas[m], c.Net.Node("admin")
+			victim.Stop()
+			db, err := pebble.Open("/data/raft/state", &pebble.Options{FS: victim.Disk(), Logger: durable.Logger{Log: slog.New(slog.DiscardHandler)}})
+			must(err)
+			entries := kv.Key(replica.Prefix(realm.Root.Shard())).Bytes([]byte("re"))
+			must(db.DeleteRange(entries, entries.End(), pebble.Sync))
+			must(db.Flush())
+			must(db.Close())
+			victim.Start()
+			must(Await(ctx, c.Healthy))
+			time.Sleep(20 * time.Second) // It gets its groups back.
+
+			wantNamed := func(problems []string) {
+				t.Helper()
+				if len(problems) != 1 || !strings.HasPrefix(problems[0], "meta "+victim.Name+" disagrees") || !strings.Contains(problems[0], "outvoted") {
+					t.Errorf("%s is not named: %q", victim.Name, problems)
+				}
+			}
+			checked, err := admin.Fsck(ctx, network, Names(c.Metas), admin.FsckOptions{})
+			must(err)
+			wantNamed(checked.Problems)
+			time.Sleep(20 * time.Second)
+			status, err := admin.Status(ctx, network, admin.Target{Metas: Names(c.Metas)})
+			must(err)
+			wantNamed(status.Problems)
+			_, err = c.Connect("reviewer").FS().ReadFile(ctx, "/frame")
+			must(err)
+
+			victim.SwapDisk(simdisk.New(DiskCapacity))
+			victim.Start()
+			must(Await(ctx, c.Healthy))
+			if checked, err = admin.Fsck(ctx, network, Names(c.Metas), admin.FsckOptions{}); err == nil && !checked.Clean {
+				err = fmt.Errorf("after the refill: %q", checked.Problems)
+			}
+			must(err)
+		})
+	}
+}

@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/realmfs/realmfs/internal/meta/kv"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// A replica that differs from others stores a pb.Disagreement in its group's span of the state. The
+// record therefore goes wherever that state goes, by a restart, a drain or a transfer, and ends with it.
+//
+// An outvoted replica never leads the group, and only leaders answer. It still keeps the log and votes,
+// since its log is sound. It does not refill itself: the program that went wrong would go wrong
+// again, and the majority may be two copies of one mistake.
+
+func disagreementKey(group realm.Shard) kv.Key { return kv.Key(appliedKey(group)).Byte('d') }
+
+// loadState reads what is kept in memory: at the start, and after a state transfer.
+func (g *Group) loadState() error {
+	g.recorded.Store(kv.Get[pb.Disagreement](g.state, disagreementKey(g.id)))
+	return g.machine.Load(g.state)
+}
+
+// outvoted ends with a forced recovery, after which this may be the only state that is left.
+func (g *Group) outvoted() bool {
+	recorded := g.recorded.Load()
+	return recorded.GetOutvoted() && recorded.Era == g.Forced()
+}
+
+// disagreement returns nil if the replica is not known to differ from any other.
+func (g *Group) disagreement() *pb.Disagreement {
+	recorded := proto.CloneOf(g.recorded.Load())
+	if recorded != nil {
+		recorded.Outvoted = g.outvoted()
+	}
+	return recorded
+}
+
+// resignWhereOutvoted needs no heir. Raft has no call to step down, but does so on hearing of a later term.
+func (h *Host) resignWhereOutvoted() {
+	h.outvotedIn = nil
+	for _, g := range h.groups {
+		if !g.outvoted() {
+			continue
+		}
+		h.outvotedIn = append(h.outvotedIn, uint32(g.id))
+		if g.reign != nil {
+			g.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(h.links[0].peer.raftID()), Term: new(g.reign.term + 1)})
+		}
+	}
+}
+
+// takeVerdict returns once the verdict is durable.
+func (h *Host) takeVerdict(ctx context.Context, verdict *pb.ComparisonVerdict) (*pb.Empty, error) {
+	g := h.Group(realm.Shard(verdict.Group))
+	if g == nil || !g.record(verdict) {
+		return nil, errNoHash
+	}
+	if d := verdict.Disagreement; d != nil {
+		h.log.Error("this replica's state differs from that of others; 'realmfs status' says what to do",
+			"group", g.id, "others", d.Others, "index", d.Index, "outvoted", d.Outvoted)
+	}
+	// The flush goes on even if the caller gives up.
+	flushed := make(chan error, 1)
+	if err := h.post(h.life, func() { h.workers.Go(func() { flushed <- h.flush(h.life, g) }) }); err != nil {
+		return nil, err
+	}
+	failure, err := wait(ctx, h, flushed)
+	return &pb.Empty{}, cmp.Or(err, failure)
+}
+
+// record reports whether the verdict is about the present state. Nothing but a new state undoes being outvoted.
+func (g *Group) record(verdict *pb.ComparisonVerdict) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch job := g.hashing.Load(); {
+	case job == nil || job.id != verdict.Id || !g.stillHas(job.of) || g.outvoted():
+		return false
+	case verdict.Disagreement == nil:
+		kv.Delete(g.state, disagreementKey(g.id))
+	default:
+		kv.Put(g.state, disagreementKey(g.id), verdict.Disagreement)
+	}
+	g.recorded.Store(verdict.Disagreement)
+	return true
+}
