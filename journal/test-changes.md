@@ -771,3 +771,8 @@ The test now adds and removes that meta first, and calls the addresses that must
 - `TestAWriteBackGetsALeaseThoughItsSessionHasUsedUpTheShare` has no mark. Its file now gets a mapper's mark before the share is used up, as on a mount. It also demands that a later mapping is refused.
 - `TestAnUnconfirmedWriteOfAnUnreachableClientOutlastsARollback` demanded what P5 forbids. `TestAnUnconfirmedWriteThatMissesARollbackIsRefused` has its steps. It demands ESTALE from `fsync` and `close`, the old bytes
   in the live file and the undo snapshot, and that the writer can still read what it wrote.
+
+## Comparing replicas
+
+Every seed of the simulation now also compares all replicas of each group, whenever the cluster has become tidy and at its end. That only adds a check,
+but its calls shift what a seed does after its first tidy moment.

@@ -32,7 +32,7 @@ func (s *survey) describeDisagreement(address string, group uint32, d *pb.Disagr
 	return Trouble{
 		What:     what,
 		Response: "no majority has said which is right, so the group goes on, and its answers may depend on who leads",
-		Advice:   `start every meta node and run 'realmfs fsck'; if this stays, see "Replicas that disagree" in the manual`,
+		Advice:   "start every meta node with its own data, and run 'realmfs fsck'; if this stays, see docs/disagreements.md",
 	}
 }
 

@@ -46,7 +46,7 @@ func (a *attacker) admitted(node string, relayed bool) (methods []uint16) {
 
 // Opening a method to a role takes a change here, too.
 func TestEachRoleMayCallTheseMethodsOnly(t *testing.T) {
-	const metaStatus, forceRecovery, scrub = 10, 11, 15
+	const metaStatus, forceRecovery, scrub, compareReplicas = 10, 11, 15, 1900
 	reading := []uint16{
 		wire.Hello.ID, wire.Leader.ID, wire.Roster.ID, metaStatus, wire.TimelineStatus.ID, wire.ShardStatus.ID, wire.StoreStatus.ID,
 		wire.OpenSession.ID, wire.EndSession.ID, wire.Heartbeat.ID, wire.Attend.ID, wire.Commit.ID,
@@ -57,7 +57,7 @@ func TestEachRoleMayCallTheseMethodsOnly(t *testing.T) {
 	supervisor := append(slices.Clone(render),
 		wire.DeleteSnapshot.ID, wire.Keep.ID, wire.Restore.ID, wire.Arrival.ID, wire.Sessions.ID, wire.Catalog.ID, wire.SaveTimes.ID, wire.Deeds.ID)
 	administrator := append(slices.Clone(supervisor),
-		wire.Judge.ID, wire.Named.ID, wire.Audit.ID, wire.Inventory.ID, scrub, forceRecovery, wire.Reset.ID, wire.Arrange.ID, wire.ArrangeStores.ID, wire.SetQuota.ID,
+		wire.Judge.ID, wire.Named.ID, wire.Audit.ID, wire.Inventory.ID, scrub, compareReplicas, forceRecovery, wire.Reset.ID, wire.Arrange.ID, wire.ArrangeStores.ID, wire.SetQuota.ID,
 		wire.AcceptRecovery.ID, wire.AbortRestore.ID, wire.Crossings.ID, wire.Locate.ID, wire.GiveUp.ID)
 	inStudio(t, func(s *studio) {
 		reader := s.holder(credential.Render)

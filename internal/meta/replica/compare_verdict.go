@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/meta/kv"
@@ -15,9 +14,9 @@ import (
 // A replica that differs from others stores a pb.Disagreement in its group's span of the state. The
 // record therefore goes wherever that state goes, by a restart, a drain or a transfer, and ends with it.
 //
-// An outvoted replica never leads the group, and only leaders answer. It still keeps the log and votes,
-// since its log is sound. It does not refill itself: the program that went wrong would go wrong
-// again, and the majority may be two copies of one mistake.
+// An outvoted replica serves nobody, and sends its state to nobody. Its log is sound, so it still votes.
+// It may even win an election, since others may need its log, but then only hands over. It does not
+// refill itself: what went wrong would go wrong again, and the majority may be two copies of one mistake.
 
 func disagreementKey(group realm.Shard) kv.Key { return kv.Key(appliedKey(group)).Byte('d') }
 
@@ -42,7 +41,7 @@ func (g *Group) disagreement() *pb.Disagreement {
 	return recorded
 }
 
-// resignWhereOutvoted needs no heir. Raft has no call to step down, but does so on hearing of a later term.
+// resignWhereOutvoted ends the work of a leader, which then hands the group over. It comes with each tick.
 func (h *Host) resignWhereOutvoted() {
 	h.outvotedIn = nil
 	for _, g := range h.groups {
@@ -51,7 +50,7 @@ func (h *Host) resignWhereOutvoted() {
 		}
 		h.outvotedIn = append(h.outvotedIn, uint32(g.id))
 		if g.reign != nil {
-			g.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(h.links[0].peer.raftID()), Term: new(g.reign.term + 1)})
+			g.reign.end()
 		}
 	}
 }

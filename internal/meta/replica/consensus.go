@@ -123,9 +123,6 @@ func (g *Group) step(m *raftpb.Message) {
 
 func (g *Group) behind() bool { return g.recovering && g.log.last().before(g.floor) }
 
-// barred reports whether the member must not stand for election.
-func (g *Group) barred() bool { return g.behind() || g.outvoted() }
-
 func (g *Group) campaign() {
 	_ = g.raft.Campaign()
 	g.touch()
@@ -135,7 +132,7 @@ func (g *Group) campaign() {
 // would each encourage the other, and then split the vote. The earlier seat goes
 // first, but only within the tick, since it may be unable to win.
 func (g *Group) outranks(rival member, last entryID) bool {
-	return g.role == raft.StatePreCandidate && g.stood == g.host.ticks && !g.barred() && g.host.self < rival && last == g.log.last()
+	return g.role == raft.StatePreCandidate && g.stood == g.host.ticks && !g.behind() && g.host.self < rival && last == g.log.last()
 }
 
 // resume makes up at once for what a handshake with a peer has dropped.
@@ -201,6 +198,7 @@ func (g *Group) balance() {
 		return
 	}
 	var heir uint64
+	leaving := h.leaving || r.ctx.Err() != nil // See resignWhereOutvoted.
 	streak := min(r.keptUp, 0)
 	r.abreast = 0
 	g.eachLiveFollower(func(m member, progress tracker.Progress) {
@@ -215,7 +213,7 @@ func (g *Group) balance() {
 			return
 		}
 		if h.draining&m.bit() != 0 {
-			if (h.leaving || h.stalls()) && heir == 0 {
+			if (leaving || h.stalls()) && heir == 0 {
 				heir = m.raftID()
 			}
 			return
@@ -224,7 +222,7 @@ func (g *Group) balance() {
 			streak = r.keptUp + 1
 		}
 		wanted := h.stalls() || h.limps() && !l.limps || m == g.preferred && streak >= handBackTicks
-		if wanted || h.writer.overloaded() || h.draining&h.self.bit() != 0 || h.leaving {
+		if wanted || h.writer.overloaded() || h.draining&h.self.bit() != 0 || leaving {
 			heir = m.raftID()
 		}
 	})
@@ -365,7 +363,7 @@ func (g *Group) route(m *raftpb.Message) {
 		g.step(m)
 	case m.GetType() == raftpb.MsgSnap:
 		g.startTransfer(memberOf(m.GetTo()))
-	case m.GetType() == raftpb.MsgPreVote && g.barred():
+	case m.GetType() == raftpb.MsgPreVote && g.behind():
 	default:
 		if m.GetType() == raftpb.MsgPreVote {
 			g.stood = g.host.ticks
@@ -405,7 +403,7 @@ func (g *Group) noteApplied(entries []*raftpb.Entry) {
 		if previous != nil {
 			<-previous
 		}
-		if r.ctx.Err() == nil {
+		if r.ctx.Err() == nil && !g.outvoted() {
 			g.onLead(r.ctx, r.term)
 		}
 	})

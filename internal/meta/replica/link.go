@@ -370,7 +370,7 @@ func (g *Group) receive(from member, in *pb.RaftMessage) {
 			return
 		}
 	default: // These lead to a campaign, or to its success.
-		if g.barred() {
+		if g.behind() {
 			return
 		}
 	}

@@ -37,7 +37,7 @@ const (
 
 func (g *Group) startTransfer(to member) {
 	h, r := g.host, g.reign
-	if r == nil || r.transfers&to.bit() != 0 {
+	if r == nil || r.transfers&to.bit() != 0 || g.outvoted() {
 		return
 	}
 	r.transfers |= to.bit()

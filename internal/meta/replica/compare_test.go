@@ -1,0 +1,175 @@
+package replica
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// diverge starts a crew whose members store their quirks for one command, in the middle of several slices.
+func (c *cluster) diverge(quirks ...string) {
+	c.adjust = func(m int, config *Config) {
+		machine := config.Machine
+		config.sliceBytes = 1000
+		config.Machine = func(g *Group) Machine {
+			l := machine(g).(*ledger)
+			l.quirk = quirks[m]
+			return l
+		}
+	}
+	c.up()
+	c.fill(0, 20, 200)
+	c.commit(0, "odd")
+	c.fill(0, 20, 200)
+	time.Sleep(time.Second)
+}
+
+func (c *cluster) compare() (reply *pb.CompareReply) {
+	c.t.Helper()
+	c.await("a comparison", func() bool {
+		var err error
+		reply, err = Compare.Call(c.t.Context(), c.client, c.names[c.commit(0, "who leads")], &pb.CompareRequest{})
+		return err == nil
+	})
+	return reply
+}
+
+// wantVerdicts takes a letter for each member: outvoted, undecided, sound, or - for one that is down.
+func (c *cluster) wantVerdicts(want string) {
+	c.t.Helper()
+	got := []byte(want)
+	for m := range got {
+		if got[m] == '-' {
+			continue
+		}
+		if d := c.status(m).Groups[0].Disagreement; d == nil {
+			got[m] = 's'
+		} else if got[m] = 'u'; d.Outvoted {
+			got[m] = 'o'
+		}
+	}
+	if string(got) != want {
+		c.t.Fatalf("the verdicts are %s, not %s", got, want)
+	}
+}
+
+func TestAnOutvotedMemberIsFoundUnaskedAndNeverServesAgain(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		quirks := []string{"x", "", ""}
+		c.diverge(quirks...)
+		time.Sleep(compareEvery)
+		c.wantVerdicts("oss")
+		c.crash(c.all()...)
+		c.up()
+		c.wantVerdicts("oss")
+		c.commit(0, "after the power cut")
+		term := c.status(b).Groups[0].Term
+		for range 100 { // It is the preferred leader.
+			if time.Sleep(time.Second / 2); c.leads(a) || c.status(b).Groups[0].Term != term {
+				t.Fatal("the group was handed back to it")
+			}
+		}
+		leader := c.commit(0, "before a crash")
+		if c.crash(leader); c.commit(0, "by its vote") == a {
+			t.Fatal("it leads")
+		}
+		c.start(leader)
+		c.awaitHealthy(c.all()...)
+		quirks[a] = ""
+		c.replaceDisk(a, nil)
+		c.verify(c.all()...)
+		c.compare()
+		c.wantVerdicts("sss")
+	})
+}
+
+// The others cannot stand until they have its whole log, since they may have promised that and forgotten it.
+func TestAnOutvotedMemberWithTheLongestLogPassesItOn(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		c.diverge("", "", "x")
+		c.compare()
+		c.wantVerdicts("sso")
+		leader := c.commit(0, "everywhere")
+		c.awaitEqualLogs()
+		old := c.copyDisk(leader)
+		c.crash(1 - leader)
+		c.commit(0, "on two disks")
+		c.crash(leader, cc)
+		c.disks[leader] = old
+		c.up()
+		if c.commit(0, "afterwards") == cc {
+			t.Error("it leads")
+		}
+		c.verify(a, b)
+	})
+}
+
+func TestADisagreementOfTwoWaitsForTheThird(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		c.diverge("", "x", "")
+		c.crash(cc)
+		if reply := c.compare(); len(reply.Findings) != 2 || len(reply.Absent) != 1 {
+			t.Errorf("the reply is %v", reply)
+		}
+		c.wantVerdicts("uu-")
+		c.start(cc)
+		c.awaitHealthy(c.all()...)
+		c.compare()
+		c.wantVerdicts("sos")
+	})
+}
+
+func TestThreeStatesOutvoteNobody(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		c.diverge("x", "y", "z")
+		c.compare()
+		c.compare()
+		c.wantVerdicts("uuu")
+	})
+}
+
+func TestAForcedRecoveryCanDrawOnAnOutvotedMember(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		c.diverge("", "", "x")
+		c.compare()
+		c.crash(c.all()...)
+		c.replaceDisk(a, nil)
+		c.start(cc)
+		c.mustForce(cc)
+		c.commit(0, "afterwards")
+		c.wantVerdicts("--u")
+	})
+}
+
+func TestSoundMembersAgreeBesideCommandsAndStateTransfers(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		c.up()
+		c.fill(0, 30, 100<<10)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		compared := make(chan int)
+		go func() {
+			whole := 0
+			for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				if reply, err := Compare.Call(ctx, c.client, c.names[a], &pb.CompareRequest{}); err == nil && len(reply.Absent) == 0 {
+					whole++
+				}
+			}
+			compared <- whole
+		}()
+		for _, m := range []int{b, cc} {
+			c.replaceDisk(m, nil)
+			for range 40 {
+				c.commit(0, "meanwhile")
+				time.Sleep(50 * time.Millisecond)
+			}
+			c.awaitHealthy(c.all()...)
+			c.wantVerdicts("sss")
+		}
+		if cancel(); <-compared == 0 {
+			t.Error("no comparison had all three")
+		}
+	})
+}
