@@ -37,7 +37,7 @@ func TestTheSchemasHaveEveryKeyThatHoldsAMessage(t *testing.T) {
 				t.Errorf("%s says that key %s holds a pb.%s, but the schema does not", file, letters, message)
 			}
 		}
-		used := regexp.MustCompile(`[( ]'(\w)'`).FindAllSubmatch(source, -1)
+		used := regexp.MustCompile(`(?:\(|= |, )'(\w)'`).FindAllSubmatch(source, -1)
 		if len(used) == 0 {
 			t.Errorf("%s no longer defines the keys", file)
 		}

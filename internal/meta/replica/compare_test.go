@@ -68,12 +68,12 @@ func TestAnOutvotedMemberIsFoundUnaskedAndNeverServesAgain(t *testing.T) {
 		term := c.status(b).Groups[0].Term
 		for range 100 { // It is the preferred leader.
 			if time.Sleep(time.Second / 2); c.leads(a) || c.status(b).Groups[0].Term != term {
-				t.Fatal("the group was handed back to it")
+				c.t.Fatal("the group was handed back to it")
 			}
 		}
 		leader := c.commit(0, "before a crash")
 		if c.crash(leader); c.commit(0, "by its vote") == a {
-			t.Fatal("it leads")
+			c.t.Fatal("it leads")
 		}
 		c.start(leader)
 		c.awaitHealthy(c.all()...)
@@ -100,7 +100,7 @@ func TestAnOutvotedMemberWithTheLongestLogPassesItOn(t *testing.T) {
 		c.disks[leader] = old
 		c.up()
 		if c.commit(0, "afterwards") == cc {
-			t.Error("it leads")
+			c.t.Error("it leads")
 		}
 		c.verify(a, b)
 	})
@@ -111,7 +111,7 @@ func TestADisagreementOfTwoWaitsForTheThird(t *testing.T) {
 		c.diverge("", "x", "")
 		c.crash(cc)
 		if reply := c.compare(); len(reply.Findings) != 2 || len(reply.Absent) != 1 {
-			t.Errorf("the reply is %v", reply)
+			c.t.Errorf("the reply is %v", reply)
 		}
 		c.wantVerdicts("uu-")
 		c.start(cc)
@@ -137,7 +137,7 @@ func TestAForcedRecoveryCanDrawOnAnOutvotedMember(t *testing.T) {
 		c.crash(c.all()...)
 		c.replaceDisk(a, nil)
 		c.start(cc)
-		c.mustForce(cc)
+		c.mustForce(a)
 		c.commit(0, "afterwards")
 		c.wantVerdicts("--u")
 	})
@@ -147,7 +147,7 @@ func TestSoundMembersAgreeBesideCommandsAndStateTransfers(t *testing.T) {
 	bubble(t, 3, 1, func(c *cluster) {
 		c.up()
 		c.fill(0, 30, 100<<10)
-		ctx, cancel := context.WithCancel(t.Context())
+		ctx, cancel := context.WithCancel(c.t.Context())
 		defer cancel()
 		compared := make(chan int)
 		go func() {
@@ -169,7 +169,7 @@ func TestSoundMembersAgreeBesideCommandsAndStateTransfers(t *testing.T) {
 			c.wantVerdicts("sss")
 		}
 		if cancel(); <-compared == 0 {
-			t.Error("no comparison had all three")
+			c.t.Error("no comparison had all three")
 		}
 	})
 }
