@@ -771,3 +771,7 @@ The test now adds and removes that meta first, and calls the addresses that must
 - `TestAWriteBackGetsALeaseThoughItsSessionHasUsedUpTheShare` has no mark. Its file now gets a mapper's mark before the share is used up, as on a mount. It also demands that a later mapping is refused.
 - `TestAnUnconfirmedWriteOfAnUnreachableClientOutlastsARollback` demanded what P5 forbids. `TestAnUnconfirmedWriteThatMissesARollbackIsRefused` has its steps. It demands ESTALE from `fsync` and `close`, the old bytes
   in the live file and the undo snapshot, and that the writer can still read what it wrote.
+
+## A change that waits for the writer of a mapped file
+
+`TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot` is new, and is marked as expected to fail.
