@@ -61,6 +61,7 @@ type Report struct {
 	MissingCopies uint64 `json:"missing_copies"`
 	Repaired      uint64 `json:"repaired_copies"` // Since the stores started.
 	Damaged       uint64 `json:"damaged_copies"`  // Likewise.
+	GivenUp       uint64 `json:"given_up"`        // Versions that an operator has given up for lost.
 	Inodes        uint64 `json:"inodes"`
 	OldRecords    uint64 `json:"old_records"`
 	Clients       uint64 `json:"clients"`
@@ -460,6 +461,7 @@ func (s *survey) askShards(ctx context.Context) (uninformed []uint32) {
 		s.Inodes += a.reply.Inodes
 		shards[i].Inodes = a.reply.Inodes
 		s.OldRecords += a.reply.OldRecords
+		s.GivenUp += a.reply.GivenUp
 		s.ContextClones += a.reply.ContextClones
 		s.LateClones += a.reply.LateClones
 		s.NeedlessClones += a.reply.NeedlessClones

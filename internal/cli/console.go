@@ -33,13 +33,16 @@ func newConsole() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "console",
 		Short: "Serve the web console",
-		Long: `Serve the web console, until Ctrl-C: the shots and their snapshots on a timeline,
-their frames, diff, hold and rollback, and the cluster's health. 'realmfs up' starts
-one by itself.
+		Long: `Serve the web console, until Ctrl-C: the shots with their verdicts and snapshots,
+their frames as pictures, diff, hold and rollback, and the cluster's health. 'realmfs up'
+starts one by itself. Pictures need OpenImageIO's oiiotool.
 
-The address that it prints ends in a token, which is new with each start and gives
-the rights of the console's --credential, or without TLS, all. Beyond loopback it needs
-HTTPS, with a certificate that your browsers trust, or else --insecure.`,
+The address that it prints ends in a token, which gives the rights of the console's
+--credential, or without TLS, all. Beyond loopback it needs HTTPS, with a certificate
+that your browsers trust, or else --insecure.
+
+With --url-file it keeps its port and its token when it starts again; delete the file
+for a new token. A console with a credential keeps its token only if it serves HTTPS.`,
 		Example: `  realmfs console --metas meta1:7100
   realmfs console --metas meta1:7100 --listen :8443 --https-cert web.crt --https-key web.key \
       --credential console.pem --url-file /run/realmfs/console.url`,
@@ -67,7 +70,7 @@ HTTPS, with a certificate that your browsers trust, or else --insecure.`,
 			if config.Log, err = logs.logger(cmd.ErrOrStderr()); err != nil {
 				return err
 			}
-			return web.serve(cmd, config)
+			return web.serve(cmd, config, target.credential != "")
 		},
 	}
 	target.register(cmd)
@@ -81,11 +84,17 @@ HTTPS, with a certificate that your browsers trust, or else --insecure.`,
 	return cmd
 }
 
-func (f *webFlags) serve(cmd *cobra.Command, config console.Config) error {
+func (f *webFlags) serve(cmd *cobra.Command, config console.Config, hasCredential bool) error {
 	if err := cmp.Or(checkAddresses("--listen", f.listen), checkExposure(f.listen, f.certificate != "" || f.insecure, "--https-cert and --https-key")); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", f.listen)
+	// Without HTTPS, whoever takes the port while the console is down gets the token from an open page.
+	// That gains them nothing only if the cluster is open to them anyway.
+	port, token := earlierAddress(f.urlFile)
+	if f.certificate != "" || !hasCredential {
+		config.Token = cmp.Or(token, config.Token)
+	}
+	listener, err := listenAgain(f.listen, port)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}

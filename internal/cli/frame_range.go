@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -13,9 +12,6 @@ import (
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
-
-// inheritRange is the argument that removes a directory's own range.
-const inheritRange = "inherit"
 
 func newSnapshotRange(asJSON *bool) *cobra.Command {
 	return &cobra.Command{
@@ -74,18 +70,12 @@ func protectNegativeFrames(args []string) []string {
 	return slices.Concat(args[:i], args[i+1:], []string{"--", args[i]})
 }
 
-func declareRange(dir, value string) error {
-	switch value = strings.ToLower(strings.TrimSpace(value)); value {
-	case inheritRange:
-		return declareRule(dir, frames.RangeAttribute, "")
-	case frames.Ignore:
-		return declareRule(dir, frames.RangeAttribute, value)
-	}
-	wanted, err := frames.ParseSet(value)
+func declareRange(dir, text string) error {
+	value, err := frames.ParseDeclaration(text)
 	if err != nil {
 		return err
 	}
-	return declareRule(dir, frames.RangeAttribute, wanted.String())
+	return declareRule(dir, frames.RangeAttribute, value)
 }
 
 // declareRule sets one of a directory's attributes for frames, or removes it if the value is empty.

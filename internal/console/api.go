@@ -5,10 +5,9 @@ import (
 	"context"
 	"encoding/hex"
 	"net/http"
-	"os/user"
+	"path"
 	"slices"
 	"strconv"
-	"syscall"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
@@ -27,7 +26,11 @@ const (
 )
 
 func (c *console) status(ctx context.Context, _ *http.Request) (any, error) {
-	return c.health.get(ctx, statusLife, func() (*admin.Report, error) { return c.Status(ctx) })
+	report, err := c.health.get(ctx, statusLife, func() (*admin.Report, error) { return c.Status(ctx) })
+	if err == nil {
+		c.latest.Store(report)
+	}
+	return report, err
 }
 
 func (c *console) linked(handle func(context.Context, *link, *http.Request) (any, error)) handler {
@@ -40,7 +43,7 @@ func (c *console) linked(handle func(context.Context, *link, *http.Request) (any
 	}
 }
 
-// subject is the snapshot that a call is about.
+// subject is the directory that a call is about, in one of its own snapshots or an ancestor's.
 type subject struct {
 	*link
 	client.Snapshot
@@ -57,8 +60,8 @@ func (c *console) onSnapshot(handle func(context.Context, subject) (any, error))
 			return nil, err
 		}
 		snapshot, err := l.SnapshotBySequence(ctx, dir, sequence)
-		if err != nil || snapshot.Dir != dir.Ino {
-			return nil, cmp.Or[error](err, syscall.ENOENT)
+		if err != nil {
+			return nil, err
 		}
 		return handle(ctx, subject{l, snapshot, dir, r})
 	})
@@ -73,6 +76,7 @@ func numbersOf(r *http.Request) (dir client.Node, sequence uint64, _ error) {
 	return client.Node{Ino: ino}, sequence, nil
 }
 
+// saveTimes also gives the free space.
 func saveTimes(ctx context.Context, l *link, _ *http.Request) (any, error) {
 	times, err := wire.SaveTimes.Ask(ctx, l.router, realm.Timeline, &pb.Empty{})
 	type window struct {
@@ -91,60 +95,11 @@ func saveTimes(ctx context.Context, l *link, _ *http.Request) (any, error) {
 	if len(windows) > 0 && times.Since > times.Windows[0].End {
 		answer["since_ms"] = times.Since / 1e6 // The leader is new, and the earlier windows only seem empty.
 	}
+	// The timeline has just answered, so the figures of the last heartbeat are recent.
+	if space, _ := l.StatFS(ctx); space.CapacityBytes > 0 {
+		answer["free_bytes"], answer["capacity_bytes"] = space.FreeBytes, space.CapacityBytes
+	}
 	return answer, err
-}
-
-// shot is a directory that has snapshots.
-type shot struct {
-	Dir       uint64     `json:"dir,string"` // Too large for JavaScript's numbers.
-	Path      string     `json:"path"`
-	Snapshots []snapshot `json:"snapshots"` // Oldest first.
-}
-
-type snapshot struct {
-	Name      string `json:"name"`
-	Sequence  uint64 `json:"sequence"`
-	Created   int64  `json:"created_ms"`
-	By        string `json:"by"`
-	Held      bool   `json:"held"`
-	Scheduled bool   `json:"scheduled"`
-}
-
-func shots(ctx context.Context, l *link, _ *http.Request) (any, error) {
-	all, users := []*shot{}, map[uint32]string{}
-	request := &pb.CatalogRequest{}
-	for more := true; more; more = len(request.Resume) > 0 {
-		reply, err := wire.Catalog.Ask(ctx, l.router, realm.Timeline, request)
-		if err != nil {
-			return nil, err
-		}
-		for _, found := range reply.Realms {
-			for _, s := range found.Snapshots {
-				if len(all) == 0 || all[len(all)-1].Dir != s.Dir {
-					all = append(all, &shot{Dir: s.Dir, Path: string(found.Path)})
-				}
-				if users[s.Uid] == "" {
-					users[s.Uid] = userName(s.Uid)
-				}
-				last := all[len(all)-1]
-				last.Snapshots = append(last.Snapshots, snapshot{string(s.Name), s.Sequence, s.Created / 1e6, users[s.Uid], s.Hold != nil, s.Schedule != 0})
-			}
-		}
-		request.Resume = reply.Resume
-	}
-	for _, s := range all {
-		slices.SortFunc(s.Snapshots, func(a, b snapshot) int { return cmp.Compare(a.Sequence, b.Sequence) })
-	}
-	slices.SortFunc(all, func(a, b *shot) int { return cmp.Compare(a.Path, b.Path) })
-	return all, nil
-}
-
-func userName(uid uint32) string {
-	id := strconv.FormatUint(uint64(uid), 10)
-	if known, err := user.LookupId(id); err == nil {
-		return known.Username
-	}
-	return id
 }
 
 func frees(ctx context.Context, s subject) (any, error) {
@@ -159,6 +114,8 @@ type diffLine struct {
 	Kind  client.ChangeKind `json:"kind"`
 	Text  string            `json:"text"`
 	Count int               `json:"count"`
+	// Entry is set for a removed directory whose parent is still there, so that it can be rolled back alone.
+	Entry string `json:"entry,omitempty"`
 }
 
 // diff compares with the snapshot "to", or without that with the live tree. A preview has a fingerprint for its rollback.
@@ -172,41 +129,52 @@ func diff(ctx context.Context, s subject) (any, error) {
 	if s.request.FormValue("preview") != "" {
 		options.Fingerprint = &fingerprint
 	}
-	changes, err := s.Diff(ctx, client.Place{Dir: s.dir}, s.Sequence, to, options)
+	at, err := s.placeOf(ctx, s.dir, s.request.FormValue("entry"))
+	if err != nil {
+		return nil, err
+	}
+	changes, err := s.Diff(ctx, at, s.Sequence, to, options)
 	if err != nil {
 		return nil, err
 	}
 	folded, totals := frames.FoldChanges(changes, func(from, to string) string { return from + " → " + to })
 	lines := make([]diffLine, len(folded))
+	removed := map[string]bool{}
+	for _, change := range changes {
+		if change.Dir && change.Kind == client.Removed {
+			removed[change.Path] = true
+		}
+	}
 	for i, l := range folded {
-		lines[i] = diffLine{l.Kind, l.Text, l.Count}
+		lines[i] = diffLine{Kind: l.Kind, Text: l.Text, Count: l.Count}
+		if p := path.Clean(l.Text); l.Kind == client.Removed && removed[p] && !removed[path.Dir(p)] {
+			lines[i].Entry = p
+		}
 	}
 	slices.SortFunc(lines, func(a, b diffLine) int { return cmp.Or(cmp.Compare(a.Text, b.Text), cmp.Compare(a.Kind, b.Kind)) })
 	shown := min(len(lines), maxDiffLines)
 	return map[string]any{"lines": lines[:shown], "left_out": len(lines) - shown, "totals": totals, "fingerprint": hex.EncodeToString(fingerprint)}, nil
 }
 
-// changed is the answer to a change: the snapshot that the page should show next.
-func changed(s client.Snapshot, err error) (any, error) {
-	return map[string]any{"dir": strconv.FormatUint(s.Dir, 10), "sequence": s.Sequence, "name": s.Name}, err
-}
-
 func (c *console) create(ctx context.Context, l *link, r *http.Request) (any, error) {
 	if r.FormValue("path") == "" {
 		return nil, problem{http.StatusBadRequest, "Say which directory."}
 	}
-	dir, err := l.FS().Resolve(ctx, r.FormValue("path"))
+	dir, err := l.FS().Resolve(ctx, typedPath(r))
 	if err != nil {
 		return nil, err
 	}
 	name := cmp.Or(r.FormValue("name"), client.TimeName(time.Now()))
-	return changed(l.CreateSnapshot(ctx, dir, name, client.SnapshotOptions{UID: c.UID}))
+	taken, err := l.CreateSnapshot(ctx, dir, name, client.SnapshotOptions{UID: c.UID})
+	return map[string]any{"dir": strconv.FormatUint(dir.Ino, 10), "path": typedPath(r), "sequence": taken.Sequence, "name": taken.Name}, err
 }
 
 func (c *console) hold(ctx context.Context, s subject) (any, error) {
-	return changed(s.Hold(client.OnlySnapshot(ctx, s.Sequence), s.dir, s.Name, c.UID))
+	_, err := s.Hold(client.OnlySnapshot(ctx, s.Sequence), client.Node{Ino: s.Dir}, s.OwnName(), c.UID)
+	return nil, err
 }
 
 func (c *console) release(ctx context.Context, s subject) (any, error) {
-	return changed(s.Release(client.OnlySnapshot(client.AsUser(ctx, c.UID), s.Sequence), s.dir, s.Name))
+	_, err := s.Release(client.OnlySnapshot(client.AsUser(ctx, c.UID), s.Sequence), client.Node{Ino: s.Dir}, s.OwnName())
+	return nil, err
 }

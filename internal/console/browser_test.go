@@ -181,6 +181,17 @@ func (b *browser) reload() {
 	b.open(b.on("body", "location.href").(string))
 }
 
+// until waits until there is an element of which an expression is true.
+func (b *browser) until(selector, expression string) {
+	b.t.Helper()
+	labtest.Eventually(b.t, patience, func() error {
+		if b.on(selector, "e && (e => "+expression+")(e)") != true {
+			return fmt.Errorf("%s is not true of %s: %.500v", expression, selector, b.on(selector, "e?.outerHTML"))
+		}
+		return nil
+	})
+}
+
 // await waits until an element is visible and says something.
 func (b *browser) await(selector, want string) {
 	b.t.Helper()

@@ -17,11 +17,14 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/console/preview"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/lobby"
 )
@@ -51,6 +54,11 @@ type console struct {
 	Config
 	link   cached[*link]
 	health cached[*admin.Report]
+	latest atomic.Pointer[admin.Report] // The last that health gave.
+
+	finder  finder
+	checker checker
+	gallery *gallery
 }
 
 // link is the console's way into the cluster.
@@ -82,10 +90,20 @@ func (c *cached[T]) get(ctx context.Context, life time.Duration, fetch func() (T
 	return c.value, nil
 }
 
+func newConsole(config Config, tool *preview.Tool) *console {
+	c := &console{Config: config, gallery: newGallery(tool)}
+	c.link.turn, c.health.turn = make(chan struct{}, 1), make(chan struct{}, 1)
+	c.finder.wake, c.checker.wake = make(chan search), make(chan *link, 1)
+	return c
+}
+
 // Serve answers until the context ends.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
-	c := &console{Config: config}
-	c.link.turn, c.health.turn = make(chan struct{}, 1), make(chan struct{}, 1)
+	c := newConsole(config, preview.Find())
+	ctx, stop := context.WithCancel(ctx)
+	var workers sync.WaitGroup
+	workers.Go(func() { c.finder.run(ctx) })
+	workers.Go(func() { c.checker.run(ctx) })
 	server := &http.Server{
 		Handler: c.routes(), ReadHeaderTimeout: askLimit, IdleTimeout: time.Minute,
 		MaxHeaderBytes: 64 << 10, ConnState: lobby.ForHTTP(),
@@ -93,6 +111,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	err := server.Serve(listener)
+	stop()
+	workers.Wait()
+	c.gallery.close()
 	c.link.turn <- struct{}{} // For good, so that nobody connects after this.
 	if l := c.link.value; l != nil {
 		closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
@@ -121,17 +142,20 @@ func (c *console) routes() http.Handler {
 	routes.Handle("GET /", http.FileServerFS(files))
 	routes.Handle("GET /api/health", c.answer(askLimit, c.status))
 	routes.Handle("GET /api/saves", c.answer(askLimit, c.linked(saveTimes)))
-	routes.Handle("GET /api/shots", c.answer(askLimit, c.linked(shots)))
-	routes.Handle("GET /api/frames", c.answer(workLimit, c.onSnapshot(survey)))
+	routes.Handle("GET /api/shots", c.answer(askLimit, c.linked(c.shots)))
+	routes.Handle("GET /api/history", c.answer(askLimit, c.linked(c.historyOf)))
+	routes.Handle("GET /api/frames", c.answer(workLimit, c.onSnapshot(c.review)))
+	routes.Handle("GET /api/picture", c.answer(pictureLimit, c.linked(c.gallery.picture)))
 	routes.Handle("GET /api/frees", c.answer(workLimit, c.onSnapshot(frees)))
 	routes.Handle("GET /api/diff", c.answer(workLimit, c.onSnapshot(diff)))
 	routes.Handle("POST /api/snapshot", c.answer(askLimit, c.linked(c.create)))
+	routes.Handle("POST /api/range", c.answer(askLimit, c.linked(declareRange)))
 	routes.Handle("POST /api/hold", c.answer(askLimit, c.onSnapshot(c.hold)))
 	routes.Handle("POST /api/release", c.answer(askLimit, c.onSnapshot(c.release)))
 	routes.Handle("POST /api/rollback", c.answer(workLimit, c.linked(c.rollback)))
 	guarded := http.NewCrossOriginProtection().Handler(routes)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'none'")
+		w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src 'self' blob:; frame-ancestors 'none'; base-uri 'none'; form-action 'none'")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
 		guarded.ServeHTTP(w, r)
@@ -148,7 +172,7 @@ func (p problem) Error() string { return p.text }
 
 type handler func(context.Context, *http.Request) (any, error)
 
-// answer checks the token, and turns a result into JSON.
+// answer checks the token, and turns any result but a picture into JSON.
 func (c *console) answer(limit time.Duration, handle handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithTimeout(r.Context(), limit)
@@ -160,6 +184,11 @@ func (c *console) answer(limit time.Duration, handle handler) http.Handler {
 			if result, err = handle(ctx, r); r.Method == http.MethodPost {
 				c.Log.Info("change", "call", r.URL.Path, "arguments", r.Form.Encode(), "from", r.RemoteAddr, "error", err)
 			}
+		}
+		if picture, ok := result.(jpeg); ok {
+			w.Header().Set("Content-Type", "image/jpeg")
+			_, _ = w.Write(picture) // If the browser has gone, there is nobody to tell.
+			return
 		}
 		w.Header().Set("Content-Type", "application/json")
 		if err != nil {

@@ -61,10 +61,26 @@ func (s *studio) wantFile(path, want string) {
 	}
 }
 
-// start serves the console of a real cluster, whose status is padded to 600 stores.
-func start(t *testing.T, options local.Options) *studio {
+func (s *studio) declare(dir, frameRange string) {
+	s.t.Helper()
+	node, err := s.fs.Resolve(s.t.Context(), dir)
+	check(s.t, err)
+	check(s.t, s.client.SetXattr(s.t.Context(), node, frames.RangeAttribute, []byte(frameRange), 0))
+}
+
+func newStudio(t *testing.T, options local.Options) *studio {
 	options.Stores, options.Shards = 3, 2
 	cluster := labtest.Start(t, options)
+	c, err := client.Connect(t.Context(), client.Config{Metas: cluster.MetaAddresses(), Credential: cluster.Credential()})
+	check(t, err)
+	t.Cleanup(func() { c.Close(t.Context()) })
+	return &studio{t: t, cluster: cluster, client: c, fs: c.FS()}
+}
+
+// start serves the console of a real cluster, whose status is padded to 600 stores.
+func start(t *testing.T) *studio {
+	s := newStudio(t, local.Options{})
+	cluster := s.cluster
 	network := transport.New()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
@@ -87,19 +103,17 @@ func start(t *testing.T, options local.Options) *studio {
 			t.Error(err)
 		}
 	})
-	c, err := client.Connect(t.Context(), client.Config{Metas: config.Metas})
-	check(t, err)
 	t.Cleanup(func() {
 		serving.Wait()
-		c.Close(t.Context())
 		network.Close()
 	})
-	return &studio{t, cluster, "http://" + listener.Addr().String(), c, c.FS()}
+	s.url = "http://" + listener.Addr().String()
+	return s
 }
 
 func TestConsole(t *testing.T) {
 	t.Parallel()
-	s := start(t, local.Options{})
+	s := start(t)
 	url, c := s.url, s.client
 	check(t, c.FS().MkdirAll(t.Context(), shot, 0o755))
 	t.Run("only the token's owner gets in", func(t *testing.T) { testRefusals(t, url, c) })
@@ -111,7 +125,7 @@ func TestConsole(t *testing.T) {
 		b.call("Page.navigate", args{"url": url + "/#token=" + token})
 		b.await("#rows", "Take the first")
 		testReview(t, b, c.FS())
-		testVerdicts(t, b, c)
+		testVerdicts(t, b, s)
 		testScale(t, b, c.FS())
 		testSilentServer(t, b)
 	})
@@ -196,15 +210,15 @@ func testReview(t *testing.T, b *browser, fs *client.FS) {
 	if data, err := fs.ReadFile(ctx, frame(1001)); string(data) != "good" {
 		t.Fatalf("after the rollback: %q, %v", data, err)
 	}
-	b.click("#snapshots button")
+	b.click("#snapshots a")
 	b.await("#name", client.UndoPrefix)
 	b.await("#diff", "changed\nbeauty.1001-1002.exr")
 	b.await("#frees", "6 B")
 }
 
-func testVerdicts(t *testing.T, b *browser, c *client.Client) {
+func testVerdicts(t *testing.T, b *browser, s *studio) {
 	const dir = "/shows/heron/sq20"
-	ctx, fs := t.Context(), c.FS()
+	ctx, fs := t.Context(), s.fs
 	check(t, fs.MkdirAll(ctx, dir+"/fx", 0o755))
 	var picture bytes.Buffer
 	check(t, png.Encode(&picture, image.NewGray(image.Rect(0, 0, 8, 8))))
@@ -212,11 +226,6 @@ func testVerdicts(t *testing.T, b *browser, c *client.Client) {
 		for n := first; n <= last; n++ {
 			check(t, fs.WriteFile(ctx, fmt.Sprintf("%s/%s.%d.png", dir, pass, n), data))
 		}
-	}
-	declare := func(dir, value string) {
-		node, err := fs.Resolve(ctx, dir)
-		check(t, err)
-		check(t, c.SetXattr(ctx, node, frames.RangeAttribute, []byte(value), 0))
 	}
 	take := func(name, verdict string) {
 		b.click("#take")
@@ -239,9 +248,9 @@ func testVerdicts(t *testing.T, b *browser, c *client.Client) {
 
 	render("beauty", 1011, 1024, picture.Bytes())
 	take("undeclared", "Frame range unknown")
-	declare("/shows/heron", "1001-1024")
+	s.declare("/shows/heron", "1001-1024")
 	take("inherited", "Not ready: 1 unfinished")
-	declare(dir+"/fx", "1013-1018")
+	s.declare(dir+"/fx", "1013-1018")
 	take("declared", "Safe to review")
 	render("fx/smoke", 1013, 1014, picture.Bytes())
 	take("half", "Not ready: mixed takes")
@@ -292,7 +301,7 @@ func testScale(t *testing.T, b *browser, fs *client.FS) {
 	b.write("#filter", "WREN/sq10")
 	b.await("#census", "1 shot, 1,020 snapshots")
 	b.write("#filter", "sq1")
-	const row = "#rows .row:nth-child(2) button"
+	const row = "#rows .row:nth-child(2) > a"
 	if !b.survivesPress(row, "import('./shots.js').then(shots => shots.refreshShots())") {
 		t.Error("a refresh took a button from under the mouse, which loses the click")
 	}
@@ -306,7 +315,7 @@ func testScale(t *testing.T, b *browser, fs *client.FS) {
 	b.await("#figures", "599 of 600")
 	b.await("#problems", "store.417")
 	awaitSaves(t, b, fs)
-	b.click("#stores .silent[title='store.417']")
+	b.click("#stores [title='store.417'] .silent")
 	b.await("#store", "store.417")
 	b.photograph("many-stores")
 	if address := b.on("body", "location.href").(string); strings.Contains(address, token) {

@@ -14,7 +14,7 @@ import (
 // maxSurveyed is as many names as a page can show.
 const maxSurveyed = 200_000
 
-func survey(ctx context.Context, s subject) (any, error) {
+func survey(ctx context.Context, s subject) (*frames.Report, error) {
 	return frames.Survey(newSnapshotTree(ctx, s), frames.Options{GoOn: func(names uint64) error {
 		if names > maxSurveyed {
 			return frames.ErrEnough
@@ -108,23 +108,30 @@ func (t snapshotTree) Target(p string) (string, error) {
 }
 
 func (t snapshotTree) Read(p string, use func(frames.File) error) error {
-	var size int64
-	noteSize := func(_ *client.File, attr client.Attr) error { size = int64(attr.Size); return nil }
-	file, err := t.snapshot.Open(t.ctx, client.Place{Dir: t.dirs[path.Dir(p)], Name: path.Base(p)}, client.OpenOptions{Check: noteSize})
+	open := func(options client.OpenOptions) (*client.File, error) {
+		return t.snapshot.Open(t.ctx, client.Place{Dir: t.dirs[path.Dir(p)], Name: path.Base(p)}, options)
+	}
+	return readFrame(t.ctx, open, func(file frames.File, _ client.Attr) error { return use(file) })
+}
+
+// readFrame has a file open for the duration of a call to use, unless a part of it has been given up for lost.
+func readFrame(ctx context.Context, open func(client.OpenOptions) (*client.File, error), use func(frames.File, client.Attr) error) error {
+	var attr client.Attr
+	file, err := open(client.OpenOptions{Check: func(_ *client.File, opened client.Attr) error { attr = opened; return nil }})
 	if err != nil {
 		return err
 	}
-	defer func() { _ = file.Close(t.ctx) }() // Nothing was written.
-	if givenUp, err := file.GivenUp(t.ctx); err != nil {
+	defer func() { _ = file.Close(ctx) }() // Nothing was written.
+	if givenUp, err := file.GivenUp(ctx); err != nil {
 		return err
 	} else if givenUp {
 		return frames.ErrGivenUp
 	}
-	hole, err := file.Find(t.ctx, 0, true)
+	hole, err := file.Find(ctx, 0, true)
 	if err != nil {
 		return err
 	}
-	return use(frames.File{ReaderAt: fileReader{t.ctx, file}, Size: size, FirstHole: int64(hole)})
+	return use(frames.File{ReaderAt: fileReader{ctx, file}, Size: int64(attr.Size), FirstHole: int64(hole)}, attr)
 }
 
 // fileReader makes a file an io.ReaderAt.

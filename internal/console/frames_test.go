@@ -2,12 +2,20 @@ package console
 
 import (
 	"bytes"
+	"context"
+	"errors"
+	"fmt"
 	"image"
 	"image/png"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/console/preview"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -16,42 +24,71 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
+func must(t *testing.T, err error) {
+	if t.Helper(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// listedVerdict asks as a page does, twice, and returns the verdict on the first shot.
+func listedVerdict(t *testing.T, c *console, l *link) frames.Verdict {
+	var answer any
+	for range 2 {
+		time.Sleep(2 * statusLife)
+		_, err := c.status(t.Context(), nil)
+		must(t, err)
+		answer, err = c.shots(t.Context(), l, nil)
+		must(t, err)
+	}
+	return answer.(map[string]any)["shots"].([]*shot)[0].Verdict.Kind
+}
+
 // The stores have the frame all along, so that only the shard's word can change the verdict.
 func TestAGivenUpFrameCountsAsDamaged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		check := func(err error) {
-			if t.Helper(); err != nil {
-				t.Fatal(err)
-			}
-		}
 		cluster := sim.Start(t, sim.Options{Shards: 1})
-		ctx, c := t.Context(), cluster.Connect("console")
-		var frame bytes.Buffer
-		check(png.Encode(&frame, image.NewGray(image.Rect(0, 0, 8, 8))))
-		check(c.FS().WriteFile(ctx, "beauty.1001.png", frame.Bytes()))
-		snapshot, err := c.CreateSnapshot(ctx, client.Root, "review", client.SnapshotOptions{})
-		check(err)
-		damaged := func() frames.Ranges {
-			report, err := survey(ctx, subject{link: &link{Client: c}, Snapshot: snapshot, dir: client.Root})
-			check(err)
-			return report.(*frames.Report).Sequences[0].Damaged
+		ctx, l := t.Context(), &link{cluster.Connect("console"), cluster.Router}
+		c, network := newConsole(Config{}, &preview.Tool{}), cluster.Net.Node("status")
+		c.Status = func(ctx context.Context) (*admin.Report, error) {
+			return admin.Status(ctx, network, admin.Target{Metas: sim.Names(cluster.Metas)})
 		}
-		if found := damaged(); len(found) > 0 {
-			t.Fatalf("%v count as damaged from the start", found)
+		go c.checker.run(ctx)
+		var frame bytes.Buffer
+		must(t, png.Encode(&frame, image.NewGray(image.Rect(0, 0, 8, 8))))
+		must(t, l.FS().WriteFile(ctx, "beauty.1001.png", frame.Bytes()))
+		must(t, l.SetXattr(ctx, client.Root, frames.RangeAttribute, []byte("1001"), 0))
+		snapshot, err := l.CreateSnapshot(ctx, client.Root, "review", client.SnapshotOptions{})
+		must(t, err)
+		damaged := func() frames.Ranges {
+			report, err := survey(ctx, subject{link: l, Snapshot: snapshot, dir: client.Root})
+			must(t, err)
+			return report.Sequences[0].Damaged
+		}
+		attr, err := l.FS().Stat(ctx, "beauty.1001.png")
+		must(t, err)
+		remembered, _ := c.gallery.made.Claim(contents{attr.Node.Ino, attr.Generation, attr.Mtime})
+		c.gallery.made.Fill(remembered, decoded{}, 0, nil)
+		picture := httptest.NewRequest(http.MethodGet, fmt.Sprintf("/?sequence=%d&ino=%d", snapshot.Sequence, attr.Node.Ino), nil)
+		if _, err := c.gallery.picture(ctx, l, picture); err != nil || len(damaged()) > 0 || listedVerdict(t, c, l) != frames.Safe {
+			t.Fatalf("%v count as damaged from the start, and the picture gives %v", damaged(), err)
 		}
 
-		node, err := c.FS().Resolve(ctx, "beauty.1001.png")
-		check(err)
 		shard, header := realm.Shard(1), &pb.Header{Shard: 1}
-		file, err := wire.Stat.Ask(ctx, cluster.Router, shard, &pb.StatRequest{Header: header, Ino: node.Ino, Objects: 1})
-		check(err)
+		file, err := wire.Stat.Ask(ctx, cluster.Router, shard, &pb.StatRequest{Header: header, Ino: attr.Node.Ino, Objects: 1})
+		must(t, err)
 		cluster.Net.SetHook(func(call simnet.Call) simnet.Fate {
 			return simnet.Fate{DropRequest: call.Request.Method == wire.Found.ID}
 		})
 		_, err = wire.GiveUp.Ask(ctx, cluster.Router, shard, &pb.LossRequest{Header: header, Versions: []*pb.Version{file.Objects[0].Version}})
-		check(err)
+		must(t, err)
 		if len(damaged()) == 0 {
 			t.Error("the frame counts as whole")
+		}
+		if kind := listedVerdict(t, c, l); kind != frames.Unfinished {
+			t.Errorf("the list still says %s", kind)
+		}
+		if _, err := c.gallery.picture(ctx, l, picture); !errors.As(err, new(problem)) {
+			t.Errorf("its remembered picture gives %v", err)
 		}
 	})
 }

@@ -13,7 +13,7 @@ import (
 
 func TestThePageSaysNothingFalse(t *testing.T) {
 	t.Parallel()
-	s := start(t, local.Options{})
+	s := start(t)
 	b := startBrowser(t)
 	b.call("Page.navigate", args{"url": s.url + "/#token=" + token})
 	check(t, s.fs.MkdirAll(t.Context(), shot, 0o755))

@@ -3,7 +3,6 @@ package local
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,7 +11,7 @@ import (
 func (c *Cluster) consoleURLPath() string { return filepath.Join(c.Dir, "run", "console.url") }
 
 // StartConsole starts the web console unless it is running, and returns its address
-// with the token. Both are new with each start.
+// with the token. It keeps those of its last run, as far as "realmfs console" does.
 func (c *Cluster) StartConsole(ctx context.Context) (url string, err error) {
 	node := Node{Console, 0}
 	unlock, err := lockDir(c.Dir)
@@ -21,8 +20,11 @@ func (c *Cluster) StartConsole(ctx context.Context) (url string, err error) {
 	}
 	defer unlock()
 	if gone(c.Process(node)) {
-		if err := os.Remove(c.consoleURLPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return "", err
+		// The console reads its old address. Without the newline, that does not pass for the new one.
+		if text, _ := os.ReadFile(c.consoleURLPath()); strings.HasSuffix(string(text), "\n") {
+			if err := os.Truncate(c.consoleURLPath(), int64(len(text)-1)); err != nil {
+				return "", err
+			}
 		}
 		if err := c.Start(node); err != nil {
 			return "", err

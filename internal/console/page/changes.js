@@ -3,13 +3,14 @@ import { clock, count, element, get, note, sleep } from "./kit.js";
 
 const liveEvery = 2000;
 
-/** Returns a diff's lines. Verbs, if given, say what will be done about each kind. */
-export function diffLines(diff, verbs) {
-  const lines = diff.lines.map(({ kind, text, count: frames }) =>
+/** Returns a diff's lines. Verbs, if given, say what will be done about each kind, and `restore` brings back a directory. */
+export function diffLines(diff, { verbs, restore } = {}) {
+  const lines = diff.lines.map(({ kind, text, count: frames, entry }) =>
     element("div.change", null,
       element(verbs ? "span.verb" : `span.${kind}`, null, verbs?.[kind] ?? kind),
       element("code", null, text),
-      element("span.dim", null, frames > 1 ? count(frames, "frame") : "")));
+      element("span.dim", null, frames > 1 ? count(frames, "frame") : ""),
+      entry && restore ? element("button", { onclick: () => restore(entry) }, "Restore…") : ""));
   if (diff.left_out > 0) {
     const totals = Object.entries(diff.totals).map(([kind, n]) => `${n} ${kind}`).join(", ");
     lines.unshift(note(`${totals} in all. These are the first lines; “realmfs snapshot diff” lists the rest.`));
@@ -21,7 +22,7 @@ export function diffLines(diff, verbs) {
  * Keeps an element filled with the changes since a snapshot, for as long as they are wanted. It says
  * when it last looked, since a large diff is repeated less often, and a hidden page repeats none.
  */
-export async function followChanges(target, args, { isWanted, verbs, onShown }) {
+export async function followChanges(target, args, { isWanted, onShown, ...wording }) {
   const [lines, time] = [element("div", null, element("progress", { ariaLabel: "Loading" })), element("p.dim.small")];
   target.replaceChildren(lines, time);
   let shown;
@@ -30,7 +31,7 @@ export async function followChanges(target, args, { isWanted, verbs, onShown }) 
     const diff = await get("diff", args).catch((error) => ({ error }));
     if (!lines.isConnected) return;
     if (diff.error) lines.replaceChildren(element("p.error", null, diff.error.message));
-    else if (JSON.stringify(diff) !== shown) lines.replaceChildren(...diffLines(diff, verbs));
+    else if (JSON.stringify(diff) !== shown) lines.replaceChildren(...diffLines(diff, wording));
     shown = JSON.stringify(diff);
     time.textContent = diff.error ? "" : `As of ${clock(began)}`;
     if (!diff.error) onShown?.(diff);

@@ -1,11 +1,13 @@
 // The cluster's health, and how long saves take.
-import { $, bytes, clock, count, duration, element, getPromptly } from "./kit.js";
+import { $, bytes, clock, count, duration, element, getPromptly, patch } from "./kit.js";
+import { here, link } from "./route.js";
 
 const maxProblems = 12;
 // With more stores than this, each is a square without a name.
 const maxNamed = 40;
 
 const stateOf = (node) => ({ "not answering": "silent", "catching up": "open" })[node.state] ?? (node.full ? "empty" : "done");
+const up = (nodes) => `${nodes.filter((node) => node.state === "up").length} of ${nodes.length}`;
 const chip = (node, detail) => element("span.chip", { title: node.state }, element(`i.${stateOf(node)}`), node.name, element("span.dim", null, detail));
 
 function describe(store) {
@@ -14,12 +16,19 @@ function describe(store) {
   return `${state} It holds ${bytes(store.stored_bytes)}, has ${bytes(store.free_bytes)} free, and lacks ${store.missing_copies} copies.`;
 }
 
-let pointedAt; // The name of the store that the line below them describes.
+let stores = [];
+let pointedAt; // The name of the store that is under the mouse.
 
-function describePointedAt(stores) {
-  const store = stores.find((s) => s.name === pointedAt);
-  $("#store").textContent = store ? describe(store) : "Point at a store for its figures.";
+export function describeStore() {
+  const store = stores.find((s) => s.name === (pointedAt ?? here().store));
+  $("#store").textContent = store ? describe(store) : "Choose a store for its figures.";
+  for (const shown of document.querySelectorAll("#stores a")) shown.classList.toggle("chosen", shown.title === here().store);
 }
+
+$("#stores").onpointerover = $("#stores").onpointerleave = (event) => {
+  pointedAt = event.target.closest("a")?.title;
+  describeStore();
+};
 
 function brief(tone, text) {
   Object.assign($("#health-brief"), { className: `pill ${tone}`, textContent: text });
@@ -28,15 +37,17 @@ function brief(tone, text) {
 export async function refreshHealth() {
   const report = await getPromptly("health").catch((error) => {
     brief("bad", "Unknown");
-    for (const stale of ["#figures", "#metas", "#stores", "#store"]) $(stale).replaceChildren();
+    for (const stale of ["#figures", "#metas"]) $(stale).replaceChildren();
+    stores = [];
+    drawStores();
     $("#problems").hidden = true;
     throw error;
   });
   if (report.healthy) brief("good", "Healthy");
   else brief("bad", count(report.problems.length, "problem"));
 
-  const up = (nodes) => `${nodes.filter((node) => node.state === "up").length} of ${nodes.length}`;
-  const [metas, stores] = [report.metas ?? [], report.stores ?? []];
+  const metas = report.metas ?? [];
+  stores = report.stores ?? [];
   const figures = {
     "Meta nodes up": up(metas),
     "Stores up": up(stores),
@@ -46,12 +57,12 @@ export async function refreshHealth() {
     "Copies to repair": report.missing_copies.toLocaleString("en"),
     "Waiting to be freed": report.trim_backlog.toLocaleString("en"),
   };
-  $("#figures").replaceChildren(...Object.entries(figures).map(([name, value]) =>
+  patch($("#figures"), Object.entries(figures).map(([name, value]) =>
     element("section", null, element("span.dim", null, name), element("strong", null, value))));
 
   const problems = report.troubles.slice(0, maxProblems);
   if (report.troubles.length > maxProblems) problems.push({ what: `And ${report.troubles.length - maxProblems} more: see “realmfs status --all”.` });
-  $("#problems").replaceChildren(...problems.map(({ what, response, advice }) => element("p", null,
+  patch($("#problems"), problems.map(({ what, response, advice }) => element("p", null,
     element("span.error", null, what),
     ...(response ? [element("span.dim", null, `Meanwhile: ${response}`)] : []),
     ...(advice ? [element("span", null, `To do: ${advice}`)] : []))));
@@ -59,32 +70,39 @@ export async function refreshHealth() {
 
   const led = (meta) => (report.groups ?? []).filter((group) => group.leader === meta.address).length;
   $("#metas").replaceChildren(...metas.map((meta) => chip(meta, meta.crew < 0 ? "spare" : `leads ${count(led(meta), "group")}`)));
-  const show = (store) => {
-    const shown = stores.length > maxNamed ? element(`i.${stateOf(store)}`, { title: store.name }) : chip(store, stateOf(store) === "silent" ? "" : bytes(store.stored_bytes));
-    shown.onpointerenter = () => {
-      pointedAt = store.name;
-      describePointedAt(stores);
-    };
-    return shown;
-  };
+  drawStores();
+}
+
+function drawStores() {
+  const show = (store) => element("a", { key: store.name, title: store.name, href: link({ view: "cluster", store: store.name }) },
+    stores.length > maxNamed ? element(`i.${stateOf(store)}`) : chip(store, stateOf(store) === "silent" ? "" : bytes(store.stored_bytes)));
   const domains = [...Map.groupBy(stores, (store) => store.domain)].sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
-  const rows = stores.length > maxNamed && domains.length * 4 <= stores.length;
-  $("#stores").replaceChildren(...(rows ?
-    domains.map(([name, these]) => element("div.domain", null, element("span", null, name), element("span.dim", null, `${up(these)} up`), element("div", null, ...these.map(show)))) :
-    stores.map(show)));
-  describePointedAt(stores);
+  const row = ([name, these]) => element("div.domain", { key: name },
+    element("span", null, name), element("span.dim", null, `${up(these)} up`), element("div", null, ...these.map(show)));
+  patch($("#stores"), stores.length > maxNamed && domains.length * 4 <= stores.length ? domains.map(row) : stores.map(show));
+  describeStore();
+}
+
+function drawSpace({ free_bytes: free, capacity_bytes: capacity }) {
+  $("#space").hidden = !capacity;
+  $("#space-brief").textContent = capacity ? `${bytes(free)} free` : "";
+  if (!capacity) return;
+  $("#space strong").textContent = `${bytes(free)} free of ${bytes(capacity)}`;
+  $("#space meter").value = 1 - free / capacity;
 }
 
 export async function refreshSaves() {
-  const { windows, all, since_ms: since } = await getPromptly("saves").catch((error) => {
+  const { windows, all, since_ms: since, ...space } = await getPromptly("saves").catch((error) => {
     $("#saves-brief").textContent = "";
     $("#chart").replaceChildren();
+    drawSpace({});
     throw error;
   });
   const period = since ? `since a new leader began to count at ${clock(since)}` : "in the last 3 minutes";
   $("#saves-brief").textContent = all.saves === 0 ? `No saves reported ${period}` :
     `${count(all.saves, "save")} ${period} · median ${duration(all.p50_ms)} · p99 ${duration(all.p99_ms)}`;
   drawChart(windows);
+  drawSpace(space);
 }
 
 function shape(tag, attributes, text = "") {

@@ -16,13 +16,36 @@ export function element(spec, properties, ...children) {
 
 export const note = (text) => element("p.dim", null, text);
 
-/** Moves the token out of the address bar, where it would be seen and shared. */
-export function takeToken() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (token) {
-    localStorage.setItem("token", token);
-    history.replaceState(null, "", location.pathname);
+/** Returns a label that loses the beginning of a path that is too long, and keeps its end. */
+export const pathLabel = (path) => element("span.path", null, element("bdi", { dir: "ltr" }, path));
+
+/**
+ * Makes an element's children like the given ones, which must have no listeners. It changes in place those that
+ * have the same key, or without keys the same position. So a refresh takes away no focus, selection or click.
+ */
+export function patch(target, children) {
+  const keyOf = (node, i) => `${node.nodeName} ${node.key ?? `#${i}`}`;
+  const old = new Map([...target.childNodes].map((node, i) => [keyOf(node, i), node]));
+  const wanted = children.map((node, i) => assimilate(old.get(keyOf(node, i)), node));
+  const kept = new Set(wanted);
+  for (const node of [...target.childNodes]) if (!kept.has(node)) node.remove();
+  let next = target.firstChild;
+  for (const node of wanted) {
+    if (node === next) next = next.nextSibling;
+    else target.insertBefore(node, next);
   }
+}
+
+function assimilate(old, fresh) {
+  if (old?.isEqualNode(fresh)) return old;
+  if (!(old instanceof Element)) return fresh;
+  for (const name of old.getAttributeNames()) if (!fresh.hasAttribute(name)) old.removeAttribute(name);
+  for (const { name, value } of fresh.attributes) {
+    if (name === "style") old.style.cssText = value; // The page's policy forbids setting that as an attribute.
+    else old.setAttribute(name, value);
+  }
+  patch(old, [...fresh.childNodes]);
+  return old;
 }
 
 /** An error is `undecided` if the change that was asked for may have been made all the same. */
@@ -32,7 +55,7 @@ async function call(path, options) {
     throw Object.assign(new Error("The console's server does not answer."), { undecided: true });
   };
   const response = await fetch(`api/${path}`, { ...options, headers }).catch(silent);
-  const result = await response.json().catch(silent);
+  const result = await (response.headers.get("Content-Type") === "image/jpeg" ? response.blob() : response.json()).catch(silent);
   if (!response.ok) throw Object.assign(new Error(result.error), { status: response.status, undecided: response.status >= 500 });
   return result;
 }
@@ -42,22 +65,25 @@ export const get = (name, args, signal) => call(`${name}?${new URLSearchParams(a
 /** A little more than the server gives the calls that are polled. After that it is the server that is silent. */
 const pollLimit = 20_000;
 
-export const getPromptly = (name) => get(name, {}, AbortSignal.timeout(pollLimit));
+export const getPromptly = (name, args) => get(name, args, AbortSignal.timeout(pollLimit));
 export const post = (name, args) => call(name, { method: "POST", body: new URLSearchParams(args) });
 
-const loading = new Map();
+const loading = new WeakMap();
 
-/** Fills an element with the answer to a call, and gives up its earlier call. */
-export async function load(target, name, args, render) {
+/**
+ * Fills an element with the answer to a call, gives up its earlier call, and reports whether it failed.
+ * With `keep` the old contents stay until the answer comes, and beyond that if `render` returns null.
+ */
+export async function load(target, name, args, render, keep) {
   loading.get(target)?.abort();
   const controller = new AbortController();
   loading.set(target, controller);
-  target.replaceChildren(element("progress", { ariaLabel: "Loading" }));
-  try {
-    target.replaceChildren(...render(await get(name, args, controller.signal)));
-  } catch (error) {
-    if (!controller.signal.aborted) target.replaceChildren(element("p.error", null, error.message));
-  }
+  if (!keep) target.replaceChildren(element("progress", { ariaLabel: "Loading" }));
+  const answer = await get(name, args, controller.signal).catch((error) => ({ error }));
+  if (controller.signal.aborted) return false;
+  const children = answer.error ? [element("p.error", null, answer.error.message)] : render(answer);
+  if (children) target.replaceChildren(...children);
+  return Boolean(answer.error);
 }
 
 export const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));

@@ -1,21 +1,42 @@
-import { $, poll, takeToken } from "./kit.js";
-import { refreshHealth, refreshSaves } from "./cluster.js";
+import { $, poll } from "./kit.js";
+import { describeStore, refreshHealth, refreshSaves } from "./cluster.js";
+import { refreshHistory, showHistory } from "./history.js";
 import { showOutcome } from "./rollback.js";
-import { refreshShots } from "./shots.js";
+import { here, link, takeToken } from "./route.js";
+import { drawShots, refreshShots } from "./shots.js";
+import { followViewerLink } from "./viewer.js";
+import "./actions.js";
 
 const views = ["shots", "cluster"];
-for (const chosen of views) {
-  $(`#tab-${chosen}`).onclick = () => {
-    for (const view of views) {
-      $(`#${view}`).hidden = view !== chosen;
-      $(`#tab-${view}`).ariaPressed = view === chosen;
-    }
-  };
+
+function showView() {
+  takeToken();
+  for (const view of views) {
+    const chosen = (view === "cluster") === (here().view === "cluster");
+    $(`#${view}`).hidden = !chosen;
+    $(`#tab-${view}`).ariaCurrent = chosen ? "page" : null;
+  }
+  $("#filter").value = here().filter ?? "";
+  $("#span").value = here().hours ?? "";
 }
 
-takeToken();
+// A tab keeps the rest of the view, which may have been amended since its link was made.
+for (const view of views) {
+  const tab = $(`#tab-${view}`);
+  tab.onpointerenter = tab.onfocus = tab.onclick = () => void (tab.href = link({ view: view === "cluster" && view }));
+}
+
+addEventListener("hashchange", () => {
+  showView();
+  drawShots();
+  showHistory();
+  followViewerLink();
+  describeStore();
+});
+
+showView();
 showOutcome();
-addEventListener("hashchange", takeToken);
 poll(3000, refreshShots);
+poll(3000, refreshHistory);
 poll(3000, refreshHealth);
 poll(2000, refreshSaves);

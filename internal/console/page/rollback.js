@@ -16,12 +16,12 @@ function setLatest(rollback) {
 
 const newID = () => `console/${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
 
-/** Asks whether to roll the directory `dir`, which has a `path`, back to the snapshot with a `sequence` and a `name`. */
-export function askRollback({ dir, path, sequence, name }) {
+/** Asks whether to roll a `path` back to the snapshot with a `sequence` and a `name`. It is the directory `dir`, or an `entry` below that. */
+export function askRollback({ dir, entry, path, sequence, name }) {
   const before = latest();
   // Whoever tries again after an open outcome must get that outcome, and not a second rollback.
-  let undecided = before && !before.outcome && before.dir === dir && before.sequence === sequence;
-  const rollback = { dir, path, sequence, name, id: undecided ? before.id : newID() };
+  let undecided = before && !before.outcome && before.dir === dir && before.entry === entry && before.sequence === sequence;
+  const rollback = { dir, entry, path, sequence, name, id: undecided ? before.id : newID() };
   const preview = element("div.preview");
   const regardless = element("input", { type: "checkbox", name: "regardless" });
   const offer = element("label.choice", { hidden: true }, regardless, "A render is still running: also take back whatever it saves from now on");
@@ -31,7 +31,7 @@ export function askRollback({ dir, path, sequence, name }) {
   async function act() {
     setLatest(rollback);
     try {
-      const outcome = await post("rollback", { dir, sequence, id: rollback.id, fingerprint: regardless.checked ? "" : asked });
+      const outcome = await post("rollback", { dir, entry, sequence, id: rollback.id, fingerprint: regardless.checked ? "" : asked });
       setLatest({ ...rollback, outcome });
       dispatchEvent(new Event("changed"));
     } catch (error) {
@@ -51,7 +51,7 @@ export function askRollback({ dir, path, sequence, name }) {
       if (shown) return;
       [asked, shown, submit.disabled] = [diff.fingerprint, true, false];
     };
-    followChanges(preview, { dir, sequence, preview: true }, { verbs, onShown, isWanted: () => $("#dialog").open });
+    followChanges(preview, { dir, entry, sequence, preview: true }, { verbs, onShown, isWanted: () => $("#dialog").open });
   }
 
   function askAgain() {

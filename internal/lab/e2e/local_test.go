@@ -97,6 +97,8 @@ func TestUpStatusDownAndUpAgain(t *testing.T) {
 	succeeds(t, "down", "--dir", dir)
 
 	shot.verify(t, up(t, dir).MountPaths()...)
+	_, token, _ := strings.Cut(string(url), "#") // Another test may have taken the port meanwhile.
+	awaitText(t, dir+"/run/console.url", token)
 }
 
 func TestEverythingSurvivesKillingEveryProcess(t *testing.T) {

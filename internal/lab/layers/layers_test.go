@@ -47,7 +47,7 @@ var mayImport = map[string][]string{
 	"client":                    {"internal/process/cache", "internal/snapshot/compare", "internal/process/private", "internal/snapshot/schedule", "internal/wire/transport"},
 	"internal/mount/control":    {"client", "internal/snapshot/frames"},
 	"internal/mount":            {"client", "internal/mount/control", "internal/snapshot/frames"},
-	"internal/console":          {"client", "internal/admin", "internal/snapshot/frames"},
+	"internal/console":          {"client", "internal/admin", "internal/process/cache", "internal/snapshot/frames"},
 	"internal/admin":            {"internal/meta/timeline/mend", "internal/meta/replica"},
 	"internal/cli/monitor":      {"client", "internal/meta/replica"},
 	"internal/cli/fstab":        {"internal/local"},

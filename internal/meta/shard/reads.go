@@ -547,7 +547,7 @@ func (l *leader) status(ctx context.Context, _ *pb.ShardStatusRequest) (status *
 		old, untrimmed := r.Old()
 		status = &pb.ShardStatus{
 			Position: m.totals.Position, Inodes: m.totals.Inodes, OldRecords: old, TrimBacklog: untrimmed + m.totals.Orphans,
-			ContextClones: m.totals.ContextClones, LateClones: m.totals.LateClones,
+			ContextClones: m.totals.ContextClones, LateClones: m.totals.LateClones, GivenUp: r.Losses(),
 			NeedlessClones: m.totals.NeedlessClones, ExpiredClones: m.totals.ExpiredClones,
 			Leases: uint64(len(m.leases)), Undecided: uint64(len(m.prepared)), ReadLeases: uint64(l.readLeases.Held()),
 		}

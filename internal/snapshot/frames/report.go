@@ -31,6 +31,8 @@ type Sequence struct {
 	Old       Ranges `json:"old"`       // They are not newer than Options.Since.
 	// Rewritten are the frames that have been written again since the sequence was complete, unless all have.
 	Rewritten Ranges `json:"rewritten"`
+
+	Inodes map[int64]uint64 `json:"-"` // Of the files in the range, by frame number.
 }
 
 // The words for the faults that frames and stills share.
@@ -79,7 +81,7 @@ const (
 	NoFrames     Verdict = "no_frames"
 	UnknownRange Verdict = "unknown_range" // Frames may be missing at either end.
 	Unchecked    Verdict = "unchecked"     // Something may be unfinished, and there is no way to tell.
-	Mixed        Verdict = "mixed"          // A sequence has frames of two takes.
+	Mixed        Verdict = "mixed"         // A sequence has frames of two takes.
 	Safe         Verdict = "safe"
 )
 

@@ -20,7 +20,26 @@ const (
 
 	// Ignore, in place of a range, leaves a directory out of the surveys of its ancestors.
 	Ignore = "ignore"
+	// inherit is what a user types to remove a directory's own range.
+	inherit = "inherit"
 )
+
+// ParseDeclaration turns what a user has typed into the value of RangeAttribute, or into "" if that is to be removed.
+func ParseDeclaration(text string) (string, error) {
+	switch text = strings.ToLower(strings.TrimSpace(text)); text {
+	case inherit:
+		return "", nil
+	case Ignore:
+		return Ignore, nil
+	}
+	wanted, err := ParseSet(text)
+	if err != nil {
+		return "", err
+	} else if len(wanted.String()) > MaxAttribute {
+		return "", fmt.Errorf("that is longer than %d bytes", MaxAttribute)
+	}
+	return wanted.String(), nil
+}
 
 // Patterns name the files and directories to leave out, as a shell would. A pattern is
 // matched against as many names at the end of a path as it has itself.

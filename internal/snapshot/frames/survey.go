@@ -166,8 +166,9 @@ func extent(sequences []sequence) *Set {
 func describe(q sequence, wanted *Set) Sequence {
 	frames := q.within(wanted)
 	var present []int64
+	inodes := make(map[int64]uint64, len(frames))
 	for _, m := range frames {
-		present = append(present, m.number)
+		present, inodes[m.number] = append(present, m.number), m.Ino
 	}
 	shape := usualShape(frames)
 	return Sequence{
@@ -183,6 +184,7 @@ func describe(q sequence, wanted *Set) Sequence {
 		Links:     numbers(frames, func(m *member) bool { return !m.isRegular() }),
 		Old:       Ranges{},
 		Rewritten: Ranges{},
+		Inodes:    inodes,
 	}
 }
 

@@ -3697,6 +3697,7 @@ type ShardStatus struct {
 	Leases         uint64 `protobuf:"varint,8,opt,name=leases,proto3" json:"leases,omitempty"`                                         // And marks.
 	Undecided      uint64 `protobuf:"varint,9,opt,name=undecided,proto3" json:"undecided,omitempty"`                                   // Operations across shards that hold locks here.
 	ReadLeases     uint64 `protobuf:"varint,10,opt,name=read_leases,json=readLeases,proto3" json:"read_leases,omitempty"`
+	GivenUp        uint64 `protobuf:"varint,180,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"` // Versions that an operator has given up for lost.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3811,6 +3812,13 @@ func (x *ShardStatus) GetUndecided() uint64 {
 func (x *ShardStatus) GetReadLeases() uint64 {
 	if x != nil {
 		return x.ReadLeases
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetGivenUp() uint64 {
+	if x != nil {
+		return x.GivenUp
 	}
 	return 0
 }
@@ -5107,7 +5115,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x0eReleasingReply\x12\x12\n" +
 	"\x04soon\x18\x01 \x01(\bR\x04soon\"=\n" +
 	"\x12ShardStatusRequest\x12'\n" +
-	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\x96\x03\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\xb2\x03\n" +
 	"\vShardStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06inodes\x18\x02 \x01(\x04R\x06inodes\x12\x1f\n" +
@@ -5126,7 +5134,8 @@ const file_shard_proto_rawDesc = "" +
 	"\tundecided\x18\t \x01(\x04R\tundecided\x12\x1f\n" +
 	"\vread_leases\x18\n" +
 	" \x01(\x04R\n" +
-	"readLeases\"7\n" +
+	"readLeases\x12\x1a\n" +
+	"\bgiven_up\x18\xb4\x01 \x01(\x04R\agivenUp\"7\n" +
 	"\fAuditRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"z\n" +
 	"\n" +

@@ -43,7 +43,10 @@ func (w *Writer) SetGivenUp(version *pb.Version, lost bool) bool {
 }
 
 // HasLosses reports whether any version that a record names has been given up.
-func (r Reader) HasLosses() bool { return kv.GetUint(r.state, r.prefix.Byte(givenUpKey)) > 0 }
+func (r Reader) HasLosses() bool { return r.Losses() > 0 }
+
+// Losses returns how many versions have been given up.
+func (r Reader) Losses() uint64 { return kv.GetUint(r.state, r.prefix.Byte(givenUpKey)) }
 
 // countGivenUp follows each mark that is made or goes. Marks that are older than the count are not in it.
 func (w *Writer) countGivenUp(marked bool) {

@@ -1,0 +1,61 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"path"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/snapshot/frames"
+)
+
+// history describes any directory, with the snapshots that hold it.
+type history struct {
+	Dir       uint64     `json:"dir,string"`
+	Path      string     `json:"path"`
+	Snapshots []snapshot `json:"snapshots"` // Its own and its ancestors', oldest first.
+	Subdirs   []string   `json:"subdirs"`
+	Range     string     `json:"range"` // The one that applies now.
+	// Basis changes whenever the verdict on one of these snapshots may have.
+	Basis string `json:"basis"`
+}
+
+// typedPath returns the argument "path", from the root.
+func typedPath(r *http.Request) string { return path.Join("/", r.FormValue("path")) }
+
+// historyOf prefers the argument "dir", since JSON cannot carry a path that is not UTF-8.
+func (c *console) historyOf(ctx context.Context, l *link, r *http.Request) (any, error) {
+	ino, err := strconv.ParseUint(r.FormValue("dir"), 10, 64)
+	dir := client.Node{Ino: ino}
+	if err != nil {
+		dir, err = l.FS().Resolve(ctx, typedPath(r))
+	}
+	if err != nil {
+		return nil, err
+	} else if dir.ReadOnly() || !dir.IsDir() {
+		return nil, syscall.ENOTDIR
+	}
+	h, users := history{Dir: dir.Ino, Path: typedPath(r), Snapshots: []snapshot{}, Subdirs: []string{}}, userNames{}
+	holders, err := l.Snapshots(ctx, dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range holders {
+		h.Snapshots = append(h.Snapshots, snapshot{s.OwnName(), s.Sequence, s.Dir, s.Created.UnixMilli(), users.of(s.UID), s.Held, s.Scheduled})
+	}
+	listed, err := l.listDirs(ctx, dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, sub := range listed.subdirs {
+		h.Subdirs = append(h.Subdirs, sub.Name)
+	}
+	above := ancestry{}.of(ctx, l, path.Dir(h.Path))
+	declared, err := l.InheritedXattr(ctx, dir, client.Snapshot{}, frames.RangeAttribute)
+	h.Range, h.Basis = strings.TrimSpace(string(declared)), fmt.Sprint(above.rules, c.losses())
+	return h, err
+}

@@ -1,0 +1,86 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"os/user"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// shot is a row of the page's list: a directory that has snapshots, or one that only those of an ancestor hold.
+type shot struct {
+	Dir       uint64     `json:"dir,string"` // Too large for JavaScript's numbers.
+	Path      string     `json:"path"`
+	Snapshots []snapshot `json:"snapshots"` // Its own, oldest first.
+	// FirstHeld is set if it has none of its own. It is the sequence of the oldest that holds it.
+	FirstHeld uint64   `json:"first_held,omitempty"`
+	Verdict   *verdict `json:"verdict"` // Nil while it is not known.
+}
+
+type snapshot struct {
+	Name      string `json:"name"`
+	Sequence  uint64 `json:"sequence"`
+	Dir       uint64 `json:"dir,string"`
+	Created   int64  `json:"created_ms"`
+	By        string `json:"by"`
+	Held      bool   `json:"held"`
+	Scheduled bool   `json:"scheduled"`
+}
+
+func (c *console) shots(ctx context.Context, l *link, _ *http.Request) (any, error) {
+	owners, err := l.catalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	below, more := c.finder.below(l, owners)
+	all := append(owners, below...)
+	slices.SortFunc(all, func(a, b *shot) int { return slices.Compare(strings.Split(a.Path, "/"), strings.Split(b.Path, "/")) })
+	c.checker.apply(l, all, c.basesOf(ctx, l, all))
+	return map[string]any{"shots": all, "more": more}, nil
+}
+
+// catalog returns the directories that have snapshots of their own.
+func (l *link) catalog(ctx context.Context) ([]*shot, error) {
+	all, users := []*shot{}, userNames{}
+	request := &pb.CatalogRequest{}
+	for more := true; more; more = len(request.Resume) > 0 {
+		reply, err := wire.Catalog.Ask(ctx, l.router, realm.Timeline, request)
+		if err != nil {
+			return nil, err
+		}
+		for _, found := range reply.Realms {
+			for _, s := range found.Snapshots {
+				if len(all) == 0 || all[len(all)-1].Dir != s.Dir {
+					all = append(all, &shot{Dir: s.Dir, Path: string(found.Path)})
+				}
+				last := all[len(all)-1]
+				last.Snapshots = append(last.Snapshots, snapshot{string(s.Name), s.Sequence, s.Dir, s.Created / 1e6, users.of(s.Uid), s.Hold != nil, s.Schedule != 0})
+			}
+		}
+		request.Resume = reply.Resume
+	}
+	for _, s := range all {
+		slices.SortFunc(s.Snapshots, func(a, b snapshot) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	}
+	return all, nil
+}
+
+// userNames looks each user up once.
+type userNames map[uint32]string
+
+func (names userNames) of(uid uint32) string {
+	if names[uid] == "" {
+		names[uid] = strconv.FormatUint(uint64(uid), 10)
+		if known, err := user.LookupId(names[uid]); err == nil {
+			names[uid] = known.Username
+		}
+	}
+	return names[uid]
+}
