@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
+
+	"github.com/realmfs/realmfs/client"
 )
 
 // history is one directory in each earlier snapshot, oldest first. Neighbours in which
@@ -15,6 +18,11 @@ type history []moment
 type moment struct {
 	snapshot Snapshot
 	*listing
+}
+
+// precedesRollback reports whether a rollback took the snapshot, so that it could be undone.
+func (m moment) precedesRollback() bool {
+	return strings.HasPrefix(strings.TrimPrefix(m.snapshot.Name, "_"), client.UndoPrefix)
 }
 
 // historyOf lists a directory in earlier snapshots. It skips those between two in which the
