@@ -1,6 +1,7 @@
 // Package console serves the web console: a page of plain HTML, CSS and JavaScript
 // that is embedded in the program, and the JSON behind it. It stores nothing, and
-// opens a session with the cluster only once somebody looks.
+// opens a session with the cluster only once somebody looks. Verdicts and pictures are
+// made in its memory while a page is open.
 //
 // It acts with all the rights of its credential, so every call needs the token, reads too.
 // The page takes that from the fragment of its address, which browsers send to no

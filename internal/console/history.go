@@ -45,7 +45,7 @@ func (c *console) historyOf(ctx context.Context, l *link, r *http.Request) (any,
 		return nil, err
 	}
 	for _, s := range holders {
-		h.Snapshots = append(h.Snapshots, snapshot{s.OwnName(), s.Sequence, s.Dir, s.Created.UnixMilli(), users.of(s.UID), s.Held, s.Scheduled})
+		h.Snapshots = append(h.Snapshots, snapshot{s.OwnName(), s.Sequence, s.Dir, s.Created.UnixMilli(), users.of(s.UID), s.Held, s.Scheduled, s.IsUndo()})
 	}
 	listed, err := l.listDirs(ctx, dir)
 	if err != nil {

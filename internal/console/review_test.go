@@ -182,6 +182,7 @@ func testPictures(b *browser) {
 	b.click(".play")
 	b.until("#screen", `Object.keys(seen).length == 15 && seen[11] == "picture" && seen[12].includes("damaged") && seen[13] == "missing"`)
 	b.press("Escape")
+	b.until("#viewer", `!location.hash.includes("play=")`)
 
 	b.click("[aria-label='Frame 3']")
 	b.await("#frame-number", "3")
@@ -239,12 +240,12 @@ func testFocusOutlastsRefreshes(t *testing.T, b *browser, s *studio) {
 		b.until(selector, "e == document.activeElement")
 	}
 	b.click("#tab-cluster")
-	const store = "#stores [title='store.2']"
+	const store = "#stores a"
 	b.until(store, "(e.focus(), e == document.activeElement)")
 	b.press("Enter")
 	b.until(store, "import('./cluster.js').then(cluster => cluster.refreshHealth()).then(() => e == document.activeElement)")
 	b.reload()
-	b.await("#store", "store.2")
+	b.await("#store", "is up")
 	b.await("#space", "free of")
 	b.click("#tab-shots")
 	b.await("#name", "dailies")

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -32,6 +33,8 @@ type snapshot struct {
 	By        string `json:"by"`
 	Held      bool   `json:"held"`
 	Scheduled bool   `json:"scheduled"`
+	// Undo means that a rollback took it. It holds what was rejected, so it is never taken for the newest.
+	Undo bool `json:"undo"`
 }
 
 func (c *console) shots(ctx context.Context, l *link, _ *http.Request) (any, error) {
@@ -61,7 +64,10 @@ func (l *link) catalog(ctx context.Context) ([]*shot, error) {
 					all = append(all, &shot{Dir: s.Dir, Path: string(found.Path)})
 				}
 				last := all[len(all)-1]
-				last.Snapshots = append(last.Snapshots, snapshot{string(s.Name), s.Sequence, s.Dir, s.Created / 1e6, users.of(s.Uid), s.Hold != nil, s.Schedule != 0})
+				last.Snapshots = append(last.Snapshots, snapshot{
+					string(s.Name), s.Sequence, s.Dir, s.Created / 1e6, users.of(s.Uid), s.Hold != nil, s.Schedule != 0,
+					client.Snapshot{Name: string(s.Name)}.IsUndo(),
+				})
 			}
 		}
 		request.Resume = reply.Resume

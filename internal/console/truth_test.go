@@ -35,12 +35,18 @@ func testChangesStayCurrent(t *testing.T, b *browser, s *studio) {
 
 func testRollbackAsksAgain(b *browser, s *studio) {
 	b.click("#rollback")
+	b.press("Escape")
+	b.until("#dialog", "!e.open")
+	b.click("#rollback")
 	b.await("dialog .preview", "restore\nbeauty.1001.exr")
 	for n := 1001; n <= 1024; n++ {
 		s.save(fmt.Sprintf("%s/fog.%d.exr", shot, n), "new")
 	}
 	b.await("dialog .preview", "remove\nfog.1001-1024.exr")
 	b.click("[type=submit]")
+	b.await("dialog form > .error", "has changed since")
+	b.await("dialog .preview", "remove\nfog.1001-1024.exr")
+	b.on("[type=submit]", "e.dispatchEvent(new MouseEvent('click', {detail: 2, cancelable: true}))") // The rest of a double click.
 	b.await("dialog form > .error", "has changed since")
 	s.wantFile(shot+"/fog.1024.exr", "new")
 

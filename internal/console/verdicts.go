@@ -58,10 +58,14 @@ type checker struct {
 func (c *checker) apply(l *link, shots []*shot, bases map[*shot]basis) {
 	newestWithin := map[string]uint64{}
 	for _, s := range shots {
-		for _, p := range upwards(s.Path) {
-			if n := len(s.Snapshots); n > 0 {
-				newestWithin[p] = max(newestWithin[p], s.Snapshots[n-1].Sequence)
+		var newest uint64
+		for _, own := range s.Snapshots {
+			if !own.Undo {
+				newest = own.Sequence
 			}
+		}
+		for _, p := range upwards(s.Path) {
+			newestWithin[p] = max(newestWithin[p], newest)
 		}
 	}
 	c.mu.Lock()
@@ -134,6 +138,9 @@ func surveyNewest(ctx context.Context, l *link, b basis, namesOnly bool) (sequen
 	holders, err := l.Snapshots(ctx, dir)
 	if err != nil || len(holders) == 0 {
 		return 0, nil, cmp.Or[error](err, syscall.ENOENT)
+	}
+	if plain := slices.DeleteFunc(slices.Clone(holders), client.Snapshot.IsUndo); len(plain) > 0 {
+		holders = plain
 	}
 	newest, pace := holders[len(holders)-1], time.NewTicker(checkStep)
 	defer pace.Stop()

@@ -9,8 +9,12 @@ const failure = dialog.querySelector("form > .error");
 cancel.onclick = () => dialog.close();
 
 // A change that has been sent cannot be called off, so nothing may look as if it did that.
-dialog.oncancel = (event) => cancel.disabled && event.preventDefault();
-dialog.onclose = () => cancel.disabled && dialog.showModal(); // Browsers let a second Escape through.
+dialog.addEventListener("cancel", (event) => cancel.disabled && event.preventDefault());
+dialog.addEventListener("close", () => cancel.disabled && dialog.showModal()); // Browsers let a second Escape through.
+
+// A double click, or a key that is held down, must not answer a second question before it has been read.
+submit.addEventListener("click", (event) => event.detail > 1 && event.preventDefault());
+dialog.addEventListener("keydown", (event) => event.repeat && event.key === "Enter" && event.preventDefault());
 
 /** Asks before acting, and returns the button. The dialog stays open if the action fails, and says why. */
 export function ask({ title, body, verb, tone, act }) {

@@ -42,7 +42,8 @@ export function showHistory() {
 function draw() {
   const { shot, snapshot: before } = chosen;
   const wanted = here().snapshot;
-  const snapshot = (chosen.snapshot = wanted ? shot.snapshots.find((s) => String(s.sequence) === wanted) : shot.snapshots.at(-1));
+  const newest = shot.snapshots.findLast((s) => !s.undo) ?? shot.snapshots.at(-1);
+  const snapshot = (chosen.snapshot = wanted ? shot.snapshots.find((s) => String(s.sequence) === wanted) : newest);
   if (snapshot && !wanted) {
     amend({ snapshot: snapshot.sequence });
     drawShots();

@@ -33,7 +33,7 @@ export function showSnapshot(shot, snapshot) {
   $("#absent").textContent = "";
   patch($("#name"), [element("span", null, snapshot.name), ...(snapshot.held ? [element("span.pill.hold", null, "Held")] : [])]);
   const owner = snapshot.dir === shot.dir ? "" : ` of ${pathOf(snapshot.dir) ?? "an ancestor"}`;
-  $("#origin").textContent = `Taken${owner} ${when(snapshot.created_ms)} by ${snapshot.by}${snapshot.scheduled ? "’s schedule" : ""}`;
+  $("#origin").textContent = `Taken${owner} on ${when(snapshot.created_ms)} by ${snapshot.by}${snapshot.scheduled ? "’s schedule" : ""}`;
   $("#hold").textContent = snapshot.held ? "Release…" : "Hold";
 
   const args = { dir: shot.dir, sequence: snapshot.sequence };
