@@ -16,6 +16,7 @@ var Schema = kv.Schema{
 	"m": {Message: &pb.MapChange{}},
 	"J": {Message: &pb.Restore{}},
 	"o": {Message: &pb.Receipt{}},
+	"I": {Message: &pb.RestoreRecord{}},
 	"H": {Message: &pb.RestoreTrace{}},
 	"S": {Message: &pb.Schedule{}},
 	"A": {Message: &pb.Deed{}},
