@@ -31,6 +31,8 @@ type Sequence struct {
 	Old       Ranges `json:"old"`       // They are not newer than Options.Since.
 	// Rewritten are the frames that have been written again since the sequence was complete, unless all have.
 	Rewritten Ranges `json:"rewritten"`
+
+	Inodes map[int64]uint64 `json:"-"` // Of the files in the range, by frame number.
 }
 
 // The words for the faults that frames and stills share.
