@@ -776,3 +776,8 @@ The test now adds and removes that meta first, and calls the addresses that must
 
 Every seed of the simulation now also compares all replicas of each group, whenever the cluster has become tidy and at its end. That only adds a check,
 but its calls shift what a seed does after its first tidy moment.
+
+## ECANCELED is no longer excused
+
+The judge counts ECANCELED from a rollback as a violation again, also during a forced recovery, since [that is fixed](bug-recovery-cancels-a-rollback.md).
+One story demands that. It replaces the two that allowed the error. The check that such a rollback had not happened went too, since the error alone now fails the run.

@@ -17,17 +17,16 @@ const (
 	LongMetaCut   = "cut mount from the metas over 30 s"
 	OperatorFence = "fence of a mount by an operator"
 	FullPrefix    = "full disk"
-	// ForcedRecovery may cancel a rollback, which must then have changed nothing.
+	// ForcedRecovery excuses nothing but what the loss of its crew does.
 	ForcedRecovery = "forced recovery of a crew"
 	// RollingPrefix starts the name of a fault without Nodes, which so excuses
 	// no call. Detail has the server.
 	RollingPrefix = "rolling restart of a "
 
-	metaPrefix    = "meta."
-	storePrefix   = "store."
-	errnoNoSpace  = "ENOSPC"
-	errnoCanceled = "ECANCELED"
-	excusedDying  = "EIO while its mount was dying"
+	metaPrefix   = "meta."
+	storePrefix  = "store."
+	errnoNoSpace = "ENOSPC"
+	excusedDying = "EIO while its mount was dying"
 )
 
 const (
@@ -51,7 +50,6 @@ type faults struct {
 	metas, servers spans // Some meta, or some server, is faulted or settling.
 	outages        spans // Two metas are, or two stores.
 	full           spans
-	recoveries     spans
 	rolled         map[string]spans // By server: it is restarting in its turn.
 	silences       []*Event         // The faults after which a mount has to be fenced.
 	// By node:
@@ -86,8 +84,6 @@ func newFaults(events []*Event, skew time.Duration) *faults {
 			f.full = append(f.full, during)
 		} else if strings.HasPrefix(e.Name, RollingPrefix) {
 			f.rolled[e.Detail] = append(f.rolled[e.Detail], during)
-		} else if e.Name == ForcedRecovery {
-			f.recoveries = append(f.recoveries, during).merged(0)
 		} else if e.Name == LongPause || e.Name == LongCut || e.Name == LongMetaCut {
 			f.silences = append(f.silences, e)
 		}
@@ -181,8 +177,6 @@ func (j *judge) judgeError(e *Event) {
 		excused = fenced && (e.Kind == Peek || e.Kind == Glance) || orphan && (j.UnknownFaults || f.fenced[e.Mount].touches(since, e.End))
 	case errnoNoSpace:
 		excused = full && !slices.Contains([]Kind{Unlink, Rmdir, Delete, Retire, Close, Fsync, Review, Peek, Watch, Measure, Glance, Stat, Lanes, List, Readdir, Tally, Shrink}, e.Kind)
-	case errnoCanceled:
-		excused = e.Kind == Rollback && f.recoveries.touches(e.Start, e.End)
 	case BusError:
 		excused = killed || fenced
 	case ShortWrite:

@@ -176,12 +176,12 @@ func (j *judge) judgeScribble(s *stage, e *Event) {
 }
 
 // judgeRefusal checks that a rollback or a clone which reported failure has not
-// happened, unless its mount was killed or fenced and so cannot know. Only the servers say ECANCELED, and they know.
+// happened, unless its mount was killed or fenced and so cannot know.
 func (j *judge) judgeRefusal(s *stage) {
 	last := len(s.steps) - 1
 	e := s.steps[last]
 	inDoubt := j.UnknownFaults || slices.Concat(j.faults.killed[e.Mount], j.faults.fenced[e.Mount]).touches(e.Start, e.End)
-	if e.Kind != Rollback && e.Kind != Clone || e.Err == "" || inDoubt && e.Err != errnoCanceled {
+	if e.Kind != Rollback && e.Kind != Clone || e.Err == "" || inDoubt {
 		return
 	}
 	if i := slices.IndexFunc(s.seen, func(seen stageSighting) bool { return seen.least == last }); i >= 0 {

@@ -24,6 +24,7 @@
 //	o slot               pb.Receipt: how one of the latest of those ended
 //	I id                 pb.RestoreRecord: one that was given an id
 //	H number             pb.RestoreTrace: one that the latest recovery has found, and may be half done
+//	P number             pb.Restore: one that begins again as the present recovery ends
 //	S id                 pb.Schedule
 //	A number             pb.Deed
 //	a shelf              how many deeds it has ever had
@@ -74,6 +75,7 @@ var (
 	sightingKeys = prefix.Byte('v')
 
 	restoreIDKeys = prefix.Byte('I')
+	postponedKeys = prefix.Byte('P')
 	dismissedKeys = prefix.Byte('D')
 	rosterKey     = prefix.Byte('R')
 	digests       = replica.Digests(prefix.Byte('h'))

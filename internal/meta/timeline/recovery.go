@@ -31,7 +31,8 @@ import (
 //  3. Mend. Rollbacks and clones that were under way are finished, if all that they need is
 //     left. Then the groups are made to agree (see package mend), and rollbacks that
 //     are half done are repeated (see torn_repeat.go). What stays half done is renamed (see torn_rename.go).
-//  4. Finish. Everybody is served again, but the stores delete nothing.
+//  4. Finish. Those that had changed nothing begin again (see restore_postponed.go).
+//     Everybody is served again, but the stores delete nothing.
 //  5. Accept. An operator lets the stores delete.
 //
 // The stage is in the replicated state, so a new leader carries on. Whatever else puts
@@ -131,6 +132,7 @@ func (u update) stepRecovery(step *pb.RecoveryStep) any {
 		recovery.Stage = pb.Recovery_OVER
 		u.listRescues()
 		u.renewMarks()
+		u.beginPostponed()
 		u.emitRecovered()
 	case *pb.RecoveryStep_Accept:
 		if u.recovering() || what.Accept != recovery.Era {
@@ -173,6 +175,9 @@ func (u update) beginEra(begin *pb.RecoveryStep_Begin) {
 	clear(u.sessions)
 	clear(u.nonces)
 	for _, number := range slices.Sorted(maps.Keys(u.restores)) {
+		if slices.Contains(begin.Postponed, number) {
+			kv.Put(u.state, postponedKeys.Uint(number), u.restores[number])
+		}
 		if !slices.Contains(begin.Resumed, number) {
 			delete(u.restores, number)
 			kv.Delete(u.state, restoreKeys.Uint(number))
@@ -351,7 +356,11 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := l.findStopped(standings, resumed); err != nil {
+	postponed, err := l.findPostponed(standings, resumed)
+	if err != nil {
+		return err
+	}
+	if err := l.findStopped(standings, slices.Concat(resumed, postponed)); err != nil {
 		return err
 	}
 	// A shard that is ahead may name versions in groups that the timeline has forgotten.
@@ -361,7 +370,7 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 		cluster = cluster.With(change)
 	}
 	era := realm.NextEra(time.Now(), used)
-	begin := &pb.RecoveryStep_Begin{Era: era, Restores: realm.RestoresInEra(era, restores), Map: cluster.Renewed(), Resumed: resumed}
+	begin := &pb.RecoveryStep_Begin{Era: era, Restores: realm.RestoresInEra(era, restores), Map: cluster.Renewed(), Resumed: resumed, Postponed: postponed}
 	for _, shard := range standings {
 		begin.Dismissed = slices.Compact(slices.Sorted(slices.Values(append(begin.Dismissed, shard.Dismissed...))))
 		begin.Level = max(begin.Level, shard.Level)
@@ -383,7 +392,7 @@ func (m *Machine) resumable(state pebble.Reader, standings []*pb.ShardStanding) 
 	for _, number := range slices.Sorted(maps.Keys(m.restores)) {
 		job := m.restores[number]
 		source := storedSnapshot(state, job.Snapshot)
-		if job.Aborted || !mend.PartIsLost(source, standings) && (job.Undo == nil || !mend.PartIsLost(job.Undo, standings)) {
+		if job.Aborted || !awaitsUndo(job) && !mend.PartIsLost(source, standings) && (job.Undo == nil || !mend.PartIsLost(job.Undo, standings)) {
 			numbers = append(numbers, number)
 		}
 	}

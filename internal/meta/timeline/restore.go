@@ -133,7 +133,10 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 	u.takeNumber(request.Asker)
 	u.totals.Frozen = u.next()
 	job.Number, job.Stage, job.Ticket, job.Time, job.Applied = u.totals.Restores, pb.Restore_BUILDING, request.Ticket, u.time, 0
-	job.Asker, job.Deed = request.Asker, u.recordRestore(job, from)
+	job.Asker = request.Asker
+	if postponed := u.recovering() && request.Ticket.GetSession() != 0; !postponed { // That has its deed, which says who asked.
+		job.Deed = u.recordRestore(job, from)
+	}
 	u.claimID(job, from)
 	u.emit(&pb.Event{What: &pb.Event_Restoring{Restoring: &pb.Restoring{Restore: job}}})
 	u.restores[job.Number] = job
@@ -182,7 +185,7 @@ func (u update) takeUndo(job *pb.Restore) any {
 	if undo.GetSequence() != 0 {
 		return proto.CloneOf(undo)
 	}
-	if u.recovering() { // Nothing has been built, and the client is fenced.
+	if u.recovering() { // Only earlier releases resumed such a rollback, and their logs are still replayed.
 		u.abortRestore(job, syscall.ECANCELED)
 		return wire.Refused(syscall.ECANCELED)
 	}

@@ -18,6 +18,7 @@ var Schema = kv.Schema{
 	"o": {Message: &pb.Receipt{}},
 	"I": {Message: &pb.RestoreRecord{}},
 	"H": {Message: &pb.RestoreTrace{}},
+	"P": {Message: &pb.Restore{}},
 	"S": {Message: &pb.Schedule{}},
 	"A": {Message: &pb.Deed{}},
 	"Q": {Message: &pb.Quota{}},

@@ -5169,6 +5169,7 @@ type RecoveryStep_Begin struct {
 	Resumed       []uint64               `protobuf:"varint,4,rep,packed,name=resumed,proto3" json:"resumed,omitempty"`       // The rollbacks and clones that go on.
 	Dismissed     []uint64               `protobuf:"varint,241,rep,packed,name=dismissed,proto3" json:"dismissed,omitempty"` // As in ShardStanding: all that any shard knows of.
 	Level         int32                  `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`                // The highest that any shard has.
+	Postponed     []uint64               `protobuf:"varint,190,rep,packed,name=postponed,proto3" json:"postponed,omitempty"` // The rollbacks and clones that begin again as the recovery ends.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5243,6 +5244,13 @@ func (x *RecoveryStep_Begin) GetLevel() int32 {
 		return x.Level
 	}
 	return 0
+}
+
+func (x *RecoveryStep_Begin) GetPostponed() []uint64 {
+	if x != nil {
+		return x.Postponed
+	}
+	return nil
 }
 
 // Stopped lists some of the rollbacks and clones that do not go on, and may be half done. It comes before Begin.
@@ -5673,7 +5681,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x120\n" +
 	"\tmilestone\x18\x02 \x01(\v2\x12.realmfs.MilestoneR\tmilestoneJ\x04\b\x01\x10\x04J\x04\b\x06\x10\a\";\n" +
 	"\vShardAnswer\x12,\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\"\xd8\x06\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\"\xf7\x06\n" +
 	"\fRecoveryStep\x12>\n" +
 	"\tset_aside\x18\xca\x02 \x01(\v2\x1e.realmfs.RecoveryStep.SetAsideH\x00R\bsetAside\x12:\n" +
 	"\astopped\x18\xcb\x02 \x01(\v2\x1d.realmfs.RecoveryStep.StoppedH\x00R\astopped\x12\x14\n" +
@@ -5685,14 +5693,15 @@ const file_meta_proto_rawDesc = "" +
 	"\x06accept\x18\x05 \x01(\x04H\x00R\x06accept\x12*\n" +
 	"\x06repeat\x18\b \x01(\v2\x10.realmfs.RestoreH\x00R\x06repeat\x12-\n" +
 	"\awitness\x18\a \x01(\v2\x11.realmfs.LogPointH\x00R\awitness\x12+\n" +
-	"\x06untold\x18\t \x01(\v2\x11.realmfs.LogPointH\x00R\x06untold\x1a\xb2\x01\n" +
+	"\x06untold\x18\t \x01(\v2\x11.realmfs.LogPointH\x00R\x06untold\x1a\xd1\x01\n" +
 	"\x05Begin\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1a\n" +
 	"\brestores\x18\x02 \x01(\x04R\brestores\x12$\n" +
 	"\x03map\x18\x03 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x18\n" +
 	"\aresumed\x18\x04 \x03(\x04R\aresumed\x12\x1d\n" +
 	"\tdismissed\x18\xf1\x01 \x03(\x04R\tdismissed\x12\x14\n" +
-	"\x05level\x18n \x01(\x05R\x05levelJ\x06\b\xf0\x01\x10\xf1\x01\x1a8\n" +
+	"\x05level\x18n \x01(\x05R\x05level\x12\x1d\n" +
+	"\tpostponed\x18\xbe\x01 \x03(\x04R\tpostponedJ\x06\b\xf0\x01\x10\xf1\x01\x1a8\n" +
 	"\aStopped\x12-\n" +
 	"\x06traces\x18\x01 \x03(\v2\x15.realmfs.RestoreTraceR\x06traces\x1a\x82\x01\n" +
 	"\bSetAside\x12\x18\n" +
