@@ -323,6 +323,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A call that fails as its mount dies may still take effect](bug-mount-death-leaves-a-call-in-doubt.md) | Open |
 | [`clients reset` succeeds, but a client that is silent just then stays stuck](bug-reset-of-a-silent-client-is-dropped.md) | Fixed |
 | [A rollback or a clone that reported EIO, or was interrupted, might have happened](bug-rollback-with-an-unknown-outcome.md) | A limit |
+| [A forced recovery cancelled a rollback that it could have finished](bug-recovery-cancels-a-rollback.md) | Fixed |
 | [A repeated rollback named an undo that undid nothing](bug-repeated-rollback-loses-its-undo.md) | Fixed |
 | [A rollback removed frames that its preview had not shown](bug-rollback-exceeds-its-preview.md) | Fixed |
 | [The console went on saying what was no longer true](bug-console-says-stale-things.md) | Fixed |

@@ -131,3 +131,37 @@ func TestARollbackWhoseSnapshotIsLostIsRefusedAndNamed(t *testing.T) {
 		must(wantBadFrames(ctx, c.Connect("reviewer"), "/shot"))
 	})
 }
+
+// Neither the caller nor a repeat of its command may be told of an undo snapshot that is lost, or is the recovery's.
+func TestTheIDOfARollbackThatARecoveryRepeatsOrGivesUpHasNoOutcome(t *testing.T) {
+	for _, givenUp := range []bool{false, true} {
+		directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+			s := newRollbackScene(ctx, c, must)
+			saved := c.backUp(1)
+			release, outcome := s.stallRollback(ctx, wire.Edits.ID)
+			if givenUp {
+				saved = c.backUp(0)
+				for _, server := range saved.crew {
+					server.Kill()
+				}
+				c.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
+					if call.Request.Method == wire.Edits.ID {
+						fate.Message = []byte{0xff} // The shard refuses it, however often it comes.
+					}
+					return fate
+				})
+			} else {
+				release()
+				must(<-outcome)
+			}
+			must(saved.restore(ctx))
+			if recovery, err := s.awaitRecovery(ctx); err != nil || len(recovery.Stopped) != 1 || (recovery.Stopped[0].Undo == "") != givenUp {
+				t.Errorf("the recovery reports %+v, %v", recovery, err)
+			}
+			_, err := c.Connect("reviewer").Rollback(ctx, client.Place{Dir: s.shot}, s.snapshot, namedRollback)
+			if !errors.Is(err, client.ErrOutcomeLost) || givenUp && <-outcome == nil {
+				t.Errorf("given up: %v; a repeat got %v", givenUp, err)
+			}
+		})
+	}
+}
