@@ -1,6 +1,6 @@
 # A glance at a deep file with several links costs a shard more than it is charged
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Security.
 
@@ -11,12 +11,9 @@ At 2,000 levels it took 352 ms, and was charged 50 ms. A directory at the same d
 
 **Cause** A climb from several parents keeps a set of the directories that it has seen (`Reader.Above`). [The charge for climbs](bug-glance-at-deep-files-is-undercharged.md) is the same with and without that set, and itself takes a second climb.
 
-**Fix** None was tried. Such a climb could be charged more, or a glance could remember what it has found out about each directory.
+**Fix** `eachVisible` counts the steps of the climb itself, so the second climb is gone. Each costs 480 ns, as in a commit, where it had cost 120 ns. The figures above make about 350 ns for one step.
+Remembering each directory's answer would help only within a batch of 32 files, since the tree may change between batches, and a caller can name files in different branches.
 
-**Test** `TestAGlanceAtADeepHardLinkIsChargedForItsClimbs` in `internal/lab/hostile` is expected to fail. It demands a higher charge, so a fix that makes the climb cheap needs another test.
+**Test** `TestAGlanceAtADeepHardLinkIsChargedForItsClimbs` in `internal/lab/hostile`.
 
-**Cost** None.
-
-**Known issue** A hostile client that is limited to a subtree can use several times its budget of a meta's processors, by polling a hard-linked file in a very deep directory. Revoke its credential.
-
-**Attack** There is no fix to attack.
+**Cost** A limited mount pays about 5 µs of its budget for a file that is ten levels below its subtree.

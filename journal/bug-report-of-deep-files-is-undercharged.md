@@ -1,6 +1,6 @@
 # A report of deep open files costs a shard far more than it is charged
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Security.
 
@@ -10,12 +10,9 @@
 
 **Cause** `allowPins` climbs from each file to a subtree, and the call pays only for the length of its list. Commits get their turn after every 32 files.
 
-**Fix** None was tried. It could be charged as [a glance](bug-glance-at-deep-files-is-undercharged.md) is. But this call also carries the answers to recalls, so slowing it for honest mounts needs its own check.
+**Fix** It shares `eachVisible` with [a glance](bug-glance-at-deep-links-is-undercharged.md), and so pays after every 32 files. One charge at the end would be refunded to a caller who gives up.
+The call also carries acknowledgements of recalled read leases, which are taken before any charge. A mount waits only if it is over its budget.
 
-**Test** `TestAReportOfDeepOpenFilesIsChargedForItsClimbs` in `internal/lab/hostile` is expected to fail.
+**Test** `TestAReportOfDeepOpenFilesIsChargedForItsClimbs` in `internal/lab/hostile`.
 
-**Cost** None.
-
-**Known issue** A hostile client that is limited to a subtree can keep a meta's processors busy beyond its budget, by reporting open files in a very deep directory. Revoke its credential.
-
-**Attack** There is no fix to attack.
+**Cost** Each `Attend` takes 10 µs more of its caller's budget, and each file that it checks what a glance would.

@@ -59,7 +59,7 @@ const (
 	timelineWork = 2 * time.Millisecond
 	// searchWork is for a call that may read many records to give a short answer.
 	searchWork = time.Millisecond
-	// glanceWork is for the call itself. Its handler charges for each file.
+	// glanceWork is for a call about a list of files. Its handler charges for each file.
 	glanceWork = 10 * time.Microsecond
 )
 
@@ -136,7 +136,7 @@ var (
 	Glance         = Method[pb.GlanceRequest, pb.GlanceReply]{ID: 173, Who: Everyone, Work: glanceWork}
 	Snapshots      = Method[pb.SnapshotsRequest, pb.SnapshotsReply]{ID: 43, Who: Everyone}
 	Acquire        = Method[pb.AcquireRequest, pb.AcquireReply]{ID: 44, Who: Writers, Work: logWork}
-	Attend         = Method[pb.AttendRequest, pb.AttendReply]{ID: 45, Who: Everyone, Patient: true}
+	Attend         = Method[pb.AttendRequest, pb.AttendReply]{ID: 45, Who: Everyone, Patient: true, Work: glanceWork}
 	Commit         = Method[pb.CommitRequest, pb.CommitReply]{ID: 46, Who: Everyone, Work: logWork}
 	Judge          = Method[pb.JudgeRequest, pb.JudgeReply]{ID: 47, Who: Inspectors}
 	Named          = Method[pb.NamedRequest, pb.NamedReply]{ID: 48, Who: Inspectors}

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -147,38 +146,34 @@ func TestAGlanceAtDeepFilesIsChargedForItsClimbs(t *testing.T) {
 
 // A climb from several parents keeps a set of the directories that it has seen, which costs more than the climb.
 func TestAGlanceAtADeepHardLinkIsChargedForItsClimbs(t *testing.T) {
-	known.Bug(t, "glance-at-deep-links-is-undercharged", func(t *testing.T) {
-		inStudio(t, func(s *studio) {
-			const levels = 200
-			dirs := s.chain(s.ref(shot), "d", levels)
-			file, err := s.owner.Make(s.ctx, at(dirs[levels-1], "file"), client.Spec{Mode: syscall.S_IFREG | 0o666})
-			s.ok(err)
-			s.ok(second(s.owner.Link(s.ctx, file.Node, at(dirs[levels-2], "link"))))
-			a := s.render()
-			var sent atomic.Pointer[simnet.Call]
-			s.Net.SetHook(func(call simnet.Call) simnet.Fate {
-				if call.Request.Method == wire.Glance.ID && call.From == "mallory" {
-					sent.Store(&call)
-				}
-				return simnet.Fate{}
-			})
-			inos := slices.Repeat([]uint64{file.Node.Ino}, wire.MaxFilesPerGlance)
-			s.ok(second(askShard(a, wire.Glance, &pb.GlanceRequest{Header: a.header(file.Node.Ino), Inos: inos})))
-			call, meter := *sent.Load(), &workMeter{}
-			call.Request.Meter = meter
-			s.ok(second(s.Net.Replay(s.ctx, call)))
-			if meter.work < wire.MaxFilesPerGlance*levels*300*time.Nanosecond {
-				t.Errorf("the climbs were charged as %v", meter.work)
+	inStudio(t, func(s *studio) {
+		const levels = 200
+		dirs := s.chain(s.ref(shot), "d", levels)
+		file, err := s.owner.Make(s.ctx, at(dirs[levels-1], "file"), client.Spec{Mode: syscall.S_IFREG | 0o666})
+		s.ok(err)
+		s.ok(second(s.owner.Link(s.ctx, file.Node, at(dirs[levels-2], "link"))))
+		a := s.render()
+		var sent atomic.Pointer[simnet.Call]
+		s.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			if call.Request.Method == wire.Glance.ID && call.From == "mallory" {
+				sent.Store(&call)
 			}
+			return simnet.Fate{}
 		})
+		inos := slices.Repeat([]uint64{file.Node.Ino}, wire.MaxFilesPerGlance)
+		s.ok(second(askShard(a, wire.Glance, &pb.GlanceRequest{Header: a.header(file.Node.Ino), Inos: inos})))
+		call, meter := *sent.Load(), &workMeter{}
+		call.Request.Meter = meter
+		s.ok(second(s.Net.Replay(s.ctx, call)))
+		if meter.work < wire.MaxFilesPerGlance*levels*300*time.Nanosecond {
+			t.Errorf("the climbs were charged as %v", meter.work)
+		}
 	})
 }
 
 func TestAReportOfDeepOpenFilesIsChargedForItsClimbs(t *testing.T) {
-	known.Bug(t, "report-of-deep-files-is-undercharged", func(t *testing.T) {
-		testChargeForClimbs(t, wire.Attend, func(header *pb.Header, inos []uint64) *pb.AttendRequest {
-			return &pb.AttendRequest{Header: header, Open: inos, Leaving: true}
-		})
+	testChargeForClimbs(t, wire.Attend, func(header *pb.Header, inos []uint64) *pb.AttendRequest {
+		return &pb.AttendRequest{Header: header, Open: inos, Leaving: true}
 	})
 }
 

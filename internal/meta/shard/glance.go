@@ -15,40 +15,33 @@ import (
 // readWork is what a unit of an inode's weight costs if the inode is only read.
 const readWork = wire.WeightWork / 4
 
+// climbWork is what a step from a directory to its parent costs, as in a commit.
+const climbWork = wire.AncestorWeight * wire.WeightWork
+
 func (l *leader) glance(ctx context.Context, request *pb.GlanceRequest) (*pb.GlanceReply, error) {
 	reply := &pb.GlanceReply{}
-	for some := range slices.Chunk(request.Inos, trimBudget) { // Commits get their turn in between.
-		weight := 0
+	return reply, l.eachVisible(ctx, request.Header.Session, request.Inos, func(file *pb.Inode) {
+		reply.Files = append(reply.Files, &pb.GlanceReply_File{Ino: file.Ino, Size: file.Size, Uid: file.Uid, Gid: file.Gid})
+	})
+}
+
+// eachVisible visits those of a request's inodes that exist, and that the caller may see. A short list can
+// take much work, so the caller pays for every inode and directory that is read, before any more are.
+func (l *leader) eachVisible(ctx context.Context, session uint64, inos []uint64, visit func(*pb.Inode)) error {
+	for some := range slices.Chunk(inos, trimBudget) { // Commits get their turn in between.
+		var weight, climbed int
 		l.group.View(func(state pebble.Reader) {
-			s := scopeOf(ctx, l.machine.records.Read(state))
+			s := scopeOf(ctx, l.machine.records.Read(state).CountingClimbs(&climbed))
 			for _, ino := range some {
-				file := s.Inode(realm.Ino(ino), realm.Live)
-				weight += wire.InodeWeight(file) + s.climbWeight(file)
-				if file != nil && s.hasOrWrites(request.Header.Session, file, realm.Live) {
-					reply.Files = append(reply.Files, &pb.GlanceReply_File{Ino: ino, Size: file.Size, Uid: file.Uid, Gid: file.Gid})
+				inode := s.Inode(realm.Ino(ino), realm.Live)
+				if weight += wire.InodeWeight(inode); inode != nil && s.hasOrWrites(session, inode, realm.Live) {
+					visit(inode)
 				}
 			}
 		})
-		if err := wire.Charge(ctx, wire.Cost{Work: time.Duration(weight) * readWork}); err != nil {
-			return nil, err
+		if err := wire.Charge(ctx, wire.Cost{Work: time.Duration(weight)*readWork + time.Duration(climbed)*climbWork}); err != nil {
+			return err
 		}
 	}
-	return reply, nil
-}
-
-// climbWeight is for the directories that are read to judge whether a live inode, which may be nil, is inside.
-func (s scope) climbWeight(inode *pb.Inode) (weight int) {
-	if s.all() {
-		return 0
-	}
-	from := inode.GetParents()
-	if realm.Ino(inode.GetIno()).IsDir() {
-		from = []uint64{inode.GetIno()}
-	}
-	for dir := range s.Above(realm.Live, from...) {
-		if weight += wire.AncestorWeight; slices.Contains(s.Subtrees, dir) {
-			break
-		}
-	}
-	return weight
+	return nil
 }

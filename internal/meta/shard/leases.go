@@ -115,7 +115,9 @@ func (l *leader) attend(ctx context.Context, request *pb.AttendRequest) (reply *
 	if err := l.checkMarks(poll, request); err != nil {
 		return nil, err
 	}
-	l.allowPins(ctx, request)
+	if err := l.allowPins(ctx, request); err != nil {
+		return nil, err
+	}
 	reply = l.guests.attend(poll, request, func() { l.readLeases.Reported(session, request.Header.Leases, request.Leaving) })
 	reply.Leases = l.readLeases.News(session)
 	if reply.Voided > request.Voided {

@@ -252,24 +252,15 @@ func (l *leader) allowLease(ctx context.Context, request *pb.AcquireRequest) (er
 
 // allowPins drops from a report of open files the inodes that are hidden, and those that
 // do not exist, with which a client could fill the leader's memory.
-func (l *leader) allowPins(ctx context.Context, request *pb.AttendRequest) {
+func (l *leader) allowPins(ctx context.Context, request *pb.AttendRequest) error {
 	var allowed []uint64
 	doubtful := request.Open
 	if len(wire.Caller(ctx).Subtrees) == 0 {
 		allowed, doubtful = l.guests.splitPinned(realm.Session(request.Header.Session), request.Open)
 	}
-	for some := range slices.Chunk(doubtful, trimBudget) { // Commits get their turn in between.
-		l.group.View(func(state pebble.Reader) {
-			s := scopeOf(ctx, l.machine.records.Read(state))
-			for _, ino := range some {
-				inode := s.Inode(realm.Ino(ino), realm.Live)
-				if inode != nil && s.hasOrWrites(request.Header.Session, inode, realm.Live) {
-					allowed = append(allowed, ino)
-				}
-			}
-		})
-	}
+	err := l.eachVisible(ctx, request.Header.Session, doubtful, func(inode *pb.Inode) { allowed = append(allowed, inode.Ino) })
 	request.Open = allowed
+	return err
 }
 
 // ancestorsOf returns a directory and those above it, or the topmost of them.

@@ -64,8 +64,17 @@ func (r Reader) Parents(dir realm.Ino, span realm.Span) iter.Seq2[realm.Ino, rea
 	}
 }
 
+// CountingClimbs returns a reader that adds one to a counter for each call of Parent.
+func (r Reader) CountingClimbs(counter *int) Reader {
+	r.climbs = counter
+	return r
+}
+
 // Parent returns a directory's parent, now or in a snapshot, or 0.
 func (r Reader) Parent(dir realm.Ino, at realm.Position) realm.Ino {
+	if r.climbs != nil {
+		*r.climbs++
+	}
 	if l := r.link(dir); at == realm.Live || l.TreeLink != nil && l.born < at {
 		return realm.Ino(l.GetParent())
 	}

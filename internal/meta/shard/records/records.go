@@ -168,8 +168,9 @@ func decode[M any](v value) *M {
 // to the caller.
 type Reader struct {
 	*Records
-	state pebble.Reader
-	work  *int // Only in a Writer. See Work.
+	state  pebble.Reader
+	work   *int // Only in a Writer. See Work.
+	climbs *int // See CountingClimbs.
 }
 
 // Read returns a reader of a state that agrees with r.
