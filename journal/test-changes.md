@@ -779,3 +779,8 @@ but its calls shift what a seed does after its first tidy moment.
 ## A change that waits for the writer of a mapped file
 
 `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot` is new, and is marked as expected to fail.
+
+## ECANCELED is no longer excused
+
+The judge counts ECANCELED from a rollback as a violation again, also during a forced recovery, since [that is fixed](bug-recovery-cancels-a-rollback.md).
+One story demands that. It replaces the two that allowed the error. The check that such a rollback had not happened went too, since the error alone now fails the run.
