@@ -1,6 +1,6 @@
 # Metas that started on old disks made the stores delete confirmed data within seconds
 
-**State** Partly fixed.
+**State** A limit.
 
 **Seen** On real processes. After a restart of everything with old disks in all metas, the cluster was healthy and the stores dropped 60 MiB.
 With the current disks back, 20 of a snapshot's 20 frames were unreadable.
@@ -20,10 +20,10 @@ stores. The reproducer passes.
 **Cost** Wire version 4. One more command when a leader takes over, and a record of about 20 bytes that is never removed. A busy store syncs a small file
 once a second. After a shard changes its leader, its notices wait until the timeline answers too.
 
-**Known issue** If all metas of a crew start on disks that are only a few seconds old, and the stores and mounts crashed at that moment too, nobody notices. The
+**Before the trash** If all metas of a crew start on disks that are only a few seconds old, and the stores and mounts crashed at that moment too, nobody notices. The
 stores then delete what was saved in those seconds. To avoid it, start only a majority of the crew on old disks, and force the recovery.
 
-`TestStoresDeleteNothingForDisksThatAreAMomentOld` in `internal/lab/sim/unwitnessed_test.go` shows that, and is expected to fail. No rule for metas or stores that
+`TestStoresDeleteNothingForDisksThatAreAMomentOld` in `internal/lab/sim/unwitnessed_test.go` showed that. No rule for metas or stores that
 start can fix it. A save is confirmed once its crew has the commit. If the crew then goes back, every disk is as it would be had the client died just before it committed,
 and then the stores must delete. Only a write outside the crew *before each confirmation* tells the two apart. That is one more replica, which can be put back
 as well, and every change would need it to be up. It was not built. Syncing `STORE.seen` more often would only narrow the gap.
@@ -40,3 +40,6 @@ Every ordinary power cut would then hold space until somebody acts, and that som
 
 A further reader looked again once points had [digests](bug-raft-old-disks-write-lands-in-other-file.md). They do not help here: a digest tells two histories apart for a witness who has a point, and here no disk has one.
 Every disk that survives is the same, byte for byte, in a run that must keep the data and in one that must delete it. So no fix is left but a further witness before each confirmation.
+
+**The limit** The loss cannot be noticed, but the stores need not make it final. They now keep such data in [a trash](trash.md), which needs no operator and gives way to new data.
+The test above has lost its mark, and also demands that the data counts again once the right disks are back. While the crew runs on the old disks, those saves are missing without a word.

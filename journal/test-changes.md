@@ -753,3 +753,7 @@ The test now adds and removes that meta first, and calls the addresses that must
 ## The unmount of a mount that has moved is an ordinary test
 
 `TestAnUnmountRightAfterACloseOnAMountThatHasMoved` has lost its mark, with the same steps. `TestAnotherFileSystemAtTheDirectoryIsLeftAlone` asks for a private copy where it asked for a reference, and still demands a refusal.
+
+## The test of disks that are a moment old has lost its mark
+
+`TestStoresDeleteNothingForDisksThatAreAMomentOld` has the same steps. It now also demands that `status` shows the trash, and that the data counts as stored again afterwards.

@@ -49,6 +49,7 @@ type Report struct {
 	// Each shard or store that did not answer adds 1, so that 0 can be believed.
 	TrimBacklog uint64 `json:"trim_backlog"`
 	StoredBytes uint64 `json:"stored_bytes"` // Of file data, all copies counted.
+	TrashBytes  uint64 `json:"trash_bytes"`  // Likewise, of data that no shard knows. It goes when room is short.
 
 	// What became of overwritten versions, as in pb.ShardStatus. The late and the
 	// needless clones are the shards' corrections.

@@ -25,6 +25,7 @@ type StoreReport struct {
 
 	CapacityBytes uint64 `json:"capacity_bytes"`
 	StoredBytes   uint64 `json:"stored_bytes"`
+	TrashBytes    uint64 `json:"trash_bytes"`
 	FreeBytes     uint64 `json:"free_bytes"`
 	WrittenBytes  uint64 `json:"written_bytes"`
 	Versions      uint64 `json:"versions"`
@@ -138,6 +139,7 @@ func storeBehind(store *pb.Store, status *pb.StoreStatus, required uint64) cause
 func (s *survey) addStore(store *pb.Store, status *pb.StoreStatus) *StoreReport {
 	s.TrimBacklog += status.GetStaged()
 	s.StoredBytes += status.GetStoredBytes()
+	s.TrashBytes += status.GetTrashBytes()
 	s.DiskBytes += status.GetDiskBytes()
 	s.MissingCopies += status.GetMissing()
 	s.Repaired += status.GetRepaired()
@@ -148,7 +150,7 @@ func (s *survey) addStore(store *pb.Store, status *pb.StoreStatus) *StoreReport 
 		CapacityBytes: store.GetCapacity(), StoredBytes: status.GetStoredBytes(), FreeBytes: status.GetFreeBytes(),
 		WrittenBytes: status.GetWrittenBytes(), Versions: status.GetVersions(), Staged: status.GetStaged(),
 		MissingCopies: status.GetMissing(), Repaired: status.GetRepaired(), Clones: status.GetClones(),
-		latelyFull: status.GetLatelyFull(),
+		TrashBytes: status.GetTrashBytes(), latelyFull: status.GetLatelyFull(),
 	})
 	return &s.Stores[len(s.Stores)-1]
 }

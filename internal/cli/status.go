@@ -138,6 +138,7 @@ func printStatus(out io.Writer, r *admin.Report, cluster *local.Cluster, all boo
 	say("Clients\t%s", clients)
 	say("Inodes\t%s%d, and %d old records for snapshots", least, r.Inodes, r.OldRecords)
 	say("Stored\t%s%s with all copies, in %s of disk", least, formatBytes(r.StoredBytes), formatBytes(r.DiskBytes))
+	say("Trash\t%s%s that no file has, kept for a week or until room is short", least, formatBytes(r.TrashBytes))
 	say("Clones\t%s%d made by stores, and %d skipped because their snapshot was gone", least, r.ContextClones, r.ExpiredClones)
 	say("Corrections\t%s%d clones made late by shards, and %d needless ones released", least, r.LateClones, r.NeedlessClones)
 	say("To trim\t%s%d", least, r.TrimBacklog)

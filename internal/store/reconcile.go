@@ -253,7 +253,7 @@ type verdicts struct {
 	staged, named []engine.ID
 }
 
-// judge asks about a page of one shard's versions, and drops the released ones. Of those
+// judge asks about a page of one shard's versions, and drops or trashes the released ones. Of those
 // that were given up, it stops wanting what it lacks, and tells the shard of what it has.
 // It keeps a damaged copy of those, which may be all that is left, or not be damaged at all.
 func (s *store) judge(ctx context.Context, ids []engine.ID) (verdicts, error) {
@@ -272,12 +272,16 @@ func (s *store) judge(ctx context.Context, ids []engine.ID) (verdicts, error) {
 		return verdicts{}, fmt.Errorf("shard %d gave %d verdicts on %d versions", ids[0].Shard, len(reply.Verdicts), len(ids))
 	}
 	result := verdicts{position: reply.Position}
-	var released, givenUp []engine.ID
+	var released, unknown, givenUp []engine.ID
 	found := &pb.LossRequest{Header: request.Header}
 	for i, verdict := range reply.Verdicts {
 		switch verdict {
 		case pb.JudgeReply_RELEASED:
-			released = append(released, ids[i])
+			if slices.Contains(reply.EndedSessions, ids[i].Session) {
+				unknown = append(unknown, ids[i])
+			} else {
+				released = append(released, ids[i])
+			}
 		case pb.JudgeReply_NAMED:
 			result.named = append(result.named, ids[i])
 		case pb.JudgeReply_GIVEN_UP:
@@ -303,7 +307,7 @@ func (s *store) judge(ctx context.Context, ids []engine.ID) (verdicts, error) {
 		}
 		result.named = append(result.named, idsOf(found.Versions)...)
 	}
-	return result, s.drop(released)
+	return result, errors.Join(s.drop(released), s.trash(unknown))
 }
 
 // judgeAll asks about versions of any shards. Those that get no verdict stay on

@@ -205,6 +205,7 @@ func (s *store) repairLoop(ctx context.Context, in lane) {
 			await(ctx, s.ledger.repair[in], wait)
 			continue
 		}
+		s.restore(ids)
 		got, failed := s.repairSome(ctx, ids)
 		// Perhaps nobody has them because they have been released.
 		s.judgeAll(ctx, failed, func(verdicts) {})

@@ -80,7 +80,8 @@ func (s *store) prospect(ctx context.Context, request *pb.ProspectRequest) (*pb.
 // roomIsComing looks at each stage on the way from a write to free space. It goes in
 // that order, so that nothing can slip from a later stage into one that has been looked at.
 func (s *store) roomIsComing(ctx context.Context) bool {
-	if !s.keeping.Load() && (s.ledger.hasStaged() && time.Since(s.engine.LastWrite()) < stagedSettleIn || s.shardsAreReleasing(ctx)) {
+	settling := s.ledger.hasStaged() && time.Since(s.engine.LastWrite()) < stagedSettleIn
+	if !s.keeping.Load() && (settling || s.shardsAreReleasing(ctx) || s.engine.HasTrash()) {
 		return true
 	}
 	return s.engine.Reclaiming()

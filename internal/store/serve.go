@@ -325,8 +325,10 @@ func (s *store) notify(ctx context.Context, notices *pb.Notices) (*pb.Empty, err
 	return &pb.Empty{}, s.drop(append(release, replaced...))
 }
 
-// drop is the one way in which a version leaves the store.
-func (s *store) drop(ids []engine.ID) error {
+func (s *store) drop(ids []engine.ID) error { return s.letGo(ids, s.engine.Drop) }
+
+// letGo is the one way in which a store stops holding a version.
+func (s *store) letGo(ids []engine.ID, how func([]engine.ID) error) error {
 	if len(ids) == 0 {
 		return nil
 	}
@@ -334,7 +336,7 @@ func (s *store) drop(ids []engine.ID) error {
 	if s.keeping.Load() {
 		return nil // Reconciling finds them again.
 	}
-	return s.engine.Drop(ids)
+	return how(ids)
 }
 
 // inventory lists a damaged version under both versions and damaged.

@@ -177,7 +177,7 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 			return err
 		}
 		loops.Go(func() error { s.scrubLoop(ctx, dir); return nil })
-		for _, loop := range []func(context.Context){s.reconcileLoop, s.judgeLoop, s.watchLoop, s.proxyLoop, s.waryLoop, s.awayLoop} {
+		for _, loop := range []func(context.Context){s.reconcileLoop, s.judgeLoop, s.watchLoop, s.proxyLoop, s.waryLoop, s.awayLoop, s.trashLoop} {
 			loops.Go(func() error { loop(ctx); return nil })
 		}
 		for in := range lanes {
@@ -314,7 +314,7 @@ func (s *store) status() *pb.StoreStatus {
 	stats := s.engine.Stats()
 	status := &pb.StoreStatus{
 		Id: s.id, Incarnation: s.incarnation,
-		StoredBytes: uint64(stats.StoredBytes), Versions: stats.Versions,
+		StoredBytes: uint64(stats.StoredBytes), TrashBytes: uint64(stats.TrashBytes), Versions: stats.Versions,
 		Repaired: s.repaired.Load(), Damaged: s.damaged.Load(), Clones: s.clones.Load(),
 		DiskBytes: uint64(stats.DiskBytes), FreeBytes: uint64(stats.FreeBytes), CapacityBytes: uint64(stats.CapacityBytes),
 		Full: stats.Full, WrittenBytes: uint64(stats.WrittenBytes), GarbageBytes: uint64(stats.GarbageBytes), RoomBytes: uint64(stats.RoomBytes),

@@ -31,6 +31,7 @@ func (st store) measure(ctx context.Context, s sheet) {
 		return
 	}
 	s.gauge("store_stored_bytes", "File data.", status.StoredBytes)
+	s.gauge("store_trash_bytes", "File data that no shard knows, kept for a week or until room is short.", status.TrashBytes)
 	s.gauge("store_disk_bytes", "What is taken on the disk, garbage included.", status.DiskBytes)
 	s.gauge("store_free_bytes", "Room for more.", status.FreeBytes)
 	s.gauge("store_capacity_bytes", "What the store may use in all.", status.CapacityBytes)

@@ -488,10 +488,16 @@ func (l *leader) judge(_ context.Context, request *pb.JudgeRequest) (*pb.JudgeRe
 		l.group.View(func(state pebble.Reader) {
 			reply.Position = m.totals.Position
 			for _, version := range versions {
-				reply.Verdicts = append(reply.Verdicts, m.verdict(state, version))
+				verdict := m.verdict(state, version)
+				reply.Verdicts = append(reply.Verdicts, verdict)
+				if verdict == pb.JudgeReply_RELEASED && m.sessions[realm.Session(version.Session)] == nil {
+					reply.EndedSessions = append(reply.EndedSessions, version.Session)
+				}
 			}
 		})
 	}
+	slices.Sort(reply.EndedSessions)
+	reply.EndedSessions = slices.Compact(reply.EndedSessions)
 	return reply, nil
 }
 

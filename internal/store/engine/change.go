@@ -41,6 +41,7 @@ func (e *Engine) update(run func(*change)) error {
 
 func (c *change) writeBack() {
 	for id, b := range c.blobs {
+		c.e.trash.measure(id, b)
 		if b.live() != 0 {
 			c.set(blobKey(id), b.encode())
 			continue
@@ -169,6 +170,7 @@ func (c *change) enter(id ID, l *layout) {
 		c.use(c.blobs[blob], set, +1)
 	}
 	if old := c.version(id); old != nil {
+		c.leaveTrash(id, old)
 		c.release(old)
 	} else {
 		c.e.head.versions++
@@ -192,13 +194,14 @@ func (c *change) move(r *record, at place, header int) {
 }
 
 // Drop forgets versions, and frees the blocks that no others use.
-func (e *Engine) Drop(ids []ID) error {
-	return e.updateEach(ids, func(c *change, id ID, l *layout) {
-		c.release(l)
-		c.delete(versionKey(id))
-		e.head.versions--
-		e.drops++
-	})
+func (e *Engine) Drop(ids []ID) error { return e.updateEach(ids, (*change).drop) }
+
+func (c *change) drop(id ID, l *layout) {
+	c.leaveTrash(id, l)
+	c.release(l)
+	c.delete(versionKey(id))
+	c.e.head.versions--
+	c.e.drops++
 }
 
 // noteDamage marks versions as damaged, and returns how many were not marked before.

@@ -111,6 +111,7 @@ type Engine struct {
 	head       head
 	segments   map[segmentID]*segment
 	groupSizes map[uint32]int64
+	trash      trash
 	changes    uint64 // Batches committed to the index since Open.
 	drops      uint64 // Versions dropped since Open.
 }
@@ -160,7 +161,7 @@ func Open(ctx context.Context, config Config) (*Engine, error) {
 }
 
 func open(ctx context.Context, config Config) (*Engine, error) {
-	e := &Engine{config: config, segments: map[segmentID]*segment{}, groupSizes: map[uint32]int64{}}
+	e := &Engine{config: config, segments: map[segmentID]*segment{}, groupSizes: map[uint32]int64{}, trash: newTrash()}
 	e.stopped, e.fail = context.WithCancelCause(context.Background())
 	defer context.AfterFunc(ctx, func() { e.fail(ctx.Err()) })()
 	rebuild, err := e.prepareRebuild()
@@ -208,11 +209,12 @@ func (e *Engine) err() error { return context.Cause(e.stopped) }
 // Stats is how an engine is doing.
 type Stats struct {
 	Versions      uint64
-	StoredBytes   int64 // In blocks that some version uses.
+	StoredBytes   int64 // In blocks that some version outside the trash uses.
+	TrashBytes    int64 // In blocks that only the trash uses.
 	DiskBytes     int64
 	FreeBytes     int64 // Until it is Full.
 	SpareBytes    int64 // The margin, or the free bytes that nobody has reserved if those are fewer.
-	GarbageBytes  int64 // What compaction would return if it were Full.
+	GarbageBytes  int64 // What it would get back if it were Full, the trash included.
 	RoomBytes     int64 // Until writes fail, once the garbage is gone.
 	CapacityBytes int64
 	WrittenBytes  int64
@@ -226,7 +228,11 @@ func (e *Engine) Stats() Stats {
 	stats.WrittenBytes = e.written.Load()
 	e.mu.RLock()
 	defer e.mu.RUnlock()
-	stats.Versions = e.head.versions
+	stats.Versions = e.head.versions - uint64(len(e.trash.since))
+	for _, bytes := range e.trash.groups {
+		stats.TrashBytes += bytes
+	}
+	stats.StoredBytes, stats.GarbageBytes = -stats.TrashBytes, stats.TrashBytes
 	for _, segment := range e.segments {
 		stats.StoredBytes += segment.data
 		stats.GarbageBytes += segment.reclaimable()

@@ -39,6 +39,7 @@ import (
 //	'g' group (4)             what the group's live blobs take of the disk
 //	'p'                       position of a cluster map that is older than any record the index lacks
 //	's' segment (4)           | live data bytes | live header bytes | end of the last blob |
+//	't' time (8) id (40)      empty: since when the version is in the trash. Earlier releases ignore this, and its mark
 //	'v' id (40)               layout
 const Format = 2
 

@@ -8,10 +8,15 @@ import (
 
 // GroupSizes returns what each replica group takes of the disk, without garbage.
 // Versions share bytes only within a group, so a blob counts for its origin's.
+// Of the trash only the headers count, which shows that a last copy may be found here.
 func (e *Engine) GroupSizes() map[uint32]int64 {
 	e.mu.RLock()
 	defer e.mu.RUnlock()
-	return maps.Clone(e.groupSizes)
+	sizes := maps.Clone(e.groupSizes)
+	for group, bytes := range e.trash.groups {
+		sizes[group] -= bytes
+	}
+	return sizes
 }
 
 func (c *change) growGroup(group uint32, by int64) {

@@ -97,6 +97,11 @@ type layout struct {
 // The lowest bit of the marks is no longer used, and may be set on older disks.
 const markDamaged = 1 << 1
 
+// markTrashed says that the version is in the trash (trash.go).
+const markTrashed = 1 << 2
+
+func (l *layout) inTrash() bool { return l != nil && l.marks&markTrashed != 0 }
+
 // own gives a name to the blob of the layout's own record.
 func (l *layout) own(id blobID) {
 	for i := range l.extents {

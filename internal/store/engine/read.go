@@ -269,10 +269,10 @@ func (e *Engine) readAt(id segmentID, offset int64, length int, pass *Pass) ([]b
 	return buffer[skip : skip+length], nil
 }
 
-// Sound reports whether a version is here, and not known to be damaged.
+// Sound reports whether a version is here, not in the trash, and not known to be damaged.
 func (e *Engine) Sound(id ID) (bool, error) {
 	l, err := get(e, e.db, versionKey(id), decodeLayout)
-	return err == nil && l != nil && l.marks&markDamaged == 0, err
+	return err == nil && l != nil && l.marks&(markDamaged|markTrashed) == 0, err
 }
 
 // Damaged reports whether a version is here, and known to be damaged.
@@ -304,7 +304,7 @@ func LastOf(group uint32) ID {
 	return ID{group, math.MaxUint32, math.MaxUint64, math.MaxUint64, realm.Digest{High: math.MaxUint64, Low: math.MaxUint64}}
 }
 
-// List returns the first versions in (after, last], ordered by ID's fields.
+// List returns the first versions in (after, last], ordered by ID's fields. It leaves out the trash.
 func (e *Engine) List(after, last ID, limit int) ([]Held, error) {
 	var held []Held
 	lower, upper := append(versionKey(after), 0), append(versionKey(last), 0)
@@ -315,7 +315,9 @@ func (e *Engine) List(after, last ID, limit int) ([]Held, error) {
 		d := decoder{rest: key[1:]}
 		id := d.id()
 		l, err := decodeLayout(value)
-		held = append(held, Held{id, l.marks&markDamaged != 0})
+		if !l.inTrash() {
+			held = append(held, Held{id, l.marks&markDamaged != 0})
+		}
 		return len(held) < limit, errors.Join(err, d.finish())
 	})
 	return held, err

@@ -23,7 +23,7 @@ func (e *Engine) recover(rebuild bool) (err error) {
 	if err := e.findSegments(); err != nil {
 		return err
 	}
-	if err := e.loadGroupSizes(); err != nil {
+	if err := errors.Join(e.loadGroupSizes(), e.loadTrash()); err != nil {
 		return err
 	}
 	// A process that was killed may have left entries that are not durable yet.

@@ -190,7 +190,7 @@ func (e *Engine) WouldTake(session uint64, size int64) bool {
 	return !s.beyondCapacity(size) && size <= s.slack+s.spendable && s.available+s.slack-s.promised-size >= s.forIndex()
 }
 
-// Reclaiming reports whether garbage is on its way back to the disk, as long as somebody waits for room.
+// Reclaiming reports whether garbage, other than the trash, is on its way back to the disk, as long as somebody waits for room.
 func (e *Engine) Reclaiming() bool {
 	e.mu.RLock()
 	defer e.mu.RUnlock()

@@ -3339,10 +3339,12 @@ func (x *JudgeRequest) GetVersions() []*Version {
 }
 
 type JudgeReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Verdicts      []JudgeReply_Verdict   `protobuf:"varint,2,rep,packed,name=verdicts,proto3,enum=realmfs.JudgeReply_Verdict" json:"verdicts,omitempty"`
-	Point         *LogPoint              `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Verdicts []JudgeReply_Verdict   `protobuf:"varint,2,rep,packed,name=verdicts,proto3,enum=realmfs.JudgeReply_Verdict" json:"verdicts,omitempty"`
+	// The writers of RELEASED versions that the shard no longer knows. It infers those verdicts from a lack of records.
+	EndedSessions []uint64  `protobuf:"varint,120,rep,packed,name=ended_sessions,json=endedSessions,proto3" json:"ended_sessions,omitempty"`
+	Point         *LogPoint `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3387,6 +3389,13 @@ func (x *JudgeReply) GetPosition() uint64 {
 func (x *JudgeReply) GetVerdicts() []JudgeReply_Verdict {
 	if x != nil {
 		return x.Verdicts
+	}
+	return nil
+}
+
+func (x *JudgeReply) GetEndedSessions() []uint64 {
+	if x != nil {
+		return x.EndedSessions
 	}
 	return nil
 }
@@ -5078,11 +5087,12 @@ const file_shard_proto_rawDesc = "" +
 	"\x04test\x18\x03 \x01(\bR\x04test\"e\n" +
 	"\fJudgeRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12,\n" +
-	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\"\xc9\x01\n" +
+	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\"\xf0\x01\n" +
 	"\n" +
 	"JudgeReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x127\n" +
-	"\bverdicts\x18\x02 \x03(\x0e2\x1b.realmfs.JudgeReply.VerdictR\bverdicts\x12(\n" +
+	"\bverdicts\x18\x02 \x03(\x0e2\x1b.realmfs.JudgeReply.VerdictR\bverdicts\x12%\n" +
+	"\x0eended_sessions\x18x \x03(\x04R\rendedSessions\x12(\n" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"<\n" +
 	"\aVerdict\x12\n" +
 	"\n" +

@@ -1004,6 +1004,7 @@ type StoreStatus struct {
 	// and knows of nothing missing since. 0 while it lacks anything.
 	CaughtUp      uint64 `protobuf:"varint,3,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	StoredBytes   uint64 `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"` // Of file data, each byte once however many versions share it.
+	TrashBytes    uint64 `protobuf:"varint,120,opt,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty"`  // Of file data that no shard knows, which is kept for a while. It is not in stored_bytes.
 	Versions      uint64 `protobuf:"varint,5,opt,name=versions,proto3" json:"versions,omitempty"`
 	Staged        uint64 `protobuf:"varint,6,opt,name=staged,proto3" json:"staged,omitempty"`                         // Versions on which no shard has spoken yet.
 	Missing       uint64 `protobuf:"varint,7,opt,name=missing,proto3" json:"missing,omitempty"`                       // Versions that it should hold and does not.
@@ -1087,6 +1088,13 @@ func (x *StoreStatus) GetCaughtUp() uint64 {
 func (x *StoreStatus) GetStoredBytes() uint64 {
 	if x != nil {
 		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetTrashBytes() uint64 {
+	if x != nil {
+		return x.TrashBytes
 	}
 	return 0
 }
@@ -1609,12 +1617,14 @@ const file_store_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12$\n" +
 	"\x04base\x18\x02 \x01(\v2\x10.realmfs.VersionR\x04base\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12#\n" +
-	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\xad\x06\n" +
+	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\xce\x06\n" +
 	"\vStoreStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1b\n" +
 	"\tcaught_up\x18\x03 \x01(\x04R\bcaughtUp\x12!\n" +
-	"\fstored_bytes\x18\x04 \x01(\x04R\vstoredBytes\x12\x1a\n" +
+	"\fstored_bytes\x18\x04 \x01(\x04R\vstoredBytes\x12\x1f\n" +
+	"\vtrash_bytes\x18x \x01(\x04R\n" +
+	"trashBytes\x12\x1a\n" +
 	"\bversions\x18\x05 \x01(\x04R\bversions\x12\x16\n" +
 	"\x06staged\x18\x06 \x01(\x04R\x06staged\x12\x18\n" +
 	"\amissing\x18\a \x01(\x04R\amissing\x12\x1a\n" +
