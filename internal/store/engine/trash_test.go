@@ -71,8 +71,8 @@ func TestTheTrashLastsAWeekThroughCompactionAndARebuild(t *testing.T) {
 		must(t, r.Trash(kept)) // As a store does, when it has asked the shard again.
 		r.wantBytes(0, 100)
 
-		time.Sleep(TrashFor - time.Minute)
 		r.close()
+		time.Sleep(TrashFor - time.Minute)
 		r.open()
 		r.wantTrimmed(true, 0)
 		r.check()
