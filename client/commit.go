@@ -14,13 +14,14 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// Send adds to a commit what the log does not know of: marks, pins and read leases.
+// Send adds to a commit what the log does not know of: tags, marks, pins and read leases.
 func (h logHost) Send(commit *writelog.Commit) {
 	c, s := h.client, h.session
 	c.counters.Commits++
 	sent := c.tree.Stamp()
 	request := &pb.CommitRequest{Header: c.header(commit.Shard, s), Number: commit.Number, Steps: commit.Steps, Local: commit.Local, Lane: commit.Lane}
 	for i, e := range commit.Entries {
+		commit.Steps[i].Tags = c.tree.Tags(wire.NamedInodes(commit.Steps[i]))
 		if len(e.Releases) > 0 {
 			markUnfinished(commit.Steps[i].GetChanges(), e.Releases, commit.Number)
 			commit.Steps[i].GetChanges().Claims = &pb.Claims{Next: s.nextClaim, Pending: slices.Clone(s.claims)}

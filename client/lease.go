@@ -115,7 +115,7 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 	shard := n.node.shard()
 	header := c.header(shard, s)
 	resume := c.tree.Surrender(header, wire.LeasesOn(n.Record()))
-	request := &pb.AcquireRequest{Header: header, Ino: n.node.Ino, Objects: objectmap.PageObjects, Claim: claim, WriteBack: n.writeBacks > 0}
+	request := &pb.AcquireRequest{Header: header, Ino: n.node.Ino, Tag: n.Record().GetTag(), Objects: objectmap.PageObjects, Claim: claim, WriteBack: n.writeBacks > 0}
 	c.mu.Unlock()
 	reply, err := ask(s.ctx, c, wire.Acquire, shard, request)
 

@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"os"
 	"syscall"
 
+	"github.com/realmfs/realmfs/client/internal/tree"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -103,7 +105,7 @@ func (c *Client) make(ctx context.Context, at Place, request *pb.Make, pin bool,
 	if err := c.checkChange(at, syscall.EEXIST); err != nil {
 		return err
 	}
-	request.Place = at.encode()
+	request.Place, request.Tag = at.encode(), rand.Uint64()|1
 	var op *operation
 	op = c.operation(&pb.Step{Op: &pb.Step_Make{Make: request}}, func() { c.tree.Forget(at.key()) },
 		func(outcome *pb.Outcome, sent stamp) error {
@@ -111,6 +113,9 @@ func (c *Client) make(ctx context.Context, at Place, request *pb.Make, pin bool,
 				return syscall.EIO
 			}
 			n := c.inode(Node{Ino: outcome.Inodes[0].Ino})
+			if err := tree.CheckTag(n, outcome.Inodes[0]); err != nil {
+				return err
+			}
 			c.tree.Absorb(n, outcome.Inodes[0], sent.Stamp)
 			c.tree.Remember(at.key(), n.node.id(), c.tree.Stamp())
 			made(op, n, outcome)

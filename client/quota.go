@@ -346,7 +346,7 @@ func (c *Client) announceLocked(ctx context.Context, s *session, n *inode, size 
 		return nil, nil
 	}
 	shard := n.node.shard()
-	request := &pb.AcquireRequest{Header: c.header(shard, s), Ino: n.node.Ino, Claim: s.beginClaim(), Announce: size}
+	request := &pb.AcquireRequest{Header: c.header(shard, s), Ino: n.node.Ino, Tag: n.Record().GetTag(), Claim: s.beginClaim(), Announce: size}
 	n.lease.brief = true
 	n.lease.announcing++
 	c.mu.Unlock()

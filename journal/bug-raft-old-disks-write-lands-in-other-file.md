@@ -1,6 +1,6 @@
 # After a crew started on old disks under running mounts, a write landed in another client's file, and a snapshot changed
 
-**State** Partly fixed.
+**State** A limit.
 
 **Seen** In the simulation. A new file got a lost file's inode number, and a write through an old descriptor succeeded in it. When only a shard's crew
 went back, it applied a snapshot again, which had held 4 frames and now held none.
@@ -34,9 +34,9 @@ which gets one such command from each shard. A shard's new leader needs one more
 
 The digests make it wire 7, and disks are read as they are. They cost a SHA-256 and one more small record for each command, up to about 6 MB in each copy of a group, and a lookup for each request that shows a point. That has not been timed either.
 
-**Known issue** If the virtual machines of a whole crew are put back with their *memory*, the loss can still go unnoticed, and numbers of lost files are then used again. That needs those who know of it to stay silent while a group applies 262,144 commands, or to have asked just before the loss. Boot such machines afresh.
+**Before the tags** If the virtual machines of a whole crew are put back with their *memory*, the loss can still go unnoticed, and numbers of lost files are then used again. That needs those who know of it to stay silent while a group applies 262,144 commands, or to have asked just before the loss. Boot such machines afresh.
 
-`TestAShardVouchesForNoOldPointOfAnotherHistory` in `internal/meta/shard/witness_test.go` shows the first, and is expected to fail. The timeline hears from each shard every 2 s, and each store from the timeline every second, so a loss of more than a few seconds
+`TestAShardVouchesForNoOldPointOfAnotherHistory` in `internal/meta/shard/witness_test.go` showed the first. The timeline hears from each shard every 2 s, and each store from the timeline every second, so a loss of more than a few seconds
 has witnesses that speak at once. What is left is the last moment, of which only an idle or paused client knows, or all witnesses being away. The second way is by reading: a client gives its point up for a later index of the same reign
 in the answer to a request that was made before it had that point, and so does a store for a shard's notice.
 
@@ -67,3 +67,17 @@ If a group could judge a point of any age, its whole log could be read out of it
 - To take a point that has left the ring for a loss would halt a sound cluster whenever an idle client speaks, or a store returns from a long repair.
 - To remember what each session was told, as the timeline does for stores, ends with the leader's memory. In the replicated state it would make a write of every read.
 - New reigns at intervals, or on a jump of the clock, leave the time in between, and would draw their numbers from the restored random state.
+
+**Tags** That verdict stands for noticing the loss. But a number that is used again need not reach the other file. Each inode now has 63 random bits from the client that makes it; a meta's random state would be put back with its memory.
+A client shows the tags that it knows with each request for a write lease and each step of a commit, and the shard refuses a mismatch with ESTALE. Across shards they travel with the prepared parts, so they cost no call.
+Reads show none: the client checks the record that it gets. While the lost file is open on a mount, the new one gives ESTALE there too, since the client has one place for each number.
+Inodes of earlier releases have no tag, and old log entries apply as before. A copy's tag comes from its original's and the rollback's time.
+It costs 10 bytes in each inode and about as many in each step, and one more reading of each inode that a step names. That has not been timed.
+
+Two other ways were rejected. To fence a client whose point has left the ring would fence every mount that turns to a busy shard after a while, and lose its unconfirmed writes.
+To make the numbers themselves random would leave too few bits: a step of up to 4,096 between serials still gives a collision for one file in 2,048.
+
+`TestTheNumberOfALostFileReachesNoOtherThoughNobodyNoticesTheLoss` in `internal/lab/sim` hides every witness, so that the number really is used again. Each of its cases fails without the tags.
+
+**The limit** If the virtual machines of a whole crew are put back with their *memory*, and all who know of the loss stay silent while a group applies 262,144 commands, or asked just before it, no recovery begins. What was saved in between is then missing, also from snapshots of that time. Descriptors of the lost files give ESTALE, but a working directory that was lost can come to mean a new one. Boot such machines afresh.
+The client keeps the tag only of an inode that is open, or whose number it has not seen in use since.

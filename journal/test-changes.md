@@ -757,3 +757,8 @@ The test now adds and removes that meta first, and calls the addresses that must
 ## The test of disks that are a moment old has lost its mark
 
 `TestStoresDeleteNothingForDisksThatAreAMomentOld` has the same steps. It now also demands that `status` shows the trash, and that the data counts as stored again afterwards.
+
+## A lost file's number is tested where it does harm
+
+`TestAShardVouchesForNoOldPointOfAnotherHistory` was marked, and demanded what [no group of bounded size can do](bug-raft-old-disks-write-lands-in-other-file.md). It is gone.
+`TestTheNumberOfALostFileReachesNoOtherThoughNobodyNoticesTheLoss` in `internal/lab/sim` takes that failure as given, and demands ESTALE and an untouched other file.

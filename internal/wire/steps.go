@@ -14,7 +14,14 @@ import (
 
 // Home returns the shard to which a step is offered, or 0 for an empty step.
 func Home(step *pb.Step) realm.Shard {
-	var ino uint64
+	if changes := step.GetChanges(); len(changes.GetFiles())+len(changes.GetReleases()) == 0 && len(changes.GetSettleOn()) > 0 {
+		return realm.Shard(changes.SettleOn[0])
+	}
+	return realm.Ino(homeInode(step)).Shard()
+}
+
+// homeInode returns the first inode that a step names, or 0.
+func homeInode(step *pb.Step) (ino uint64) {
 	switch op := step.GetOp().(type) {
 	case *pb.Step_Changes:
 		switch changes := op.Changes; {
@@ -22,8 +29,6 @@ func Home(step *pb.Step) realm.Shard {
 			ino = changes.Files[0].GetIno()
 		case len(changes.GetReleases()) > 0:
 			ino = changes.Releases[0]
-		case len(changes.GetSettleOn()) > 0:
-			return realm.Shard(changes.SettleOn[0])
 		}
 	case *pb.Step_Make:
 		ino = op.Make.GetPlace().GetDir()
@@ -40,7 +45,7 @@ func Home(step *pb.Step) realm.Shard {
 	case *pb.Step_SetLock:
 		ino = op.SetLock.GetIno()
 	}
-	return realm.Ino(ino).Shard()
+	return ino
 }
 
 // Crosses reports whether a step is seen to need the timeline before anything is read.

@@ -89,7 +89,9 @@ func (t *Tree[I]) learn(ctx context.Context, near ID, record *pb.Inode, sent Sta
 		if t.Absorb(n, record, sent) {
 			break
 		}
-		err = t.host.Await(ctx, n.Changed())
+		if err = CheckTag(n, record); err == nil {
+			err = t.host.Await(ctx, n.Changed())
+		}
 	}
 	return n, err
 }
@@ -107,7 +109,7 @@ func (t *Tree[I]) Lookup(ctx context.Context, at Name, want Intent[I]) error {
 		}
 		// If the inode is gone by now, the name may well lead to its replacement.
 		err = t.Stat(ctx, at.Dir.Beside(elsewhere), want)
-		if !errors.Is(err, syscall.ESTALE) || at.Dir.Snapshot != 0 {
+		if !errors.Is(err, syscall.ESTALE) || errors.Is(err, errReused) || at.Dir.Snapshot != 0 {
 			return err
 		}
 		if err := t.host.Pause(ctx, backoff.Wait); err != nil {

@@ -86,18 +86,26 @@ func repacked[K comparable, V any](m map[K]V) map[K]V {
 
 // Absorb takes in a record from a shard. It declines one that is ahead of the
 // inode's uncommitted changes, since it cannot tell which of them that includes.
+// It also declines one that fails CheckTag.
 func (t *Table[I]) Absorb(inode I, record *pb.Inode, sent Stamp) bool {
 	n := inode.committed()
+	reused := n.isOtherThan(record)
 	switch known := n.record; {
 	case sent.Era < n.era:
 		return true
-	case known == nil || sent.Era > n.era || record.Generation > known.Generation:
+	case CheckTag(inode, record) != nil:
+		t.Doubt(inode)
+		return false
+	case known == nil || reused || sent.Era > n.era || record.Generation > known.Generation:
 		if inode.HasChanges() {
 			return false
 		}
 		n.record, n.Objects, n.era = record, objectmap.Map{Size: record.Size}, sent.Era
 		n.inherited, n.edited = record.Generation, 0
 		n.inheritances++
+		if reused { // The two may have the same generation, and must not have the same Version.
+			t.NoteEdit(inode)
+		}
 	case record.Generation == known.Generation && record.Revision >= known.Revision:
 		n.record = record
 	}

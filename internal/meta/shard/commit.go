@@ -103,6 +103,10 @@ func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error)
 			return nil, err
 		}
 	}
+	unplanned := step.GetSetAttr() != nil || step.GetSetXattr() != nil || step.GetSetLock() != nil
+	if unplanned && u.anyReused(namespace.Tags(step)) { // The others' tags are checked with their parts.
+		return nil, syscall.ESTALE
+	}
 	switch op := step.Op.(type) {
 	case *pb.Step_SetAttr:
 		return u.setAttr(op.SetAttr, step.Time)

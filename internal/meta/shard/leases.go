@@ -46,7 +46,7 @@ func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.A
 	}
 	command := &pb.ShardCommand_Acquire{
 		Session: uint64(session), Ino: request.Ino, Claim: request.Claim, WriteBack: request.WriteBack, Announce: request.Announce,
-		Position: request.Header.Position,
+		Position: request.Header.Position, Tag: request.Tag,
 	}
 	_, err := proposeChange[pb.Empty](ctx, l, readlease.ChangerOf(uint64(session), request.Header),
 		&pb.ShardCommand{What: &pb.ShardCommand_Acquire_{Acquire: command}},

@@ -333,7 +333,7 @@ func (u *update) acquire(request *pb.ShardCommand_Acquire) any {
 		return wire.Ended(session)
 	case !standsBy(claims, claim):
 		return wire.Malformed("request %d for a lease was answered long ago", claim)
-	case inode == nil:
+	case inode == nil || wire.TagsDiffer(request.Tag, inode.Tag):
 		return wire.Refused(syscall.ESTALE)
 	case inode.Mode&syscall.S_IFMT != syscall.S_IFREG:
 		return wire.Refused(syscall.EINVAL)

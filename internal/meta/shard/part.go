@@ -25,6 +25,9 @@ func (u *update) check(session realm.Session, part *pb.Part) error {
 			return errLocked
 		}
 	}
+	if u.anyReused(part.GetTags()) {
+		return syscall.ESTALE
+	}
 	if u.touchesFrozen(part) {
 		return syscall.EBUSY
 	}

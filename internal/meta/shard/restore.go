@@ -214,6 +214,9 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (ste
 		inode.Context = &pb.Context{Realm: job.Snapshot.Dir, Sequence: job.Snapshot.Sequence}
 		inode.Writer, inode.Voided, inode.Revision, inode.Allocated, inode.OpenIn, inode.Announced = 0, 0, 0, 0, nil, 0
 		inode.LeaseVoid, inode.Cuts, inode.Superseded, inode.Abandoned = false, nil, nil, wire.Unfinished(original)
+		if inode.Tag != 0 { // Two copies of one original must differ too.
+			inode.Tag ^= uint64(job.Time) << 1
+		}
 		u.totals.Inodes++
 	}
 	for index, object := range u.ObjectSteps(from, first, objectCount(inode.Size), at) {

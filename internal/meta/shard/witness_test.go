@@ -3,7 +3,6 @@ package shard
 import (
 	"testing"
 
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/replica"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -58,14 +57,4 @@ func TestMembersAgreeOnTheDigestsOfANewReign(t *testing.T) {
 	if other.reignOver(1, 2); !other.vouchesFor(one.reignOver(1, 2)) {
 		t.Error("a member disowns another's point")
 	}
-}
-
-func TestAShardVouchesForNoOldPointOfAnotherHistory(t *testing.T) {
-	known.Bug(t, "raft-old-disks-write-lands-in-other-file", func(t *testing.T) {
-		lost, kept := newWorld(t).reignOver(1), newWorld(t)
-		kept.reignOver(2)
-		if kept.forgetDigestOf(lost); kept.vouchesFor(lost) {
-			t.Error("the shard vouches for a command that it has never applied")
-		}
-	})
 }

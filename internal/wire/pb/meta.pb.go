@@ -720,6 +720,7 @@ type Part struct {
 	Entries       []*Part_EntryEdit      `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	Links         []*Part_LinkEdit       `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
 	Changes       *Changes               `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
+	Tags          []*Part_Tag            `protobuf:"bytes,120,rep,name=tags,proto3" json:"tags,omitempty"` // The part gets ESTALE if one of these inodes has another.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,6 +779,13 @@ func (x *Part) GetLinks() []*Part_LinkEdit {
 func (x *Part) GetChanges() *Changes {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+func (x *Part) GetTags() []*Part_Tag {
+	if x != nil {
+		return x.Tags
 	}
 	return nil
 }
@@ -4332,6 +4340,58 @@ func (x *Part_LinkEdit) GetName() []byte {
 	return nil
 }
 
+type Part_Tag struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
+	Tag           uint64                 `protobuf:"fixed64,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Part_Tag) Reset() {
+	*x = Part_Tag{}
+	mi := &file_meta_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Part_Tag) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Part_Tag) ProtoMessage() {}
+
+func (x *Part_Tag) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Part_Tag.ProtoReflect.Descriptor instead.
+func (*Part_Tag) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{6, 2}
+}
+
+func (x *Part_Tag) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+func (x *Part_Tag) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
 type Seed_Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -4342,7 +4402,7 @@ type Seed_Mark struct {
 
 func (x *Seed_Mark) Reset() {
 	*x = Seed_Mark{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4354,7 +4414,7 @@ func (x *Seed_Mark) String() string {
 func (*Seed_Mark) ProtoMessage() {}
 
 func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4395,7 +4455,7 @@ type Seed_Session struct {
 
 func (x *Seed_Session) Reset() {
 	*x = Seed_Session{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4407,7 +4467,7 @@ func (x *Seed_Session) String() string {
 func (*Seed_Session) ProtoMessage() {}
 
 func (x *Seed_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4454,7 +4514,7 @@ type TimelineCommand_Replan struct {
 
 func (x *TimelineCommand_Replan) Reset() {
 	*x = TimelineCommand_Replan{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4466,7 +4526,7 @@ func (x *TimelineCommand_Replan) String() string {
 func (*TimelineCommand_Replan) ProtoMessage() {}
 
 func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4508,7 +4568,7 @@ type TimelineDir_Branches struct {
 
 func (x *TimelineDir_Branches) Reset() {
 	*x = TimelineDir_Branches{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4520,7 +4580,7 @@ func (x *TimelineDir_Branches) String() string {
 func (*TimelineDir_Branches) ProtoMessage() {}
 
 func (x *TimelineDir_Branches) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4561,7 +4621,7 @@ type TimelineDir_Move struct {
 
 func (x *TimelineDir_Move) Reset() {
 	*x = TimelineDir_Move{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4573,7 +4633,7 @@ func (x *TimelineDir_Move) String() string {
 func (*TimelineDir_Move) ProtoMessage() {}
 
 func (x *TimelineDir_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4614,7 +4674,7 @@ type TimelineDir_Move_Stay struct {
 
 func (x *TimelineDir_Move_Stay) Reset() {
 	*x = TimelineDir_Move_Stay{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4626,7 +4686,7 @@ func (x *TimelineDir_Move_Stay) String() string {
 func (*TimelineDir_Move_Stay) ProtoMessage() {}
 
 func (x *TimelineDir_Move_Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4663,6 +4723,7 @@ type ShardCommand_Acquire struct {
 	Claim         uint64                 `protobuf:"varint,3,opt,name=claim,proto3" json:"claim,omitempty"`
 	WriteBack     bool                   `protobuf:"varint,4,opt,name=write_back,json=writeBack,proto3" json:"write_back,omitempty"` // See AcquireRequest,
 	Announce      uint64                 `protobuf:"varint,5,opt,name=announce,proto3" json:"announce,omitempty"`                    // also for this.
+	Tag           uint64                 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"`                           // As in AcquireRequest.
 	Position      uint64                 `protobuf:"varint,40,opt,name=position,proto3" json:"position,omitempty"`                   // That the client had heard of.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4670,7 +4731,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4682,7 +4743,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4733,6 +4794,13 @@ func (x *ShardCommand_Acquire) GetAnnounce() uint64 {
 	return 0
 }
 
+func (x *ShardCommand_Acquire) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
 func (x *ShardCommand_Acquire) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
@@ -4750,7 +4818,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4762,7 +4830,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4801,7 +4869,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4813,7 +4881,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4845,7 +4913,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4857,7 +4925,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4890,7 +4958,7 @@ type ShardCommand_Void struct {
 
 func (x *ShardCommand_Void) Reset() {
 	*x = ShardCommand_Void{}
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4902,7 +4970,7 @@ func (x *ShardCommand_Void) String() string {
 func (*ShardCommand_Void) ProtoMessage() {}
 
 func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4944,7 +5012,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4956,7 +5024,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5010,7 +5078,7 @@ type ShardSession_Lane struct {
 
 func (x *ShardSession_Lane) Reset() {
 	*x = ShardSession_Lane{}
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5022,7 +5090,7 @@ func (x *ShardSession_Lane) String() string {
 func (*ShardSession_Lane) ProtoMessage() {}
 
 func (x *ShardSession_Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5066,7 +5134,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5078,7 +5146,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5146,7 +5214,7 @@ type RecoveryStep_Stopped struct {
 
 func (x *RecoveryStep_Stopped) Reset() {
 	*x = RecoveryStep_Stopped{}
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5158,7 +5226,7 @@ func (x *RecoveryStep_Stopped) String() string {
 func (*RecoveryStep_Stopped) ProtoMessage() {}
 
 func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5194,7 +5262,7 @@ type RecoveryStep_SetAside struct {
 
 func (x *RecoveryStep_SetAside) Reset() {
 	*x = RecoveryStep_SetAside{}
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5206,7 +5274,7 @@ func (x *RecoveryStep_SetAside) String() string {
 func (*RecoveryStep_SetAside) ProtoMessage() {}
 
 func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5308,12 +5376,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x1a/\n" +
 	"\x05Reach\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xd4\x02\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xa6\x03\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x121\n" +
 	"\aentries\x18\x02 \x03(\v2\x17.realmfs.Part.EntryEditR\aentries\x12,\n" +
 	"\x05links\x18\x03 \x03(\v2\x16.realmfs.Part.LinkEditR\x05links\x12*\n" +
-	"\achanges\x18\x04 \x01(\v2\x10.realmfs.ChangesR\achanges\x1aU\n" +
+	"\achanges\x18\x04 \x01(\v2\x10.realmfs.ChangesR\achanges\x12%\n" +
+	"\x04tags\x18x \x03(\v2\x11.realmfs.Part.TagR\x04tags\x1aU\n" +
 	"\tEntryEdit\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x10\n" +
 	"\x03was\x18\x02 \x01(\x04R\x03was\x12$\n" +
@@ -5322,7 +5391,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x12\n" +
-	"\x04name\x18( \x01(\fR\x04name\"u\n" +
+	"\x04name\x18( \x01(\fR\x04name\x1a)\n" +
+	"\x03Tag\x12\x10\n" +
+	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x10\n" +
+	"\x03tag\x18\x02 \x01(\x06R\x03tag\"u\n" +
 	"\bPrepared\x12*\n" +
 	"\aattempt\x18\x01 \x01(\v2\x10.realmfs.AttemptR\aattempt\x12!\n" +
 	"\x04part\x18\x02 \x01(\v2\r.realmfs.PartR\x04part\x12\x1a\n" +
@@ -5466,7 +5538,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
-	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xad\v\n" +
+	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xbf\v\n" +
 	"\fShardCommand\x12'\n" +
 	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
@@ -5489,14 +5561,15 @@ const file_meta_proto_rawDesc = "" +
 	"sweep_file\x18\xf0\x01 \x01(\x04H\x00R\tsweepFile\x12&\n" +
 	"\rsweep_session\x18\xf1\x01 \x01(\x04H\x00R\fsweepSession\x12)\n" +
 	"\bfinished\x18F \x03(\v2\r.realmfs.MarkR\bfinished\x12\x1a\n" +
-	"\brecalled\x18\b \x03(\x04R\brecalled\x1a\xa2\x01\n" +
+	"\brecalled\x18\b \x03(\x04R\brecalled\x1a\xb4\x01\n" +
 	"\aAcquire\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x14\n" +
 	"\x05claim\x18\x03 \x01(\x04R\x05claim\x12\x1d\n" +
 	"\n" +
 	"write_back\x18\x04 \x01(\bR\twriteBack\x12\x1a\n" +
-	"\bannounce\x18\x05 \x01(\x04R\bannounce\x12\x1a\n" +
+	"\bannounce\x18\x05 \x01(\x04R\bannounce\x12\x10\n" +
+	"\x03tag\x18x \x01(\x06R\x03tag\x12\x1a\n" +
 	"\bposition\x18( \x01(\x04R\bposition\x1a0\n" +
 	"\x06Orphan\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x10\n" +
@@ -5668,7 +5741,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -5713,191 +5786,193 @@ var file_meta_proto_goTypes = []any{
 	(*Decision_Reach)(nil),                 // 40: realmfs.Decision.Reach
 	(*Part_EntryEdit)(nil),                 // 41: realmfs.Part.EntryEdit
 	(*Part_LinkEdit)(nil),                  // 42: realmfs.Part.LinkEdit
-	(*Seed_Mark)(nil),                      // 43: realmfs.Seed.Mark
-	(*Seed_Session)(nil),                   // 44: realmfs.Seed.Session
-	(*TimelineCommand_Replan)(nil),         // 45: realmfs.TimelineCommand.Replan
-	(*TimelineDir_Branches)(nil),           // 46: realmfs.TimelineDir.Branches
-	(*TimelineDir_Move)(nil),               // 47: realmfs.TimelineDir.Move
-	(*TimelineDir_Move_Stay)(nil),          // 48: realmfs.TimelineDir.Move.Stay
-	(*ShardCommand_Acquire)(nil),           // 49: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 50: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 51: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 52: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Void)(nil),              // 53: realmfs.ShardCommand.Void
-	(*ShardCommand_Delivered_Stretch)(nil), // 54: realmfs.ShardCommand.Delivered.Stretch
-	(*ShardSession_Lane)(nil),              // 55: realmfs.ShardSession.Lane
-	(*RecoveryStep_Begin)(nil),             // 56: realmfs.RecoveryStep.Begin
-	(*RecoveryStep_Stopped)(nil),           // 57: realmfs.RecoveryStep.Stopped
-	(*RecoveryStep_SetAside)(nil),          // 58: realmfs.RecoveryStep.SetAside
-	(*Snapshot)(nil),                       // 59: realmfs.Snapshot
-	(*MapChange)(nil),                      // 60: realmfs.MapChange
-	(*Quota)(nil),                          // 61: realmfs.Quota
-	(*Restore)(nil),                        // 62: realmfs.Restore
-	(*RestoreTrace)(nil),                   // 63: realmfs.RestoreTrace
-	(*EditCounts)(nil),                     // 64: realmfs.EditCounts
-	(*Inode)(nil),                          // 65: realmfs.Inode
-	(*Changes)(nil),                        // 66: realmfs.Changes
-	(*Header)(nil),                         // 67: realmfs.Header
-	(*LogPoint)(nil),                       // 68: realmfs.LogPoint
-	(*Holder)(nil),                         // 69: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 70: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 71: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 72: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 73: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 74: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 75: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 76: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 77: realmfs.KeepRequest
-	(*Chore)(nil),                          // 78: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 79: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 80: realmfs.Cluster
-	(*Recovery)(nil),                       // 81: realmfs.Recovery
-	(*Session)(nil),                        // 82: realmfs.Session
-	(*Schedule)(nil),                       // 83: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 84: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 85: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 86: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 87: realmfs.LossRequest
-	(*Mark)(nil),                           // 88: realmfs.Mark
-	(*Outcome)(nil),                        // 89: realmfs.Outcome
-	(*Empty)(nil),                          // 90: realmfs.Empty
-	(*TreeEdit)(nil),                       // 91: realmfs.TreeEdit
-	(*Lock)(nil),                           // 92: realmfs.Lock
-	(*Entry)(nil),                          // 93: realmfs.Entry
-	(*Place)(nil),                          // 94: realmfs.Place
+	(*Part_Tag)(nil),                       // 43: realmfs.Part.Tag
+	(*Seed_Mark)(nil),                      // 44: realmfs.Seed.Mark
+	(*Seed_Session)(nil),                   // 45: realmfs.Seed.Session
+	(*TimelineCommand_Replan)(nil),         // 46: realmfs.TimelineCommand.Replan
+	(*TimelineDir_Branches)(nil),           // 47: realmfs.TimelineDir.Branches
+	(*TimelineDir_Move)(nil),               // 48: realmfs.TimelineDir.Move
+	(*TimelineDir_Move_Stay)(nil),          // 49: realmfs.TimelineDir.Move.Stay
+	(*ShardCommand_Acquire)(nil),           // 50: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 51: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 52: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 53: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Void)(nil),              // 54: realmfs.ShardCommand.Void
+	(*ShardCommand_Delivered_Stretch)(nil), // 55: realmfs.ShardCommand.Delivered.Stretch
+	(*ShardSession_Lane)(nil),              // 56: realmfs.ShardSession.Lane
+	(*RecoveryStep_Begin)(nil),             // 57: realmfs.RecoveryStep.Begin
+	(*RecoveryStep_Stopped)(nil),           // 58: realmfs.RecoveryStep.Stopped
+	(*RecoveryStep_SetAside)(nil),          // 59: realmfs.RecoveryStep.SetAside
+	(*Snapshot)(nil),                       // 60: realmfs.Snapshot
+	(*MapChange)(nil),                      // 61: realmfs.MapChange
+	(*Quota)(nil),                          // 62: realmfs.Quota
+	(*Restore)(nil),                        // 63: realmfs.Restore
+	(*RestoreTrace)(nil),                   // 64: realmfs.RestoreTrace
+	(*EditCounts)(nil),                     // 65: realmfs.EditCounts
+	(*Inode)(nil),                          // 66: realmfs.Inode
+	(*Changes)(nil),                        // 67: realmfs.Changes
+	(*Header)(nil),                         // 68: realmfs.Header
+	(*LogPoint)(nil),                       // 69: realmfs.LogPoint
+	(*Holder)(nil),                         // 70: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 71: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 72: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 73: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 74: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 75: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 76: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 77: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 78: realmfs.KeepRequest
+	(*Chore)(nil),                          // 79: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 80: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 81: realmfs.Cluster
+	(*Recovery)(nil),                       // 82: realmfs.Recovery
+	(*Session)(nil),                        // 83: realmfs.Session
+	(*Schedule)(nil),                       // 84: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 85: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 86: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 87: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 88: realmfs.LossRequest
+	(*Mark)(nil),                           // 89: realmfs.Mark
+	(*Outcome)(nil),                        // 90: realmfs.Outcome
+	(*Empty)(nil),                          // 91: realmfs.Empty
+	(*TreeEdit)(nil),                       // 92: realmfs.TreeEdit
+	(*Lock)(nil),                           // 93: realmfs.Lock
+	(*Entry)(nil),                          // 94: realmfs.Entry
+	(*Place)(nil),                          // 95: realmfs.Place
 }
 var file_meta_proto_depIdxs = []int32{
-	59,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	60,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
 	2,   // 1: realmfs.Event.opened:type_name -> realmfs.Opened
 	6,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	60,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	61,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	4,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	61,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	62,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
 	30,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
 	3,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
-	59,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	62,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	60,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	63,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
 	39,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	63,  // 11: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
-	64,  // 12: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
+	64,  // 11: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
+	65,  // 12: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
 	5,   // 13: realmfs.Decision.attempt:type_name -> realmfs.Attempt
 	39,  // 14: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	65,  // 15: realmfs.Decision.made:type_name -> realmfs.Inode
+	66,  // 15: realmfs.Decision.made:type_name -> realmfs.Inode
 	40,  // 16: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
 	41,  // 17: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
 	42,  // 18: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	66,  // 19: realmfs.Part.changes:type_name -> realmfs.Changes
-	5,   // 20: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
-	7,   // 21: realmfs.Prepared.part:type_name -> realmfs.Part
-	67,  // 22: realmfs.PrepareRequest.header:type_name -> realmfs.Header
-	8,   // 23: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	43,  // 24: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	68,  // 25: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	68,  // 26: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
-	1,   // 27: realmfs.Events.events:type_name -> realmfs.Event
-	13,  // 28: realmfs.Events.seed:type_name -> realmfs.Seed
-	28,  // 29: realmfs.Events.era:type_name -> realmfs.EraStart
-	68,  // 30: realmfs.Events.seen:type_name -> realmfs.LogPoint
-	43,  // 31: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	43,  // 32: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	39,  // 33: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	59,  // 34: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	44,  // 35: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	60,  // 36: realmfs.Seed.map:type_name -> realmfs.MapChange
-	61,  // 37: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	67,  // 38: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	69,  // 39: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	70,  // 40: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	71,  // 41: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	72,  // 42: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	73,  // 43: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
-	6,   // 44: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	74,  // 45: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	45,  // 46: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	75,  // 47: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	76,  // 48: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	77,  // 49: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	17,  // 50: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	78,  // 51: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	79,  // 52: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	27,  // 53: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	80,  // 54: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	68,  // 55: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	81,  // 56: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	82,  // 57: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	5,   // 58: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	46,  // 59: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	47,  // 60: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	63,  // 61: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	59,  // 62: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
-	14,  // 63: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	59,  // 64: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	14,  // 65: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	83,  // 66: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	69,  // 67: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	12,  // 68: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	84,  // 69: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	8,   // 70: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	49,  // 71: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	51,  // 72: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	52,  // 73: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	85,  // 74: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	68,  // 75: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	86,  // 76: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	53,  // 77: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	87,  // 78: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	87,  // 79: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	88,  // 80: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	43,  // 81: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	55,  // 82: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
-	5,   // 83: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	89,  // 84: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	58,  // 85: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	57,  // 86: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	56,  // 87: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	29,  // 88: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	90,  // 89: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	62,  // 90: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	68,  // 91: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	68,  // 92: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	60,  // 93: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	61,  // 94: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	91,  // 95: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	59,  // 96: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	59,  // 97: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	30,  // 98: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	39,  // 99: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	7,   // 100: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	59,  // 101: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	65,  // 102: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	67,  // 103: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	60,  // 104: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	63,  // 105: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	67,  // 106: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 107: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	41,  // 108: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	65,  // 109: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	39,  // 110: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	59,  // 111: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	92,  // 112: realmfs.Locks.locks:type_name -> realmfs.Lock
-	65,  // 113: realmfs.Remains.inode:type_name -> realmfs.Inode
-	69,  // 114: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	93,  // 115: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	5,   // 116: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	60,  // 117: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	48,  // 118: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	50,  // 119: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	54,  // 120: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	14,  // 121: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	60,  // 122: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	63,  // 123: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	94,  // 124: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	30,  // 125: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	126, // [126:126] is the sub-list for method output_type
-	126, // [126:126] is the sub-list for method input_type
-	126, // [126:126] is the sub-list for extension type_name
-	126, // [126:126] is the sub-list for extension extendee
-	0,   // [0:126] is the sub-list for field type_name
+	67,  // 19: realmfs.Part.changes:type_name -> realmfs.Changes
+	43,  // 20: realmfs.Part.tags:type_name -> realmfs.Part.Tag
+	5,   // 21: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
+	7,   // 22: realmfs.Prepared.part:type_name -> realmfs.Part
+	68,  // 23: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	8,   // 24: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
+	44,  // 25: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	69,  // 26: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	69,  // 27: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	1,   // 28: realmfs.Events.events:type_name -> realmfs.Event
+	13,  // 29: realmfs.Events.seed:type_name -> realmfs.Seed
+	28,  // 30: realmfs.Events.era:type_name -> realmfs.EraStart
+	69,  // 31: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	44,  // 32: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	44,  // 33: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	39,  // 34: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	60,  // 35: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	45,  // 36: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	61,  // 37: realmfs.Seed.map:type_name -> realmfs.MapChange
+	62,  // 38: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	68,  // 39: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	70,  // 40: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	71,  // 41: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	72,  // 42: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	73,  // 43: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	74,  // 44: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	6,   // 45: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
+	75,  // 46: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	46,  // 47: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	76,  // 48: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	77,  // 49: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	78,  // 50: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	17,  // 51: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
+	79,  // 52: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	80,  // 53: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	27,  // 54: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	81,  // 55: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	69,  // 56: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	82,  // 57: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	83,  // 58: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	5,   // 59: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	47,  // 60: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	48,  // 61: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	64,  // 62: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	60,  // 63: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	14,  // 64: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
+	60,  // 65: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	14,  // 66: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	84,  // 67: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	70,  // 68: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	12,  // 69: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	85,  // 70: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	8,   // 71: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	50,  // 72: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	52,  // 73: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	53,  // 74: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	86,  // 75: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	69,  // 76: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	87,  // 77: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	54,  // 78: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	88,  // 79: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	88,  // 80: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	89,  // 81: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	44,  // 82: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	56,  // 83: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	5,   // 84: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	90,  // 85: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	59,  // 86: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	58,  // 87: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	57,  // 88: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	29,  // 89: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	91,  // 90: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	63,  // 91: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	69,  // 92: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	69,  // 93: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	61,  // 94: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	62,  // 95: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	92,  // 96: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	60,  // 97: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	60,  // 98: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	30,  // 99: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	39,  // 100: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 101: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	60,  // 102: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	66,  // 103: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	68,  // 104: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	61,  // 105: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	64,  // 106: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	68,  // 107: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 108: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	41,  // 109: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	66,  // 110: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	39,  // 111: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	60,  // 112: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	93,  // 113: realmfs.Locks.locks:type_name -> realmfs.Lock
+	66,  // 114: realmfs.Remains.inode:type_name -> realmfs.Inode
+	70,  // 115: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	94,  // 116: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	5,   // 117: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	61,  // 118: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	49,  // 119: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	51,  // 120: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	55,  // 121: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	14,  // 122: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	61,  // 123: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	64,  // 124: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	95,  // 125: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	30,  // 126: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	127, // [127:127] is the sub-list for method output_type
+	127, // [127:127] is the sub-list for method input_type
+	127, // [127:127] is the sub-list for extension type_name
+	127, // [127:127] is the sub-list for extension extendee
+	0,   // [0:127] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -5989,7 +6064,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   58,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1324,6 +1324,7 @@ type AcquireRequest struct {
 	Claim         uint64                 `protobuf:"varint,4,opt,name=claim,proto3" json:"claim,omitempty"`                          // See Claims.
 	WriteBack     bool                   `protobuf:"varint,5,opt,name=write_back,json=writeBack,proto3" json:"write_back,omitempty"` // Stores to a mapping wait for it, so the session's limit is higher.
 	Announce      uint64                 `protobuf:"varint,6,opt,name=announce,proto3" json:"announce,omitempty"`                    // From a session that has the lease already: raises Inode.announced.
+	Tag           uint64                 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"`                           // It gets ESTALE if the inode has another.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1396,6 +1397,13 @@ func (x *AcquireRequest) GetWriteBack() bool {
 func (x *AcquireRequest) GetAnnounce() uint64 {
 	if x != nil {
 		return x.Announce
+	}
+	return 0
+}
+
+func (x *AcquireRequest) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
 	}
 	return 0
 }
@@ -2058,6 +2066,7 @@ type Step struct {
 	//	*Step_SetXattr
 	//	*Step_SetLock
 	Op            isStep_Op `protobuf_oneof:"op"`
+	Tags          []uint64  `protobuf:"fixed64,120,rep,packed,name=tags,proto3" json:"tags,omitempty"`                          // Those that the client knows for wire.NamedInodes, in order, with 0 for any other.
 	OverQuota     bool      `protobuf:"varint,80,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`        // Set by the shard's leader: refuse it, if nothing else does.
 	MayPostpone   bool      `protobuf:"varint,195,opt,name=may_postpone,json=mayPostpone,proto3" json:"may_postpone,omitempty"` // Its caller waits, and offers it again after the outcome wire.Postponed.
 	Postponed     bool      `protobuf:"varint,196,opt,name=postponed,proto3" json:"postponed,omitempty"`                        // Set by the shard's leader: give it that outcome.
@@ -2177,6 +2186,13 @@ func (x *Step) GetSetLock() *SetLock {
 		if x, ok := x.Op.(*Step_SetLock); ok {
 			return x.SetLock
 		}
+	}
+	return nil
+}
+
+func (x *Step) GetTags() []uint64 {
+	if x != nil {
+		return x.Tags
 	}
 	return nil
 }
@@ -2630,6 +2646,7 @@ type Make struct {
 	Rdev          uint32                 `protobuf:"varint,5,opt,name=rdev,proto3" json:"rdev,omitempty"`
 	Target        []byte                 `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
 	Lease         bool                   `protobuf:"varint,7,opt,name=lease,proto3" json:"lease,omitempty"`
+	Tag           uint64                 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"` // For the new inode.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2711,6 +2728,13 @@ func (x *Make) GetLease() bool {
 		return x.Lease
 	}
 	return false
+}
+
+func (x *Make) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
 }
 
 type Link struct {
@@ -4904,7 +4928,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x0eSnapshotsReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12/\n" +
 	"\tsnapshots\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x12\x13\n" +
-	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\xb6\x01\n" +
+	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\xc8\x01\n" +
 	"\x0eAcquireRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x18\n" +
@@ -4912,7 +4936,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x05claim\x18\x04 \x01(\x04R\x05claim\x12\x1d\n" +
 	"\n" +
 	"write_back\x18\x05 \x01(\bR\twriteBack\x12\x1a\n" +
-	"\bannounce\x18\x06 \x01(\x04R\bannounce\"6\n" +
+	"\bannounce\x18\x06 \x01(\x04R\bannounce\x12\x10\n" +
+	"\x03tag\x18x \x01(\x06R\x03tag\"6\n" +
 	"\x06Claims\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x18\n" +
 	"\apending\x18\x02 \x03(\x04R\apending\"\xaa\x02\n" +
@@ -4971,7 +4996,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x1aB\n" +
 	"\x06Limits\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12&\n" +
-	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\xe0\x03\n" +
+	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\xf4\x03\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12,\n" +
 	"\achanges\x18\x02 \x01(\v2\x10.realmfs.ChangesH\x00R\achanges\x12#\n" +
@@ -4981,7 +5006,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x06rename\x18\x06 \x01(\v2\x0f.realmfs.RenameH\x00R\x06rename\x12-\n" +
 	"\bset_attr\x18\a \x01(\v2\x10.realmfs.SetAttrH\x00R\asetAttr\x120\n" +
 	"\tset_xattr\x18\b \x01(\v2\x11.realmfs.SetXattrH\x00R\bsetXattr\x12-\n" +
-	"\bset_lock\x18\t \x01(\v2\x10.realmfs.SetLockH\x00R\asetLock\x12\x1d\n" +
+	"\bset_lock\x18\t \x01(\v2\x10.realmfs.SetLockH\x00R\asetLock\x12\x12\n" +
+	"\x04tags\x18x \x03(\x06R\x04tags\x12\x1d\n" +
 	"\n" +
 	"over_quota\x18P \x01(\bR\toverQuota\x12\"\n" +
 	"\fmay_postpone\x18\xc3\x01 \x01(\bR\vmayPostpone\x12\x1d\n" +
@@ -5020,7 +5046,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x06Holder\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
-	"\areceipt\x18\x03 \x01(\fR\areceipt\"\xa6\x01\n" +
+	"\areceipt\x18\x03 \x01(\fR\areceipt\"\xb8\x01\n" +
 	"\x04Make\x12$\n" +
 	"\x05place\x18\x01 \x01(\v2\x0e.realmfs.PlaceR\x05place\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -5028,7 +5054,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x03gid\x18\x04 \x01(\rR\x03gid\x12\x12\n" +
 	"\x04rdev\x18\x05 \x01(\rR\x04rdev\x12\x16\n" +
 	"\x06target\x18\x06 \x01(\fR\x06target\x12\x14\n" +
-	"\x05lease\x18\a \x01(\bR\x05lease\">\n" +
+	"\x05lease\x18\a \x01(\bR\x05lease\x12\x10\n" +
+	"\x03tag\x18x \x01(\x06R\x03tag\">\n" +
 	"\x04Link\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12$\n" +
 	"\x05place\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x05place\"5\n" +

@@ -575,7 +575,9 @@ type Inode struct {
 	// Of a directory: the number of the last rollback that changed its names. It ties the pages of a listing together.
 	RolledBack uint64 `protobuf:"varint,290,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
 	// The size that the holder of the lease may have accepted, and has yet to commit. It ends with the lease.
-	Announced     uint64 `protobuf:"varint,83,opt,name=announced,proto3" json:"announced,omitempty"`
+	Announced uint64 `protobuf:"varint,83,opt,name=announced,proto3" json:"announced,omitempty"`
+	// Drawn at random by its maker, and never changed. Inodes of earlier releases have 0. See wire.TagsDiffer.
+	Tag           uint64 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +804,13 @@ func (x *Inode) GetRolledBack() uint64 {
 func (x *Inode) GetAnnounced() uint64 {
 	if x != nil {
 		return x.Announced
+	}
+	return 0
+}
+
+func (x *Inode) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
 	}
 	return 0
 }
@@ -2452,7 +2461,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xcd\x06\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xdf\x06\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -2488,7 +2497,8 @@ const file_types_proto_rawDesc = "" +
 	"\x04cuts\x18\xf0\x01 \x03(\v2\x12.realmfs.Inode.CutR\x04cuts\x12 \n" +
 	"\vrolled_back\x18\xa2\x02 \x01(\x04R\n" +
 	"rolledBack\x12\x1c\n" +
-	"\tannounced\x18S \x01(\x04R\tannounced\x1aW\n" +
+	"\tannounced\x18S \x01(\x04R\tannounced\x12\x10\n" +
+	"\x03tag\x18x \x01(\x06R\x03tag\x1aW\n" +
 	"\x03Cut\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +

@@ -47,6 +47,7 @@ func For(step *pb.Step, view View) (*Plan, error) {
 	switch op := step.Op.(type) {
 	case *pb.Step_Changes:
 		plan.changes(op.Changes)
+		plan.addTags(step)
 		return plan, nil
 	case *pb.Step_Make:
 		err = plan.make(op.Make, view)
@@ -59,11 +60,30 @@ func For(step *pb.Step, view View) (*Plan, error) {
 	default:
 		return nil, wire.Refused(syscall.EINVAL)
 	}
+	plan.addTags(step)
 	// It comes last, since an open with O_CREAT must still learn that its file exists.
 	if err == nil && step.OverQuota {
 		err = wire.Refused(syscall.EDQUOT)
 	}
 	return plan, err
+}
+
+func (p *Plan) addTags(step *pb.Step) {
+	for _, tag := range Tags(step) {
+		if part := p.Parts[realm.Ino(tag.Ino).Shard()]; part != nil {
+			part.Tags = append(part.Tags, tag)
+		}
+	}
+}
+
+// Tags returns the tags that a step expects its inodes to have.
+func Tags(step *pb.Step) (tags []*pb.Part_Tag) {
+	for i, ino := range wire.NamedInodes(step) {
+		if i < len(step.Tags) && step.Tags[i] != 0 {
+			tags = append(tags, &pb.Part_Tag{Ino: ino, Tag: step.Tags[i]})
+		}
+	}
+	return tags
 }
 
 func (p *Plan) part(shard realm.Shard) *pb.Part {
@@ -154,7 +174,7 @@ func (p *Plan) make(op *pb.Make, view View) error {
 	kind := op.Mode & syscall.S_IFMT
 	p.Made = &pb.Inode{
 		Mode: kind | op.Mode&0o7777, Uid: op.Uid, Gid: op.Gid, Links: 1, Parents: []uint64{op.Place.Dir},
-		Atime: p.time, Mtime: p.time, Ctime: p.time, Name: op.Place.Name,
+		Atime: p.time, Mtime: p.time, Ctime: p.time, Name: op.Place.Name, Tag: op.Tag,
 	}
 	if parent.Mode&syscall.S_ISGID != 0 {
 		p.Made.Gid = parent.Gid
