@@ -325,3 +325,5 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [The console went on saying what was no longer true](bug-console-says-stale-things.md) | Fixed |
 | [Once root had started many clusters, other users could start none](bug-stale-claims-keep-users-from-ports.md) | Fixed |
 | [`realmfs up` failed when a removed meta exited](bug-up-fails-when-a-removed-meta-exits.md) | Fixed |
+| [An `up` that was killed could leave a node that `down` did not stop](bug-up-leaves-a-node-without-a-pid-file.md) | Fixed |
+| [`up` waited for two minutes if only the first of two crews had lost its directories](bug-up-waits-for-an-empty-first-crew.md) | Fixed |

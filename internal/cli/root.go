@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/realmfs/realmfs/internal/cli/fstab"
+	"github.com/realmfs/realmfs/internal/local"
 )
 
 // Main runs the command line, the program's name included, and returns the exit code.
@@ -33,7 +34,11 @@ func Main(args []string) int {
 	}
 	root.SetArgs(args[1:])
 	root.SetOut(os.Stdout)
-	if err := root.ExecuteContext(ctx); err != nil {
+	err := local.AwaitPidFile()
+	if err == nil {
+		err = root.ExecuteContext(ctx)
+	}
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "realmfs:", err)
 		return 1
 	}

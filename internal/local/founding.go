@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/roster"
 )
@@ -48,32 +49,52 @@ func (c *Cluster) awaitFounded(ctx context.Context) error {
 	}
 	defer network.Close()
 	for {
-		founded, awaits, err := c.askWhetherFounded(ctx, network)
+		state, err := c.askFounding(ctx, network)
 		switch {
-		case founded, slices.ContainsFunc(c.Nodes(Meta), c.cannotAnswer):
+		case state.founded, slices.ContainsFunc(c.firstCrew(), c.cannotAnswer):
 			return nil // The cluster may do without that meta, and later steps will tell.
-		case err == nil && strings.Contains(awaits, c.foundFile()) && c.areEmpty(Store):
+		case err == nil && strings.Contains(state.awaits, c.foundFile()) && !state.remains && c.areEmpty(Store):
 			return c.requestFounding()
-		case err == nil && strings.Contains(awaits, c.foundFile()):
-			return fmt.Errorf("%s awaits %s", founder, awaits)
+		case err == nil && strings.HasPrefix(state.awaits, "an operator"):
+			return fmt.Errorf("%s awaits %s", founder, state.awaits)
 		case wire.Sleep(ctx, probeEvery) != nil:
-			return fmt.Errorf("the metas have not formed a cluster: %w", cmp.Or(err, fmt.Errorf("%s awaits %s", founder, awaits)))
+			return fmt.Errorf("the metas have not formed a cluster: %w", cmp.Or(err, fmt.Errorf("%s awaits %s", founder, state.awaits)))
 		}
 	}
 }
 
-// askWhetherFounded returns what the founder awaits if no meta has a cluster.
-func (c *Cluster) askWhetherFounded(ctx context.Context, network wire.Network) (founded bool, awaits string, err error) {
-	for _, meta := range c.Nodes(Meta) {
+// foundingState is what the metas say of their cluster.
+type foundingState struct {
+	founded bool   // The timeline's crew has one, or is no longer the first crew.
+	remains bool   // Some meta has one.
+	awaits  string // What the founder waits for.
+}
+
+func (c *Cluster) askFounding(ctx context.Context, network wire.Network) (state foundingState, err error) {
+	first := c.firstCrew()
+	for _, meta := range slices.DeleteFunc(c.Nodes(Meta), c.cannotAnswer) {
 		status, failure := admin.MetaStatus(ctx, network, c.Address(meta))
 		if status.GetCluster() != 0 {
-			return true, "", nil
+			timeline := roster.Addresses(roster.CrewOf(status.Roster, realm.Timeline))
+			if slices.Contains(first, meta) || !slices.Equal(timeline, c.Layout.Metas[:len(first)]) {
+				return foundingState{founded: true}, nil
+			}
+			state.remains = true
 		}
 		if err = errors.Join(err, failure); meta == founder {
-			awaits = status.GetAwaits()
+			state.awaits = status.GetAwaits()
 		}
 	}
-	return false, awaits, err
+	return state, err
+}
+
+// firstCrew returns the metas that get the timeline when the cluster is founded.
+func (c *Cluster) firstCrew() []Node {
+	founding, err := roster.Found(c.Layout.Metas, c.Layout.Shards, c.Layout.Seats)
+	if err != nil {
+		return c.Nodes(Meta) // They exit, and say why.
+	}
+	return c.Nodes(Meta)[:len(founding.Crews[0].Seats)]
 }
 
 func (c *Cluster) cannotAnswer(node Node) bool {

@@ -119,12 +119,8 @@ func (c *Cluster) Start(node Node) error {
 	if c.options.Prepare != nil {
 		c.options.Prepare(node, cmd)
 	}
-	if err := cmd.Start(); err != nil {
+	if err := startWithPidFile(cmd, c.pidPath(node)); err != nil {
 		return fmt.Errorf("starting %s: %w", node, err)
-	}
-	go func() { _ = cmd.Wait() }() // Only reaps it: the log says why it ended.
-	if err := replaceFile(c.pidPath(node), fmt.Appendln(nil, cmd.Process.Pid)); err != nil {
-		return errors.Join(err, cmd.Process.Kill())
 	}
 	return nil
 }

@@ -47,7 +47,7 @@ func (c *Cluster) Up(ctx context.Context) error {
 	if err := c.awaitListening(ctx, servers, Meta); err != nil {
 		return err // Stores and mounts would wait for metas that have exited.
 	}
-	someRan := slices.ContainsFunc(c.Nodes(Meta), func(node Node) bool { return !slices.Contains(servers, node) })
+	someRan := slices.ContainsFunc(c.firstCrew(), func(node Node) bool { return !slices.Contains(servers, node) })
 	if !someRan || c.areEmpty(Store) {
 		if err := c.awaitFounded(ctx); err != nil {
 			return err

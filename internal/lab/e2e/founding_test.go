@@ -3,8 +3,10 @@ package e2e
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
@@ -57,4 +59,44 @@ func TestUpFoundsAClusterOnceTheStoresHaveLostTheirDataToo(t *testing.T) {
 			saveShot(t, up(t, dir).MountPath(0), "shot")
 		})
 	}
+}
+
+func TestUpFailsAtOnceIfTheFirstOfTwoCrewsIsEmpty(t *testing.T) {
+	t.Parallel()
+	dir := newDir(t)
+	cluster := up(t, dir, "--metas", "6", "--shards", "1", "--stores", "3", "--mounts", "1")
+	check(t, cluster.Stop(mount0))
+	for _, meta := range cluster.Nodes(local.Meta)[:3] {
+		check(t, errors.Join(cluster.Kill(meta), os.RemoveAll(cluster.DataDir(meta))))
+	}
+	fails(t, "their directories back", "up", "--detach", "--dir", dir)
+	succeeds(t, "down", "--dir", dir)
+	fails(t, "their directories back", "up", "--detach", "--dir", dir)
+}
+
+func TestUpThatIsKilledLeavesNoNodeWithoutAPidFile(t *testing.T) {
+	t.Parallel()
+	dir := newDir(t)
+	cluster := up(t, dir, "--metas", "1", "--stores", "3", "--mounts", "1")
+	check(t, cluster.Stop(store0))
+	obstacle := filepath.Join(dir, "run", ".store.0.pid.new") // Opening a pipe waits for its reader.
+	check(t, syscall.Mkfifo(obstacle, 0o600))
+	starter := exec.CommandContext(t.Context(), labtest.Binary(t), "up", "--detach", "--dir", dir)
+	check(t, starter.Start())
+	labtest.Eventually(t, patience, func() error {
+		paths, _ := filepath.Glob("/proc/[0-9]*/cmdline")
+		for _, path := range paths {
+			if args, _ := os.ReadFile(path); strings.Contains(string(args), cluster.DataDir(store0)) {
+				return nil
+			}
+		}
+		return errors.New("the store has not been started")
+	})
+	check(t, starter.Process.Kill())
+	_ = starter.Wait() // It was killed.
+
+	awaitText(t, cluster.LogPath(store0), "before it had written this node's pid file")
+	check(t, os.Remove(obstacle))
+	up(t, dir)
+	awaitHealth(t, "--dir", dir)
 }
