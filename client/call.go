@@ -18,7 +18,7 @@ var (
 	errFenced  = fmt.Errorf("the file was opened for writing in a session that has ended: %w", syscall.EIO)
 	errUnknown = fmt.Errorf("the session ended before the outcome was known: %w", syscall.EIO)
 	errLocks   = fmt.Errorf("advisory locks were lost with their session: %w", syscall.EIO)
-	errGivenUp = fmt.Errorf("the write needs bytes that have been given up for lost, so truncate the file first: %w", syscall.EIO)
+	errGivenUp = fmt.Errorf("the write needs bytes that are lost, so truncate the file first: %w", syscall.EIO)
 	errStuck   = fmt.Errorf("changes are refused after a loss, which 'realmfs clients' describes: %w", syscall.EIO)
 	// errAgain never reaches a caller: the session ended with nothing lost, and
 	// before the operation was sent, so it can run in the next.

@@ -14,10 +14,11 @@ import (
 // It asks the shard each time, even of a snapshot, since a copy may yet turn up.
 func (f *File) GivenUp(ctx context.Context) (bool, error) {
 	node := f.inode.node
-	return f.client.askLosses(ctx, node.shard(), &pb.LossesRequest{Snapshot: node.Snapshot, Ino: node.Ino})
+	reply, err := f.client.askLosses(ctx, node.shard(), &pb.LossesRequest{Snapshot: node.Snapshot, Ino: node.Ino})
+	return reply.GetGivenUp(), err
 }
 
-// placeOnSoundBytesLocked is placeLocked, and refuses a write that patches a version which has been given up.
+// placeOnSoundBytesLocked is placeLocked, and refuses a write that patches a version which has been given up, or has no copy.
 // Once accepted, that could never be committed, and nor could anything after it (P2).
 func (f *File) placeOnSoundBytesLocked(ctx context.Context, w *Write) (*session, error) {
 	c, n := f.client, f.inode
@@ -71,31 +72,37 @@ func (w *Write) newPatches(n *inode) (patches []patch) {
 	return patches
 }
 
-// checkBase fails if bytes that have been given up would show beside a patch. It takes Client.mu.
+// checkBase fails if bytes that are lost would show beside a patch. It takes Client.mu.
 func (c *Client) checkBase(ctx context.Context, n *inode, p patch) error {
 	base, err := c.committedObject(ctx, n, p.index)
 	if err != nil || base == nil || p.from == 0 && p.to >= min(p.keep, int(base.Length)) {
 		return err
 	}
-	if givenUp, err := c.isGivenUp(ctx, base.Version); err != nil || !givenUp {
-		return err
+	reply, err := c.askAboutVersion(ctx, base.Version)
+	if reply.GetGivenUp() || reply.GetSourceless() && c.stores.IsGone(ctx, base.Version) {
+		return errGivenUp
 	}
-	return errGivenUp
+	return err
 }
 
 func (c *Client) isGivenUp(ctx context.Context, version *pb.Version) (bool, error) {
+	reply, err := c.askAboutVersion(ctx, version)
+	return reply.GetGivenUp(), err
+}
+
+func (c *Client) askAboutVersion(ctx context.Context, version *pb.Version) (*pb.LossesReply, error) {
 	return c.askLosses(ctx, realm.Shard(version.GetShard()), &pb.LossesRequest{Versions: []*pb.Version{version}})
 }
 
 // askLosses takes Client.mu.
-func (c *Client) askLosses(ctx context.Context, shard realm.Shard, request *pb.LossesRequest) (bool, error) {
+func (c *Client) askLosses(ctx context.Context, shard realm.Shard, request *pb.LossesRequest) (*pb.LossesReply, error) {
 	c.mu.Lock()
 	request.Header = c.header(shard, c.session)
 	c.mu.Unlock()
 	for {
 		reply, err := ask(ctx, c, wire.Losses, shard, request)
 		if request.FirstObject = reply.GetResume(); request.FirstObject == 0 {
-			return reply.GetGivenUp(), err
+			return reply, err
 		}
 	}
 }

@@ -30,7 +30,7 @@ type lease struct {
 	yield    bool      // It has been recalled, or its file closed.
 	recalled bool      // Another client waits for it.
 	used     bool      // An operation has entered the log since the grant.
-	losses   bool      // At the grant, the shard had versions that were given up.
+	losses   bool      // At the grant, the shard had versions that were given up or had no copy.
 	waiters  int       // Operations that wait for it.
 	asked    time.Time // When the latest request for it began.
 	failure  *error    // Where the latest request for it leaves its error.

@@ -1,6 +1,6 @@
 # A write that patches lost bytes costs its whole mount the session
 
-**State** Partly fixed.
+**State** A limit.
 
 **Kind** Lost data, which was not yet confirmed, and whose loss is reported.
 
@@ -27,13 +27,11 @@ Only that read could tell of the first beforehand, and nothing can tell of a bas
 - It is not committed. It then waits without end, or fails. The client chooses to fail, and says so.
 
 **Test** `TestAPatchOfALostVersionCostsNoOtherFileItsWrites` and `TestARefusedPatchLeavesItsFileToACopyThatTurnsUp` in `internal/lab/sim/given_up_read_test.go`, and `TestOnlyAWriteThatNeedsGivenUpBytesIsRefused` and
-`TestPatchesAskAboutTheirBasesOnlyWhileSomethingIsGivenUp` in `client/lost_test.go`, fail without the fix. `TestAPatchCostsNoOtherFileItsWritesBeforeItsBaseIsGivenUp`, beside the first, is expected to fail.
+`TestPatchesAskAboutTheirBasesOnlyWhileSomethingIsGivenUp` in `client/lost_test.go`, fail without the fix. `TestAPatchCostsNoOtherFileItsWritesBeforeItsBaseIsGivenUp`, beside the first, was then expected to fail.
 
 **Cost** A file that has been given up can no longer be written anew in place, as by `dd conv=notrunc`, unless each write covers all the lost bytes of its objects. The kernel cuts a `write` into pieces of 508 KiB at most, so on a mount none covers a whole object. The file must be truncated first. In place, that had worked only if no commit came in the middle of an object, and cost the session otherwise.
 While a shard names any version that is given up, also in a snapshot, each patch of committed bytes there waits for one call to it, once for each object and commit.
 There is a new field in the answer with a lease, and a new key at the shard. Older data is read, but what was given up in it is not counted.
-
-**Known issue** A write into the middle of data that has no copy left ends its mount's session after 30 s, as a fence does, unless that data was given up before the file was opened: other files lose their unconfirmed writes, with EIO. So does a store to a mapping of it. Delete or truncate the files that fsck names before writing them again.
 
 **Attack** By its author: on a real mount, short and long writes under `O_WRONLY`, `O_RDWR`, `O_SYNC` and `O_APPEND` got EIO at once, another open file kept its writes, and a truncating save worked.
 `TestTwoAppendersTakeTurnsBesideALostFile` passes.
@@ -43,3 +41,11 @@ after a truncation the patch landed on what was left; after a fence it gave EIO;
 When the third piece of a long write was refused, the first two were committed, and nothing waited for more.
 By reading, a lease that a quota makes brief costs at most one more grant, since no object is asked about twice, and only the shard's verdict on the base itself gives EIO.
 The count decides no command's outcome, so one that is too low only brings back the old behaviour.
+
+**Last fix** The refusal no longer waits for an operator. A store that has found no copy of a version for 30 s, with all members of the group up, says so when it next asks the shard about it.
+For 15 minutes that leader then has patches ask about their bases, and the client reads one byte of the base. It refuses the write only if every store that might have the base lacks it, twice.
+So a silent store causes no refusal, a copy that turns up counts at once, and a cluster without losses reads nothing. Nothing is stored: a new leader hears it at the stores' next try.
+The marked test has lost its mark, and `TestAPatchIsRefusedOnlyWhileItsBaseHasNoCopy` is new.
+
+**The limit** A write into the middle of data that has lost all three copies gets EIO. But if the stores had not yet searched for 30 s when the mount began to write the file, or if it is a write through a mapping, it is accepted, and ends that mount's session 30 s later: other files lose their unconfirmed writes, with EIO. Delete or truncate the files that fsck names before writing them again.
+Bytes can always be lost after a write has returned, and P2 then forbids going on without the patch. `TestAnAcceptedPatchOfLostBytesFailsWithAllThatFollows` pins that.

@@ -768,3 +768,7 @@ The test now adds and removes that meta first, and calls the addresses that must
 
 `TestAShardVouchesForNoOldPointOfAnotherHistory` was marked, and demanded what [no group of bounded size can do](bug-raft-old-disks-write-lands-in-other-file.md). It is gone.
 `TestTheNumberOfALostFileReachesNoOtherThoughNobodyNoticesTheLoss` in `internal/lab/sim` takes that failure as given, and demands ESTALE and an untouched other file.
+
+## The test of a patch on lost bytes has lost its mark
+
+`TestAPatchCostsNoOtherFileItsWritesBeforeItsBaseIsGivenUp` has the same steps and demands.

@@ -53,6 +53,7 @@ type want struct {
 	slow  int // How many of the tries ran out of time on a store that was alive.
 	// sourceless means that at the last try, each store that was up lacked the version.
 	sourceless bool
+	goneSince  time.Time // Since when every try has been sourceless, with all members up.
 }
 
 // versions allows a nil backlog.
@@ -207,6 +208,16 @@ func (l *ledger) sourceless(ids []engine.ID) []engine.ID {
 	return slices.DeleteFunc(slices.Clone(ids), func(id engine.ID) bool { return !l.backlogs[id.Group].versions()[id].sourceless })
 }
 
+// anyGone reports whether repair has had its time to find one of some versions, in vain.
+func (l *ledger) anyGone(ids []engine.ID) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(ids, func(id engine.ID) bool {
+		since := l.backlogs[id.Group].versions()[id].goneSince
+		return !since.IsZero() && time.Since(since) >= wire.GoneAfter
+	})
+}
+
 // neglected reports whether a version of one of the store's own groups is left out of repair.
 func (l *ledger) neglected(id engine.ID) bool {
 	l.mu.Lock()
@@ -287,7 +298,11 @@ func (l *ledger) tried(id engine.ID, err error) {
 	if errors.Is(err, errSlow) {
 		w.slow++
 	}
-	b.set(id, want{due: now.Add(pause), tries: w.tries + 1, slow: w.slow, sourceless: sourceless})
+	next := want{due: now.Add(pause), tries: w.tries + 1, slow: w.slow, sourceless: sourceless}
+	if sourceless && l.urgency(id.Group) == routine {
+		next.goneSince = cmp.Or(w.goneSince, now)
+	}
+	b.set(id, next)
 	b.failures++
 	l.repair[doubtful].ring()
 	l.resumeListing(id.Group)

@@ -24,6 +24,18 @@ func (p *Pool) GoneIfGivenUp(ctx context.Context, version *pb.Version, failure e
 	return failure
 }
 
+// IsGone reports whether every store that might have a version says that it has not. It does not wait for silent ones.
+func (p *Pool) IsGone(ctx context.Context, version *pb.Version) bool {
+	ctx, cancel := context.WithTimeout(ctx, wire.LongPoll)
+	defer cancel()
+	gone := func() bool {
+		_, err := p.Read(ctx, version, 0, 1, 0)
+		return errors.Is(err, ErrGone)
+	}
+	// The version's group may have moved. A failure has the map fetched again, so the second try would find it.
+	return gone() && wire.Sleep(ctx, wire.LongPoll/4) == nil && gone()
+}
+
 // Fetch is Read followed by GoneIfGivenUp.
 func (p *Pool) Fetch(ctx context.Context, version *pb.Version, offset, length, least int) ([]byte, error) {
 	data, err := p.Read(ctx, version, offset, length, least)

@@ -25,8 +25,6 @@ const (
 	lastHope = time.Second
 	// maxHopes bounds the versions for which that is remembered.
 	maxHopes = 1024
-	// goneAfter is how long repair gets to bring a version back.
-	goneAfter = 30 * time.Second
 )
 
 // ErrGone means that every store that might have the version says it has not.
@@ -47,7 +45,7 @@ func (a *Absence) Lasts(err error) bool {
 	if a.since.IsZero() {
 		a.since = time.Now()
 	}
-	return time.Since(a.since) >= goneAfter
+	return time.Since(a.since) >= wire.GoneAfter
 }
 
 // readFromGroup asks each possible holder once, moving on when one fails or is slow.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -97,14 +96,54 @@ func TestAPatchOfALostVersionCostsNoOtherFileItsWrites(t *testing.T) {
 }
 
 func TestAPatchCostsNoOtherFileItsWritesBeforeItsBaseIsGivenUp(t *testing.T) {
-	known.Bug(t, "patch-of-lost-bytes-ends-the-session", func(t *testing.T) {
-		inDepot(t, Options{Stores: 3}, func(d *depot) {
-			d.loseFrame()
-			d.Stores[2].SwapDisk(simdisk.New(DiskCapacity))
-			d.Stores[2].Start()
-			time.Sleep(time.Minute)
-			d.patchFrameAndSaveAnother()
-		})
+	t.Parallel()
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		d.loseFrame()
+		d.Stores[2].SwapDisk(simdisk.New(DiskCapacity))
+		d.Stores[2].Start()
+		time.Sleep(time.Minute)
+		d.patchFrameAndSaveAnother()
+	})
+}
+
+func TestAPatchIsRefusedOnlyWhileItsBaseHasNoCopy(t *testing.T) {
+	t.Parallel()
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		d.setUp(d.Connect("render").FS().WriteFile(d.ctx, "/frame", []byte("pixels")))
+		d.setUp(d.awaitHealth(time.Minute))
+		disks := restartOn(d.Stores, nil)
+		time.Sleep(time.Minute)
+		file := d.openFrame("painter", os.O_WRONLY)
+		if _, err := file.WriteAt(d.ctx, []byte("P"), 0); !errors.Is(err, syscall.EIO) {
+			d.t.Errorf("want EIO, but got %v", err)
+		}
+		restartOn(d.Stores, disks)
+		d.setUp(d.awaitHealth(5 * time.Minute))
+		_, err := file.WriteAt(d.ctx, []byte("X"), 2)
+		d.setUp(errors.Join(err, file.Close(d.ctx), d.read("/frame", []byte("piXels"), time.Minute)))
+	})
+}
+
+func TestAnAcceptedPatchOfLostBytesFailsWithAllThatFollows(t *testing.T) {
+	t.Parallel()
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		mount := d.Connect("painter").FS()
+		d.setUp(mount.WriteFile(d.ctx, "/frame", []byte("pixels")))
+		frame, err := mount.Open(d.ctx, "/frame", os.O_WRONLY, 0)
+		d.setUp(err)
+		done, err := mount.Open(d.ctx, "/done", os.O_WRONLY|os.O_CREATE, 0o644)
+		d.setUp(err)
+		restartOn(d.Stores, nil)
+		for _, file := range []*client.File{frame, done} {
+			_, err = file.WriteAt(d.ctx, []byte("X"), 2)
+			d.setUp(err)
+		}
+		for _, file := range []*client.File{done, frame} {
+			if err := file.Close(d.ctx); !errors.Is(err, syscall.EIO) {
+				d.t.Errorf("want EIO, but got %v", err)
+			}
+		}
+		d.setUp(d.read("/done", nil, time.Minute))
 	})
 }
 

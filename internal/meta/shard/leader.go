@@ -42,6 +42,7 @@ type leader struct {
 	warrants   atomic.Pointer[warrant.Key]
 	sealed     atomic.Pointer[pb.LogPoint] // The last that was handed out.
 	tries      atomic.Uint64
+	sourceless atomic.Pointer[time.Time] // When a store last said that some version has no copy.
 	drivers    turns[laneID]
 	spenders   turns[realm.Session] // See screen.
 	writers    turns[realm.Ino]

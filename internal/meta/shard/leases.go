@@ -63,7 +63,7 @@ func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.A
 		file := r.Inode(ino, realm.Live)
 		reply = &pb.AcquireReply{
 			Position: m.totals.Position, Inode: scopeOf(ctx, r).shown(file, realm.Live), Objects: objects(r, file, 0, request.Objects, realm.Live),
-			Context: r.ContextOf(file), Wanted: wanted, Quotas: l.byteLimits(r, file, session), Losses: r.HasLosses(),
+			Context: r.ContextOf(file), Wanted: wanted, Quotas: l.byteLimits(r, file, session), Losses: r.HasLosses() || l.hasSourceless(),
 		}
 	})
 	if reply == nil {

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -15,6 +16,15 @@ import (
 
 // lossesPerPage is how many objects are looked at while commits wait.
 const lossesPerPage = 256
+
+// sourcelessFor is longer than a store ever pauses between its tries at a version that has no copy.
+const sourcelessFor = 15 * time.Minute
+
+// hasSourceless reports whether the shard may name versions that have no copy, and have not been given up.
+func (l *leader) hasSourceless() bool {
+	heard := l.sourceless.Load()
+	return heard != nil && time.Since(*heard) < sourcelessFor
+}
 
 func (l *leader) locate(ctx context.Context, request *pb.LocateRequest) (*pb.LocateReply, error) {
 	if err := l.barrier(ctx); err != nil {
@@ -49,7 +59,7 @@ func (l *leader) losses(ctx context.Context, request *pb.LossesRequest) (*pb.Los
 		return l.lossesOfFile(ctx, request)
 	}
 	judged, err := l.judge(ctx, &pb.JudgeRequest{Versions: request.Versions})
-	return &pb.LossesReply{GivenUp: slices.Contains(judged.GetVerdicts(), pb.JudgeReply_GIVEN_UP)}, err
+	return &pb.LossesReply{GivenUp: slices.Contains(judged.GetVerdicts(), pb.JudgeReply_GIVEN_UP), Sourceless: l.hasSourceless()}, err
 }
 
 // lossesOfFile counts a page in objects, so that holes cost nothing.

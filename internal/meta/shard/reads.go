@@ -483,6 +483,9 @@ func (l *leader) judge(_ context.Context, request *pb.JudgeRequest) (*pb.JudgeRe
 	if err := l.checkOwnPage(request.Versions); err != nil {
 		return nil, err
 	}
+	if request.Sourceless {
+		l.sourceless.Store(new(time.Now()))
+	}
 	reply := &pb.JudgeReply{}
 	for versions := range slices.Chunk(request.Versions, trimBudget) { // Commits get their turn in between.
 		l.group.View(func(state pebble.Reader) {

@@ -1472,7 +1472,7 @@ type AcquireReply struct {
 	Wanted        bool                   `protobuf:"varint,5,opt,name=wanted,proto3" json:"wanted,omitempty"` // Another session waits: write, then release.
 	Quotas        []*Quota               `protobuf:"bytes,80,rep,name=quotas,proto3" json:"quotas,omitempty"` // Those that limit its bytes.
 	Point         *LogPoint              `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
-	Losses        bool                   `protobuf:"varint,480,opt,name=losses,proto3" json:"losses,omitempty"` // The shard names versions that have been given up, so a patch should ask about its base.
+	Losses        bool                   `protobuf:"varint,480,opt,name=losses,proto3" json:"losses,omitempty"` // The shard names versions that have been given up or have no copy, so a patch should ask about its base.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3313,7 +3313,8 @@ func (x *SetLock) GetTest() bool {
 type JudgeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Versions      []*Version             `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"` // At most wire.MaxVersionsPerPage.
+	Versions      []*Version             `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`        // At most wire.MaxVersionsPerPage.
+	Sourceless    bool                   `protobuf:"varint,120,opt,name=sourceless,proto3" json:"sourceless,omitempty"` // For wire.GoneAfter, the store has found no copy of one of them, though its group is up.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3360,6 +3361,13 @@ func (x *JudgeRequest) GetVersions() []*Version {
 		return x.Versions
 	}
 	return nil
+}
+
+func (x *JudgeRequest) GetSourceless() bool {
+	if x != nil {
+		return x.Sourceless
+	}
+	return false
 }
 
 type JudgeReply struct {
@@ -4098,7 +4106,8 @@ func (x *LossesRequest) GetFirstObject() uint64 {
 type LossesReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	GivenUp       bool                   `protobuf:"varint,1,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
-	Resume        uint64                 `protobuf:"varint,2,opt,name=resume,proto3" json:"resume,omitempty"` // The next page's first_object, or 0 at the end.
+	Sourceless    bool                   `protobuf:"varint,120,opt,name=sourceless,proto3" json:"sourceless,omitempty"` // Stores have lately found no copy of some version of the shard, which may be one of these.
+	Resume        uint64                 `protobuf:"varint,2,opt,name=resume,proto3" json:"resume,omitempty"`           // The next page's first_object, or 0 at the end.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4136,6 +4145,13 @@ func (*LossesReply) Descriptor() ([]byte, []int) {
 func (x *LossesReply) GetGivenUp() bool {
 	if x != nil {
 		return x.GivenUp
+	}
+	return false
+}
+
+func (x *LossesReply) GetSourceless() bool {
+	if x != nil {
+		return x.Sourceless
 	}
 	return false
 }
@@ -5111,10 +5127,13 @@ const file_shard_proto_rawDesc = "" +
 	"\aSetLock\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12!\n" +
 	"\x04lock\x18\x02 \x01(\v2\r.realmfs.LockR\x04lock\x12\x12\n" +
-	"\x04test\x18\x03 \x01(\bR\x04test\"e\n" +
+	"\x04test\x18\x03 \x01(\bR\x04test\"\x85\x01\n" +
 	"\fJudgeRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12,\n" +
-	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\"\xf0\x01\n" +
+	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\x12\x1e\n" +
+	"\n" +
+	"sourceless\x18x \x01(\bR\n" +
+	"sourceless\"\xf0\x01\n" +
 	"\n" +
 	"JudgeReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x127\n" +
@@ -5180,9 +5199,12 @@ const file_shard_proto_rawDesc = "" +
 	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x10\n" +
 	"\x03ino\x18\x04 \x01(\x04R\x03ino\x12!\n" +
-	"\ffirst_object\x18\x05 \x01(\x04R\vfirstObject\"@\n" +
+	"\ffirst_object\x18\x05 \x01(\x04R\vfirstObject\"`\n" +
 	"\vLossesReply\x12\x19\n" +
-	"\bgiven_up\x18\x01 \x01(\bR\agivenUp\x12\x16\n" +
+	"\bgiven_up\x18\x01 \x01(\bR\agivenUp\x12\x1e\n" +
+	"\n" +
+	"sourceless\x18x \x01(\bR\n" +
+	"sourceless\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\x04R\x06resume\"|\n" +
 	"\rLocateRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12,\n" +
