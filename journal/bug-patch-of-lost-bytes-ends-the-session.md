@@ -47,5 +47,6 @@ For 15 minutes that leader then has patches ask about their bases, and the clien
 So a silent store causes no refusal, a copy that turns up counts at once, and a cluster without losses reads nothing. Nothing is stored: a new leader hears it at the stores' next try.
 The marked test has lost its mark, and `TestAPatchIsRefusedOnlyWhileItsBaseHasNoCopy` is new.
 
-**The limit** A write into the middle of data that has lost all three copies gets EIO. But if the stores had not yet searched for 30 s when the mount began to write the file, or if it is a write through a mapping, it is accepted, and ends that mount's session 30 s later: other files lose their unconfirmed writes, with EIO. Delete or truncate the files that fsck names before writing them again.
+**The limit** A write into the middle of data that has lost all three copies gets EIO. But if the stores had not yet searched for 30 s when the mount began to write the file, or if it is a write through a mapping, it is accepted. That mount's later changes then wait. Unless a copy turns up, its session ends, at the latest 30 s after the data is given up, and other files lose their unconfirmed writes, with EIO. Delete or truncate the files that fsck names before writing them again.
 Bytes can always be lost after a write has returned, and P2 then forbids going on without the patch. `TestAnAcceptedPatchOfLostBytesFailsWithAllThatFollows` pins that.
+A first draft of that test expected the session to end by itself, and hung: while the patch goes to its base's own group, the client tries again until an operator gives the base up.

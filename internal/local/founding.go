@@ -74,7 +74,7 @@ func (c *Cluster) askFounding(ctx context.Context, network wire.Network) (state 
 	first := c.firstCrew()
 	for _, meta := range slices.DeleteFunc(c.Nodes(Meta), c.cannotAnswer) {
 		status, failure := admin.MetaStatus(ctx, network, c.Address(meta))
-		if status.GetCluster() != 0 {
+		if status.GetCluster() != 0 && !status.Empty {
 			timeline := roster.Addresses(roster.CrewOf(status.Roster, realm.Timeline))
 			if slices.Contains(first, meta) || !slices.Equal(timeline, c.Layout.Metas[:len(first)]) {
 				return foundingState{founded: true}, nil

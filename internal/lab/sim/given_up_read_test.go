@@ -138,8 +138,12 @@ func TestAnAcceptedPatchOfLostBytesFailsWithAllThatFollows(t *testing.T) {
 			_, err = file.WriteAt(d.ctx, []byte("X"), 2)
 			d.setUp(err)
 		}
+		time.Sleep(10 * time.Second)
+		d.giveUp()
+		ctx, cancel := context.WithTimeout(d.ctx, time.Minute)
+		defer cancel()
 		for _, file := range []*client.File{done, frame} {
-			if err := file.Close(d.ctx); !errors.Is(err, syscall.EIO) {
+			if err := file.Close(ctx); !errors.Is(err, syscall.EIO) {
 				d.t.Errorf("want EIO, but got %v", err)
 			}
 		}

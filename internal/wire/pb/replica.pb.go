@@ -975,6 +975,7 @@ type MetaStatus struct {
 	Tenure        uint64              `protobuf:"varint,7,opt,name=tenure,proto3" json:"tenure,omitempty"` // 0 for a spare.
 	Rot           string              `protobuf:"bytes,8,opt,name=rot,proto3" json:"rot,omitempty"`        // What the scrub has found, until the node can start afresh.
 	Hung          bool                `protobuf:"varint,9,opt,name=hung,proto3" json:"hung,omitempty"`     // A call to its disk has been waiting for seconds.
+	Empty         bool                `protobuf:"varint,120,opt,name=empty,proto3" json:"empty,omitempty"` // It has a seat, and has yet to found or join its crew. It may still have heard the cluster's id.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1068,6 +1069,13 @@ func (x *MetaStatus) GetRot() string {
 func (x *MetaStatus) GetHung() bool {
 	if x != nil {
 		return x.Hung
+	}
+	return false
+}
+
+func (x *MetaStatus) GetEmpty() bool {
+	if x != nil {
+		return x.Empty
 	}
 	return false
 }
@@ -1548,7 +1556,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x06length\x18\x05 \x01(\rR\x06length\x12\x12\n" +
 	"\x04held\x18\x06 \x01(\fR\x04held\"!\n" +
 	"\vLegacyPiece\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xf4\x03\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\x8a\x04\n" +
 	"\n" +
 	"MetaStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -1561,7 +1569,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x06roster\x18\x06 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x16\n" +
 	"\x06tenure\x18\a \x01(\x04R\x06tenure\x12\x10\n" +
 	"\x03rot\x18\b \x01(\tR\x03rot\x12\x12\n" +
-	"\x04hung\x18\t \x01(\bR\x04hung\x1a\xde\x01\n" +
+	"\x04hung\x18\t \x01(\bR\x04hung\x12\x14\n" +
+	"\x05empty\x18x \x01(\bR\x05empty\x1a\xde\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
