@@ -51,8 +51,10 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 
 // readPages fills pages of a live file.
 func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (int, error) {
+	if err := r.beginMapping(file); err != nil {
+		return 0, err
+	}
 	p, basis := r.node.pages, file.Basis()
-	r.noteMapper(true)
 	n, err := r.readWithoutFalseZeros(file, buffer, offset)
 	if err == nil {
 		clear(buffer[n:]) // As the kernel will.
@@ -124,11 +126,11 @@ func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
 // If the file is open as several nodes, each has pages of its own.
 func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, _ error) {
 	piece := r.pieceOf(in, data)
-	if err := r.awaitStoresBefore(in, piece); err != nil {
+	if err := r.awaitMappedWritesBefore(in, piece); err != nil {
 		return 0, err
 	}
 	if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 {
-		r.noteMapper(!r.node.unfinished.Load().isContinuedBy(in))
+		r.noteMapper()
 	}
 	if r.node.length.arrive(in.Pid); piece.Append {
 		r.node.length.beginAppend()
@@ -154,7 +156,7 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, _ error) {
 	}
 	at, err := file.Write(r.ctx, piece)
 	// A killed caller gains nothing if its write is given up here: its close would wait for the write-back.
-	if piece.Insist != nil && client.Errno(err) == syscall.EINTR && r.coversStores(nodes, spans.At(in.Offset, data)) {
+	if piece.Insist != nil && client.Errno(err) == syscall.EINTR && r.coversStores(nodes, spans.At(in.Offset, data), false) {
 		if r.ctx, piece.Data = r.fileSystem.ctx, data; in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 			r.dropPrivileges()
 		}
@@ -208,7 +210,8 @@ func (r *request) finishWrite(in *fuse.WriteIn, piece client.Write, assumed, wri
 // coversStores is for a cached write that is about to fail. The kernel has copied it over any
 // stores that only the pages had, so these would be lost with it.
 // To find out, the pages are dropped now: the kernel first writes back those that have stores.
-func (r *request) coversStores(nodes []*node, copied spans.Span) bool {
+// If the kernel does not get to them in time, the result is inDoubt.
+func (r *request) coversStores(nodes []*node, copied spans.Span, inDoubt bool) bool {
 	known := r.node.mapped.Cover(copied)
 	if len(known) == 0 {
 		return false
@@ -217,18 +220,19 @@ func (r *request) coversStores(nodes []*node, copied spans.Span) bool {
 	for !holdUpWriteBack(nodes) {
 		select {
 		case <-time.After(time.Millisecond):
-			continue
 		case <-dropped:
+			return false
 		case <-limit:
+			return inDoubt
 		}
-		return false
 	}
 	return true
 }
 
 // cutIfItCoversStores lets such a write go on in spite of a refusal, as far as the file's end.
+// It may try that in doubt too, since it gets none of the stores' margins unless a write-back waits for it.
 func (r *request) cutIfItCoversStores(nodes []*node, offset uint64, data []byte, within int) (kept []byte, covers bool) {
-	if !r.coversStores(nodes, spans.At(offset, data[:within])) {
+	if !r.coversStores(nodes, spans.At(offset, data[:within]), true) {
 		return data, false
 	}
 	r.disown(spans.At(offset+uint64(within), data[within:]))
@@ -240,7 +244,7 @@ func (r *request) cutIfItCoversStores(nodes []*node, offset uint64, data []byte,
 // and are returned unless an fsync will follow.
 func (r *request) noteCachedWrite(in *fuse.WriteIn, data []byte, basis client.Basis, written spans.Span, err error) spans.Set {
 	p, copied := r.node.pages, spans.Of(in.Offset, in.Offset+uint64(len(data)))
-	r.noteMapper(false) // The file may have become mappable while the write waited.
+	r.noteMapper() // The file may have become mappable while the write waited.
 	p.copied(copied)
 	doubtful := r.node.mapped.Patch(in.Offset, data, basis)
 	if err == nil {
