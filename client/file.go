@@ -277,6 +277,9 @@ func (f *File) confirmLocked(ctx context.Context, done bool) error {
 	err := c.barrierLocked(ctx)
 	f.waited += time.Since(began)
 	err = cmp.Or(f.failureLocked(), err)
+	if len(n.changes) == 0 {
+		writes = f.writes
+	}
 	if err == nil {
 		f.flushed, f.unconfirmed = max(f.flushed, writes), 0
 	}

@@ -163,7 +163,7 @@ func (c *Client) reviewLocked(n *inode) {
 		if !c.session.log.KeepsLease(n, l.recalled) {
 			c.releaseLocked(n)
 		}
-	case l.brief && !c.session.log.HasSplitWrite(n):
+	case l.brief && !c.session.log.FindEnd(n):
 		c.releaseLocked(n)
 	}
 }

@@ -121,7 +121,11 @@ func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, f
 		} else if begun {
 			need, wait.patience = pb.ReserveRequest_BEGUN, begunPatience
 		}
-		if footprint = w.footprint(n); w.WriteBack && n.fenced > 0 || c.coversLocked(s, need, footprint) {
+		footprint = w.footprint(n)
+		if begun && !c.coversLocked(s, pb.ReserveRequest_NEW, footprint) {
+			s.log.FindEnd(n) // The calls that follow must not take the room that is kept for one that has begun.
+		}
+		if w.WriteBack && n.fenced > 0 || c.coversLocked(s, need, footprint) {
 			return s, footprint, nil
 		}
 		c.reviewLocked(n) // Another client may want the lease meanwhile.

@@ -134,7 +134,7 @@ func TestALongWriteToSlowStoresGetsNobodyFenced(t *testing.T) {
 		w.ok(second(f.Write(w.ctx, piece)))
 		long := background(func() (err error) {
 			defer call.returned.Store(true)
-			piece.Data, piece.Appends = []byte("x"), func() bool { time.Sleep(time.Second); return false }
+			piece.Data, piece.Appends = []byte("x"), func() (bool, error) { time.Sleep(time.Second); return false, nil }
 			for piece.Offset = 32 * mib; piece.Offset < 32*mib+60 && err == nil; piece.Offset++ {
 				_, err = f.Write(w.ctx, piece)
 			}

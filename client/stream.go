@@ -43,9 +43,11 @@ func (f *File) yieldLocked(ctx context.Context, bytes int) error {
 		f.streamSince = began
 	}
 	f.unconfirmed += int64(bytes)
+	if f.unconfirmed <= streamBytes || !c.waiters.since(f.streamSince) || !c.waiters.since(began.Add(-yieldFor)) {
+		return nil
+	}
 	// The others may be waiting for the end of this very write(), so only its first piece yields.
-	if f.unconfirmed <= streamBytes || c.session.log.InSplitWrite(f) || !f.inode.changes.Staging() ||
-		!c.waiters.since(f.streamSince) || !c.waiters.since(began.Add(-yieldFor)) {
+	if c.session.log.FindEnd(f.inode) || !f.inode.changes.Staging() {
 		return nil
 	}
 	for f.inode.changes.Staging() {

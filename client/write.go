@@ -20,8 +20,9 @@ const (
 	smallWrite = 32 << 10
 )
 
-// Call is one write() whose end can be observed, and Progress is what a look at it shows.
+// Call is one write() whose end can be observed, Run is several in a row, and Progress is what a look at either shows.
 type (
+	Run      = writelog.Run
 	Call     = writelog.Call
 	Progress = writelog.Progress
 )
@@ -40,8 +41,8 @@ type Write struct {
 	Offset int64
 	// Append puts the data at the file's true end, whoever else writes it.
 	Append bool
-	// Appends, if set, has the last word on Append. It is asked only if Offset is not that end.
-	Appends func() bool
+	// Appends, if set, has the last word on Append, or refuses the write. It is asked only if Offset is not that end.
+	Appends func() (bool, error)
 	// More says that the same write() may continue in the handle's next request.
 	// Until it has, or clearly won't, none of it is committed and the lease stays. Any
 	// other write to the file, a truncation or a Sync of it shows that it won't.
@@ -232,8 +233,11 @@ func (f *File) placeLocked(ctx context.Context, w *Write) (*session, error) {
 		return s, err
 	}
 	f.client.mu.Unlock()
-	w.Append = w.Appends()
+	w.Append, err = w.Appends()
 	f.client.mu.Lock()
+	if err != nil {
+		return nil, err
+	}
 	return f.prepareToGrowLocked(ctx, w.More, w.sizeAfter)
 }
 
@@ -321,4 +325,11 @@ func (c *Client) Returned(caller uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.session.log.EndSplitWritesBy(caller)
+}
+
+// ReviewRun tells the client that more is known of a run.
+func (c *Client) ReviewRun(run Run) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.session.log.ReviewRun(run)
 }

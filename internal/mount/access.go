@@ -14,15 +14,15 @@ import (
 // The kernel checks permissions for all but the requests of package control, and for a file
 // that another client makes while a create is under way.
 
-// caller is who a request comes from.
-type caller struct {
+// requester is who a request comes from.
+type requester struct {
 	fuse.Caller
 	groups []uint32 // Those of its other groups that it has proved.
 }
 
 // mayAccess checks permission bits (fuse.R_OK and so on). A caller can prove that it belongs
 // to a group but not that it does not, so a stranger needs the group's bits as well as the others'.
-func mayAccess(who caller, attr client.Attr, want uint32) bool {
+func mayAccess(who requester, attr client.Attr, want uint32) bool {
 	granted := attr.Mode
 	switch {
 	case who.Uid == 0:

@@ -1,27 +1,42 @@
 package mount
 
 import (
-	"os"
-	"runtime"
+	"fmt"
+	"slices"
+	"syscall"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
 
-// narrowPwritev2 is the call's number in a 32-bit program. No call of a 64-bit one has it.
-var narrowPwritev2 = map[string]int{"amd64": 379, "arm64": 393}
+// pwritev2 can make one call an append, or no append, and FUSE does not pass that on. The kernel turns an append into
+// a write at its own idea of the file's end. That matters only if another client has moved the end.
 
-// appends reports whether the caller's write is an append, given what its descriptor says.
-//
-// pwritev2 can say otherwise for one call, and FUSE does not pass that on: the kernel turns an
-// append into a write at its own idea of the end, where another client may have written since.
-// But root can see in procfs what call a thread is in. For others, each try would be logged as a refusal.
-func (r *request) appends(byDescriptor bool) bool {
-	if os.Geteuid() != 0 {
-		return byDescriptor
+var errMayAppend = fmt.Errorf("a write that may be an append would cover another mount's bytes: %w", syscall.ESTALE)
+
+// appendCheck returns client.Write.Appends for a piece that has just come, or nil if the piece is surely no append.
+func (r *request) appendCheck(in *fuse.WriteIn, mayBeginCall bool) func() (bool, error) {
+	size, byDescriptor := &r.node.length, in.Flags&syscall.O_APPEND != 0
+	mayBeAtEnd := !size.reaches(in.Offset+1) && (in.Offset == 0 || size.mayExceed(in.Offset-1))
+	if resized := r.node.runs.takeResized(); !resized && !mayBeAtEnd && !byDescriptor {
+		return nil
 	}
-	call := r.systemCall()
-	if narrow, known := narrowPwritev2[runtime.GOARCH]; call.number != unix.SYS_PWRITEV2 && (!known || call.number != narrow) {
-		return byDescriptor
+	// Programs that save a whole file start at 0 or truncate it, and must not fail if another mount does the same.
+	atOldEnd := mayBeginCall && mayBeAtEnd && size.reaches(in.Offset) && in.Offset > 0 && !r.audienceOf(in.Fh).truncated
+	return func() (bool, error) {
+		if flags, known := r.systemCall().WriteFlags(); known {
+			return flags&unix.RWF_APPEND != 0 || byDescriptor && flags&unix.RWF_NOAPPEND == 0, nil
+		}
+		if byDescriptor || !atOldEnd {
+			return byDescriptor, nil
+		}
+		covered := make([]byte, in.Size)
+		if _, err := r.files.get(in.Fh).ReadAt(r.ctx, covered, int64(in.Offset)); err != nil {
+			return false, err
+		}
+		if slices.Max(covered) != 0 { // Zeros are a gap, as programs leave that write adjoining ranges.
+			return false, errMayAppend
+		}
+		return false, nil
 	}
-	return call.flags&unix.RWF_APPEND != 0 || byDescriptor && call.flags&unix.RWF_NOAPPEND == 0
 }

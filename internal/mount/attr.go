@@ -81,6 +81,7 @@ func (f *fileSystem) tell(n *node, attr client.Attr, out *fuse.Attr) time.Durati
 		return max(tickSlack, time.Until(attr.Expires)) - tickSlack
 	}
 	n.length.tell(attr)
+	n.runs.noteSize(attr.Size)
 	n.pages.steadyMtime(out, n.mapped.IsMappable(), n.length.mayExceed(attr.Size))
 	if f.mayHaveMappedWrites(n.ID) {
 		out.Blocks = (out.Size + 511) / 512 // With fewer, tools would skip what they take for holes.

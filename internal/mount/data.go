@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"slices"
 	"syscall"
 	"time"
@@ -12,7 +13,7 @@ import (
 	"github.com/realmfs/realmfs/internal/mount/spans"
 )
 
-// How long the mount waits for the next piece of a write() that it cannot watch (calls.go). The
+// How long the mount waits for the next piece of a write() if it can send no marker (marker.go). The
 // kernel does not mark the last piece, so a wrong guess holds up the mount's commits for this long.
 const (
 	// afterFullPiece can be long, since few writes are a multiple of device.MaxWrite.
@@ -24,10 +25,6 @@ const (
 // coverLimit ends the wait for a page that the write itself keeps locked. Such a page has no stores.
 // If the kernel was only holding back its write-back, that reports their loss when it comes (pages.covered).
 const coverLimit = 2 * time.Second
-
-// minScattered is the shortest piece of a direct write that can have a successor. It has a
-// byte from each of the pages that a request can refer to.
-const minScattered = 256
 
 func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	if isOwn(in.Fh) { // A security module may read each file as it is opened.
@@ -96,7 +93,6 @@ func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
 		Append: in.Flags&syscall.O_APPEND != 0, // The kernel's idea of the end may be old.
 		Caller: uint64(in.Pid), Relayed: true,
 	}
-	piece.Appends = func() bool { return r.appends(piece.Append) }
 	synchronous, direct := in.Flags&syscall.O_DSYNC != 0, r.node.pages.isDirect(in.Fh)
 	if synchronous && direct {
 		// No fsync follows, and if a later piece fails, the kernel gives its caller
@@ -112,28 +108,27 @@ func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
 		// The kernel also ends a piece at a page that it has filled only in part.
 		piece.More, piece.Patience = true, afterShortPiece
 	}
-	if len(data) >= minScattered || !direct {
-		if call := r.callOf(len(data)); call != nil {
-			piece.More, piece.Call = true, call
-		}
-	}
+	isCopy := direct && in.LockOwner == 0 // A copy is a series of whole writes, whose pieces have no owner.
+	piece.More = piece.More || !isCopy && (len(data) >= minScattered || !direct)
 	return piece
 }
 
 // write takes a piece of a write(), and drops the pages that it outdates before it returns.
 // If the file is open as several nodes, each has pages of its own.
-func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, _ error) {
+func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, err error) {
 	piece := r.pieceOf(in, data)
-	if err := r.awaitStoresBefore(in, piece); err != nil {
+	run := r.beginPiece(in, piece.Patience == 0)
+	defer func() { run.endPiece(!piece.More || err != nil) }()
+	piece.Call, piece.Appends = run, r.appendCheck(in, !run.expectsPiece())
+	if err := r.awaitStoresBefore(in); err != nil {
 		return 0, err
 	}
 	if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 {
-		r.noteMapper(!r.node.unfinished.Load().isContinuedBy(in))
+		r.noteMapper(!run.expectsPiece())
 	}
 	if r.node.length.arrive(in.Pid); piece.Append {
 		r.node.length.beginAppend()
 	}
-	defer r.node.notePiece(in, piece)
 	r.node.length.awaitReaders(r.ctx)
 	file, nodes := r.files.get(in.Fh), r.holdWriteBacks()
 	basis := file.Basis()
@@ -172,14 +167,20 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, _ error) {
 		}
 		n.mapped.ResumeWriteBacks()
 	}
+	if errors.Is(err, errMayAppend) && in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
+		r.catchUp(r.node, client.Recent) // So the call succeeds if it is made again.
+	} else if errors.Is(err, errMayAppend) { // This write may have a page locked.
+		later := request{fileSystem: r.fileSystem, ctx: r.fileSystem.ctx}
+		go later.catchUp(r.node, client.Recent)
+	}
 	if err != nil {
 		return 0, err
 	}
-	return len(data), r.finishWrite(in, piece, spans.Of(in.Offset, in.Offset+uint64(len(data))), written, outdated, doubtful)
+	return len(data), r.finishWrite(in, spans.Of(in.Offset, in.Offset+uint64(len(data))), written, outdated, doubtful)
 }
 
 // finishWrite brings the kernel's size and pages into line with where a piece went, and where the kernel assumes.
-func (r *request) finishWrite(in *fuse.WriteIn, piece client.Write, assumed, written spans.Span, outdated []*node, doubtful spans.Set) error {
+func (r *request) finishWrite(in *fuse.WriteIn, assumed, written spans.Span, outdated []*node, doubtful spans.Set) error {
 	direct := in.WriteFlags&fuse.WRITE_LOCKOWNER != 0
 	defer r.node.length.endWrite(assumed.End)
 	if direct && written.Start < assumed.Start && r.node.pages.mayHaveAny() {
@@ -193,7 +194,7 @@ func (r *request) finishWrite(in *fuse.WriteIn, piece client.Write, assumed, wri
 	r.dropUnlessLocked(doubtful, wakeLimit)
 	switch {
 	case !direct:
-		r.dropPaddingBelow(assumed, piece.More && piece.Call == nil)
+		r.dropPaddingBelow(assumed)
 	case written.Start > assumed.Start:
 		r.catchUp(r.node, client.Recent) // Or the offsets after all later appends would be too small as well.
 	case written == assumed:
@@ -286,7 +287,6 @@ func (r *request) beginDropping(all spans.Set) <-chan struct{} {
 
 // finishCachedWrites is for the fsync with which the kernel ends a write() under O_SYNC.
 func (r *request) finishCachedWrites() {
-	r.node.unfinished.Store(nil)
 	for _, s := range r.node.mapped.TakeDue() {
 		r.forgetPages(r.node, s)
 	}

@@ -1,12 +1,6 @@
 package mount
 
 import (
-	"fmt"
-	"os"
-	"path/filepath"
-	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -15,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/device"
 )
 
@@ -29,6 +24,8 @@ const lookLimit = 5 * time.Second
 
 // audience is who might hear of a handle's loss.
 type audience struct {
+	truncated bool // The handle was opened with O_TRUNC.
+
 	mu sync.Mutex
 	// author is the process whose thread has made the latest accepted write, or else has opened the handle.
 	// The kernel's lock owner would not do: it is an address, which the next process mostly gets again.
@@ -51,9 +48,9 @@ func (r *request) audienceOf(handle uint64) *audience {
 
 // noteOpen makes the opener's process the author, since the thread may end long before the close.
 func (r *request) noteOpen(handle uint64, flags uint32) {
-	a := &audience{}
+	a := &audience{truncated: flags&syscall.O_TRUNC != 0}
 	if flags&syscall.O_ACCMODE != syscall.O_RDONLY || flags&syscall.O_TRUNC != 0 {
-		a.author = processOf(r.caller.Pid)
+		a.author = caller.Process(r.caller.Pid)
 		r.files.get(handle).MappedBy(a.author)
 	}
 	r.audiences.Store(handle, a)
@@ -75,8 +72,8 @@ func (r *request) noteWrite(in *fuse.WriteIn, err error) {
 func (a *audience) accept(in *fuse.WriteIn) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if in.Pid != a.thread && !inOneProcess(in.Pid, a.author) {
-		a.author = processOf(in.Pid)
+	if in.Pid != a.thread && !caller.InProcess(in.Pid, a.author) {
+		a.author = caller.Process(in.Pid)
 	}
 	a.thread, a.closed = in.Pid, false
 	a.latest = &piece{in.Offset + uint64(in.Size), in.Size == device.MaxWrite}
@@ -89,7 +86,7 @@ func (a *audience) forgetPiece() {
 }
 
 // hearsFailure reports whether the error of a piece is sure to reach its caller.
-func (a *audience) hearsFailure(in *fuse.WriteIn, look func() systemCall) bool {
+func (a *audience) hearsFailure(in *fuse.WriteIn, look func() caller.SystemCall) bool {
 	a.mu.Lock()
 	thread, before := a.thread, a.latest
 	a.mu.Unlock()
@@ -97,7 +94,7 @@ func (a *audience) hearsFailure(in *fuse.WriteIn, look func() systemCall) bool {
 		return true
 	}
 	call := look()
-	if !call.splices() { // Any other call ends at its first error.
+	if !call.Splices() { // Any other call ends at its first error.
 		a.forgetPiece()
 	}
 	return beginsWrite(call, in, before)
@@ -105,14 +102,14 @@ func (a *audience) hearsFailure(in *fuse.WriteIn, look func() systemCall) bool {
 
 // beginsWrite reports whether a piece is surely the first of its call, though it follows another.
 // The kernel can end a piece anywhere if it gathers several buffers, or copies into its cache.
-func beginsWrite(call systemCall, in *fuse.WriteIn, before *piece) bool {
+func beginsWrite(call caller.SystemCall, in *fuse.WriteIn, before *piece) bool {
 	direct := in.WriteFlags&fuse.WRITE_LOCKOWNER != 0
-	switch call.number {
+	switch call.Number {
 	case unix.SYS_WRITE, unix.SYS_PWRITE64:
-		return call.count == uint64(in.Size) || direct && !before.full
+		return call.Count == uint64(in.Size) || direct && !before.full
 	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
 		const fewBuffers = 16 // These cannot touch more pages than a request has room for.
-		return call.count <= fewBuffers && direct && !before.full
+		return call.Count <= fewBuffers && direct && !before.full
 	case unix.SYS_COPY_FILE_RANGE: // The pieces that the kernel sends have an owner, and copyRange's have none.
 		return direct && in.LockOwner == 0
 	}
@@ -128,21 +125,14 @@ func (r *request) noteFlush(in *fuse.FlushIn, err error) {
 	a.mu.Lock()
 	author := a.author
 	a.mu.Unlock()
-	if !inOneProcess(in.Pid, author) {
+	if !caller.InProcess(in.Pid, author) {
 		return
 	}
-	closed := r.systemCall().number == unix.SYS_CLOSE && !isShell(in.Pid)
+	// Shells throw the error of a close away, and give a script no way to see it.
+	closed := r.systemCall().Number == unix.SYS_CLOSE && !caller.IsShell(in.Pid)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.closed = closed
-}
-
-// shells throw the error of a close away, and give a script no way to see it.
-var shells = []string{"sh", "ash", "bash", "busybox", "csh", "dash", "fish", "ksh", "ksh93", "mksh", "tcsh", "zsh"}
-
-func isShell(thread uint32) bool {
-	program, _ := os.Readlink(fmt.Sprintf("/proc/%d/task/%[1]d/exe", thread))
-	return slices.Contains(shells, filepath.Base(strings.TrimSuffix(program, " (deleted)")))
 }
 
 // noteRelease counts the author's close as a report, now that it is known to have been its last.
@@ -156,85 +146,18 @@ func (f *fileSystem) noteRelease(handle uint64, file *client.File) {
 	}
 }
 
-// processOf returns the first thread of a thread's process, or 0.
-func processOf(thread uint32) (first uint32) {
-	if isVisible(thread) {
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
-		_, line, _ := strings.Cut(string(status), "\nTgid:")
-		_, _ = fmt.Sscan(line, &first)
-	}
-	return first
-}
-
-func inOneProcess(thread, other uint32) bool {
-	if !isVisible(thread) {
-		return false
-	}
-	_, err := os.Stat(fmt.Sprintf("/proc/%d/task/%d", thread, other))
-	return err == nil
-}
-
-// systemCall is what a thread waits in. Its arguments are named as for pwritev2.
-type systemCall struct {
-	number     int
-	descriptor uint64    // The first.
-	count      uint64    // The third.
-	flags      uint64    // The sixth.
-	paths      [4]uint64 // The first four, among which are the addresses of any paths.
-}
-
-var (
-	unknownCall  = systemCall{number: -1}
-	stillRunning = systemCall{number: -2}
-)
-
-// splices reports whether the kernel may try the rest again after an error, and still return a count.
-func (c systemCall) splices() bool {
-	return c.number == unix.SYS_SPLICE || c.number == unix.SYS_SENDFILE || c.number == unix.SYS_COPY_FILE_RANGE
-}
-
-// systemCall returns the caller's. That takes the right to trace it, which root has.
-func (r *request) systemCall() systemCall {
+// systemCall returns the one in which the request's caller waits.
+func (r *request) systemCall() caller.SystemCall {
 	thread := r.caller.Pid
-	if !isVisible(thread) {
-		return unknownCall
+	if !caller.IsVisible(thread) {
+		return caller.Unknown
 	}
 	r.kernel.Relieve()
-	call, found := within(lookLimit, func() (systemCall, bool) { // It ends at the latest when the request has been answered.
-		call, _ := awaitSystemCall(thread, lookLimit, func() {})
-		return call, call != stillRunning
+	call, found := within(lookLimit, func() (caller.SystemCall, bool) { // It ends at the latest when the request has been answered.
+		return caller.AwaitSystemCall(thread, lookLimit), true
 	})
 	if !found {
-		return unknownCall
+		return caller.Unknown
 	}
 	return call
-}
-
-// awaitSystemCall gives a thread time to fall asleep. It calls beforePause each time that it has not.
-func awaitSystemCall(thread uint32, limit time.Duration, beforePause func()) (systemCall, error) {
-	for deadline := time.Now().Add(limit); time.Now().Before(deadline); time.Sleep(50 * time.Microsecond) {
-		if text, err := procText(thread, "syscall"); text != "running\n" {
-			return parseSystemCall(text), err
-		}
-		beforePause()
-	}
-	return stillRunning, nil
-}
-
-// parseSystemCall reads the format of proc_pid_syscall(5).
-func parseSystemCall(text string) systemCall {
-	fields := strings.Fields(text)
-	// A worker of io_uring has no program counter, and shows the call during which it was made.
-	if len(fields) < 7 || fields[len(fields)-1] == "0x0" {
-		return unknownCall
-	}
-	number, err := strconv.Atoi(fields[0])
-	var arguments [6]uint64
-	for i := 0; i < len(arguments) && err == nil; i++ {
-		arguments[i], err = strconv.ParseUint(fields[1+i], 0, 64)
-	}
-	if err != nil {
-		return unknownCall
-	}
-	return systemCall{number, arguments[0], arguments[2], arguments[5], [4]uint64(arguments[:])}
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/mount/caller"
 )
 
 func TestOnlyTheFirstPieceOfACallIsSureToDeliverItsError(t *testing.T) {
@@ -30,7 +32,7 @@ func TestOnlyTheFirstPieceOfACallIsSureToDeliverItsError(t *testing.T) {
 		"a hidden caller":                {"", direct, false, false},
 	} {
 		in := &fuse.WriteIn{Size: size, WriteFlags: c.flags}
-		if got := beginsWrite(parseSystemCall(c.procfs), in, &piece{full: c.afterFull}); got != c.first {
+		if got := beginsWrite(caller.ParseSystemCall(c.procfs), in, &piece{full: c.afterFull}); got != c.first {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}
@@ -38,11 +40,11 @@ func TestOnlyTheFirstPieceOfACallIsSureToDeliverItsError(t *testing.T) {
 
 func TestASecondErrorIsSureToArriveUnlessTheCallSplices(t *testing.T) {
 	for number, want := range map[int]bool{
-		unix.SYS_WRITE: true, unknownCall.number: true, unix.SYS_SPLICE: false, unix.SYS_SENDFILE: false, unix.SYS_COPY_FILE_RANGE: false,
+		unix.SYS_WRITE: true, caller.Unknown.Number: true, unix.SYS_SPLICE: false, unix.SYS_SENDFILE: false, unix.SYS_COPY_FILE_RANGE: false,
 	} {
 		var a audience
 		a.accept(&fuse.WriteIn{Size: 4096})
-		next, look := &fuse.WriteIn{Offset: 4096, Size: 4096}, func() systemCall { return systemCall{number: number, count: 1 << 20} }
+		next, look := &fuse.WriteIn{Offset: 4096, Size: 4096}, func() caller.SystemCall { return caller.SystemCall{Number: number, Count: 1 << 20} }
 		if first, second := a.hearsFailure(next, look), a.hearsFailure(next, look); first || second != want {
 			t.Errorf("in call %d, the first error counts: %v, and the second: %v", number, first, second)
 		}

@@ -46,6 +46,7 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 	// This only saves time: a thread that is in close(2) is in no write(). The kernel
 	// gives 0 for all callers outside the mount's pid namespace.
 	if in.Pid != 0 {
+		r.node.runs.endBy(in.Pid)
 		f.client.Returned(uint64(in.Pid))
 	}
 	r.node.length.arrive(in.Pid)

@@ -88,7 +88,7 @@ func (f pathFinder) step(dir string, parent client.Node) client.Node {
 // the owner of its source. Programs trust what they find in a sticky directory by its owner.
 // A file could be renamed into one from anywhere, so for another user's file Linux's rule
 // for hard links (fs.protected_hardlinks) holds in every directory.
-func mayPlant(who caller, source, dir client.Attr) bool {
+func mayPlant(who requester, source, dir client.Attr) bool {
 	switch {
 	case who.Uid == 0 || who.Uid == source.UID:
 		return true

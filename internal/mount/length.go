@@ -231,6 +231,7 @@ func (f *fileSystem) lengthen(n *node, attr client.Attr) {
 	f.notify(n, func() {
 		if size := l.rise(f.ctx, attr); size > 0 {
 			f.kernel.ForgetAttr(n.Number) // An older answer may be on its way.
+			n.runs.noteSize(size)
 			f.kernel.Lengthen(n.Number, size)
 		}
 		l.mu.Lock()

@@ -22,8 +22,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		return r.answerSecret(name, out)
 	}
 	at := place{Dir: r.node, Name: name}
-	g := f.moves.beginGuided(in.Pid)
-	if g != nil {
+	if g := f.moves.beginGuided(in.Pid); g != nil {
 		defer f.moves.endGuided(g)
 		if r.lookupForGuide(g, at, out) {
 			return fuse.OK
@@ -35,18 +34,14 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		return fuse.OK
 	}
 	attr, err := f.client.Lookup(r.ctx, at.ByID())
-	isSymlink := attr.Mode&syscall.S_IFMT == syscall.S_IFLNK
-	if g != nil && isSymlink { // It has replaced a directory, and could lead root's shell anywhere.
-		return fuse.ENOTDIR
-	}
 	if err == nil {
 		err = r.checkInherited(name)
 	}
 	if err == nil {
 		err = r.found(at, attr, out)
 		r.noteTold(at, attr)
-		if isSymlink {
-			f.symlinks.meet(in.Pid)
+		if err == nil && attr.IsDir() {
+			f.moves.noteLookup(in.Pid, f.table.Node(out.NodeId))
 		}
 	}
 	if !isGone(err) {

@@ -13,7 +13,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/device"
 )
 
@@ -70,7 +70,7 @@ type mapper struct{ process, user uint32 }
 // deviceOf returns the device of a new mount, without asking it.
 func deviceOf(dir string) uint64 {
 	var stat unix.Statx_t
-	if os.Geteuid() != 0 || !procfsIsOurs() || unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, 0, &stat) != nil {
+	if os.Geteuid() != 0 || !caller.IsVisible(uint32(os.Getpid())) || unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, 0, &stat) != nil {
 		return 0
 	}
 	return unix.Mkdev(stat.Dev_major, stat.Dev_minor)
@@ -103,7 +103,7 @@ func (all *mappings) note(n *node, by fuse.Caller) {
 		all.files[n] = m
 	}
 	if isNew || m.latest != by {
-		m.latest, m.mappers[mapper{processOf(by.Pid), by.Uid}] = by, true
+		m.latest, m.mappers[mapper{caller.Process(by.Pid), by.Uid}] = by, true
 	}
 }
 
@@ -209,14 +209,8 @@ func inTurn(place, abandoned chan struct{}, do func()) {
 	}
 }
 
-// awaitStoresBefore is awaitStores for a piece of a write, unless an earlier piece has done that.
-func (r *request) awaitStoresBefore(in *fuse.WriteIn, piece client.Write) error {
-	if len(r.mappedBy(r.caller.Uid)) == 0 || r.node.unfinished.Load().isContinuedBy(in) {
-		return nil
-	}
-	if call, known := piece.Call.(*writeCall); known && call.bytes.Load() > uint64(in.Size) && call.Progress() == client.UnderWay {
-		return nil
-	}
+// awaitStoresBefore is awaitStores for a piece of a write. Any piece may be the first of its call.
+func (r *request) awaitStoresBefore(in *fuse.WriteIn) error {
 	r.holdsUpStores = in.WriteFlags&fuse.WRITE_LOCKOWNER == 0
 	return r.awaitStores()
 }

@@ -65,9 +65,7 @@ type fileSystem struct {
 	relinks retries[linkCall]
 
 	mappings mappings
-	symlinks symlinks
-	peeks    atomic.Int32  // Those under way (climb.go).
-	shells   chan struct{} // Has an element for each guide that runs (moved.go).
+	markers  chan struct{} // Has an element for each marker on its way (marker.go).
 	stalls   atomic.Int32  // The requests that may have directories locked, and have waited for killPoll.
 
 	pushingOwner sync.Mutex // Each push takes a thread, and Go ends a process that has 10,000 (owner.go).
@@ -94,7 +92,7 @@ func Run(ctx context.Context, config Config) error {
 		log:           config.Log,
 		table:         newTable(),
 		moves:         newMoves(),
-		shells:        make(chan struct{}, guidesAtOnce),
+		markers:       make(chan struct{}, maxMarkers),
 	}
 	f.self = f.newSelf()
 	entrance := &lobby{f, make(chan struct{})}

@@ -6,14 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os/exec"
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -24,24 +25,18 @@ import (
 // directory. But first it checks the directory's mode, and since it may keep no attributes of a
 // live directory, it asks. That request is answered only once the dentry is under the true parent.
 //
-// The kernel moves a directory's dentry when a lookup elsewhere gives its node. So a guide, which is
-// a short-lived shell, walks to the new place, and its lookup alone gets the old node. It must be
-// another process: a thread that waits for its own mount cannot be killed.
+// The kernel moves a directory's dentry when a lookup elsewhere gives its node. So a guide, which is a thread
+// of the mount, walks to the new place in the private copy (self.go), and its lookup alone gets the old node.
 //
 // The kernel only tries for the locks that the move takes. Renames can keep them busy, and the
-// caller itself may hold them. Or the mount may have been covered or detached. climb.go says what
+// caller itself may hold them. climb.go says what
 // becomes of a caller if the move keeps failing. But while another request may hold them and is
 // stalled, as during an outage, no failure counts: the caller waits, as that one does.
 
-// guideScript waits until its process is known, and gets the name, the alias and the way to the parent.
-// A lookup that follows the move takes the alias away again.
-const guideScript = `read go; name=$1 alias=$2; shift 2
-for step; do cd -P "$step" || exit; done
-test -e "./$name/."; test -e "./$alias/."; test -e "./$alias"`
-
 const (
-	maxGuides    = 100 // For one request.
-	guidesAtOnce = 32  // Any user can have root's mount start them.
+	maxGuides    = 100 // For one request of a call that climbs,
+	fewGuides    = 10  // and for any other.
+	guidesAtOnce = 32  // Each takes a thread, and any user can have the mount start them.
 	guidePause   = 10 * time.Millisecond
 	stallPause   = 250 * time.Millisecond
 	// guideRest is how long callers who can do without a move don't try it, once it has failed.
@@ -55,13 +50,18 @@ const (
 
 // moves is what the mount is doing about directories that other clients have moved.
 type moves struct {
-	mu        sync.Mutex
-	guides    map[uint32]*guide // By their processes.
-	strays    map[uint32]stray  // By their threads (climb.go).
-	lastStray time.Time
+	places    chan struct{}             // Has an element for each guide that walks.
+	lastStray atomic.Pointer[time.Time] // When a caller was last let into a directory that has left the top.
+
+	mu     sync.Mutex
+	guides map[uint32]*guide // By their threads.
+	walks  map[uint32]*walk  // By their threads (climb.go).
+	swept  time.Time         // When old walks were last forgotten.
 }
 
-func newMoves() *moves { return &moves{guides: map[uint32]*guide{}, strays: map[uint32]stray{}} }
+func newMoves() *moves {
+	return &moves{places: make(chan struct{}, guidesAtOnce), guides: map[uint32]*guide{}, walks: map[uint32]*walk{}}
+}
 
 // guide is one attempt to move a node's dentry. The lock of moves guards what changes.
 type guide struct {
@@ -88,43 +88,38 @@ func (r *request) statInPlace() (client.Attr, error) {
 		r.noteArrival(g, r.node)
 		return r.client.Stat(r.ctx, r.node.ID, client.Recent)
 	}
-	course := sync.OnceValue(r.course)
-	// Only a call that climbs needs the latest parent, and procfs costs less than a shard's answer.
-	if !r.client.HasPlaceLease(r.node.ID) && course() == descends {
-		if attr, at, err := r.client.StatDir(r.ctx, r.node.ID, client.Recent); err == nil && r.table.IsIn(r.node, at.Dir) {
-			return attr, nil
-		}
+	lookedUp, climbs := r.approach()
+	if lookedUp && !r.client.HasPlaceLease(r.node.ID) {
+		return r.client.Stat(r.ctx, r.node.ID, client.Recent)
 	}
 	for tries, isStuck := 0, false; ; {
 		attr, at, err := r.client.StatDir(r.ctx, r.node.ID, client.Latest)
 		switch {
 		case isGone(err) && r.client.HasSubtrees() && r.table.Parent(r.node) != nil:
-			return attr, cmp.Or(r.stray(course()), err) // It may have been moved out of the subtrees.
+			return attr, cmp.Or(r.letInAstray(), err) // It may have been moved out of the subtrees.
 		case err != nil || at == (client.Place{}) || r.table.IsIn(r.node, at.Dir):
 			return attr, err
-		case isStuck || tries == maxGuides:
+		case isStuck || tries == maxGuides || tries == fewGuides && !climbs:
 			r.log.Warn("the kernel would not follow a directory that another client has moved", "inode", r.node.ID.Ino)
-			r.moves.rest(r.node, course())
-			return attr, r.stray(course())
-		case course() != climbs && r.moves.isResting(r.node, course()):
-			return attr, r.stray(course())
+			r.moves.rest(r.node)
+			return attr, r.letInAstray()
+		case !climbs && r.moves.isResting(r.node):
+			return attr, r.letInAstray()
 		}
 		var arrived bool
 		wasStalled := r.stalls.Load() > 0
-		if course() == descends {
-			arrived, isStuck = r.followBriefly(at), true
-		} else if arrived, err = r.follow(r.ctx, at, guidePatience); errors.Is(err, errGuideStuck) {
-			isStuck = true
-		} else if err != nil {
+		if climbs {
+			arrived, err = r.follow(r.ctx, at, guidePatience)
+		} else {
+			arrived, err = r.followBriefly(at)
+		}
+		if isStuck = errors.Is(err, errGuideStuck); arrived || err != nil && !isStuck {
 			return attr, err
 		}
 		pause := guidePause
-		switch {
-		case arrived:
-			return attr, nil
-		case course() != descends && (wasStalled || r.stalls.Load() > 0):
+		if climbs && (wasStalled || r.stalls.Load() > 0) {
 			isStuck, pause = false, stallPause
-		default:
+		} else {
 			tries++
 		}
 		if wire.Sleep(r.ctx, pause) != nil {
@@ -134,11 +129,13 @@ func (r *request) statInPlace() (client.Attr, error) {
 }
 
 // followBriefly does not wait for the shards of the new ancestors, which the caller may not need.
-func (r *request) followBriefly(to client.Place) (arrived bool) {
+func (r *request) followBriefly(to client.Place) (arrived bool, err error) {
 	ctx, cancel := context.WithTimeout(r.ctx, guidePatience)
 	defer cancel()
-	arrived, _ = r.follow(ctx, to, briefPatience)
-	return arrived
+	if arrived, err = r.follow(ctx, to, briefPatience); err != nil {
+		return false, errGuideStuck
+	}
+	return arrived, nil
 }
 
 var errGuideStuck = errors.New("the guide is getting nowhere")
@@ -154,7 +151,7 @@ func (r *request) follow(ctx context.Context, to client.Place, patience time.Dur
 	}
 	g, isNew := r.moves.guideFor(r.node)
 	if isNew {
-		go r.runGuide(g, slices.Concat([]string{to.Name, g.alias(), r.dir}, way)) // It ends with the mount.
+		go r.runGuide(g, way, to.Name) // It ends with the mount.
 	}
 	for before := -1; ; {
 		answered, asking := r.moves.progressOf(g)
@@ -191,25 +188,38 @@ func (r *request) wayTo(ctx context.Context, dir client.Node) (steps []string, _
 	return steps, nil
 }
 
-func (f *fileSystem) runGuide(g *guide, arguments []string) {
-	defer f.moves.dismiss(g)
-	f.shells <- struct{}{}
-	defer func() { <-f.shells }()
-	command := exec.CommandContext(f.ctx, "/bin/sh", append([]string{"-c", guideScript, "guide"}, arguments...)...)
-	command.Dir, command.Env = "/", []string{}
-	start, err := command.StdinPipe()
-	if err == nil {
-		err = command.Start()
+func (f *fileSystem) runGuide(g *guide, way []string, name string) {
+	m := f.moves
+	m.places <- struct{}{}
+	defer func() { <-m.places }()
+	f.self.callAtTop(func(top string) {
+		m.mu.Lock()
+		m.guides[uint32(unix.Gettid())] = g
+		m.mu.Unlock()
+		defer m.dismiss(g) // Before the thread gets other work.
+		g.walk(top, way, name)
+	})
+}
+
+// walk ignores errors, since its requests show how far it gets.
+func (g *guide) walk(top string, way []string, name string) {
+	const flags = unix.O_PATH | unix.O_CLOEXEC
+	dir, err := unix.Open(top, flags, 0)
+	for ; err == nil && len(way) > 0; way = way[1:] {
+		parent := dir
+		// A symbolic link that has replaced a directory could lead anywhere.
+		dir, err = unix.Openat2(parent, way[0], &unix.OpenHow{Flags: flags, Resolve: unix.RESOLVE_NO_SYMLINKS})
+		_ = unix.Close(parent)
 	}
 	if err != nil {
-		f.log.Warn("cannot start a shell to follow a moved directory", "error", err)
 		return
 	}
-	f.moves.mu.Lock()
-	f.moves.guides[uint32(command.Process.Pid)] = g
-	f.moves.mu.Unlock()
-	_ = start.Close()  // A shell that has gone needs no start.
-	_ = command.Wait() // Its requests have shown how far it got.
+	defer unix.Close(dir)
+	for _, last := range []string{name + "/.", g.alias() + "/.", g.alias()} { // The third lookup takes the alias away again.
+		if fd, err := unix.Openat2(dir, last, &unix.OpenHow{Flags: flags, Resolve: unix.RESOLVE_NO_SYMLINKS}); err == nil {
+			_ = unix.Close(fd)
+		}
+	}
 }
 
 // lookupForGuide gives the guide's node where that belongs. Otherwise it leaves the answer to the caller.
@@ -257,20 +267,20 @@ func (f *fileSystem) noteArrival(g *guide, n *node) {
 		return
 	}
 	g.arrived = true
-	clear(n.restsUntil[:])
+	n.restsUntil = time.Time{}
 	f.table.EndMove(n, at, at.Name != g.alias())
 }
 
-func (m *moves) rest(n *node, c course) {
+func (m *moves) rest(n *node) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	n.restsUntil[c] = time.Now().Add(guideRest)
+	n.restsUntil = time.Now().Add(guideRest)
 }
 
-func (m *moves) isResting(n *node, c course) bool {
+func (m *moves) isResting(n *node) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return time.Now().Before(n.restsUntil[c])
+	return time.Now().Before(n.restsUntil)
 }
 
 func (m *moves) guideFor(n *node) (g *guide, isNew bool) {

@@ -32,14 +32,13 @@ type node struct {
 	pages   *pages // Nil for a directory.
 
 	// The lock of fileSystem.moves guards these.
-	guide      *guide             // Of a directory: whoever is moving its dentry (moved.go).
-	restsUntil [courses]time.Time // Set when that has failed for such a caller.
+	guide      *guide    // Of a directory: whoever is moving its dentry (moved.go).
+	restsUntil time.Time // Set when that has failed.
 
-	mapped     mapped.File
-	length     length
-	writing    atomic.Pointer[writeCall] // The latest.
-	unfinished atomic.Pointer[unfinishedWrite]
-	pushing    atomic.Bool // Its owner (owner.go).
+	mapped  mapped.File
+	length  length
+	runs    runs
+	pushing atomic.Bool // Its owner (owner.go).
 
 	// The kernel holds no attributes that are older than floor, and will accept none.
 	floorMu sync.Mutex
@@ -51,7 +50,7 @@ func newTable() *table { return inodes.NewTable(newNode) }
 func newNode(attr client.Attr) *node {
 	n := &node{floor: lastingAttr(attr)}
 	if !attr.IsDir() {
-		n.pages, n.length.least = &pages{}, attr.Size
+		n.pages, n.length.least, n.runs.size = &pages{}, attr.Size, attr.Size
 	}
 	return n
 }

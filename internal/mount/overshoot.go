@@ -40,8 +40,7 @@ func (r *request) refreshBelowAllocation(end uint64) {
 }
 
 // dropPaddingBelow is refreshBelow during a cached write, which may have its last page locked and so cannot drop all.
-// Where the write's end is guessed, a long pause would be taken for that.
-func (r *request) dropPaddingBelow(copied spans.Span, endIsGuessed bool) {
+func (r *request) dropPaddingBelow(copied spans.Span) {
 	p := r.node.pages
 	padded := p.unpad(spans.Of(0, copied.Start))
 	if p.unpad(copied); len(padded) == 0 {
@@ -51,7 +50,7 @@ func (r *request) dropPaddingBelow(copied spans.Span, endIsGuessed bool) {
 		return // The file has zeros there too.
 	}
 	// The write must end before its own last page can go, or one with stores.
-	if endIsGuessed || padded[len(padded)-1].End >= copied.End || r.mayHaveMappedWrites(r.node.ID) {
+	if padded[len(padded)-1].End >= copied.End || r.mayHaveMappedWrites(r.node.ID) {
 		r.node.mapped.DropAtFsync(padded)
 		r.dropUnlessLocked(padded, afterShortPiece/2)
 		return

@@ -1,15 +1,13 @@
 package mount
 
 import (
-	"fmt"
-	"os"
-	"strings"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/inodes"
 )
 
@@ -61,7 +59,7 @@ func (f *fileSystem) isOpenWithOtherOwner(n *node, attr client.Attr) bool {
 // through as that. The kernel's owner can be old, and another mount can change it at any time.
 // A caller whom the kernel cannot have taken for the owner has passed by a capability.
 func (r *request) setAttrIfAllowed(in *fuse.SetAttrIn, change client.AttrChange) (client.Attr, error) {
-	isTrusted := r.caller.Uid == 0 && !isVisible(r.caller.Pid) // Its capabilities cannot be seen, and root has them as a rule.
+	isTrusted := r.caller.Uid == 0 && !caller.IsVisible(r.caller.Pid) // Its capabilities cannot be seen, and root has them as a rule.
 	if needed := capabilitiesFor(in); needed != 0 && !isTrusted && r.table.MayPassForOwner(r.node, r.caller.Uid) {
 		attr, err := r.client.SetAttr(client.AsOwner(r.ctx, r.caller.Uid), r.node.ID, change)
 		if client.Errno(err) != syscall.EPERM {
@@ -69,7 +67,7 @@ func (r *request) setAttrIfAllowed(in *fuse.SetAttrIn, change client.AttrChange)
 		}
 		if attr, err = r.client.Stat(r.ctx, r.node.ID, client.Latest); err != nil {
 			return attr, err
-		} else if !isCapable(r.caller.Pid, needed, attr) {
+		} else if !caller.IsCapable(r.caller.Pid, needed, attr.UID, attr.GID) {
 			return attr, syscall.EPERM
 		}
 	}
@@ -88,33 +86,4 @@ func capabilitiesFor(in *fuse.SetAttrIn) (needed uint64) {
 		needed |= 1 << unix.CAP_CHOWN
 	}
 	return needed
-}
-
-// isCapable reports whether procfs shows that a thread has some capabilities over a file.
-func isCapable(thread uint32, needed uint64, file client.Attr) bool {
-	if !isVisible(thread) {
-		return false
-	}
-	dir := fmt.Sprintf("/proc/%d/task/%[1]d/", thread)
-	status, _ := os.ReadFile(dir + "status")
-	_, rest, _ := strings.Cut(string(status), "\nCapEff:")
-	var effective uint64
-	_, _ = fmt.Sscanf(rest, "%x", &effective) // It stays 0 for a thread that has gone.
-	return effective&needed == needed && isMapped(dir, "uid_map", file.UID) && isMapped(dir, "gid_map", file.GID)
-}
-
-// isMapped reports whether a thread's user namespace has a user or a group. Anybody can have
-// capabilities in a namespace of her own, and they count only for those.
-func isMapped(dir, mapName string, id uint32) bool {
-	theirs, err := os.ReadFile(dir + mapName)
-	if ours, _ := os.ReadFile("/proc/self/" + mapName); err == nil && len(ours) > 0 && string(ours) == string(theirs) {
-		return true
-	}
-	for line := range strings.Lines(string(theirs)) {
-		var inside, first, count uint32
-		if _, err := fmt.Sscan(line, &inside, &first, &count); err == nil && id >= first && id-first < count {
-			return true
-		}
-	}
-	return false
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/spans"
 )
 
@@ -61,7 +62,7 @@ func (r *request) accessFor(flags uint32) access {
 		mode == syscall.O_RDONLY && r.mayHaveMappedWrites(r.node.ID)
 	how := access{direct: !cached, mappable: mode == syscall.O_RDWR, reads: mode != syscall.O_WRONLY}
 	if how.mappable {
-		how.opener, how.user = processOf(r.caller.Pid), r.caller.Uid
+		how.opener, how.user = caller.Process(r.caller.Pid), r.caller.Uid
 	}
 	return how
 }

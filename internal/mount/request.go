@@ -19,7 +19,7 @@ type request struct {
 	*fileSystem
 	ctx    context.Context // It is life, or is derived from that.
 	life   *requestContext
-	caller caller
+	caller requester
 	node   *node
 
 	holdsUpStores bool // The kernel cannot write the node's pages back until the answer (mappings.go).
@@ -30,9 +30,12 @@ func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
 	if header.Opcode == opRmdir { // It may delete a snapshot, which is recorded.
 		ctx.inner = client.AsUser(f.ctx, header.Uid)
 	}
-	r := request{fileSystem: f, ctx: ctx, life: ctx, caller: caller{Caller: header.Caller}, node: f.table.Node(header.NodeId)}
+	r := request{fileSystem: f, ctx: ctx, life: ctx, caller: requester{Caller: header.Caller}, node: f.table.Node(header.NodeId)}
 	ctx.mayLockDirs = header.Opcode == opLookup || header.Opcode == opFsyncDir || followsStores(header.Opcode) ||
 		header.Opcode == opSetAttr && r.node.ID.IsDir()
+	if locksItsNode(header.Opcode) {
+		r.node.runs.end()
+	}
 	if followsStores(header.Opcode) {
 		_ = r.awaitStores() // It fails only once ctx has ended, and then so does the operation.
 	}
@@ -132,4 +135,23 @@ func (r *request) status(err error) fuse.Status {
 		r.log.Warn("answering EIO", "inode", r.node.ID.Ino, "pid", r.caller.Pid, "error", err)
 	}
 	return fuse.Status(errno)
+}
+
+// within gives up on a lookup that takes too long, and lets it end by itself.
+func within[T any](limit time.Duration, look func() (T, bool)) (value T, found bool) {
+	type result struct {
+		value T
+		found bool
+	}
+	done := make(chan result, 1)
+	go func() {
+		value, found := look()
+		done <- result{value, found}
+	}()
+	select {
+	case r := <-done:
+		return r.value, r.found
+	case <-time.After(limit):
+		return value, false
+	}
 }

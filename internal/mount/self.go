@@ -104,7 +104,7 @@ func (s *self) pin() {
 	}
 	top, done := s.top.pathOr(s.mountPoint)
 	defer done()
-	fd, err := device.OpenApart(func() (int, error) { return openPath(unix.AT_FDCWD, top+"/"+s.name) })
+	fd, err := device.OpenApart(func() (int, error) { return openPath(top + "/" + s.name) })
 	if err != nil {
 		return
 	}
@@ -131,6 +131,13 @@ func (s *self) call(n *node, do func(path string) error) error {
 	return err
 }
 
+// callAtTop is call for the top directory.
+func (s *self) callAtTop(do func(path string)) {
+	top, done := s.top.pathOr(s.mountPoint)
+	defer done()
+	device.Apart(func() { do(top) })
+}
+
 func (s *self) lookUp(answer secret) (fd int, err error) {
 	s.kernel.Relieve()
 	top, closeTop := s.top.pathOr(s.mountPoint)
@@ -141,7 +148,7 @@ func (s *self) lookUp(answer secret) (fd int, err error) {
 	s.secrets.Store(name, answer)
 	fd, err = device.OpenApart(func() (int, error) {
 		defer func() { _ = unix.Access(dir+"/"+name, unix.F_OK) }() // It is refused, so the kernel forgets the name.
-		return openPath(unix.AT_FDCWD, dir+"/"+name)
+		return openPath(dir + "/" + name)
 	})
 	if _, unasked := s.secrets.LoadAndDelete(name); unasked && err == nil {
 		err = errors.Join(unix.EXDEV, unix.Close(fd)) // Another file system covers the mount, and has every name.
@@ -153,9 +160,9 @@ func (s *self) lookUp(answer secret) (fd int, err error) {
 }
 
 // openPath returns a descriptor that is only a path, for which the kernel sends no open and no release.
-func openPath(dir int, path string) (fd int, err error) {
+func openPath(path string) (fd int, err error) {
 	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-		fd, err = unix.Openat(dir, path, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+		fd, err = unix.Open(path, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 	}
 	return fd, err
 }

@@ -14,7 +14,7 @@ func TestOnlyWhatAThreadWasToldItselfCountsAsJudgedByTheKernel(t *testing.T) {
 	f := &fileSystem{table: newTable()}
 	at := place{Dir: f.table.Node(fuse.FUSE_ROOT_ID), Name: "job.sh"}
 	thread := func(pid uint32) *request {
-		return &request{fileSystem: f, caller: caller{Caller: fuse.Caller{Owner: fuse.Owner{Uid: 1001}, Pid: pid}}}
+		return &request{fileSystem: f, caller: requester{Caller: fuse.Caller{Owner: fuse.Owner{Uid: 1001}, Pid: pid}}}
 	}
 	lookUp := func(pid uint32, ino uint64) {
 		attr := client.Attr{Node: client.Node{Ino: ino}, Mode: syscall.S_IFREG, Links: 1}

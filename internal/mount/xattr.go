@@ -75,6 +75,10 @@ func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, na
 }
 
 func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	if name == markerName {
+		f.table.Node(in.NodeId).runs.end()
+		return fuse.ENODATA
+	}
 	r := f.begin(interrupt, in)
 	defer r.end()
 	err := r.mayChangeXattr(name)

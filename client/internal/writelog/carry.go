@@ -48,6 +48,20 @@ func (s *earlierState) save(inode Inode, from, to uint64) {
 	}
 }
 
+// skipTo leaves the pieces before an offset to their change, since their calls have returned.
+func (w *splitWrite) skipTo(start uint64) {
+	ch, skipped := w.inode.Uncommitted().last(), start-w.start
+	if w.before == nil {
+		w.before = &earlierState{size: ch.Before}
+	}
+	s := w.before
+	s.size, s.written, s.mtime = max(s.size, start), s.written+skipped, ch.Mtime
+	for index, extents := range s.extents {
+		s.extents[index] = extents.Within(oplog.Share(start, index), realm.ObjectSize)
+	}
+	w.start, w.cost = start, max(w.cost-int64(skipped), 0)
+}
+
 func (l *Log) mayCarry(w *splitWrite) bool { return !w.tied && len(l.splitWrites) <= maxCarried }
 
 // tieSplitWrites follows any change to a file.

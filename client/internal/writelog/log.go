@@ -118,7 +118,9 @@ func (s *stretch) long() bool {
 // Append puts operations or barriers at the end of the log, and cuts it.
 func (l *Log) Append(entries ...*Entry) {
 	l.open.followers = append(l.open.followers, entries...)
-	l.Cut()
+	if l.Cut(); l.open.obstacle != nil {
+		l.stageAhead()
+	}
 }
 
 // Release gives up a file's write lease after all that is in the log, and cuts it.

@@ -53,6 +53,16 @@ type Call interface {
 	Progress() Progress
 }
 
+// Run is a Call that stands for any number of write() calls in a row, since it takes time to find where one ends.
+// It has returned when all of them have. Its methods are called with the host's lock held.
+type Run interface {
+	Call
+	// FindEnd asks for the run to be ended after its present call. Log.ReviewRun follows when more is known.
+	FindEnd()
+	// LatestCall is Progress. With UnderWay it gives the Piece.Offset at which the present call began. The earlier ones have returned.
+	LatestCall() (progress Progress, start uint64)
+}
+
 // Piece describes one request of a write().
 type Piece struct {
 	Inode  Inode
@@ -73,6 +83,7 @@ type splitWrite struct {
 	caller      uint64
 	call        Call
 	start, next uint64 // Its pieces so far lie between these.
+	shift       uint64 // How far they lie beyond their Piece.Offset, as an append can. It may wrap around.
 	cost        int64  // Their share of their change's.
 	// before is what the file's open change was without them. It is nil if they are all of that change.
 	before *earlierState
@@ -95,15 +106,37 @@ type splitWrite struct {
 	timer                    *time.Timer
 }
 
+// progress looks at the write. Of a run, it keeps only the call that is under way.
 func (w *splitWrite) progress() Progress {
 	if w.call == nil {
 		return Hidden
 	}
-	return w.call.Progress()
+	run, isRun := w.call.(Run)
+	if !isRun {
+		return w.call.Progress()
+	}
+	progress, start := run.LatestCall()
+	switch start += w.shift; {
+	case progress != UnderWay || w.tied:
+	case int64(start) >= int64(w.next):
+		return Returned
+	case int64(start) > int64(w.start):
+		w.skipTo(start)
+	}
+	return progress
+}
+
+func (w *splitWrite) findEnd() {
+	if run, isRun := w.call.(Run); isRun {
+		run.FindEnd()
+	}
 }
 
 // continuedBy reports whether a piece of the same handle belongs to the write.
 func (w *splitWrite) continuedBy(p Piece) bool {
+	if _, isRun := w.call.(Run); isRun {
+		return p.Call == w.call
+	}
 	switch {
 	case !p.Append && w.next != p.Offset:
 		return false
@@ -139,6 +172,7 @@ func (l *Log) WritePiece(p Piece, offset uint64, data []byte, copies [][]byte) *
 	w.before.save(p.Inode, offset, offset+uint64(len(data)))
 	ch := l.Write(p.Inode, p.Handle, offset, data, copies)
 	w.tied, w.cost, w.next = tied, w.cost+l.open.cost-cost, offset+uint64(len(data))
+	w.start, w.shift = min(w.start, offset), offset-p.Offset
 	w.caller, w.last, w.busy, w.queued = p.Caller, !p.More, false, false
 	// The pause that is running began before this piece.
 	w.patience, w.silence = patience, max(time.Until(w.due), 0)-w.pause
@@ -191,6 +225,17 @@ func (l *Log) review(handle Handle, w *splitWrite) {
 	}
 }
 
+// ReviewRun looks at a run again, without waiting for its timer.
+func (l *Log) ReviewRun(run Run) {
+	for handle, w := range l.splitWrites {
+		if w.call == run && w.progress() == Returned {
+			l.EndSplitWrite(handle)
+		} else if w.call == run && l.open.obstacle == w {
+			l.Cut()
+		}
+	}
+}
+
 // isOverdue reports whether others have waited too long for the write. As a rule only time in which
 // its caller was awaited counts. But the stores alone can make a long one outlast a recall.
 func (w *splitWrite) isOverdue() bool {
@@ -205,6 +250,7 @@ func (w *splitWrite) reviewAfter(pause time.Duration) {
 
 // hurry follows the beginning of a wait for the write.
 func (w *splitWrite) hurry() {
+	w.findEnd()
 	if rest := time.Until(w.due); rest > maxPause && w.call != nil {
 		w.silence += w.pause - rest
 		w.reviewAfter(minPause)
@@ -280,10 +326,12 @@ func (l *Log) SplitWrites() int { return len(l.splitWrites) }
 // InSplitWrite reports whether a handle's last write may continue.
 func (l *Log) InSplitWrite(handle Handle) bool { return l.splitWrites[handle] != nil }
 
-// HasSplitWrite reports whether a write to a file may continue.
-func (l *Log) HasSplitWrite(inode Inode) bool {
+// FindEnd reports whether a write to a file may continue. If that is a run, it is ended after its present
+// call, so that the next call is treated as a new write.
+func (l *Log) FindEnd(inode Inode) bool {
 	for _, w := range l.splitWrites {
 		if w.inode == inode {
+			w.findEnd()
 			return true
 		}
 	}

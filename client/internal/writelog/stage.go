@@ -73,6 +73,25 @@ func (l *Log) stageEarly(ch *Change, index uint64) {
 	}
 }
 
+// stageAhead uses the time in which a cut waits for the end of a run. It stages what the cut would,
+// for the files that are not being written or are being closed, so that their saves take no longer.
+func (l *Log) stageAhead() {
+	if _, isRun := l.open.obstacle.call.(Run); !isRun {
+		return
+	}
+	mayWriteOn := func(author Handle) bool { w := l.splitWrites[author]; return w != nil && (w.busy || !w.wanted) }
+	for _, ch := range l.open.changes {
+		if slices.ContainsFunc(ch.Authors, mayWriteOn) {
+			continue
+		}
+		for index, patch := range ch.Patches {
+			if !patch.Sent && !ch.NeedsBase(index) {
+				l.startJob(ch, index)
+			}
+		}
+	}
+}
+
 // stageRest stages what is left of a sealed change. A patch that builds on an
 // object which an earlier change alters takes that one's bytes along, or else waits
 // until it is committed. So a base is always in the shard's map, whatever is staged

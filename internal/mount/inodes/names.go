@@ -28,6 +28,9 @@ type Dentry[N any] struct {
 	toldTo uint32
 }
 
+// Node returns what the name leads to.
+func (d *Dentry[N]) Node() N { return d.child.self }
+
 func (d *Dentry[N]) byID() client.Place { return client.Place{Dir: d.dir.ID, Name: d.name} }
 
 func (d *Dentry[N]) isLatest() bool { return d.dir.children[d.name] == d }

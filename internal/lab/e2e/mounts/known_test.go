@@ -177,15 +177,6 @@ func TestGetcwdSeesAnotherMountsMove(t *testing.T) {
 	})
 }
 
-func TestWorkGoesOnInAContainersDirectoryThatCannotBeFollowed(t *testing.T) {
-	cluster, _ := startAsRoot(t, 2)
-	d := dirs{cluster.MountPath(0), mountInPidNamespace(t, cluster)}
-	shot := holdShot(t, d)
-	strand(t, d, t.TempDir())
-	err := os.WriteFile(from(shot, "/frame"), nil, 0o644)
-	known.Bug(t, "mount-dotdot-acts-in-old-parent", func(t *testing.T) { check(t, err) })
-}
-
 func TestANewOwnerCanChmodThroughAnOldDescriptorOfADirectory(t *testing.T) {
 	if os.Geteuid() != 0 {
 		labtest.Skip(t, "only root can act as several users")

@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -156,32 +155,47 @@ func testParentAtALongPath(t *testing.T, d dirs) {
 	wantFile(t, from(shot, "/../notes"), "deep")
 }
 
-// The mount cannot reach the new place by a path once another file system covers it.
-func TestAParentThatCannotBeReachedGivesAnError(t *testing.T) {
+func TestAMoveIsFollowedOnAMountThatHasBeenCovered(t *testing.T) {
 	t.Parallel()
-	if os.Geteuid() != 0 {
-		labtest.Skip(t, "only root can cover a mount")
-	}
-	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
-	d := dirs{cluster.MountPath(0), cluster.MountPath(1)}
+	cluster, _ := startAsRoot(t, 2)
+	d := dirs{cluster.MountPath(0), mountInPidNamespace(t, cluster)}
 	shot := holdShot(t, d)
 	check(t, os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"))
 	check(t, unix.Mount("cover", d.b, "tmpfs", 0, ""))
-	err := syscall.Unlink(from(shot, "/../notes"))
-	below := syscall.Rmdir(from(shot, "/render"))
-	check(t, errors.Join(unix.Unmount(d.b, unix.MNT_DETACH), below))
-	wantErrno(t, err, syscall.ESTALE)
-	wantFile(t, d.a+"/sq1/notes", "sq1")
+	defer unix.Unmount(d.b, unix.MNT_DETACH)
+	write(t, from(shot, "/frame"), "pixels")
 	wantFile(t, from(shot, "/../notes"), "sq2")
 }
 
-// strand moves the held shot while its mount is covered by a directory, so that no shell can follow.
-func strand(t *testing.T, d dirs, cover string) (uncover func()) {
-	check(t, os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"))
-	check(t, unix.Mount(cover, d.b, "", unix.MS_BIND, ""))
-	uncover = sync.OnceFunc(func() { check(t, unix.Unmount(d.b, unix.MNT_DETACH)) })
-	t.Cleanup(uncover)
-	return uncover
+func TestAParentThatCannotBeReachedGivesAnError(t *testing.T) {
+	t.Parallel()
+	cluster, d := startAsRoot(t, 2)
+	shot := holdShot(t, d)
+	strand(t, cluster, d)
+	wantErrno(t, syscall.Unlink(from(shot, "/../notes")), syscall.ESTALE)
+	check(t, syscall.Rmdir(from(shot, "/render")))
+	wantFile(t, d.a+"/sq1/notes", "sq1")
+}
+
+// strand moves the held shot where the second mount cannot follow. That has been detached with nothing open, and has given up its private copy.
+func strand(t *testing.T, cluster *local.Cluster, d dirs) {
+	check(t, errors.Join(os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"), unix.Unmount(d.b, unix.MNT_DETACH)))
+	pid, _ := cluster.Process(secondMount)
+	labtest.Eventually(t, time.Minute, func() error {
+		links, err := filepath.Glob(fmt.Sprint("/proc/", pid, "/fd/*"))
+		for _, link := range links {
+			if target, _ := os.Readlink(link); strings.HasPrefix(target, "/.realmfs-") {
+				return errors.New("the mount still has its copy")
+			}
+		}
+		return err
+	})
+}
+
+// cover binds a directory at a mount's former place, where its guides now go.
+func cover(t *testing.T, d dirs, with string) {
+	check(t, unix.Mount(with, d.b, "", unix.MS_BIND, ""))
+	t.Cleanup(func() { check(t, unix.Unmount(d.b, unix.MNT_DETACH)) })
 }
 
 func startAsRoot(t *testing.T, mounts int) (*local.Cluster, dirs) {
@@ -194,33 +208,35 @@ func startAsRoot(t *testing.T, mounts int) (*local.Cluster, dirs) {
 	return cluster, dirs{cluster.MountPath(0), cluster.MountPath(1)}
 }
 
-// Once a thread has met a symbolic link, the mount knows no more of its paths than a user's mount does.
 func TestOnlyCallsThatClimbFailInADirectoryThatCannotBeFollowed(t *testing.T) {
 	t.Parallel()
-	_, d := startAsRoot(t, 2)
+	cluster, d := startAsRoot(t, 2)
 	shot := holdShot(t, d)
 	write(t, d.a+"/sq1/shot/texture", "wood")
 	check(t, errors.Join(os.Mkdir(d.a+"/top", 0o755), os.Symlink("..", d.a+"/top/up")))
 	check(t, errors.Join(os.Symlink("texture", d.a+"/sq1/shot/link"), os.Symlink("..", d.a+"/sq1/shot/up")))
-	bound := labtest.Dir(t) // Its top stays uncovered.
-	check(t, unix.Mount(d.b, bound, "", unix.MS_BIND, ""))
-	defer unix.Unmount(bound, unix.MNT_DETACH)
-	check(t, unix.Mount("", bound, "", unix.MS_PRIVATE, ""))
-	top := open(t, bound+"/top", unix.O_PATH)
+	top, whole := open(t, d.b+"/top", unix.O_PATH), copyOfMount(t, d.b)
 	check(t, os.Rename(d.a+"/top", d.a+"/sq2/top"))
-	uncover := strand(t, d, t.TempDir())
+	strand(t, cluster, d)
 
 	wantFile(t, from(shot, "/link"), "wood")
 	write(t, from(shot, "/frame"), "pixels")
 	wantErrno(t, syscall.Unlink(from(shot, "/up/notes")), syscall.ESTALE)
 	wantErrno(t, syscall.Chmod(from(shot, "/up"), 0o700), syscall.ESTALE)
 	wantErrno(t, syscall.Stat(from(top, "/up"), new(syscall.Stat_t)), syscall.ESTALE)
-	uncover()
+	check(t, unix.MoveMount(whole, "", unix.AT_FDCWD, d.b, unix.MOVE_MOUNT_F_EMPTY_PATH))
 	wantFile(t, d.a+"/sq1/notes", "sq1")
 	wantFile(t, from(shot, "/up/notes"), "sq2")
 }
 
-func TestFewShellsFollowDirectoriesAtOnce(t *testing.T) {
+func copyOfMount(t *testing.T, top string) (fd int) {
+	fd, err := unix.OpenTree(unix.AT_FDCWD, top, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+	check(t, err)
+	t.Cleanup(func() { unix.Close(fd) })
+	return fd
+}
+
+func TestFewThreadsFollowDirectoriesAtOnce(t *testing.T) {
 	t.Parallel()
 	cluster, d := startAsRoot(t, 3)
 	holdShot(t, d)
@@ -231,51 +247,47 @@ func TestFewShellsFollowDirectoriesAtOnce(t *testing.T) {
 		check(t, os.Rename(fmt.Sprint(d.a, "/sq1/", i), fmt.Sprint(d.a, "/sq2/", i)))
 		calls = append(calls, func() error { return os.Mkdir(from(held, "/made"), 0o755) })
 	}
-	time.Sleep(client.MaxAge) // Now even a call that does not climb finds the move.
-	strand(t, d, cluster.MountPath(2))
+	strand(t, cluster, d)
+	cover(t, d, cluster.MountPath(2))
 	cover := local.Node{Kind: local.Mount, Index: 2}
-	check(t, cluster.Pause(cover)) // Every shell waits for it.
+	check(t, cluster.Pause(cover)) // Every guide waits for it.
 	defer cluster.Resume(cover)
 	together(t, calls...)
 
-	if shells := shellsOf(t, cluster); shells > 40 {
-		t.Fatalf("the mount runs %d shells", shells)
+	if guides := guidesOf(t, cluster); guides > 40 {
+		t.Fatalf("the mount has %d guides", guides)
 	}
 }
 
-// shellsOf counts those of the second mount, with its guard.
-func shellsOf(t *testing.T, cluster *local.Cluster) (shells int) {
+// guidesOf counts the threads of the second mount that wait in a walk.
+func guidesOf(t *testing.T, cluster *local.Cluster) (guides int) {
 	pid, _ := cluster.Process(secondMount)
-	lists, err := filepath.Glob(fmt.Sprint("/proc/", pid, "/task/*/children"))
+	calls, err := filepath.Glob(fmt.Sprint("/proc/", pid, "/task/*/syscall"))
 	check(t, err)
-	for _, list := range lists {
-		children, _ := os.ReadFile(list) // The thread may have ended.
-		shells += len(strings.Fields(string(children)))
+	for _, name := range calls {
+		call, _ := os.ReadFile(name) // The thread may have ended.
+		if strings.HasPrefix(string(call), fmt.Sprint(unix.SYS_OPENAT2, " ")) {
+			guides++
+		}
 	}
-	return shells
+	return guides
 }
 
-// The shell waits in a paused cover, which then leads it back to the mount. By then
-// the new parent is a link to a paused mount, from which the shell would not return.
-func TestNoShellFollowsALinkThatHasReplacedADirectory(t *testing.T) {
+// Where the guide expects the new parent, it finds a link to a paused mount, from which it would not return.
+func TestNoGuideFollowsALinkThatHasReplacedADirectory(t *testing.T) {
 	t.Parallel()
-	cluster, d := startAsRoot(t, 4)
-	shot, bound, idle := holdShot(t, d), labtest.Dir(t), shellsOf(t, cluster)
-	check(t, unix.Mount(d.b, bound, "", unix.MS_BIND, ""))
-	defer unix.Unmount(bound, unix.MNT_DETACH)
-	check(t, unix.Mount("", bound, "", unix.MS_PRIVATE, ""))
-	check(t, errors.Join(os.Mkdir(d.a+"/cover", 0o755), os.Symlink(bound+"/sq2", d.a+"/cover/sq2")))
-	strand(t, d, cluster.MountPath(2)+"/cover")
-	cover, trap := local.Node{Kind: local.Mount, Index: 2}, local.Node{Kind: local.Mount, Index: 3}
-	check(t, errors.Join(cluster.Pause(cover), cluster.Pause(trap)))
+	cluster, d := startAsRoot(t, 3)
+	shot, replaced := holdShot(t, d), labtest.Dir(t)
+	check(t, os.Symlink(cluster.MountPath(2)+"/sq2", replaced+"/sq2"))
+	strand(t, cluster, d)
+	cover(t, d, replaced)
+	trap := local.Node{Kind: local.Mount, Index: 2}
+	check(t, cluster.Pause(trap))
 	defer cluster.Resume(trap)
-	err := syscall.Stat(from(shot, "/../notes"), new(syscall.Stat_t))
-	swapErr := errors.Join(os.Rename(d.a+"/sq2", d.a+"/sq3"), os.Symlink(cluster.MountPath(3)+"/sq3", d.a+"/sq2"))
-	check(t, errors.Join(cluster.Resume(cover), swapErr))
-	wantErrno(t, err, syscall.ESTALE)
+	wantErrno(t, syscall.Stat(from(shot, "/../notes"), new(syscall.Stat_t)), syscall.ESTALE)
 	labtest.Eventually(t, 20*time.Second, func() error {
-		if shellsOf(t, cluster) > idle {
-			return errors.New("the shell has followed the link")
+		if guidesOf(t, cluster) > 0 {
+			return errors.New("the guide has followed the link")
 		}
 		return nil
 	})
@@ -318,7 +330,7 @@ func TestACallThatDoesNotClimbNeedsNoShardOfTheNewParent(t *testing.T) {
 	t.Fatal("the calls wait for a shard that they do not need")
 }
 
-// The mount looks for paths wherever the first arguments point, and unused ones can hold anything.
+// A mount that looked for paths in its caller's arguments would wait here, since unused ones can hold anything.
 func TestACallWaitsForNoMemoryThatItDoesNotUse(t *testing.T) {
 	t.Parallel()
 	cluster, d := startAsRoot(t, 3)

@@ -1,0 +1,172 @@
+package mounts
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func playInContainers(t *testing.T, scenarios ...scenario) {
+	needProcfs(t)
+	cluster := startInContainers(t)
+	for _, s := range scenarios {
+		t.Run(s.name, func(t *testing.T) {
+			d := dirs{cluster.MountPath(0) + "/" + s.name, cluster.MountPath(1) + "/" + s.name}
+			check(t, os.Mkdir(d.a, 0o755))
+			s.run(t, d)
+		})
+	}
+}
+
+// It runs alone, since a program that another test starts would wait to close its copy of a file whose write has stalled.
+func TestWritesInAContainer(t *testing.T) {
+	playInContainers(t,
+		scenario{"no snapshot has part of a write", testObservedWrites},
+		scenario{"nor of an overwrite", testOverwritesAreWhole},
+		scenario{"a stat is not taken for the end of a write", testWritesBesideStats},
+		scenario{"a stalled write holds up nothing", testStalledWrite},
+		scenario{"a splice is no part of the next write", testSpliceBeforeWrite},
+		scenario{"a change of an open file waits for no marker", testChangesOfAnOpenFile},
+		scenario{"an append that cannot be recognised covers no bytes", testUnseenAppend},
+	)
+}
+
+func TestWritesOfCallersThatTheMountSees(t *testing.T) {
+	needProcfs(t)
+	playAll(t,
+		scenario{"no snapshot has part of an overwrite", testOverwritesAreWhole},
+		scenario{"a stat is not taken for the end of a write", testWritesBesideStats},
+		scenario{"a stalled overwrite holds up nothing", testStalledOverwrite},
+	)
+}
+
+const scanLinesSize = 1000 * 1000
+
+func writeScanLines(file *os.File, value byte, offset int64) error {
+	rows := slices.Repeat([][]byte{bytes.Repeat([]byte{value}, 1000)}, 1000)
+	if n, err := unix.Pwritev(int(file.Fd()), rows, offset); n != scanLinesSize {
+		return fmt.Errorf("%d bytes were written: %w", n, err)
+	}
+	return nil
+}
+
+// besideSnapshots makes calls from one thread, numbered from 1. It gives judge each snapshot's frame, and how many calls had returned before.
+func besideSnapshots(t *testing.T, d dirs, call func(number int64) error, judge func(frame []byte, returned int64) error) {
+	const calls = 30
+	var returned atomic.Int64
+	together(t, func() error {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		defer returned.Store(calls)
+		for ; returned.Load() < calls; returned.Add(1) {
+			if err := call(returned.Load() + 1); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, func() error {
+		for i, before := 0, returned.Load(); before < calls; i, before = i+1, returned.Load() {
+			name := fmt.Sprint("/.snap/", i)
+			if err := os.Mkdir(d.a+name, 0o755); err != nil {
+				return err
+			}
+			frame, err := os.ReadFile(d.b + name + "/frame")
+			if err = errors.Join(err, judge(frame, before)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func testOverwritesAreWhole(t *testing.T, d dirs) {
+	file := open(t, d.a+"/frame", os.O_CREATE|os.O_WRONLY)
+	check(t, writeScanLines(file, 0, 0))
+	besideSnapshots(t, d, func(number int64) error { return writeScanLines(file, byte(number), 0) }, func(frame []byte, returned int64) error {
+		if len(frame) != scanLinesSize || bytes.Count(frame, frame[:1]) != len(frame) || int64(frame[0]) < returned {
+			return fmt.Errorf("after %d calls, a snapshot has %d bytes, of the calls %v", returned, len(frame), slices.Compact(frame))
+		}
+		return nil
+	})
+}
+
+// A stat gives the kernel a size in the middle of a call.
+func testWritesBesideStats(t *testing.T, d dirs) {
+	file := open(t, d.a+"/frame", os.O_CREATE|os.O_WRONLY)
+	call := func(number int64) error { return writeScanLines(file, 1, (number-1)*scanLinesSize) }
+	judge := func(frame []byte, returned int64) error {
+		if len(frame)%scanLinesSize != 0 || int64(len(frame)) < returned*scanLinesSize {
+			t.Errorf("after %d calls, a snapshot has %d bytes", returned, len(frame))
+		}
+		return nil
+	}
+	beside(t, func() error { besideSnapshots(t, d, call, judge); return nil }, func() error { _, err := file.Stat(); return err })
+}
+
+// The kernel's size does not move, so only procfs shows where the stalled call began.
+func testStalledOverwrite(t *testing.T, d dirs) {
+	source, play := stallingWrite(t)
+	file, first := open(t, d.a+"/frame", os.O_CREATE|os.O_WRONLY), bytes.Repeat([]byte("1"), page)
+	check(t, file.Truncate(int64(2*len(source))))
+	play(func() error {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		_, firstErr := file.Write(first)
+		_, err := file.Write(source)
+		return errors.Join(firstErr, err)
+	}, func() error { return os.Mkdir(d.a+"/.snap/during", 0o755) })
+	if got := bytes.TrimRight([]byte(read(t, d.b+"/.snap/during/frame")), "\x00"); !bytes.Equal(got, first) {
+		t.Errorf("the snapshot holds %d new bytes", len(got))
+	}
+}
+
+// Each change has the file locked while it waits for a commit. If that waited for a marker, the change would always take three seconds.
+func testChangesOfAnOpenFile(t *testing.T, d dirs) {
+	for what, change := range map[string]func(path string) error{
+		"chmod":    func(path string) error { return os.Chmod(path, 0o600) },
+		"setxattr": func(path string) error { return unix.Setxattr(path, "user.take", []byte("2"), 0) },
+		"link":     func(path string) error { return os.Link(path, path+".link") },
+		"rename":   func(path string) error { return syscall.Rename(path, path+".done") },
+		"replace":  func(path string) error { return syscall.Rename(path+".next", path) },
+		"remove":   syscall.Unlink,
+	} {
+		took := time.Hour
+		for try := 0; try < 5 && took > 2*time.Second; try++ { // On a slow machine, one can take that long anyway.
+			path := fmt.Sprint(d.a, "/", what, try)
+			write(t, path+".next", "")
+			write(t, path, random(2*page))
+			writeAt(t, open(t, path, os.O_WRONLY), 0, random(page))
+			began := time.Now()
+			check(t, change(path))
+			took = time.Since(began)
+		}
+		if took > 2*time.Second {
+			t.Errorf("%s took %v", what, took)
+		}
+	}
+}
+
+func testUnseenAppend(t *testing.T, d dirs) {
+	file := afterAnotherMountsAppend(t, d, 0)
+	third := func() error {
+		_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("third")}, -1, unix.RWF_APPEND)
+		return err
+	}
+	wantErrno(t, third(), syscall.ESTALE)
+	check(t, errors.Join(third(), file.Sync()))
+	wantFile(t, d.b+"/log", "first second third")
+
+	writeAt(t, open(t, d.b+"/log", os.O_WRONLY|os.O_SYNC), 26, "fifth")
+	writeAt(t, file, 18, " fourth ") // It is at the old end too, but fills a gap.
+	check(t, file.Close())
+	wantFile(t, d.b+"/log", "first second third fourth fifth")
+}

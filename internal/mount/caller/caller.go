@@ -1,0 +1,114 @@
+// Package caller tells what the kernel's requests do not about the threads that make them. It is the only part of the
+// mount that reads other processes' files in procfs. It keeps no state, and reads no process's memory.
+//
+// A thread outside the mount's pid namespace is hidden: its requests have the thread id 0, and nothing is known of it.
+package caller
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// procfsIsOurs reports whether procfs numbers processes as the kernel's requests do.
+var procfsIsOurs = sync.OnceValue(func() bool {
+	self, err := os.Readlink("/proc/self")
+	return err == nil && self == strconv.Itoa(os.Getpid())
+})
+
+// IsVisible reports whether procfs shows a thread.
+func IsVisible(thread uint32) bool { return thread != 0 && procfsIsOurs() }
+
+func pathOf(thread uint32, name string) string {
+	return fmt.Sprintf("/proc/%d/task/%[1]d/%s", thread, name)
+}
+
+// read returns one of a thread's files, or "" if the thread is hidden, has gone or may not be looked at.
+func read(thread uint32, name string) string {
+	if !IsVisible(thread) {
+		return ""
+	}
+	text, _ := os.ReadFile(pathOf(thread, name))
+	return string(text)
+}
+
+// field returns the number in the line that begins with a label.
+func field(text, label string, base int) (uint64, bool) {
+	_, rest, _ := strings.Cut("\n"+text, "\n"+label)
+	line, _, _ := strings.Cut(rest, "\n")
+	number, err := strconv.ParseUint(strings.TrimSpace(line), base, 64)
+	return number, err == nil
+}
+
+// Process returns the id of a thread's process, or 0.
+func Process(thread uint32) uint32 {
+	if InProcess(thread, thread) {
+		return thread
+	}
+	process, _ := field(read(thread, "status"), "Tgid:", 10)
+	return uint32(process)
+}
+
+// InProcess reports whether a thread belongs to a process. It takes one system call, which sends no signal.
+func InProcess(thread, process uint32) bool {
+	if !IsVisible(thread) {
+		return false
+	}
+	err := unix.Tgkill(int(process), int(thread), 0)
+	return err == nil || errors.Is(err, unix.EPERM)
+}
+
+// IsDying reports whether a fatal signal is pending for a thread, or has begun to end it.
+func IsDying(thread uint32) bool {
+	// These are the fields' numbers in proc_pid_stat(5).
+	const firstAfterName, flags, pending, exitCode = 3, 9, 31, 52
+	const exiting, signalBits = 0x4, 0x7f
+	stat := read(thread, "stat")
+	fields := strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:])
+	if len(fields) <= exitCode-firstAfterName {
+		return false
+	}
+	value := func(number int) uint64 {
+		parsed, _ := strconv.ParseUint(fields[number-firstAfterName], 10, 64)
+		return parsed
+	}
+	// The kernel marks every thread with SIGKILL when any fatal signal comes.
+	return value(pending)&(1<<(unix.SIGKILL-1)) != 0 || value(flags)&exiting != 0 && value(exitCode)&signalBits != 0
+}
+
+var shells = []string{"sh", "ash", "bash", "busybox", "csh", "dash", "fish", "ksh", "ksh93", "mksh", "tcsh", "zsh"}
+
+// IsShell reports whether a thread runs one of the common shells.
+func IsShell(thread uint32) bool {
+	program, _ := os.Readlink(pathOf(thread, "exe"))
+	return slices.Contains(shells, filepath.Base(strings.TrimSuffix(program, " (deleted)")))
+}
+
+// IsCapable reports whether a thread is seen to have some capabilities, given as bits, over a file with this owner and group.
+func IsCapable(thread uint32, needed uint64, uid, gid uint32) bool {
+	effective, _ := field(read(thread, "status"), "CapEff:", 16)
+	return effective&needed == needed && isMapped(thread, "uid_map", uid) && isMapped(thread, "gid_map", gid)
+}
+
+// isMapped reports whether a thread's user namespace has a user or a group. Anybody can have
+// capabilities in a namespace of her own, and they count only for those.
+func isMapped(thread uint32, mapName string, id uint32) bool {
+	theirs := read(thread, mapName)
+	if ours, _ := os.ReadFile("/proc/self/" + mapName); theirs != "" && string(ours) == theirs {
+		return true
+	}
+	for line := range strings.Lines(theirs) {
+		var inside, first, count uint32
+		if _, err := fmt.Sscan(line, &inside, &first, &count); err == nil && id >= first && id-first < count {
+			return true
+		}
+	}
+	return false
+}

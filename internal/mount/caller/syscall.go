@@ -1,0 +1,105 @@
+package caller
+
+import (
+	"fmt"
+	"math"
+	"runtime"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Reading a thread's system call takes the right to trace it, which root has. The
+// read waits while the thread's process is in execve, which may be waiting for the mount.
+
+// SystemCall is what a thread is asleep in. Its arguments are named as for pwritev2.
+type SystemCall struct {
+	Number     int
+	Descriptor uint64 // The first.
+	Count      uint64 // The third: of bytes or of buffers.
+	Offset     uint64 // The fourth.
+	Flags      uint64 // The sixth.
+}
+
+// Unknown stands for a call that cannot be seen.
+var Unknown = SystemCall{Number: -1}
+
+// AwaitSystemCall returns the call of a thread that is about to wait for the mount. It gives the thread some time to fall asleep.
+func AwaitSystemCall(thread uint32, limit time.Duration) SystemCall {
+	for deadline := time.Now().Add(limit); time.Now().Before(deadline); time.Sleep(50 * time.Microsecond) {
+		if text := read(thread, "syscall"); text != "running\n" {
+			return ParseSystemCall(text)
+		}
+	}
+	return Unknown
+}
+
+// ParseSystemCall reads the format of proc_pid_syscall(5).
+func ParseSystemCall(text string) SystemCall {
+	fields := strings.Fields(text)
+	// A worker of io_uring has no program counter, and shows the call during which it was made.
+	if len(fields) < 7 || fields[len(fields)-1] == "0x0" {
+		return Unknown
+	}
+	number, err := strconv.Atoi(fields[0])
+	var arguments [6]uint64
+	for i := 0; i < len(arguments) && err == nil; i++ {
+		arguments[i], err = strconv.ParseUint(fields[1+i], 0, 64)
+	}
+	if err != nil {
+		return Unknown
+	}
+	return SystemCall{number, arguments[0], arguments[2], arguments[3], arguments[5]}
+}
+
+// Splices reports whether the call moves data between descriptors. After an error, the kernel may try the rest again and still return a count.
+func (c SystemCall) Splices() bool {
+	return c.Number == unix.SYS_SPLICE || c.Number == unix.SYS_SENDFILE || c.Number == unix.SYS_COPY_FILE_RANGE
+}
+
+// narrowPwritev2 is that call's number in a 32-bit program. No call of a 64-bit one has it.
+var narrowPwritev2 = map[string]int{"amd64": 379, "arm64": 393}
+
+// WriteFlags returns the RWF flags of the write that a call makes. Those of an asynchronous write are not known.
+func (c SystemCall) WriteFlags() (flags uint64, known bool) {
+	if narrow, exists := narrowPwritev2[runtime.GOARCH]; c.Number == unix.SYS_PWRITEV2 || exists && c.Number == narrow {
+		return c.Flags, true
+	}
+	switch c.Number {
+	case Unknown.Number, unix.SYS_IO_SUBMIT, unix.SYS_IO_URING_ENTER:
+		return 0, false
+	}
+	return 0, true
+}
+
+// Write is a call of the write family that a thread is asleep in.
+type Write struct {
+	Inode uint64 // The file's st_ino.
+	// Offset is where the call began to write, since a descriptor's position moves only as a
+	// call returns. An append may have begun elsewhere.
+	Offset   uint64
+	Buffers  uint64
+	MaxBytes uint64 // Its length, if it has one buffer.
+}
+
+// CurrentWrite reports false if the thread is running, is in another call, or cannot be seen.
+func CurrentWrite(thread uint32) (Write, bool) {
+	call := ParseSystemCall(read(thread, "syscall"))
+	w := Write{Offset: call.Offset, Buffers: 1, MaxBytes: call.Count}
+	switch call.Number {
+	case unix.SYS_WRITE, unix.SYS_PWRITE64:
+	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
+		w.Buffers, w.MaxBytes = call.Count, math.MaxInt32
+	default:
+		return w, false
+	}
+	info := read(thread, fmt.Sprint("fdinfo/", call.Descriptor))
+	if call.Number == unix.SYS_WRITE || call.Number == unix.SYS_WRITEV || int64(call.Offset) == -1 {
+		w.Offset, _ = field(info, "pos:", 10)
+	}
+	var found bool
+	w.Inode, found = field(info, "ino:", 10)
+	return w, found
+}

@@ -1,0 +1,186 @@
+package mount
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/internal/mount/caller"
+)
+
+// The kernel sends a write() in pieces, and does not mark the last. But it keeps the inode locked for the whole
+// call. So any other request that it sends under that lock shows that the pieces so far are whole calls. So does a piece
+// that cannot continue the one before. The pieces between two such signs are a run.
+//
+// An ordinary save needs nothing more. If the client wants to commit in the middle of a run, the mount sends a marker (marker.go).
+
+const (
+	// minScattered is the shortest piece of a direct write that can have a successor. It has a
+	// byte from each of the pages that a request can refer to.
+	minScattered = 256
+	// buffersPerShortPiece is the fewest buffers that touch all of those pages before a piece is full.
+	buffersPerShortPiece = 64
+	// maxPieces is more than one call can have.
+	maxPieces = 5000
+)
+
+// runs divides a node's pieces into runs. The zero value is ready.
+type runs struct {
+	mu      sync.Mutex // It guards the runs too, and nothing waits while holding it.
+	current *run       // Nil if all pieces so far are known to be whole calls.
+
+	size    uint64 // What the kernel has been told last, or has written up to since.
+	resized bool   // It has been told another size since the last piece came.
+}
+
+// run is the pieces of one or more write() calls in a row. It implements client.Run.
+type run struct {
+	fs     *fileSystem
+	node   *node
+	handle uint64
+	thread uint32
+
+	pieces   []runPiece // The latest, in order.
+	end      uint64     // Of the last of them.
+	inFlight int        // How many have no answer yet.
+	answered time.Time
+	// unordered says that the pieces do not follow each other, as those of an asynchronous write need not.
+	unordered bool
+
+	// start and firstEnd bound the first piece. lengthens says that the kernel's size was below firstEnd when that came.
+	start, firstEnd uint64
+	lengthens       bool
+	toldSize        uint64 // The greatest size that the mount has given the kernel since.
+
+	marker marker
+}
+
+type runPiece struct {
+	offset uint64
+	short  bool // It ends its call, unless that has very many buffers.
+}
+
+// beginPiece returns the run that a piece belongs to. The caller must call endPiece before it answers.
+func (r *request) beginPiece(in *fuse.WriteIn, short bool) *run {
+	all, end := &r.node.runs, in.Offset+uint64(in.Size)
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	c := all.current
+	if c != nil && (c.inFlight > 0 || c.unordered) {
+		c.unordered = true
+	} else if c == nil || c.handle != in.Fh || c.thread != in.Pid || c.end != in.Offset {
+		c = &run{fs: r.fileSystem, node: r.node, handle: in.Fh, thread: in.Pid, start: in.Offset, firstEnd: end}
+		c.lengthens = !r.node.length.mayExceed(end - 1)
+		all.current = c
+	}
+	if len(c.pieces) == 2*maxPieces {
+		c.pieces = slices.Delete(c.pieces, 0, maxPieces)
+	}
+	c.pieces, c.end = append(c.pieces, runPiece{in.Offset, short}), end
+	c.inFlight++
+	all.size = max(all.size, end)
+	return c
+}
+
+// endPiece precedes the answer to a piece. isLast says that its call has no further one.
+func (c *run) endPiece(isLast bool) {
+	all := &c.node.runs
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	c.inFlight--
+	c.answered = time.Now()
+	if isLast && all.current == c {
+		all.current = nil
+	}
+}
+
+// locksItsNode reports whether the kernel sends an operation with the lock that a write() holds too.
+// A marker could not pass such a request, which may be waiting for a commit.
+func locksItsNode(op uint32) bool {
+	const fsync, setXattr, removeXattr, fallocate = 20, 21, 24, 43 // From linux/fuse.h.
+	return op == opSetAttr || op == fsync || op == setXattr || op == removeXattr || op == fallocate
+}
+
+// end follows a request that the kernel has sent with the node locked.
+func (all *runs) end() {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.current = nil
+}
+
+// endBy follows a request that shows that a thread is in no write().
+func (all *runs) endBy(thread uint32) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.current != nil && all.current.thread == thread {
+		all.current = nil
+	}
+}
+
+// endRunsAt is end for the files that a removal or a rename has locked. A name may be nil.
+func (f *fileSystem) endRunsAt(names ...*dentry) {
+	for _, name := range names {
+		if name != nil {
+			name.Node().runs.end()
+		}
+	}
+}
+
+// noteSize must precede each answer and notification that gives the kernel a size of the node.
+func (all *runs) noteSize(size uint64) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.size, all.resized = size, all.resized || size != all.size
+	if c := all.current; c != nil {
+		c.toldSize = max(c.toldSize, size)
+	}
+}
+
+// takeResized reports whether the kernel's size may have changed since it chose a piece's offset.
+func (all *runs) takeResized() (resized bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	resized, all.resized = all.resized, false
+	return resized
+}
+
+// expectsPiece reports whether the last piece that has been answered was probably not the last of its call.
+func (c *run) expectsPiece() (expects bool) {
+	c.locked(func() { expects = c.expectsPieceLocked() })
+	return expects
+}
+
+func (c *run) expectsPieceLocked() bool {
+	last := len(c.pieces) - c.inFlight - 1
+	return last >= 0 && !c.pieces[last].short
+}
+
+// startBySizeLocked tells from the kernel's size of the file where the calls that have returned end.
+// The kernel raises that size as a call ends, and not after each piece.
+func (c *run) startBySizeLocked(size uint64) (start uint64, known bool) {
+	if size < c.firstEnd {
+		return c.start, c.lengthens
+	}
+	return size, c.lengthens && size > c.toldSize
+}
+
+// endsWithLocked reports whether the pieces from a call's offset on can all be that call's.
+// If not, the call is a later one, which goes back over bytes of the run.
+func (c *run) endsWithLocked(call caller.Write) bool {
+	// A call that has had all its answers would not be asleep.
+	if left := int64(call.Offset+call.MaxBytes) - int64(c.end); left < 0 || left == 0 && c.inFlight == 0 {
+		return false
+	}
+	var short uint64
+	for i, piece := range slices.Backward(c.pieces) {
+		if piece.short && i < len(c.pieces)-c.inFlight {
+			short++
+		}
+		if piece.offset <= call.Offset {
+			return piece.offset == call.Offset && short*buffersPerShortPiece < call.Buffers
+		}
+	}
+	return false
+}
