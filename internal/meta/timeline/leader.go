@@ -65,6 +65,7 @@ type leader struct {
 	told      map[uint32]uint64   // The last index of this reign that each store has got. Guarded by mu.
 
 	drivers       drivers
+	credentials   expiringCredentials
 	snapshotTerms *snapshotTerms
 	browsing      sync.Map       // From a credential's serial to its turns in browse.
 	expiries      sync.WaitGroup // Deletions by schedules that wait for promises to run out.
@@ -84,7 +85,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		stuckShare: share.Ledger{Common: maxSessions}, flushShare: share.Ledger{Own: ownFlushes, Common: commonFlushes},
 		flushes: map[[2]uint64]flushWait{}, health: map[uint32]placement.Health{}, metas: roster.Health{},
 	}
-	for l.beginReign() != nil || l.adoptRoster() != nil || l.adoptSecret() != nil || l.haltIfForced() != nil {
+	for l.beginReign() != nil || l.adoptRoster() != nil || l.adoptSecret() != nil || l.haltIfForced() != nil || l.raiseLevel() != nil {
 		if wire.Sleep(ctx, tick) != nil {
 			return
 		}
@@ -147,6 +148,7 @@ func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, e
 	if err != nil {
 		return nil, err
 	}
+	status.Expiring = l.credentials.list(wire.Caller(ctx))
 	if awaits := l.recoveryAwaits.Load(); awaits != nil {
 		status.RecoveryAwaits = *awaits
 	}
