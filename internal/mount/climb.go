@@ -12,53 +12,23 @@ import (
 // about the parent. So a caller may be let into a directory that is in the wrong place. If it then turns up at a former
 // parent, it gets ESTALE. The kernel starts the call once more, and this time the mount knows that it climbs.
 
-// sameCallWithin is how soon after a lookup's answer the kernel asks for a directory's mode, if the path leads on.
-// A request that comes later only costs a question to a shard.
-const sameCallWithin = 500 * time.Microsecond
-
-// walk is what a thread's latest requests have shown. All callers in another pid namespace are thread 0, and have none.
-type walk struct {
-	found   *node // The directory that its last request has looked up.
-	entered *node // The directory that its last request was let into astray,
-	parent  *node // and the kernel's parent of that.
-	climbs  *node // The directory out of which its call has been seen to climb.
-	at      time.Time
+// stray is a thread that has been let into a directory whose dentry is under a former parent.
+type stray struct {
+	dir, parent *node
+	climbed     bool // It has been refused at the parent, and its call starts again.
+	since       time.Time
 }
 
-// noteWalk changes a thread's walk, and forgets those of threads that have long been silent.
-func (m *moves) noteWalk(thread uint32, change func(*walk)) {
-	if thread == 0 {
-		return
-	}
+// climbs reports whether a thread must be taken to climb out of a directory.
+// All callers in another pid namespace are thread 0, so a stray would be lost among them.
+func (m *moves) climbs(thread uint32, dir *node) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if time.Since(m.swept) > walkPatience {
-		maps.DeleteFunc(m.walks, func(_ uint32, w *walk) bool { return time.Since(w.at) > walkPatience })
-		m.swept = time.Now()
+	if s := m.strays[thread]; !s.climbed || s.dir != dir {
+		return thread == 0
 	}
-	if m.walks[thread] == nil {
-		m.walks[thread] = &walk{}
-	}
-	change(m.walks[thread])
-	m.walks[thread].at = time.Now()
-}
-
-// noteLookup follows a lookup that has found a directory.
-func (m *moves) noteLookup(thread uint32, dir *node) {
-	m.noteWalk(thread, func(w *walk) { w.found, w.entered = dir, nil })
-}
-
-// approach reports whether the caller has just looked up the request's directory, which has
-// shown its place, and whether the caller must be taken to climb out of it.
-func (r *request) approach() (lookedUp, climbs bool) {
-	climbs = r.caller.Pid == 0
-	r.moves.noteWalk(r.caller.Pid, func(w *walk) {
-		lookedUp, w.found = w.found == r.node && time.Since(w.at) <= sameCallWithin, nil
-		if climbs = w.climbs == r.node; climbs {
-			w.climbs = nil
-		}
-	})
-	return lookedUp, climbs
+	delete(m.strays, thread)
+	return true
 }
 
 // letInAstray lets the caller into a directory whose dentry is under a former parent.
@@ -67,32 +37,37 @@ func (r *request) letInAstray() error {
 	if r.caller.Pid == 0 {
 		return errWalkAgain
 	}
-	parent := r.table.Parent(r.node)
-	r.moves.noteWalk(r.caller.Pid, func(w *walk) { w.entered, w.parent = r.node, parent })
+	m, parent := r.moves, r.table.Parent(r.node)
+	m.mu.Lock()
+	maps.DeleteFunc(m.strays, func(_ uint32, s stray) bool { return time.Since(s.since) > walkPatience })
+	m.lastStray = time.Now()
+	m.strays[r.caller.Pid] = stray{dir: r.node, parent: parent, since: m.lastStray}
+	m.mu.Unlock()
 	if parent != nil && parent.ID == client.Root {
-		r.moves.lastStray.Store(new(time.Now()))
 		r.forgetAttr(parent) // Otherwise the kernel would not ask about it.
 	}
 	return nil
 }
 
 func (m *moves) hasStrays() bool {
-	last := m.lastStray.Load()
-	return last != nil && time.Since(*last) <= walkPatience
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return time.Since(m.lastStray) <= walkPatience
 }
 
 // hasClimbedAstray precedes each request that can be the first after a "..".
 func (m *moves) hasClimbedAstray(thread uint32, to *node) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	w := m.walks[thread]
-	if w == nil || w.entered == nil {
+	s := m.strays[thread]
+	if s.climbed {
 		return false
 	}
-	astray := w.parent == to && time.Since(w.at) <= walkPatience
-	if astray {
-		w.climbs = w.entered
+	delete(m.strays, thread)
+	if s.parent != to || time.Since(s.since) > walkPatience {
+		return false
 	}
-	w.entered = nil
-	return astray
+	s.climbed = true
+	m.strays[thread] = s
+	return true
 }

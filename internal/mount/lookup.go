@@ -40,9 +40,6 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	if err == nil {
 		err = r.found(at, attr, out)
 		r.noteTold(at, attr)
-		if err == nil && attr.IsDir() {
-			f.moves.noteLookup(in.Pid, f.table.Node(out.NodeId))
-		}
 	}
 	if !isGone(err) {
 		return r.status(err)

@@ -9,7 +9,6 @@ import (
 	"path"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -50,17 +49,16 @@ const (
 
 // moves is what the mount is doing about directories that other clients have moved.
 type moves struct {
-	places    chan struct{}             // Has an element for each guide that walks.
-	lastStray atomic.Pointer[time.Time] // When a caller was last let into a directory that has left the top.
+	places chan struct{} // Has an element for each guide that walks.
 
-	mu     sync.Mutex
-	guides map[uint32]*guide // By their threads.
-	walks  map[uint32]*walk  // By their threads (climb.go).
-	swept  time.Time         // When old walks were last forgotten.
+	mu        sync.Mutex
+	guides    map[uint32]*guide // By their threads.
+	strays    map[uint32]stray  // By their threads (climb.go).
+	lastStray time.Time
 }
 
 func newMoves() *moves {
-	return &moves{places: make(chan struct{}, guidesAtOnce), guides: map[uint32]*guide{}, walks: map[uint32]*walk{}}
+	return &moves{places: make(chan struct{}, guidesAtOnce), guides: map[uint32]*guide{}, strays: map[uint32]stray{}}
 }
 
 // guide is one attempt to move a node's dentry. The lock of moves guards what changes.
@@ -88,10 +86,7 @@ func (r *request) statInPlace() (client.Attr, error) {
 		r.noteArrival(g, r.node)
 		return r.client.Stat(r.ctx, r.node.ID, client.Recent)
 	}
-	lookedUp, climbs := r.approach()
-	if lookedUp && !r.client.HasPlaceLease(r.node.ID) {
-		return r.client.Stat(r.ctx, r.node.ID, client.Recent)
-	}
+	climbs := r.moves.climbs(r.caller.Pid, r.node)
 	for tries, isStuck := 0, false; ; {
 		attr, at, err := r.client.StatDir(r.ctx, r.node.ID, client.Latest)
 		switch {

@@ -9,31 +9,11 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
-
-// beside runs a task, and meanwhile repeats each of some steps.
-func beside(t *testing.T, task func() error, steps ...func() error) {
-	t.Helper()
-	var over atomic.Bool
-	tasks := []func() error{func() error {
-		defer over.Store(true)
-		return task()
-	}}
-	for _, step := range steps {
-		tasks = append(tasks, func() (err error) {
-			for err == nil && !over.Load() {
-				err = step()
-			}
-			return err
-		})
-	}
-	together(t, tasks...)
-}
 
 func withoutZeros(readAll func(string) ([]byte, error), path string) func() error {
 	return func() error {

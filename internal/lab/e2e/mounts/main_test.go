@@ -19,6 +19,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -272,4 +273,23 @@ func TestNoScriptLeavesAPipeEarly(t *testing.T) {
 			t.Errorf("%s has a reader that may stop before the end: %s", path, pipe)
 		}
 	}
+}
+
+// beside runs a task, and meanwhile repeats each of some steps.
+func beside(t *testing.T, task func() error, steps ...func() error) {
+	t.Helper()
+	var over atomic.Bool
+	tasks := []func() error{func() error {
+		defer over.Store(true)
+		return task()
+	}}
+	for _, step := range steps {
+		tasks = append(tasks, func() (err error) {
+			for err == nil && !over.Load() {
+				err = step()
+			}
+			return err
+		})
+	}
+	together(t, tasks...)
 }
