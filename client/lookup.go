@@ -116,13 +116,6 @@ func (c *Client) StatDir(ctx context.Context, dir Node, fresh Freshness) (attr A
 	return attr, at, err
 }
 
-// HasPlaceLease reports whether the latest StatDir of a directory is likely to need no shard.
-func (c *Client) HasPlaceLease(dir Node) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.tree.Cache().Placed(dir.id()) != nil
-}
-
 // Readlink returns the target of a symbolic link.
 func (c *Client) Readlink(ctx context.Context, node Node) (string, error) {
 	var record *pb.Inode

@@ -6,10 +6,13 @@
 
 **Cause** FUSE does not pass on the flags of one call. The kernel turns an append into a write at its own idea of the end, and sets the offset from that.
 
-**Fix** When a write is not at the file's true end, the mount looks in procfs for the flags of its caller's `pwritev2` (`internal/mount/append.go`). That takes root's mount and a caller that it can see.
+**Fix** When a write may be at the kernel's end and is not at the true one, the mount looks in procfs for the flags of its caller's `pwritev2` (`internal/mount/append.go`). That takes a caller that it may trace.
 It knows the call of a 32-bit program too.
 
-Otherwise such an append is the very request that a `pwrite` at the old end makes, and refusing those would break programs that write adjoining ranges. The answer to a write
+Otherwise such an append is the very request that a `pwrite` at the old end makes. If it would cover another mount's bytes other than zeros, it gets ESTALE, and the kernel is given the true size, so that a second try is right either way.
+Programs that write adjoining ranges cover only zeros. A write at offset 0, or through a descriptor that truncated the file, is never refused: two machines that save the same frame do that, and must not fail.
+
+The offset cannot be mended. The answer to a write
 has no field for the offset. The kernel's size could be kept right only if every write waited for all other mounts that have the file open, paused ones too.
 
 **No fix is left.** Both of the kernel's write paths begin with `generic_write_checks`, which sets an append's position to the kernel's size, and neither asks for attributes first. (With the write-back cache one does,
@@ -18,11 +21,11 @@ An answer cannot make the kernel start again: errors from 512 on, such as ERESTA
 The flags of an io_uring or `io_submit` request lie in the caller's memory, which it may reuse once they are submitted, and nothing ties a request of FUSE to one of them.
 
 **Test** `TestAWriteAppendsAsItsOwnFlagsSay` in `internal/lab/e2e/mounts/stores_test.go`. It fails without the fix, and so does its case "from a 32-bit program". `TestTheOffsetAfterAnAppendIsTheEnd` in `internal/lab/e2e/mounts/known_test.go` is expected to fail.
-The reproducer still says "WRONG", for the offset alone.
+`TestWritesInAContainer` has the refusal. The reproducer still says "WRONG", for the offset alone.
 
-**Cost** Each write that is not at the end reads one file in procfs.
+**Cost** Procfs is read only after the size has changed by something other than this mount's writes. A `pwrite` exactly at the old end, over bytes that another mount has just put there, can get ESTALE once if the mount cannot trace its caller.
 
-**Known issue** After another mount has appended, the offset that follows the next `O_APPEND` write is too small. `RWF_APPEND` can then overwrite that mount's bytes if it comes through io_uring or `io_submit`, or to a mount that is not root's or is in a container. Use `O_APPEND`, and take a lock if you need the offset.
+**Known issue** After another mount has appended, the offset that follows the next `O_APPEND` write is too small. If the mount cannot see a call's flags (in a container, or through io_uring or `io_submit`), `RWF_APPEND` then gives ESTALE once. It can still overwrite the other mount's bytes if the file was empty or the descriptor was opened with `O_TRUNC`. Use `O_APPEND`, and take a lock if you need the offset.
 
 **Attack** A second reader found that one append by another mount left the offset wrong after every later append too, since the kernel's size never caught up. The mount now pushes the size during an append that lands further on,
 so only that one call's offset is wrong ("a later append has the right offset" in `TestAWriteAppendsAsItsOwnFlagsSay` fails without that). That one cannot be mended: the kernel fixes the position before it sends any request, adds the count

@@ -18,34 +18,34 @@ the mount twice gave up the move. In seed 950012, at 4f121d2, it took 5.1 s on r
 **Cause** The kernel follows `..` by its own dentry. The mount gives a directory a new node for each name (internal/mount/table.go:137), so not even a lookup of the new name moves that dentry. (Line numbers are those of 34e1abb.)
 
 **Fix** The kernel checks a directory's mode before it follows `..`, and now has to ask each time, since live directories' attributes get a timeout of 0. If the directory has another parent than the kernel knows, the answer waits
-while a short-lived shell walks to the new place. That lookup alone gets the old node, so the kernel moves its dentry (`internal/mount/moved.go`). If another node has the name by then, the old one goes beside it under a name that is
+while a thread of the mount walks to the new place in [its private copy](private-copy.md). That lookup alone gets the old node, so the kernel moves its dentry (`internal/mount/moved.go`). If another node has the name by then, the old one goes beside it under a name that is
 removed at once. `..` is right for both, and `getcwd` in the old one gives ENOENT. Where the move cannot be made, or the directory has left a mount's subtrees, a call that climbs gets ESTALE (`internal/mount/climb.go`).
 
 The first version failed every call for which the move could not be made. The kernel only tries for the mount's lock on renames, so `TestMounts/random_calls` got ESTALE for paths without any `..`. It also asks while the caller itself
-holds that lock, and the request is the same. A shell that calls `rename` would wait its turn, but then for the very caller that waits for it. So root's mount reads the caller's arguments, and lets a call without `..` go on after one try.
-A caller whose paths are not known, as on a user's mount or after a symbolic link, goes on too once the tries are over. If its next request is about the former parent, that one gets ESTALE.
-Without a read lease, only calls with `..` ask a shard where the directory is. When all did, a path took 1.5 times as long, and a fault test's final reading nearly its two minutes.
+holds that lock, and the request is the same. A guide that calls `rename` would wait its turn, but then for the very caller that waits for it.
+
+The second version had root's mount read the caller's memory for a `..`, and walked by `/bin/sh`. Both are gone. Now any call goes on after ten tries. If its thread's next request is about the former parent, that gets ESTALE,
+and the kernel starts the call again. The mount then knows that it climbs, tries a hundred times, and waits out a stall. Without a read lease, each directory on a path is asked for at its shard.
+Skipping that just after the thread's own lookup was written and dropped: an open with `O_PATH` ends with a lookup, so the next call could pass for the same one.
 
 What is left:
 
 - `getcwd` sends no request, so it gives the old path until a path has led through the moved directory, and the old name after a rename within one parent. No answer can mend that.
-- A `..` that is neither among the call's arguments nor in a live symbolic link, as in a socket's address, can lead to the old parent: for a second without a read lease, and for as long as the move cannot be made.
-- If the move cannot be made, a `..` that procfs did not show and that ends a call which asks nothing more, such as an open with `O_PATH`, gives the old parent.
+- If the move cannot be made, a `..` that ends a call which asks nothing more, such as an open with `O_PATH`, gives the old parent.
 - A mount that cannot see its callers cannot tell whose request is next. If the move cannot be made there, every path from the directory gives ESTALE, and so does `fstat` of a removed directory under a credential with subtrees.
 - A directory that was moved and then removed, with no call in it between, keeps its old parent. The shard has forgotten the new one, and `fstat` must succeed there.
 - The kernel's check for loops can still refuse a legal rename, if the moved directory is above the one where the path starts.
 
 **Test** `TestDirectoriesThatAnotherMountHasMoved` and `TestAParentThatCannotBeReachedGivesAnError` in `internal/lab/e2e/mounts/moved_test.go`, which fail without the fix, and `TestMounts/container`. The original reproducer passes unchanged.
-`TestGetcwdSeesAnotherMountsMove` and `TestWorkGoesOnInAContainersDirectoryThatCannotBeFollowed` are expected to fail. The other leftovers have no test.
+`TestAMoveIsFollowedOnAMountThatHasBeenCovered` needs the private copy. `TestGetcwdSeesAnotherMountsMove` is expected to fail. The other leftovers have no test.
 
-**Cost** Each directory on a path takes a second request of the kernel. Without a read lease, root's mount also looks in procfs, and any other asks a shard.
-`stat` of a path through three directories took 114 µs in place of 75 with leases, and 5.2 ms in place of 4.2 without (6.7 ms by asking the shard), on a busy machine. The first call in a moved directory starts `/bin/sh`.
-While the move keeps failing, a caller whose paths are not known waits for 100 tries, over a second, every 5 s.
-A mount that cannot see its callers may give ESTALE for any relative path in a moved directory: while renames keep it busy, or if its shell cannot reach the new place.
+**Cost** Each directory on a path takes a second request of the kernel. Without a read lease, that asks a shard.
+`stat` of a path through three directories took 114 µs in place of 75 with leases, and 6.7 ms in place of 4.2 without (5.2 ms by reading the caller's memory), on a busy machine.
+A mount that cannot see its callers may give ESTALE for any relative path in a moved directory, while renames keep it busy.
 
 **Known issue** After another mount has moved your working directory, `getcwd` may give the old path, and `../` may give ESTALE, as may any relative path on a mount in a container. `..` can still be the old parent if the directory has also been removed. `cd` again.
 
-**Attack** A second reader found four new bugs. Each is fixed, with a test that fails without that:
+**Attack** This is about the second version. A second reader found four new bugs. Each is fixed, with a test that fails without that:
 
 - Where the move could not be made, a thread that had met any symbolic link got ESTALE for paths without `..`, and by the code so did every caller of a user's mount (`TestOnlyCallsThatClimbFailInADirectoryThatCannotBeFollowed`).
 - On a mount with subtrees, `fstat` of a directory that another had removed gave ESTALE (`TestARemovedDirectoryOnALimitedMountIsStaleOnlyForCallsThatClimb`).

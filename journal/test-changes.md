@@ -743,3 +743,10 @@ A second reader agrees, by reading: the wait takes no simulated time, and forces
 ## The unmount of a mount that has moved is an ordinary test
 
 `TestAnUnmountRightAfterACloseOnAMountThatHasMoved` has lost its mark, with the same steps. `TestAnotherFileSystemAtTheDirectoryIsLeftAlone` asks for a private copy where it asked for a reference, and still demands a refusal.
+
+## Moved directories are stranded by detaching the mount
+
+A cover no longer keeps a mount from following a move, so the tests in `internal/lab/e2e/mounts/moved_test.go` that need a failure detach the mount and wait until it has given up its private copy. Their demands are the same.
+`TestAParentThatCannotBeReachedGivesAnError` leaves the recovery to `TestOnlyCallsThatClimbFailInADirectoryThatCannotBeFollowed`. The two tests that counted shells count threads in `openat2`,
+and the link in the second is there from the start. The marked `TestWorkGoesOnInAContainersDirectoryThatCannotBeFollowed` has become `TestAMoveIsFollowedOnAMountThatHasBeenCovered`, which also reads `..`.
+`TestALongWriteToSlowStoresGetsNobodyFenced` only follows a changed signature.

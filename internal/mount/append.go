@@ -16,13 +16,14 @@ var errMayAppend = fmt.Errorf("a write that may be an append would cover another
 
 // appendCheck returns client.Write.Appends for a piece that has just come, or nil if the piece is surely no append.
 func (r *request) appendCheck(in *fuse.WriteIn, mayBeginCall bool) func() (bool, error) {
-	size, byDescriptor := &r.node.length, in.Flags&syscall.O_APPEND != 0
-	mayBeAtEnd := !size.reaches(in.Offset+1) && (in.Offset == 0 || size.mayExceed(in.Offset-1))
-	if resized := r.node.runs.takeResized(); !resized && !mayBeAtEnd && !byDescriptor {
+	size, resized := r.node.runs.sizeBefore(in.Offset + uint64(in.Size))
+	byDescriptor := in.Flags&syscall.O_APPEND != 0
+	mayBeAtEnd := resized || in.Offset == size || in.Offset > size && r.node.length.mayExceed(in.Offset-1)
+	if !mayBeAtEnd && !byDescriptor {
 		return nil
 	}
 	// Programs that save a whole file start at 0 or truncate it, and must not fail if another mount does the same.
-	atOldEnd := mayBeginCall && mayBeAtEnd && size.reaches(in.Offset) && in.Offset > 0 && !r.audienceOf(in.Fh).truncated
+	atOldEnd := mayBeginCall && in.Offset == size && size > 0 && !r.audienceOf(in.Fh).truncated
 	return func() (bool, error) {
 		if flags, known := r.systemCall().WriteFlags(); known {
 			return flags&unix.RWF_APPEND != 0 || byDescriptor && flags&unix.RWF_NOAPPEND == 0, nil

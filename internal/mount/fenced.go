@@ -53,6 +53,9 @@ func (r *request) noteOpen(handle uint64, flags uint32) {
 		a.author = caller.Process(r.caller.Pid)
 		r.files.get(handle).MappedBy(a.author)
 	}
+	if a.truncated {
+		r.node.runs.noteSize(0)
+	}
 	r.audiences.Store(handle, a)
 }
 

@@ -80,7 +80,6 @@ func (r *request) beginPiece(in *fuse.WriteIn, short bool) *run {
 	}
 	c.pieces, c.end = append(c.pieces, runPiece{in.Offset, short}), end
 	c.inFlight++
-	all.size = max(all.size, end)
 	return c
 }
 
@@ -138,12 +137,14 @@ func (all *runs) noteSize(size uint64) {
 	}
 }
 
-// takeResized reports whether the kernel's size may have changed since it chose a piece's offset.
-func (all *runs) takeResized() (resized bool) {
+// sizeBefore notes the end of a piece, and returns the kernel's size as far as the mount knows it.
+// resized says that the kernel may have had another when it chose the piece's offset.
+func (all *runs) sizeBefore(end uint64) (size uint64, resized bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	resized, all.resized = all.resized, false
-	return resized
+	size, resized = all.size, all.resized
+	all.size, all.resized = max(size, end), false
+	return size, resized
 }
 
 // expectsPiece reports whether the last piece that has been answered was probably not the last of its call.
