@@ -10,7 +10,8 @@
 It knows the call of a 32-bit program too.
 
 Otherwise such an append is the very request that a `pwrite` at the old end makes. If it would cover another mount's bytes other than zeros, it gets ESTALE, and the kernel is given the true size, so that a second try is right either way.
-Programs that write adjoining ranges cover only zeros. A write at offset 0, or through a descriptor that truncated the file, is never refused: two machines that save the same frame do that, and must not fail.
+Programs that write adjoining ranges cover only zeros. A write at offset 0, or through a descriptor that found the file empty, is never refused: two machines that save the same frame do that, and must not fail.
+The first version spared only `O_TRUNC`. `realmfs torture` (seed 3601) then showed three writers in a container that got ESTALE for the second half of a frame which they had created, after another mount had rendered it again.
 
 The offset cannot be mended. The answer to a write
 has no field for the offset. The kernel's size could be kept right only if every write waited for all other mounts that have the file open, paused ones too.
@@ -25,7 +26,7 @@ The flags of an io_uring or `io_submit` request lie in the caller's memory, whic
 
 **Cost** Procfs is read only after the size has changed by something other than this mount's writes. A `pwrite` exactly at the old end, over bytes that another mount has just put there, can get ESTALE once if the mount cannot trace its caller.
 
-**Known issue** After another mount has appended, the offset that follows the next `O_APPEND` write is too small. If the mount cannot see a call's flags (in a container, or through io_uring or `io_submit`), `RWF_APPEND` then gives ESTALE once. It can still overwrite the other mount's bytes if the file was empty or the descriptor was opened with `O_TRUNC`. Use `O_APPEND`, and take a lock if you need the offset.
+**Known issue** After another mount has appended, the offset that follows the next `O_APPEND` write is too small. If the mount cannot see a call's flags (in a container, or through io_uring or `io_submit`), `RWF_APPEND` then gives ESTALE once. It can still overwrite the other mount's bytes if the file was empty when it was opened. Use `O_APPEND`, and take a lock if you need the offset.
 
 **Attack** A second reader found that one append by another mount left the offset wrong after every later append too, since the kernel's size never caught up. The mount now pushes the size during an append that lands further on,
 so only that one call's offset is wrong ("a later append has the right offset" in `TestAWriteAppendsAsItsOwnFlagsSay` fails without that). That one cannot be mended: the kernel fixes the position before it sends any request, adds the count

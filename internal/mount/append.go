@@ -22,8 +22,8 @@ func (r *request) appendCheck(in *fuse.WriteIn, mayBeginCall bool) func() (bool,
 	if !mayBeAtEnd && !byDescriptor {
 		return nil
 	}
-	// Programs that save a whole file start at 0 or truncate it, and must not fail if another mount does the same.
-	atOldEnd := mayBeginCall && in.Offset == size && size > 0 && !r.audienceOf(in.Fh).truncated
+	// Programs that save a whole file start at 0 or with an empty file, and must not fail if another mount does the same.
+	atOldEnd := mayBeginCall && in.Offset == size && size > 0 && !r.audienceOf(in.Fh).foundEmpty
 	return func() (bool, error) {
 		if flags, known := r.systemCall().WriteFlags(); known {
 			return flags&unix.RWF_APPEND != 0 || byDescriptor && flags&unix.RWF_NOAPPEND == 0, nil

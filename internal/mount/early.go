@@ -54,7 +54,10 @@ func (l *lobby) after(in *fuse.InHeader, answer func() fuse.Status) fuse.Status 
 // GetAttr shows root a stand-in, since mount, umount and a boot all stat mount points.
 // Others wait: the kernel would judge their rights by it. It is never cached.
 func (l *lobby) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if in.Uid == 0 && !l.isOpen() {
+	if l.self.isPinning(&in.InHeader) {
+		out.Attr = l.table.LastAttr(l.self.dir)
+		return fuse.OK
+	} else if in.Uid == 0 && !l.isOpen() {
 		out.Attr = kernelAttr(client.Attr{Node: client.Root, Mode: syscall.S_IFDIR | 0o700, Links: 1})
 		return fuse.OK
 	}
@@ -70,6 +73,9 @@ func (l *lobby) StatFs(interrupt <-chan struct{}, in *fuse.InHeader, out *fuse.S
 }
 
 func (l *lobby) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if l.self.isPinning(in) {
+		return l.fileSystem.Lookup(interrupt, in, name, out)
+	}
 	return l.after(in, func() fuse.Status { return l.fileSystem.Lookup(interrupt, in, name, out) })
 }
 

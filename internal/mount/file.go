@@ -28,7 +28,7 @@ func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) err
 		return cmp.Or(r.files.take(handle).Close(r.fileSystem.ctx), err)
 	}
 	out.Fh = handle
-	r.noteOpen(out.Fh, flags)
+	r.noteOpen(out.Fh, flags, attr.Size)
 	if flags&syscall.O_ACCMODE == syscall.O_RDWR {
 		r.node.mapped.AddUser(r.caller.Uid)
 		if r.node.mapped.MayHaveWrites() { // The pages may date from a session that has been lost, with its mark.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -43,8 +44,9 @@ type self struct {
 	name    string   // Of dir.
 	secrets sync.Map // Has a secret for each name that is being looked up.
 
-	top, pinned heldPath   // The copy's top, and dir.
-	pinning     sync.Mutex // So that one thread at most waits for the top's lock.
+	top, pinned heldPath      // The copy's top, and dir.
+	pinner      atomic.Uint32 // The thread that is opening dir, or 0.
+	pinning     sync.Mutex    // So that one thread at most waits for the top's lock.
 }
 
 // secret is what a lookup is to be answered with.
@@ -93,7 +95,11 @@ func (s *self) pin() {
 	}
 	top, done := s.top.pathOr(s.mountPoint)
 	defer done()
-	fd, err := device.OpenApart(func() (int, error) { return openPath(top + "/" + s.name) })
+	fd, err := device.OpenApart(func() (int, error) {
+		s.pinner.Store(uint32(unix.Gettid()))
+		defer s.pinner.Store(0)
+		return openPath(top + "/" + s.name)
+	})
 	if err != nil {
 		return
 	}
@@ -104,6 +110,11 @@ func (s *self) pin() {
 			s.pinned.close()
 		}()
 	}
+}
+
+// isPinning reports whether a request comes from pin. That must wait for no server, since it keeps an unmount from ending the mount.
+func (s *self) isPinning(in *fuse.InHeader) bool {
+	return in.NodeId == fuse.FUSE_ROOT_ID && in.Pid != 0 && in.Pid == s.pinner.Load()
 }
 
 // open returns an O_PATH descriptor of a node. The kernel's attributes of the node stay as they are.

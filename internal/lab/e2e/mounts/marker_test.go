@@ -156,6 +156,7 @@ func testChangesOfAnOpenFile(t *testing.T, d dirs) {
 }
 
 func testUnseenAppend(t *testing.T, d dirs) {
+	write(t, d.a+"/log", "first ")
 	file := afterAnotherMountsAppend(t, d, 0)
 	third := func() error {
 		_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("third")}, -1, unix.RWF_APPEND)
