@@ -14,9 +14,9 @@ type inode struct {
 	tree.Inode
 	node Node
 
-	lostStores   error   // Why a write-back was last refused,
-	lostStoresAt uint64  // and the tick of that.
-	mappers      []*File // The open handles that are known to be some process's. See MappedBy.
+	lostMappedWrites   error   // Why a write-back was last refused,
+	lostMappedWritesAt uint64  // and the tick of that.
+	mappers            []*File // The open handles that are known to be some process's. See MappedBy.
 
 	handles    int
 	writers    int      // The handles that may write.
@@ -63,7 +63,8 @@ func (c *Client) attr(n *inode) Attr {
 		Node: n.node, Mode: r.Mode, UID: r.Uid, GID: r.Gid, Links: r.Links, Rdev: r.Rdev,
 		Size: r.Size, Allocated: min(r.Allocated, r.Size), Atime: r.Atime, Mtime: r.Mtime, Ctime: r.Ctime,
 		Generation: version.era + r.Generation, Writing: wire.Unfinished(r), Expires: n.Expiry(),
-		version: version,
+		version:  version,
+		Rewrites: r.Rewrites, ReplacedSize: r.ReplacedSize,
 	}
 	for _, ch := range n.changes {
 		attr.Mode = wire.ModeAfter(ch.Drop, attr.Mode, attr.GID)

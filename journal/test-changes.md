@@ -740,6 +740,25 @@ If that came just after the write, the index had the version, and nothing was le
 The test now waits for that instant's work before it writes. Its timing and demands are the same, and it passed 512 runs of 512 under the race detector.
 A second reader agrees, by reading: the wait takes no simulated time, and forces the case that the test is named for.
 
+## The fault test's supervisor uses `Ranges.Has`
+
+`Requests.Frames` in `internal/lab/supervisor` had its own search for a number in a list of runs, and now calls `frames.Ranges.Has`. The load, the judge and what is recorded are unchanged.
+## An interrupted rollback is repeated
+
+`TestAnInterruptedRollbackHasNotHappened` in `internal/lab/sim` was expected to fail, and demanded what [no system can give](bug-rollback-with-an-unknown-outcome.md).
+`TestAnInterruptedRollbackOrCloneIsSafeToRepeat` replaces it. It has the same lost replies and the same limit of a second, and also lost requests, a crash of the client and a restart of all metas.
+It demands an error that leaves the outcome open, and that a repeat keeps later saves and names the first undo.
+`internal/lab/supervisor` and two tests in `internal/lab/e2e/mounts` pass their progress function, or none, inside the new options, and make the same requests.
+## Clusters are founded only on request
+
+The simulation, two reproducers that start bare metas, and `TestAMountThatIsToldItsClusterJoinsNoOther` now create `FOUND`. The rig of `internal/meta/replica` creates it at every start of the first member, so its tests meet the same danger as under automatic founding.
+The tests of empty metas in `internal/lab/sim/founding_test.go` still demand that no client is served. They demand the advice to found where they demanded an objection. The marked one and its twin with the flag are now one test.
+Three tests of how objections are counted and overruled went with the objections. `TestStoresOfAnotherClusterExitAndStopNothing` keeps what still applies. No limit, timing, workload or seed has changed.
+
+## A removed meta's address is really one
+
+`TestANewMountJoinsNoOtherClusterThatAnswersFirst` demands that a mount starts from one live meta and the address "removed", which had never been a meta. That is the very case in which a stranger was believed.
+The test now adds and removes that meta first, and calls the addresses that must stay unknown by other names. Its demands are the same, with one more: an address that the cluster never had does not count.
 ## The unmount of a mount that has moved is an ordinary test
 
 `TestAnUnmountRightAfterACloseOnAMountThatHasMoved` has lost its mark, with the same steps. `TestAnotherFileSystemAtTheDirectoryIsLeftAlone` asks for a private copy where it asked for a reference, and still demands a refusal.
@@ -750,3 +769,11 @@ A cover no longer keeps a mount from following a move, so the tests in `internal
 `TestAParentThatCannotBeReachedGivesAnError` leaves the recovery to `TestOnlyCallsThatClimbFailInADirectoryThatCannotBeFollowed`. The two tests that counted shells count threads in `openat2`,
 and the link in the second is there from the start. The marked `TestWorkGoesOnInAContainersDirectoryThatCannotBeFollowed` has become `TestAMoveIsFollowedOnAMountThatHasBeenCovered`, which also reads `..`.
 `TestALongWriteToSlowStoresGetsNobodyFenced` only follows a changed signature.
+## Five marks of mapped and late writes
+
+- `TestStoresPrecedeAWriteWhileTheTopStaysLocked` is now `TestMappedWritesPrecedeAWriteWhileTheTopStaysLocked`, with the same steps and no mark.
+- The reproducer of mount-mapped-store-missing-before-done gave way to `TestTheTruncationOfAMappedFileFollowsMappedWritesToOthers`, which makes the same marker and reads another mount's snapshot.
+- `TestARefusedWriteLosesNoStoreBehindOtherWriteBacks` has no mark, and also demands that `close` succeeds. It implies `TestARefusedWriteLosesNoStoreInSilence`, which had the same steps and is gone.
+- `TestAWriteBackGetsALeaseThoughItsSessionHasUsedUpTheShare` has no mark. Its file now gets a mapper's mark before the share is used up, as on a mount. It also demands that a later mapping is refused.
+- `TestAnUnconfirmedWriteOfAnUnreachableClientOutlastsARollback` demanded what P5 forbids. `TestAnUnconfirmedWriteThatMissesARollbackIsRefused` has its steps. It demands ESTALE from `fsync` and `close`, the old bytes
+  in the live file and the undo snapshot, and that the writer can still read what it wrote.

@@ -19,17 +19,18 @@ type visitor uint32
 
 var longDiff = slices.Repeat([]client.Change{{Kind: client.Added, Path: strings.Repeat("\xff", 4000)}}, 9)
 
-func (v visitor) UID() uint32                                { return uint32(v) }
-func (visitor) FindSnapshot(string) (client.Snapshot, error) { return largest(1), nil }
-func (visitor) Offer(string, uint64) (Source, error)         { return Source{}, nil }
-func (visitor) Clone(Source, string, func(uint64)) error     { return nil }
+func (v visitor) UID() uint32                                     { return uint32(v) }
+func (visitor) FindSnapshot(string) (client.Snapshot, error)      { return largest(1), nil }
+func (visitor) Offer(string, uint64) (Source, error)              { return Source{}, nil }
+func (visitor) Clone(Source, string, client.RestoreOptions) error { return nil }
+func (visitor) Recall(string, string) (client.Restored, error)    { return client.Restored{}, nil }
 
 // Diff takes as many bytes of memory as its first sequence says.
 func (visitor) Diff(_ string, from, _ uint64, options client.DiffOptions) ([]client.Change, error) {
 	return longDiff, options.Reserve(int(min(from, diffMemory())))
 }
 
-func (visitor) Rollback(string, uint64, func(uint64), func(int) error) (client.Snapshot, error) {
+func (visitor) Rollback(string, uint64, client.RestoreOptions) (client.Snapshot, error) {
 	return client.Snapshot{}, &client.InTheWay{Path: strings.Repeat("deep/", bufferSize)}
 }
 
@@ -40,7 +41,7 @@ func (visitor) AddSchedule(client.Schedule) (client.Schedule, error) { return cl
 func (visitor) RemoveSchedule(uint64) error                          { return nil }
 func (visitor) NextSchedule(uint64) (client.Schedule, error)         { return client.Schedule{}, nil }
 func (visitor) GivenUp(string) (bool, error)                         { return false, nil }
-func (visitor) FrameRange(uint64) ([]byte, error)                    { return nil, nil }
+func (visitor) FrameRule(string, uint64) ([]byte, error)             { return nil, nil }
 func (visitor) Exclusive([]uint64) ([]uint64, error)                 { return nil, nil }
 func (visitor) SetQuota(uint64, uint64) error                        { return nil }
 func (visitor) QuotasAbove(uint64) ([]client.Quota, bool, error)     { return nil, false, nil }
