@@ -22,3 +22,8 @@ Go's poller does the waiting, so that takes no thread.
 
 **Without a copy** A user who may make no user namespace has none. A mount that is left only in another mount namespace, or only as somebody's working directory, gives it up, since nothing tells when those end.
 Both go by the mount point, as before.
+
+**The guard** was a shell, and is now this program too. It has 1.7 MiB of private memory and a Pss of 3.2 MiB. Its Rss of 31 MiB is nearly all the program's file, which it shares with the mount.
+
+**A mistake** At first a mount whose servers had never answered outlived its unmount: the lookup of the secret directory waited for them, and so kept the copy (`TestMountComesUpBeforeItsServers`). That wait now ends when the copy is given up.
+Answering it with made-up attributes of the top was dropped, since the kernel could judge another caller's rights by them.

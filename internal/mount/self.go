@@ -169,10 +169,7 @@ func (s *self) lookUp(answer secret) (fd int, err error) {
 
 // openPath returns a descriptor that is only a path, for which the kernel sends no open and no release.
 func openPath(path string) (fd int, err error) {
-	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-		fd, err = unix.Open(path, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
-	}
-	return fd, err
+	return unix.Open(path, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 }
 
 // heldPath is an O_PATH descriptor that can be closed while it is in use. The zero value is closed.
