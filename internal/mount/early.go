@@ -70,6 +70,9 @@ func (l *lobby) StatFs(interrupt <-chan struct{}, in *fuse.InHeader, out *fuse.S
 }
 
 func (l *lobby) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if name == l.self.name { // It needs no client, and must not keep the top locked.
+		return l.fileSystem.Lookup(interrupt, in, name, out)
+	}
 	return l.after(in, func() fuse.Status { return l.fileSystem.Lookup(interrupt, in, name, out) })
 }
 
