@@ -775,6 +775,12 @@ The test now adds and removes that meta first, and calls the addresses that must
 ## The test of a patch on lost bytes has lost its mark
 
 `TestAPatchCostsNoOtherFileItsWritesBeforeItsBaseIsGivenUp` has the same steps and demands.
+## Moved directories are stranded by detaching the mount
+
+A cover no longer keeps a mount from following a move, so the tests in `internal/lab/e2e/mounts/moved_test.go` that need a failure detach the mount and wait until it has given up its private copy. Their demands are the same.
+`TestAParentThatCannotBeReachedGivesAnError` leaves the recovery to `TestOnlyCallsThatClimbFailInADirectoryThatCannotBeFollowed`. The two tests that counted shells count threads in `openat2`,
+and the link in the second is there from the start. The marked `TestWorkGoesOnInAContainersDirectoryThatCannotBeFollowed` has become `TestAMoveIsFollowedOnAMountThatHasBeenCovered`, which also reads `..`.
+`TestALongWriteToSlowStoresGetsNobodyFenced` only follows a changed signature.
 ## Five marks of mapped and late writes
 
 - `TestStoresPrecedeAWriteWhileTheTopStaysLocked` is now `TestMappedWritesPrecedeAWriteWhileTheTopStaysLocked`, with the same steps and no mark.

@@ -28,7 +28,7 @@ func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) err
 		return cmp.Or(r.files.take(handle).Close(r.fileSystem.ctx), err)
 	}
 	out.Fh = handle
-	r.noteOpen(out.Fh, flags)
+	r.noteOpen(out.Fh, flags, attr.Size)
 	if flags&syscall.O_ACCMODE == syscall.O_RDWR {
 		r.node.mapped.AddUser(r.caller.Uid)
 		if r.node.mapped.MayHaveWrites() { // The pages may date from a session that has been lost, with its mark.
@@ -52,6 +52,7 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 	// This only saves time: a thread that is in close(2) is in no write(). The kernel
 	// gives 0 for all callers outside the mount's pid namespace.
 	if in.Pid != 0 {
+		r.node.runs.endBy(in.Pid)
 		f.client.Returned(uint64(in.Pid))
 	}
 	r.node.length.arrive(in.Pid)

@@ -69,14 +69,8 @@ func (r *request) awaitMappedWritesFor(change mapped.Change) error {
 	return nil
 }
 
-// awaitMappedWritesBefore is for a piece of a write, unless an earlier piece has waited.
-func (r *request) awaitMappedWritesBefore(in *fuse.WriteIn, piece client.Write) error {
-	if !r.mappings.Concerns(r.caller.Uid) || r.node.unfinished.Load().isContinuedBy(in) {
-		return nil
-	}
-	if call, known := piece.Call.(*writeCall); known && call.bytes.Load() > uint64(in.Size) && call.Progress() == client.UnderWay {
-		return nil
-	}
+// awaitMappedWritesBefore is for a piece of a write. Any piece may be the first of its call.
+func (r *request) awaitMappedWritesBefore(in *fuse.WriteIn) error {
 	if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 {
 		return r.awaitMappedWritesOfOthers()
 	}
