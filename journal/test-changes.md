@@ -790,6 +790,10 @@ and the link in the second is there from the start. The marked `TestWorkGoesOnIn
 - `TestAnUnconfirmedWriteOfAnUnreachableClientOutlastsARollback` demanded what P5 forbids. `TestAnUnconfirmedWriteThatMissesARollbackIsRefused` has its steps. It demands ESTALE from `fsync` and `close`, the old bytes
   in the live file and the undo snapshot, and that the writer can still read what it wrote.
 
+## Comparing replicas
+
+Every seed of the simulation now also compares all replicas of each group, whenever the cluster has become tidy and at its end. That only adds a check,
+but its calls shift what a seed does after its first tidy moment.
 ## A change that waits for the writer of a mapped file
 
 `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot` is new, and is marked as expected to fail.
