@@ -189,7 +189,7 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		s.credit.spent += footprint
 		var ch *writelog.Change
 		if w.WriteBack {
-			ch = s.log.Write(n, f, offset, w.Data, copies)
+			ch = s.log.WriteBack(piece, offset, w.Data, copies)
 		} else {
 			ch = s.log.WritePiece(piece, offset, w.Data, copies)
 		}

@@ -218,7 +218,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A rollback waits for slow readers one after another, and holds up snapshots for as long](bug-reads-rollback-waits-for-each-reader-in-turn.md) | Fixed |
 | [A paused reader delayed another mount's snapshot by half a second](bug-reads-paused-reader-delays-snapshot.md) | Fixed |
 | [During an outage, `realmfs quota` ignores SIGTERM and the first Ctrl-C, and waits without a word](bug-tools-quota-ignores-sigterm.md) | Fixed |
-| [In a container, a killed caller stays until the servers are back](bug-mount-container-killed-caller-hangs.md) | Open |
+| [In a container, a killed caller stays until the servers are back](bug-mount-container-killed-caller-hangs.md) | A limit |
 | [After `stores remove`, `realmfs up` fails and no longer restarts dead mounts](bug-leads-up-fails-after-stores-remove.md) | Fixed |
 | [A meta that lost power during its first start never started again](bug-meta-stopped-in-its-first-start.md) | Fixed |
 | [A stat or an open of a file that had grown could not be killed while the stores were away](bug-mount-killed-stat-waits-for-a-page.md) | Fixed |
@@ -323,7 +323,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [One failed read at a drained meta made its heir start empty](bug-heir-gives-up-on-a-refused-read.md) | Fixed |
 | [A write that comes too late for a rollback is in neither the live tree nor the undo snapshot](bug-late-write-is-overwritten-by-a-rollback.md) | A limit |
 | [A detached mount held, or unmounted, the file system that had its directory next](bug-mount-acts-on-another-mount-at-its-directory.md) | Fixed |
-| [A call that fails as its mount dies may still take effect](bug-mount-death-leaves-a-call-in-doubt.md) | Open |
+| [A call that fails as its mount dies may still take effect](bug-mount-death-leaves-a-call-in-doubt.md) | A limit |
 | [`clients reset` succeeds, but a client that is silent just then stays stuck](bug-reset-of-a-silent-client-is-dropped.md) | Fixed |
 | [A rollback or a clone that reported EIO, or was interrupted, might have happened](bug-rollback-with-an-unknown-outcome.md) | A limit |
 | [A repeated rollback named an undo that undid nothing](bug-repeated-rollback-loses-its-undo.md) | Fixed |

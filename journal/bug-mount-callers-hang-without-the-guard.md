@@ -17,12 +17,15 @@ For notifications no fix is possible. The thread is inside a write to the device
 Sending them from another process, through a clone of the device, would not help: that clone keeps the connection too, and with it the requests that nobody has read. So the only cure is to drop no pages, and nothing else takes an old page out of a mapping.
 On 7.3 a trace showed such a thread in `invalidate_inode_pages2_range_killable`, and a kill freed it. By the code, raising a size and taking a name away still wait there for a lock, and no signal ends that.
 
+A mount that starts clears a dead one from its directory (`internal/mount/device/dead.go`), so restarting a container frees the callers. It asks for an extended attribute that a living mount answers from memory.
+ENOTCONN shows a death at once. Silence could be a pause, so it aborts only after 30 s, when a fence has cost that mount its unconfirmed writes anyway. `dead_test.go` there has both.
+
 **Test** `internal/lab/e2e/mounts/guard_test.go` has the mount's own lookup and its own write-back. Both fail without the fix. `TestThreadsApartLackTheProcesssDescriptorsAndKeepTheRuntimes` runs the collector on such threads.
 `TestAMountThatDiesWithItsGuardFreesItsCallers` is expected to fail on older kernels only (`scripts/old-kernel`).
 
 **Cost** Each of the mount's calls to itself changes threads. It keeps as many such threads as it has ever needed at once.
 
-**Known issue** Callers can, rarely, hang if a mount and its guard are killed at the same moment, mostly on older kernels. `umount -f` frees them.
+**Known issue** Callers can, rarely, hang if a mount and its guard are killed at the same moment, mostly on older kernels. A new mount at that directory frees them after 30 s, and `umount -f` at once.
 
 **Attack** A runtime that used another descriptor on an arbitrary thread would crash the mount. A second reader knows of none in Go 1.26: a locked thread starts no other thread itself and runs no other goroutine or finalizer,
 signals wake by futex, and only the monitor's thread reads the cgroup's files. The copies keep no lock or pipe but the standard three, and closing one frees no lock of the original's. The tests passed 12 times on a busy machine.

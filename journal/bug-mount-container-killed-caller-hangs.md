@@ -1,6 +1,6 @@
 # In a container, a killed caller stays until the servers are back
 
-**State** Open.
+**State** A limit.
 
 **Kind** Hang, for as long as an outage lasts. No answer is wrong.
 
@@ -20,7 +20,7 @@ signal follows. So whatever frees the first is also given to the second, for who
 - ESTALE makes the kernel repeat a call by path, but only once, and no call on a descriptor. The mount cannot tell the repeat from another's first try, since all are thread 0, so living callers would get ESTALE.
 - The kernel frees a killed caller whose request has not been read yet. But requests are read in order, so leaving one unread stops all the others, also those that need no absent server.
 
-**Test** `TestCallersCanBeKilledDuringAnOutageInAContainer`, and `TestReproducers`, which runs `internal/lab/e2e/reproducers/testdata/mount-container-killed-caller-hangs/run`. Both are expected to fail.
+**Test** `TestAKilledCallerOfAContainersMountEndsOnceTheServersAreBack` and `TestASignalEndsNoStalledSaveInAContainer` pin the safe behaviour.
 
 **Known issue** On a mount in its own pid namespace, a killed program stays until the servers are back. Give the mount the host's pid namespace.
 

@@ -1,6 +1,6 @@
 # A call that fails as its mount dies may still take effect
 
-**State** Open.
+**State** A limit.
 
 **Kind** Others.
 
@@ -11,7 +11,7 @@
 **Fix** None is possible. A change to a name must be durable before its call succeeds (B1). So there is a moment at which it is committed and the kernel has no answer yet, and the mount can die then. Undoing it afterwards
 would take back what others have seen, and snapshots may hold (B4). A second process that kept the device could finish the call, but can die in the same moment. These errors mean that the outcome is unknown, and nothing confirmed is lost.
 
-**Test** `TestACallThatFailsAsItsMountDiesHasNoEffect`. It is expected to fail.
+**Test** `TestACallThatFailsAsItsMountDiesHappensWhollyOrNotAtAll` pins the safe behaviour.
 
 **Known issue** A call that fails because its mount is killed may have taken effect. Look before you repeat it.
 

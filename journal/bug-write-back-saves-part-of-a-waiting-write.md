@@ -19,12 +19,15 @@ That needs no mapping, so it is worse. Nor could it help before Linux 6.6, where
 Two more were only reasoned through. Holding back the direct pieces would let the kernel report them as written under `O_SYNC`, unsaved, if the mount then died (see `pieceOf`).
 Choosing by whether the file is mapped comes too late, since a handle is made direct when it is opened.
 
-**Test** `TestAWriteBackSavesNoPartOfAWriteThatWaitsForRoom` in `internal/lab/e2e`, which fails without the fix.
-`TestAWriteBackSavesNoPartOfAWriteThatIsBeingCopied` in `internal/lab/e2e/mounts` shows what remains, and is expected to fail. It stalls the write's source after one page, and a snapshot then holds that page.
+Now a write-back beside a cached writer joins that file's [run](marker.md), and is committed only after a marker. The kernel holds the inode's lock while it copies, so the marker follows the whole write.
+Two ways out remain. The write-back cannot be left out of a commit, so a stall of 3 s cuts the write. And `msync` holds the same lock while it writes back, so a full stretch is cut without the marker, or each 16 MiB would wait 3 s.
+
+**Test** `TestWritesInAContainer` has a short stall. `TestAWriteBackSavesNoPartOfAWriteThatWaitsForRoom` in `internal/lab/e2e`, which fails without the fix.
+`TestAWriteBackSavesNoPartOfAWriteThatIsBeingCopied` in `internal/lab/e2e/mounts` shows what remains, and is expected to fail. It stalls the write's source after one page for good, and a snapshot then holds that page.
 
 **Cost** The delay of the other bug was back for cached writes, until they were given room as the write-back would be.
 
-**Known issue** If a write under `O_SYNC` (or `O_RDWR` before Linux 6.6) covers a page with unsaved stores through a mapping, a snapshot during the call can hold that page without the rest of the write. Call `msync` before writing over stores.
+**Known issue** If a write under `O_SYNC` (or `O_RDWR` before Linux 6.6) covers a page with unsaved mapped writes, and its source stalls for 3 s or 16 MiB are waiting to be committed, a snapshot during the call can hold that page without the rest of the write. Call `msync` before such a write.
 
 **Attack** A third reader followed the write to its refusal, and showed on a real mount that [the stores which it had covered were then lost](bug-refused-write-loses-the-stores-it-covers.md). That is older than this fix.
 No other way was found for a write-back to pass a cached write: the write holds every node of its file.

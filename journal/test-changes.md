@@ -781,3 +781,8 @@ and the link in the second is there from the start. The marked `TestWorkGoesOnIn
 ## A change that waits for the writer of a mapped file
 
 `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot` is new, and is marked as expected to fail.
+
+## Two limits of a mount are pinned
+
+`TestCallersCanBeKilledDuringAnOutageInAContainer`, its reproducer and `TestACallThatFailsAsItsMountDiesHasNoEffect` demanded what no file system on FUSE can give. `internal/lab/e2e/mounts/death_test.go` demands the safe behaviour instead:
+the killed caller ends once the servers are back, with its write saved, and the call happens wholly or not at all.

@@ -122,8 +122,11 @@ type mounter struct {
 }
 
 func (m *mounter) serve(ctx context.Context) error {
+	if err := mount.ClearDead(m.config.Dir); err != nil {
+		return err
+	}
 	if info, err := os.Stat(m.config.Dir); err != nil {
-		return fmt.Errorf("the mount point must be a directory, and a dead mount must first be unmounted: %w", err)
+		return fmt.Errorf("the mount point must be a directory: %w", err)
 	} else if !info.IsDir() {
 		return fmt.Errorf("the mount point %s is not a directory", m.config.Dir)
 	}

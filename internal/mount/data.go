@@ -27,9 +27,6 @@ const (
 const coverLimit = 2 * time.Second
 
 func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	if isOwn(in.Fh) { // A security module may read each file as it is opened.
-		return nil, fuse.EIO
-	}
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	file, buffer := f.files.get(in.Fh), buffer[:in.Size]

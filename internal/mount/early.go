@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/device"
 )
 
 // lobby holds requests back until the file system has a client, so that a machine can
@@ -85,6 +86,9 @@ func (l *lobby) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse
 }
 
 func (l *lobby) GetXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
+	if name == device.ProbeXattr {
+		return 0, fuse.ENODATA
+	}
 	if status := l.after(in, func() fuse.Status { return fuse.OK }); !status.Ok() {
 		return 0, status
 	}

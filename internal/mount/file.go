@@ -28,6 +28,9 @@ func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) err
 		return cmp.Or(r.files.take(handle).Close(r.fileSystem.ctx), err)
 	}
 	out.Fh = handle
+	if flags&syscall.O_ACCMODE != syscall.O_RDONLY && out.OpenFlags&fuse.FOPEN_DIRECT_IO == 0 {
+		r.node.runs.addCachedWriter(handle)
+	}
 	r.noteOpen(out.Fh, flags, attr.Size)
 	if flags&syscall.O_ACCMODE == syscall.O_RDWR {
 		r.node.mapped.AddUser(r.caller.Uid)
@@ -91,6 +94,7 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	handle := in.Fh
 	f.afterLockersMappedWrites(handle, func() {
 		file := f.files.take(handle)
+		n.runs.release(in.Fh)
 		f.noteRelease(handle, file)
 		if err := file.Release(f.ctx); err != nil && f.ctx.Err() == nil {
 			f.log.Warn("releasing a file", "inode", n.ID.Ino, "error", err)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/device"
 	"github.com/realmfs/realmfs/internal/mount/mapped"
 	"github.com/realmfs/realmfs/internal/mount/spans"
 )
@@ -132,10 +133,7 @@ type ownOpen struct {
 	released chan struct{}
 }
 
-// ownHandles is where the handles of those begin.
-const ownHandles = 1 << 63
-
-func isOwn(handle uint64) bool { return handle >= ownHandles }
+func isOwn(handle uint64) bool { return handle >= device.OwnHandles }
 
 // sync needs a thread to itself.
 func (all *ownOpens) sync(path string, own *ownOpen) error {
@@ -156,7 +154,7 @@ func (all *ownOpens) answer(in *fuse.OpenIn, out *fuse.OpenOut) bool {
 	if !found {
 		return false
 	}
-	out.Fh, out.OpenFlags = ownHandles+all.count.Add(1), fuse.FOPEN_KEEP_CACHE|fuse.FOPEN_DIRECT_IO|fuse.FOPEN_NOFLUSH
+	out.Fh, out.OpenFlags = device.OwnHandles+all.count.Add(1), fuse.FOPEN_KEEP_CACHE|fuse.FOPEN_DIRECT_IO|fuse.FOPEN_NOFLUSH
 	all.byHandle.Store(out.Fh, own)
 	own.(*ownOpen).seen.Store(true)
 	return true

@@ -18,6 +18,7 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -136,10 +137,16 @@ func Run(ctx context.Context, config Config) error {
 	}
 }
 
+const subtype = "realmfs"
+
+// ClearDead removes a mount from a directory if its process has died, and frees its callers. It does the same
+// with one that answers nothing for 30 s, which has been fenced by then and has nothing left to save.
+func ClearDead(dir string) error { return device.ClearDead(dir, subtype, 30*time.Second) }
+
 func options(config Config) fuse.MountOptions {
 	return fuse.MountOptions{
 		FsName:        cmp.Or(config.Source, "realmfs"),
-		Name:          "realmfs",
+		Name:          subtype,
 		Options:       append([]string{"default_permissions"}, config.Options...),
 		MaxBackground: 128,
 		EnableLocks:   true,

@@ -1,12 +1,14 @@
 package mount
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/caller"
 )
 
@@ -31,6 +33,8 @@ type runs struct {
 	mu      sync.Mutex // It guards the runs too, and nothing waits while holding it.
 	current *run       // Nil if all pieces so far are known to be whole calls.
 
+	cachedWriters []uint64 // The handles whose writes go through the kernel's pages.
+
 	size    uint64 // What the kernel has been told last, or has written up to since.
 	resized bool   // It has been told another size since the last piece came.
 }
@@ -46,7 +50,7 @@ type run struct {
 	end      uint64     // Of the last of them.
 	inFlight int        // How many have no answer yet.
 	answered time.Time
-	// unordered says that the pieces do not follow each other, as those of an asynchronous write need not.
+	// unordered says that the pieces do not follow each other, as those of an asynchronous write need not, or that a write-back is among them.
 	unordered bool
 
 	// start and firstEnd bound the first piece. lengthens says that the kernel's size was below firstEnd when that came.
@@ -184,4 +188,37 @@ func (c *run) endsWithLocked(call caller.Write) bool {
 		}
 	}
 	return false
+}
+
+func (all *runs) addCachedWriter(handle uint64) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.cachedWriters = append(all.cachedWriters, handle)
+}
+
+func (all *runs) release(handle uint64) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.cachedWriters = slices.DeleteFunc(all.cachedWriters, func(other uint64) bool { return other == handle })
+}
+
+// writeBackFile makes write-backs part of a run, if the file has a cached writer. The kernel copies such
+// a write into its pages before it sends a piece, so a write-back can carry the first bytes of a call.
+type writeBackFile struct {
+	*client.File
+	fs   *fileSystem
+	node *node
+}
+
+func (f writeBackFile) Write(ctx context.Context, w client.Write) (int64, error) {
+	all := &f.node.runs
+	all.mu.Lock()
+	if len(all.cachedWriters) > 0 {
+		if all.current == nil {
+			all.current = &run{fs: f.fs, node: f.node}
+		}
+		all.current.unordered, w.Call = true, all.current
+	}
+	all.mu.Unlock()
+	return f.File.Write(ctx, w)
 }

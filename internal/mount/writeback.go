@@ -43,7 +43,7 @@ func (r *request) disown(s spans.Span) {
 func (r *request) writeBack(file *client.File, offset uint64, data []byte) error {
 	r.kernel.Relieve() // The kernel finishes its write-back inside our answer.
 	r.ctx = r.fileSystem.ctx
-	if err := r.node.mapped.WriteBack(r.ctx, file, offset, data, r.disown); err != nil {
+	if err := r.node.mapped.WriteBack(r.ctx, writeBackFile{file, r.fileSystem, r.node}, offset, data, r.disown); err != nil {
 		return err
 	}
 	// The kernel stops at its own size, and clears the rest of that page. Another client's bytes may belong there.

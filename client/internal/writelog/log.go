@@ -141,10 +141,12 @@ func (l *Log) QueueBarrier() *Entry {
 // CutIfLong must follow each write and truncation. It keeps steps within their limits, and
 // ensures that a full backlog has something on its way out.
 func (l *Log) CutIfLong() {
-	if l.open.long() || l.open.cost >= l.backlog.maxDirty/2 {
+	if l.isCutDue() {
 		l.Cut()
 	}
 }
+
+func (l *Log) isCutDue() bool { return l.open.long() || l.open.cost >= l.backlog.maxDirty/2 }
 
 // Cut moves the open stretch to the queue, as soon as that would divide no split write.
 func (l *Log) Cut() {

@@ -149,6 +149,14 @@ func (w *splitWrite) continuedBy(p Piece) bool {
 // PieceArrived must precede any wait for room. A piece that continues no split write shows
 // that those of its file are over, since the kernel lets a file have one write() at a time.
 func (l *Log) PieceArrived(p Piece) {
+	if w := l.splitWrites[p.Call]; w != nil { // See WriteBack.
+		delete(l.splitWrites, p.Call)
+		if l.InSplitWrite(p.Handle) {
+			l.forgetSplitWrite(p.Handle)
+		}
+		w.timer.Stop()
+		l.beginSplitWrite(p.Handle, &splitWrite{inode: p.Inode, call: p.Call, start: p.Offset, next: p.Offset, tied: true})
+	}
 	if w := l.splitWrites[p.Handle]; w != nil && w.continuedBy(p) {
 		w.busy = true
 	} else {
@@ -164,9 +172,7 @@ func (l *Log) WritePiece(p Piece, offset uint64, data []byte, copies [][]byte) *
 	}
 	if w == nil {
 		w = &splitWrite{inode: p.Inode, call: p.Call, start: offset, next: offset, before: stateOf(p.Inode)}
-		w.pause, w.due = defaultPatience, time.Now().Add(defaultPatience)
-		w.timer = l.host.After(w.pause, func() { l.review(p.Handle, w) })
-		l.splitWrites[p.Handle] = w
+		l.beginSplitWrite(p.Handle, w)
 	}
 	tied, cost := w.tied || offset != w.next, l.open.cost
 	w.before.save(p.Inode, offset, offset+uint64(len(data)))
@@ -177,6 +183,25 @@ func (l *Log) WritePiece(p Piece, offset uint64, data []byte, copies [][]byte) *
 	// The pause that is running began before this piece.
 	w.patience, w.silence = patience, max(time.Until(w.due), 0)-w.pause
 	return ch
+}
+
+func (l *Log) beginSplitWrite(handle Handle, w *splitWrite) {
+	w.pause, w.due = defaultPatience, time.Now().Add(defaultPatience)
+	w.timer = l.host.After(w.pause, func() { l.review(handle, w) })
+	l.splitWrites[handle] = w
+}
+
+// WriteBack is Write for bytes from a mapping. If they may include some of a run's, they are committed only with that.
+// Until the run has a piece, its split write has the run itself for a handle.
+func (l *Log) WriteBack(p Piece, offset uint64, data []byte, copies [][]byte) *Change {
+	isNew := p.Call != nil
+	for _, w := range l.splitWrites {
+		isNew = isNew && w.call != p.Call
+	}
+	if isNew {
+		l.beginSplitWrite(p.Call, &splitWrite{inode: p.Inode, call: p.Call})
+	}
+	return l.Write(p.Inode, p.Handle, offset, data, copies)
 }
 
 // PieceAnswered ends the handle's split write, unless another piece may follow.
@@ -268,7 +293,10 @@ func (l *Log) settleSplitWrites() (ended []Inode, obstacle *splitWrite) {
 	for handle, w := range l.splitWrites {
 		if w.last {
 			return ended, w
-		} else if progress := w.progress(); progress == Returned {
+		}
+		// An msync keeps the run from ending, and the rest of its write-backs would wait for this cut.
+		holdsUpWriteBacks := handle == w.call && l.isCutDue()
+		if progress := w.progress(); progress == Returned || holdsUpWriteBacks {
 			l.forgetSplitWrite(handle)
 			ended = append(ended, w.inode)
 		} else if progress != UnderWay || !l.mayCarry(w) {

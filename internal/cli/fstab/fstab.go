@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/local"
+	"github.com/realmfs/realmfs/internal/mount"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -76,10 +77,13 @@ func Plan(metas, dir, options string, sloppy bool) (job Job, err error) {
 // Start returns once the kernel has the mount, and passes on what the process has
 // had to complain of by then.
 func (job Job) Start(ctx context.Context, complaints io.Writer) (err error) {
+	if err := mount.ClearDead(job.dir); err != nil {
+		return err
+	}
 	if is, err := local.Mounted(job.dir); err != nil {
 		return err
 	} else if is {
-		return fmt.Errorf("%s is mounted already; if that mount is dead, run 'umount -l %[1]s' first", job.dir)
+		return fmt.Errorf("%s is mounted already", job.dir)
 	}
 	if job.dir, err = filepath.EvalSymlinks(job.dir); err != nil {
 		return err

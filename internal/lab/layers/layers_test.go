@@ -50,7 +50,7 @@ var mayImport = map[string][]string{
 	"internal/console":          {"client", "internal/admin", "internal/process/cache", "internal/snapshot/frames"},
 	"internal/admin":            {"internal/meta/timeline/mend", "internal/meta/replica"},
 	"internal/cli/monitor":      {"client", "internal/meta/replica"},
-	"internal/cli/fstab":        {"internal/local"},
+	"internal/cli/fstab":        {"internal/local", "internal/mount"},
 	"internal/process/tuning":   nil,
 	"internal/process/private":  nil,
 	"internal/local":            {"internal/admin", "internal/process/private", "internal/wire/transport"},

@@ -215,7 +215,10 @@ func (d *Device) read(p []byte) (size int, err error) {
 func (d *Device) answer(request []byte) {
 	header, answer := as[fuse.InHeader](request), take(payloadSize(request))
 	defer answer.free()
-	size, status := d.protocol.HandleRequest([][]byte{request}, [][]byte{answer.bytes})
+	size, status := 0, fuse.EBADF
+	if !usesOwnHandle(request) {
+		size, status = d.protocol.HandleRequest([][]byte{request}, [][]byte{answer.bytes})
+	}
 	if !status.Ok() { // Or the caller would wait for ever.
 		size = copy(answer.bytes, bytesOf(&fuse.OutHeader{Length: uint32(outHeaderSize), Status: -int32(status), Unique: header.Unique}))
 	} else if size == 0 {

@@ -20,13 +20,13 @@ import (
 
 // guard starts the guard of a new mount, and returns a function that ends it.
 func guard(dir string) (dismiss func(), err error) {
-	abort, err := openAbort(dir)
+	abortFile, err := openAbort(dir)
 	if err != nil {
 		return nil, err
 	}
-	defer abort.Close()
+	defer abortFile.Close()
 	command := childCommand()
-	command.ExtraFiles = []*os.File{abort}
+	command.ExtraFiles = []*os.File{abortFile}
 	// In a session of its own, it is spared a signal to the mount's process group.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGHUP, Setsid: true}
 	input, err := command.StdinPipe()

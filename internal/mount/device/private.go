@@ -64,18 +64,23 @@ func (d *Device) Contains(fd int) bool {
 // AwaitUnmount returns once this process's mount namespace has no mount of the
 // file system, the table of mounts cannot be read, or ctx has ended.
 func (d *Device) AwaitUnmount(ctx context.Context) {
-	const table = "/proc/self/mountinfo"
-	changes, err := os.Open(table)
+	changes, err := os.Open(mountTable)
 	if err != nil {
 		return
 	}
 	defer changes.Close()
 	defer context.AfterFunc(ctx, func() { changes.Close() })()
-	number := fmt.Sprintf(" %d:%d /", unix.Major(d.number), unix.Minor(d.number))
 	conn, _ := changes.SyscallConn() // Fails only on nil.
 	// The kernel wakes the poller at each change of the table. An error means that ctx has ended.
 	_ = conn.Read(func(uintptr) bool {
-		mounts, _ := os.ReadFile(table)
-		return !strings.Contains(string(mounts), number)
+		mounts, _ := os.ReadFile(mountTable)
+		return !strings.Contains(string(mounts), asListed(d.number))
 	})
+}
+
+const mountTable = "/proc/self/mountinfo"
+
+// asListed returns what only the lines of one file system have in mountTable.
+func asListed(number uint64) string {
+	return fmt.Sprintf(" %d:%d /", unix.Major(number), unix.Minor(number))
 }

@@ -134,17 +134,6 @@ func TestSplicedBytesOutlastATruncation(t *testing.T) {
 	})
 }
 
-func TestCallersCanBeKilledDuringAnOutageInAContainer(t *testing.T) {
-	if os.Geteuid() != 0 {
-		labtest.Skip(t, "only root can make a pid namespace")
-	}
-	t.Parallel()
-	known.RacyBug(t, "mount-container-killed-caller-hangs", func(t *testing.T) {
-		cluster := labtest.Start(t, local.Options{Metas: 1, Shards: 1, Stores: 3, Mounts: 1})
-		testKillingCallers(t, cluster, mountInPidNamespace(t, cluster))
-	})
-}
-
 // The kernel names no working directory to the mount, until a path leads through it.
 func TestGetcwdSeesAnotherMountsMove(t *testing.T) {
 	known.Bug(t, "mount-dotdot-acts-in-old-parent", func(t *testing.T) {
@@ -184,29 +173,6 @@ func TestALinkFindsASourceThatIsReplacedAllTheTime(t *testing.T) {
 				return os.Link(d.a+"/source", fmt.Sprint(d.a, "/", step))
 			}))
 		}})
-	})
-}
-
-func TestACallThatFailsAsItsMountDiesHasNoEffect(t *testing.T) {
-	known.RacyBug(t, "mount-death-leaves-a-call-in-doubt", func(t *testing.T) {
-		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
-		a, b := cluster.MountPath(0), cluster.MountPath(1)
-		write(t, a+"/source", "")
-		// The change waits at the shard, for the read lease of a mount that is paused.
-		time.Sleep(2 * time.Second)
-		wantFile(t, b+"/source", "")
-		reader := local.Node{Kind: local.Mount, Index: 1}
-		check(t, cluster.Pause(reader))
-		made := make(chan error)
-		go func() { made <- os.Mkdir(a+"/made", 0o755) }()
-		time.Sleep(10 * time.Millisecond)
-		pid, _ := cluster.Process(local.Node{Kind: local.Mount})
-		check(t, errors.Join(syscall.Kill(pid, syscall.SIGKILL), cluster.Resume(reader)))
-		err := <-made
-		time.Sleep(time.Second)
-		if _, statErr := os.Stat(b + "/made"); err != nil && statErr == nil {
-			t.Fatalf("the directory was made, and yet: %v", err)
-		}
 	})
 }
 

@@ -36,6 +36,7 @@ func TestWritesInAContainer(t *testing.T) {
 		scenario{"a stalled write holds up nothing", testStalledWrite},
 		scenario{"a splice is no part of the next write", testSpliceBeforeWrite},
 		scenario{"a change of an open file waits for no marker", testChangesOfAnOpenFile},
+		scenario{"a write-back waits for a write that is being copied", testWriteBackBesideCachedWrite},
 		scenario{"an append that cannot be recognised covers no bytes", testUnseenAppend},
 	)
 }
@@ -170,4 +171,27 @@ func testUnseenAppend(t *testing.T, d dirs) {
 	writeAt(t, file, 18, " fourth ") // It is at the old end too, but fills a gap.
 	check(t, file.Close())
 	wantFile(t, d.b+"/log", "first second third fourth fifth")
+}
+
+// The write stalls when the kernel has copied its first page, and has sent no request yet. The snapshot has that page written back.
+func testWriteBackBesideCachedWrite(t *testing.T, d dirs) {
+	check(t, os.WriteFile(d.a+"/mapped", make([]byte, 2*page), 0o644))
+	file := open(t, d.a+"/mapped", os.O_RDWR|os.O_SYNC)
+	memory := mapShared(t, file, 2*page)
+	memory[0], memory[page] = '1', '1'
+	source, play := stallingWrite(t)
+	taken, began := make(chan error, 1), time.Now()
+	play(func() error {
+		_, err := file.WriteAt(source[len(source)/2-page:][:2*page], 0)
+		return err
+	}, func() error {
+		go func() { taken <- os.Mkdir(d.a+"/.snap/during", 0o755) }()
+		time.Sleep(300 * time.Millisecond) // This is the stall.
+		return nil
+	})
+	took := time.Since(began)
+	check(t, <-taken)
+	if got := read(t, d.b+"/.snap/during/mapped"); (got[0] == 'x') != (got[page] == 0) && took < 3*time.Second { // A longer stall may be cut.
+		t.Errorf("the snapshot's pages begin with %q and %q", got[0], got[page])
+	}
 }
