@@ -90,7 +90,7 @@ func (c *Client) tryMarkLocked(n *inode) error {
 	c.interest(shard).pins[header.Pin] = true
 	defer c.unpin(shard, header.Pin)
 	defer c.tree.Surrender(header, wire.LeasesOn(n.Record()))()
-	request := &pb.AcquireRequest{Header: header, Ino: n.node.Ino, WriteBack: true, Mark: s.log.TakeNumber()}
+	request := &pb.AcquireRequest{Header: header, Ino: n.node.Ino, Tag: n.Record().GetTag(), WriteBack: true, Mark: s.log.TakeNumber()}
 	c.mu.Unlock()
 	_, err := ask(s.ctx, c, wire.Acquire, shard, request)
 	c.mu.Lock()
