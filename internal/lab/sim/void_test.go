@@ -218,7 +218,7 @@ func TestARollbackSurvivesACrashOfAllMetasBeforeItsUndoSnapshot(t *testing.T) {
 }
 
 // A crew goes back to the moment between the freeze and the undo snapshot. The others are there too, or at the rollback's end.
-func TestARecoveryBeforeTheUndoSnapshotLeavesAllOfARollbackOrNothing(t *testing.T) {
+func TestARecoveryBeforeTheUndoSnapshotStillFinishesTheRollback(t *testing.T) {
 	for crew := range 2 {
 		for _, finished := range []bool{false, true} {
 			directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
@@ -242,10 +242,12 @@ func TestARecoveryBeforeTheUndoSnapshotLeavesAllOfARollbackOrNothing(t *testing.
 				c.Net.SetHook(nil)
 				must(saved.restore(ctx))
 				_, err := c.awaitRecovery(ctx)
-				must(err)
+				if must(err); !finished { // It begins again as the recovery ends.
+					must(Await(ctx, c.NoRestores))
+				}
 				for _, path := range []string{"/shot/0", "/shot/take/0"} {
 					data, err := fs.ReadFile(ctx, path)
-					if must(err); (string(data) != "bad") != finished {
+					if must(err); string(data) != path {
 						t.Errorf("crew %d went back, the rollback was finished: %t, and %s has %.20q", crew, finished, path, data)
 					}
 				}
