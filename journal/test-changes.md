@@ -798,7 +798,13 @@ but its calls shift what a seed does after its first tidy moment.
 
 `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot` is new, and is marked as expected to fail.
 
+## ECANCELED is no longer excused
+
+The judge counts ECANCELED from a rollback as a violation again, also during a forced recovery, since [that is fixed](bug-recovery-cancels-a-rollback.md).
+One story demands that. It replaces the two that allowed the error. The check that such a rollback had not happened went too, since the error alone now fails the run.
 ## Two limits of a mount are pinned
 
 `TestCallersCanBeKilledDuringAnOutageInAContainer`, its reproducer and `TestACallThatFailsAsItsMountDiesHasNoEffect` demanded what no file system on FUSE can give. `internal/lab/e2e/mounts/death_test.go` demands the safe behaviour instead:
 the killed caller ends once the servers are back, with its write saved, and the call happens wholly or not at all.
+`TestARecoveryBeforeTheUndoSnapshotLeavesAllOfARollbackOrNothing` demanded the cancellation, and so failed after the fix.
+As `TestARecoveryBeforeTheUndoSnapshotStillFinishesTheRollback` it has the same faults, and demands the snapshot's bytes in all four cases.
