@@ -16,13 +16,13 @@ var errMayAppend = fmt.Errorf("a write that may be an append would cover another
 
 // appendCheck returns client.Write.Appends for a piece that has just come, or nil if the piece is surely no append.
 func (r *request) appendCheck(in *fuse.WriteIn, mayBeginCall bool) func() (bool, error) {
-	size, byDescriptor := &r.node.length, in.Flags&syscall.O_APPEND != 0
-	mayBeAtEnd := !size.reaches(in.Offset+1) && (in.Offset == 0 || size.mayExceed(in.Offset-1))
+	size, byDescriptor := r.node.pages, in.Flags&syscall.O_APPEND != 0
+	mayBeAtEnd := !size.Reaches(in.Offset+1) && (in.Offset == 0 || size.MayExceed(in.Offset-1))
 	if resized := r.node.runs.takeResized(); !resized && !mayBeAtEnd && !byDescriptor {
 		return nil
 	}
 	// Programs that save a whole file start at 0 or truncate it, and must not fail if another mount does the same.
-	atOldEnd := mayBeginCall && mayBeAtEnd && size.reaches(in.Offset) && in.Offset > 0 && !r.audienceOf(in.Fh).truncated
+	atOldEnd := mayBeginCall && mayBeAtEnd && size.Reaches(in.Offset) && in.Offset > 0 && !r.audienceOf(in.Fh).truncated
 	return func() (bool, error) {
 		if flags, known := r.systemCall().WriteFlags(); known {
 			return flags&unix.RWF_APPEND != 0 || byDescriptor && flags&unix.RWF_NOAPPEND == 0, nil

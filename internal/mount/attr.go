@@ -80,9 +80,10 @@ func (f *fileSystem) tell(n *node, attr client.Attr, out *fuse.Attr) time.Durati
 	case n.ID.IsDir():
 		return max(tickSlack, time.Until(attr.Expires)) - tickSlack
 	}
-	n.length.tell(attr)
 	n.runs.noteSize(attr.Size)
-	n.pages.steadyMtime(out, n.mapped.IsMappable(), n.length.mayExceed(attr.Size))
+	if n.pages.Tell(attr, out) {
+		f.forgetAttr(n)
+	}
 	if f.mayHaveMappedWrites(n.ID) {
 		out.Blocks = (out.Size + 511) / 512 // With fewer, tools would skip what they take for holes.
 	}
@@ -106,7 +107,7 @@ func (f *fileSystem) refreshAttr(n *node, attr client.Attr) {
 }
 
 // lastingAttr is what the kernel may use without asking. Of a live file, that is only what it
-// checks permissions by. Its size has rules of its own (length.go).
+// checks permissions by. Its size has rules of its own (package pagecache).
 func lastingAttr(attr client.Attr) fuse.Attr {
 	all := kernelAttr(attr)
 	if attr.IsDir() || attr.Node.ReadOnly() {
@@ -139,7 +140,6 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	if err := r.prepareAnswer(r.node, attr, handle); err != nil {
 		return r.status(err)
 	}
-	defer r.node.length.depart(in.Pid, true)
 	f.answer(r.node, attr, out)
 	if handle == 0 {
 		r.revealMtime(attr, out)
@@ -158,7 +158,7 @@ func (r *request) stat() (client.Attr, error) {
 	return r.client.Stat(r.ctx, r.node.ID, client.Recent)
 }
 
-// SetAttr must wait for no page of its node: during a truncation the kernel holds back the
+// SetAttr must not wait long for a page of its node: during a truncation the kernel holds back the
 // write-backs that would free it.
 func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
@@ -171,22 +171,26 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	if err := r.awaitStores(); err != nil {
 		return r.status(err)
 	}
-	defer r.node.length.stir()()
 	attr, err := r.setAttr(in)
 	if err != nil {
 		return r.status(err)
 	}
 	if resizes {
+		r.node.resized(r.ctx, 0, attr.Size, true)
 		r.refreshTwins(attr)
 	}
 	f.table.ForgetOwners(r.node)
 	f.answer(r.node, attr, out)
-	r.node.length.impose(attr.Size)
+	r.node.impose(attr, resizes, &out.Attr)
 	return fuse.OK
 }
 
 func (r *request) setAttr(in *fuse.SetAttrIn) (attr client.Attr, err error) {
 	change := attrChange(in)
+	if !r.node.ID.IsDir() {
+		r.node.pages.BeginChange()
+		defer r.node.pages.EndChange()
+	}
 	handle, byHandle := in.GetFh()
 	// Before a fallocate or a cached write, the kernel asks for this by asking for nothing.
 	onlyDrop := in.Valid&^fuse.FATTR_FH == 0

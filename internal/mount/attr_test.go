@@ -8,7 +8,10 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/inodes"
 )
+
+func newTable() *table { return inodes.NewTable(new(fileSystem).newNode) }
 
 func TestAttributesInDoubtAreNotCached(t *testing.T) {
 	f := &fileSystem{table: newTable()}

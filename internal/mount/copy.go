@@ -20,7 +20,7 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 	source, frozen := f.files.get(in.FhIn), r.node.ID.ReadOnly()
 	r.node = f.table.Node(in.NodeIdOut)
 	// Afterwards the kernel discards the target's pages with their stores, and O_SYNC gets no fsync.
-	if frozen || f.mayHaveMappedWrites(r.node.ID) || !r.node.pages.isDirect(in.FhOut) {
+	if frozen || f.mayHaveMappedWrites(r.node.ID) || !r.node.pages.IsDirect(in.FhOut) {
 		return 0, fuse.ENOTSUP
 	}
 	// A mapping may come into use meanwhile, so those pages must hold none of the target's other bytes.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/device"
+	"github.com/realmfs/realmfs/internal/mount/pagecache"
 	"github.com/realmfs/realmfs/internal/mount/spans"
 )
 
@@ -25,6 +26,9 @@ const (
 // coverLimit ends the wait for a page that the write itself keeps locked. Such a page has no stores.
 // If the kernel was only holding back its write-back, that reports their loss when it comes (pages.covered).
 const coverLimit = 2 * time.Second
+
+// lockedPageLimit ends the same wait in a cached write that succeeds.
+const lockedPageLimit = 250 * time.Millisecond
 
 func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	if isOwn(in.Fh) { // A security module may read each file as it is opened.
@@ -48,12 +52,14 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 
 // readPages fills pages of a live file.
 func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (int, error) {
-	p, basis := r.node.pages, file.Basis()
+	pages, basis := spans.At(offset, buffer), file.Basis()
 	r.noteMapper(true)
-	n, err := r.readWithoutFalseZeros(file, buffer, offset)
+	n, err := r.node.pages.Fill(r.ctx, pages, func() (int, error) {
+		r.node.mapped.BeginFill(pages) // At each try, since a write does not wait to drop the pages of a stalled fill.
+		return file.ReadAt(r.ctx, buffer, int64(offset))
+	})
 	if err == nil {
 		clear(buffer[n:]) // As the kernel will.
-		p.unpad(spans.Of(offset, offset+uint64(n)))
 		r.node.mapped.Filled(offset, buffer, basis)
 	}
 	return n, err
@@ -93,7 +99,7 @@ func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
 		Append: in.Flags&syscall.O_APPEND != 0, // The kernel's idea of the end may be old.
 		Caller: uint64(in.Pid), Relayed: true,
 	}
-	synchronous, direct := in.Flags&syscall.O_DSYNC != 0, r.node.pages.isDirect(in.Fh)
+	synchronous, direct := in.Flags&syscall.O_DSYNC != 0, r.node.pages.IsDirect(in.Fh)
 	if synchronous && direct {
 		// No fsync follows, and if a later piece fails, the kernel gives its caller
 		// the count of the earlier ones. So each is confirmed as if it were the last.
@@ -126,10 +132,7 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, err error) {
 	if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 {
 		r.noteMapper(!run.expectsPiece())
 	}
-	if r.node.length.arrive(in.Pid); piece.Append {
-		r.node.length.beginAppend()
-	}
-	r.node.length.awaitReaders(r.ctx)
+	r.node.pages.BeginChange()
 	file, nodes := r.files.get(in.Fh), r.holdWriteBacks()
 	basis := file.Basis()
 	// A cached write's bytes are in the pages already, so a write-back that passed it would save some of them.
@@ -155,6 +158,7 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, err error) {
 		}
 		at, err = file.Write(r.ctx, piece)
 	}
+	r.node.pages.EndChange()
 	written := spans.Of(uint64(at), uint64(at)+uint64(len(data)))
 	var outdated []*node
 	var doubtful spans.Set
@@ -182,25 +186,15 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, err error) {
 // finishWrite brings the kernel's size and pages into line with where a piece went, and where the kernel assumes.
 func (r *request) finishWrite(in *fuse.WriteIn, assumed, written spans.Span, outdated []*node, doubtful spans.Set) error {
 	direct := in.WriteFlags&fuse.WRITE_LOCKOWNER != 0
-	defer r.node.length.endWrite(assumed.End)
-	if direct && written.Start < assumed.Start && r.node.pages.mayHaveAny() {
-		r.dropAroundRefused(r.node.length.beginOvershoot(r.ctx, assumed, written))
-		outdated = slices.DeleteFunc(outdated, func(n *node) bool { return n == r.node })
-	}
-	r.node.length.grew(assumed.End)
+	r.node.pages.Changed(r.ctx, pagecache.Change{Handle: in.Fh, End: assumed.End, Written: written, HoldsPages: !direct})
 	for _, n := range outdated {
-		r.forgetPages(n, written)
+		<-r.beginDropping(n, written)
 	}
-	r.dropUnlessLocked(doubtful, wakeLimit)
-	switch {
-	case !direct:
-		r.dropPaddingBelow(assumed)
-	case written.Start > assumed.Start:
+	r.dropUnlessLocked(doubtful)
+	if direct && written.Start > assumed.Start {
 		r.catchUp(r.node, client.Recent) // Or the offsets after all later appends would be too small as well.
-	case written == assumed:
-		r.refreshBelow(written.Start)
 	}
-	if in.Flags&syscall.O_DSYNC != 0 && r.node.pages.isDirect(in.Fh) { // This is pwritev2's RWF_DSYNC.
+	if in.Flags&syscall.O_DSYNC != 0 && r.node.pages.IsDirect(in.Fh) { // This is pwritev2's RWF_DSYNC.
 		return r.files.get(in.Fh).Sync(r.ctx)
 	}
 	return nil
@@ -214,7 +208,7 @@ func (r *request) coversStores(nodes []*node, copied spans.Span) bool {
 	if len(known) == 0 {
 		return false
 	}
-	dropped, limit := r.beginDropping(known), time.After(coverLimit)
+	dropped, limit := r.beginDropping(r.node, known...), time.After(coverLimit)
 	for !holdUpWriteBack(nodes) {
 		select {
 		case <-time.After(time.Millisecond):
@@ -242,7 +236,7 @@ func (r *request) cutIfItCoversStores(nodes []*node, offset uint64, data []byte,
 func (r *request) noteCachedWrite(in *fuse.WriteIn, data []byte, basis client.Basis, written spans.Span, err error) spans.Set {
 	p, copied := r.node.pages, spans.Of(in.Offset, in.Offset+uint64(len(data)))
 	r.noteMapper(false) // The file may have become mappable while the write waited.
-	p.copied(copied)
+	p.Touch(copied)
 	doubtful := r.node.mapped.Patch(in.Offset, data, basis)
 	if err == nil {
 		r.node.mapped.Uncover(copied)
@@ -263,31 +257,25 @@ func (r *request) noteCachedWrite(in *fuse.WriteIn, data []byte, basis client.Ba
 
 // dropUnlessLocked drops pages during a cached write. The kernel keeps the last one locked until it has
 // the answer, if that lacked its other bytes. Nobody can have read such a page, so the write need not wait.
-func (r *request) dropUnlessLocked(all spans.Set, limit time.Duration) {
+func (r *request) dropUnlessLocked(all spans.Set) {
 	if len(all) == 0 {
 		return
 	}
 	select {
-	case <-r.beginDropping(all):
-	case <-time.After(limit):
+	case <-r.beginDropping(r.node, all...):
+	case <-time.After(lockedPageLimit):
 	}
 }
 
-func (r *request) beginDropping(all spans.Set) <-chan struct{} {
-	done, f, n := make(chan struct{}), r.fileSystem, r.node
-	r.kernel.Relieve()
-	go func() {
-		defer close(done)
-		for _, s := range all {
-			f.forgetPages(n, s)
-		}
-	}()
-	return done
+// beginDropping returns a channel that is closed when some pages are gone. A request may wait for that.
+func (f *fileSystem) beginDropping(n *node, all ...spans.Span) <-chan struct{} {
+	f.kernel.Relieve()
+	return n.pages.BeginDrop(all...)
 }
 
 // finishCachedWrites is for the fsync with which the kernel ends a write() under O_SYNC.
 func (r *request) finishCachedWrites() {
 	for _, s := range r.node.mapped.TakeDue() {
-		r.forgetPages(r.node, s)
+		<-r.beginDropping(r.node, s)
 	}
 }

@@ -49,7 +49,6 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 		r.node.runs.endBy(in.Pid)
 		f.client.Returned(uint64(in.Pid))
 	}
-	r.node.length.arrive(in.Pid)
 	err := file.Flush(r.ctx)
 	if unlockErr := r.unlockAll(file, in.LockOwner); err == nil {
 		err = unlockErr
@@ -76,7 +75,7 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 		return
 	}
 	n := f.table.Node(in.NodeId)
-	mappable := n.pages.release(in.Fh).mappable
+	mappable := n.pages.Release(in.Fh).Mappable
 	if mappable {
 		n.mapped.Release()
 	}
@@ -102,10 +101,11 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 	if in.Uid != 0 { // The kernel has no flag for this.
 		r.dropPrivileges()
 	}
+	r.node.pages.BeginChange()
 	err := f.files.get(in.Fh).Extend(r.ctx, in.Offset+in.Length)
+	r.node.pages.EndChange()
 	if err == nil {
-		r.refreshBelowAllocation(in.Offset + in.Length)
-		r.node.length.grew(in.Offset + in.Length)
+		r.node.resized(r.ctx, in.Fh, in.Offset+in.Length, false)
 	}
 	return r.status(err)
 }

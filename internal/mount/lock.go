@@ -88,7 +88,7 @@ func (r *request) lock(in *fuse.LkIn, signalled <-chan struct{}) error {
 	// Whoever takes a lock must see what the last holder wrote.
 	attr, err := file.Stat(r.ctx, client.Latest)
 	if err == nil {
-		r.refreshOwn(attr)
+		r.refresh(r.node, attr)
 	}
 	return err
 }

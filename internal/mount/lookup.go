@@ -77,15 +77,16 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 		return nil
 	}
 	known, others, checked := r.table.UncheckedNames(at, attr, maxOtherNames+1)
-	moved, err := r.hasMoved(attr, others)
+	lost, simultaneous, err := r.lostNames(attr, others)
+	checked.Simultaneous = simultaneous
 	switch {
 	case err != nil:
 		return err
-	case moved && !r.table.RetireUnlessOpen(known):
+	case (len(lost) > 0 || r.hasOtherOwner(known, attr)) && r.table.RetireUnlessOpen(known):
+		checked = inodes.LinkState{}
+	case len(lost) > 0 && !r.table.OutlivesLinks(at, known, lost):
 		r.enterStandIn(at, attr, &standIn{known, others}, out)
 		return nil
-	case moved, r.hasOtherOwner(known, attr) && r.table.RetireUnlessOpen(known):
-		checked = inodes.LinkState{}
 	}
 	return r.enterFile(at, attr, checked, out)
 }
@@ -97,7 +98,6 @@ func (r *request) enterFile(at place, attr client.Attr, checked inodes.LinkState
 		if err := r.prepareAnswer(n, attr, 0); err != nil {
 			return err
 		}
-		defer n.length.depart(r.caller.Pid, true)
 	}
 	r.enterFresh(at, attr, checked, out)
 	return nil
@@ -113,26 +113,31 @@ type standIn struct {
 	formerNames []client.Place
 }
 
-// hasMoved reports whether one of a file's other names no longer leads to it. The file must then
-// be a new node to the kernel.
+// lostNames returns those of a file's other names that may no longer lead to it. If the file may have moved from one of
+// them, it must be a new node to the kernel. It also reports whether all have proved true in the state that attr describes.
 //
 // The kernel looks up both names of a rename. If it gets the same node twice, it takes them
 // for hard links, reports success and asks nobody. That would be wrong if another client had
 // moved the file from the first name to the second between the two lookups.
-func (r *request) hasMoved(attr client.Attr, others []client.Place) (bool, error) {
-	if len(others) > 0 && len(others) >= min(int(attr.Links), maxOtherNames+1) {
-		return true, nil
+func (r *request) lostNames(attr client.Attr, others []client.Place) (lost []client.Place, simultaneous bool, _ error) {
+	if attr.Links <= 1 || len(others) > maxOtherNames {
+		return others, false, nil
 	}
+	simultaneous = len(others) > 0
 	for _, name := range others {
 		other, err := r.client.Lookup(r.ctx, name)
 		if err != nil && !isGone(err) {
-			return false, err
+			return nil, false, err
 		}
 		if other.Node != attr.Node {
-			return true, nil
+			lost = append(lost, name)
 		}
+		simultaneous = simultaneous && other.Node == attr.Node && other.Ctime == attr.Ctime
 	}
-	return false, nil
+	if len(others)-len(lost) >= int(attr.Links) { // It has moved during these lookups.
+		return others, false, nil
+	}
+	return lost, simultaneous, nil
 }
 
 func (f *fileSystem) Forget(number, lookups uint64) { f.table.Forget(number, lookups) }

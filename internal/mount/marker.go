@@ -100,9 +100,8 @@ func (c *run) latestCallLocked() (progress client.Progress, start uint64, askPro
 	case m.sent.IsZero() || c.unordered:
 		return client.Unclear, 0, false
 	}
-	var stat unix.Statx_t
-	if unix.Statx(m.fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &stat) == nil {
-		if start, known := c.startBySizeLocked(stat.Size); known {
+	if size, err := gauge(m.fd).Size(); err == nil {
+		if start, known := c.startBySizeLocked(size); known {
 			return client.UnderWay, start, false
 		}
 	}

@@ -5,7 +5,7 @@
 //
 // The kernel keeps no name of the live tree, so every call by path sees the latest state
 // (lookup.go). Nor does it keep a live directory's attributes (moved.go), except those of the top and
-// of each .snap, for under a second. pages.go says what it may hold of a file.
+// of each .snap, for under a second. Package pagecache says what it may hold of a file.
 package mount
 
 import (
@@ -71,6 +71,7 @@ type fileSystem struct {
 	markers  chan struct{} // Has an element for each marker on its way (marker.go).
 	stalls   atomic.Int32  // The requests that may have directories locked, and have waited for killPoll.
 
+	whileLocked  sync.Map   // Has a func() for the name of each marker that is to keep its inode locked (kernel_inode.go).
 	pushingOwner sync.Mutex // Each push takes a thread, and Go ends a process that has 10,000 (owner.go).
 
 	audiences sync.Map // Has an *audience for the number of each open file (fenced.go).
@@ -93,10 +94,10 @@ func Run(ctx context.Context, config Config) error {
 		ctx:           serving,
 		dir:           dir,
 		log:           config.Log,
-		table:         newTable(),
 		moves:         newMoves(),
 		markers:       make(chan struct{}, maxMarkers),
 	}
+	f.table = inodes.NewTable(f.newNode)
 	f.self = f.newSelf()
 	entrance := &lobby{f, make(chan struct{})}
 	if len(config.Client) > 0 {
@@ -110,7 +111,7 @@ func Run(ctx context.Context, config Config) error {
 	f.mappings.device, f.mappings.files = deviceOf(dir), map[*node]*mapping{}
 	exists := func(ctx context.Context, id client.Node) bool { return f.client.Exists(ctx, id) } // The client may be yet to come.
 	owned.Go(func() { inodes.Prune(serving, f.table, f.kernel, exists, config.TableBytes) })
-	owned.Go(f.followGrowth)
+	owned.Go(f.pollOpenNodes)
 	unmounted := make(chan error, 1)
 	// Serve ends only when the kernel lets go, which a user of a detached mount
 	// can put off until this process exits. So nothing waits for it then.

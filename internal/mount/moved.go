@@ -196,22 +196,29 @@ func (f *fileSystem) runGuide(g *guide, way []string, name string) {
 	})
 }
 
-// walk ignores errors, since its requests show how far it gets.
-func (g *guide) walk(top string, way []string, name string) {
-	const flags = unix.O_PATH | unix.O_CLOEXEC
-	dir, err := unix.Open(top, flags, 0)
+// walkHow follows no symbolic link, since one that has replaced a directory could lead anywhere.
+var walkHow = unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS}
+
+// openWay returns an O_PATH descriptor of the directory that a result of wayTo leads to.
+func openWay(top string, way []string) (dir int, err error) {
+	dir, err = unix.Open(top, int(walkHow.Flags), 0)
 	for ; err == nil && len(way) > 0; way = way[1:] {
 		parent := dir
-		// A symbolic link that has replaced a directory could lead anywhere.
-		dir, err = unix.Openat2(parent, way[0], &unix.OpenHow{Flags: flags, Resolve: unix.RESOLVE_NO_SYMLINKS})
+		dir, err = unix.Openat2(parent, way[0], &walkHow)
 		_ = unix.Close(parent)
 	}
+	return dir, err
+}
+
+// walk ignores errors, since its requests show how far it gets.
+func (g *guide) walk(top string, way []string, name string) {
+	dir, err := openWay(top, way)
 	if err != nil {
 		return
 	}
 	defer unix.Close(dir)
 	for _, last := range []string{name + "/.", g.alias() + "/.", g.alias()} { // The third lookup takes the alias away again.
-		if fd, err := unix.Openat2(dir, last, &unix.OpenHow{Flags: flags, Resolve: unix.RESOLVE_NO_SYMLINKS}); err == nil {
+		if fd, err := unix.Openat2(dir, last, &walkHow); err == nil {
 			_ = unix.Close(fd)
 		}
 	}

@@ -47,7 +47,7 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 	case isGone(err):
 		return fuse.ENOENT
 	case err == nil:
-		f.enter(at, attr, out)
+		f.enter(at, attr, out).impose(attr, false, &out.Attr)
 	}
 	return r.status(err)
 }

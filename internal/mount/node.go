@@ -11,6 +11,7 @@ import (
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/mount/inodes"
 	"github.com/realmfs/realmfs/internal/mount/mapped"
+	"github.com/realmfs/realmfs/internal/mount/pagecache"
 )
 
 // forever is the kernel's timeout for what lies in a snapshot, which never changes.
@@ -29,14 +30,13 @@ type node struct {
 	// These are set before the kernel hears of the node.
 	claim   *control.Claim // Set for a made-up file, whose ID is that of its directory (access.go), and for that of secrets.
 	standIn *standIn
-	pages   *pages // Nil for a directory.
+	pages   *pagecache.File // Nil for a directory.
 
 	// The lock of fileSystem.moves guards these.
 	guide      *guide    // Of a directory: whoever is moving its dentry (moved.go).
 	restsUntil time.Time // Set when that has failed.
 
 	mapped  mapped.File
-	length  length
 	runs    runs
 	pushing atomic.Bool // Its owner (owner.go).
 
@@ -45,12 +45,10 @@ type node struct {
 	floor   fuse.Attr
 }
 
-func newTable() *table { return inodes.NewTable(newNode) }
-
-func newNode(attr client.Attr) *node {
+func (f *fileSystem) newNode(attr client.Attr) *node {
 	n := &node{floor: lastingAttr(attr)}
 	if !attr.IsDir() {
-		n.pages, n.length.least, n.runs.size = &pages{}, attr.Size, attr.Size
+		n.pages, n.runs.size = pagecache.New(f.ctx, kernelInode{f, n}, attr.Size), attr.Size
 	}
 	return n
 }

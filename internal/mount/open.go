@@ -97,6 +97,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 		return r.status(err)
 	}
 	r.node = f.enter(at, attr, &out.EntryOut)
+	r.node.impose(attr, false, &out.Attr)
 	if err = r.opened(file, in.Flags, &out.OpenOut); err != nil {
 		f.table.Forget(r.node.Number, 1)
 	}

@@ -32,23 +32,44 @@ func (f *fileSystem) hasOtherOwner(n *node, attr client.Attr) bool {
 	return n != nil && f.table.LastAttr(n).Owner != fuse.Owner{Uid: attr.UID, Gid: attr.GID}
 }
 
-// pushOwner makes the kernel ask for an open file's attributes, if it has another owner by now.
-// Before fchmod it asks nothing, and would refuse the new owner by itself.
+// pushOwner makes the kernel ask for the attributes of an open file or directory, if it has another
+// owner by now. Before fchmod it asks nothing, and would refuse the new owner by itself.
 func (r *request) pushOwner(n *node) {
-	attr, err := r.client.Stat(r.ctx, n.ID, client.Recent)
-	if err != nil || !r.isOpenWithOtherOwner(n, attr) || n.pushing.Swap(true) {
+	attr, err := r.client.Stat(r.ctx, n.ID, client.Latest)
+	if err != nil || !r.isOpenWithOtherOwner(n, attr) {
+		return
+	}
+	var way []string
+	if n.ID.IsDir() {
+		way, err = r.wayTo(r.ctx, n.ID)
+	}
+	if err != nil || n.pushing.Swap(true) {
 		return
 	}
 	f := r.fileSystem
-	go func() { // It can wait for the top's lock.
+	go func() { // It can wait for a directory's lock.
 		defer n.pushing.Store(false)
 		f.pushingOwner.Lock()
 		defer f.pushingOwner.Unlock()
-		if !f.isOpenWithOtherOwner(n, attr) {
-			return
+		if f.isOpenWithOtherOwner(n, attr) {
+			f.statOwn(n, way)
 		}
-		_ = f.self.call(n, func(path string) error { return unix.Stat(path, new(unix.Stat_t)) }) // The next poll tries again.
 	}()
+}
+
+// statOwn calls stat on a node. It reaches a directory by the way from the top, since the kernel
+// would move it to a secret name. It ignores errors, because the next poll tries again.
+func (f *fileSystem) statOwn(n *node, way []string) {
+	if !n.ID.IsDir() {
+		_ = f.self.call(n, func(path string) error { return unix.Stat(path, new(unix.Stat_t)) })
+		return
+	}
+	f.self.callAtTop(func(top string) {
+		if dir, err := openWay(top, way); err == nil {
+			_ = unix.Fstat(dir, new(unix.Stat_t))
+			_ = unix.Close(dir)
+		}
+	})
 }
 
 func (f *fileSystem) isOpenWithOtherOwner(n *node, attr client.Attr) bool {

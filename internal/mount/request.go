@@ -34,7 +34,7 @@ func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
 	ctx.mayLockDirs = header.Opcode == opLookup || header.Opcode == opFsyncDir || followsStores(header.Opcode) ||
 		header.Opcode == opSetAttr && r.node.ID.IsDir()
 	if locksItsNode(header.Opcode) {
-		r.node.runs.end()
+		r.node.noteLocked()
 	}
 	if followsStores(header.Opcode) {
 		_ = r.awaitStores() // It fails only once ctx has ended, and then so does the operation.

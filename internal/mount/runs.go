@@ -72,7 +72,7 @@ func (r *request) beginPiece(in *fuse.WriteIn, short bool) *run {
 		c.unordered = true
 	} else if c == nil || c.handle != in.Fh || c.thread != in.Pid || c.end != in.Offset {
 		c = &run{fs: r.fileSystem, node: r.node, handle: in.Fh, thread: in.Pid, start: in.Offset, firstEnd: end}
-		c.lengthens = !r.node.length.mayExceed(end - 1)
+		c.lengthens = !r.node.pages.MayExceed(end - 1)
 		all.current = c
 	}
 	if len(c.pieces) == 2*maxPieces {
@@ -123,7 +123,7 @@ func (all *runs) endBy(thread uint32) {
 func (f *fileSystem) endRunsAt(names ...*dentry) {
 	for _, name := range names {
 		if name != nil {
-			name.Node().runs.end()
+			name.Node().noteLocked()
 		}
 	}
 }

@@ -52,7 +52,8 @@ type self struct {
 // secret is what a lookup is to be answered with.
 type secret struct {
 	node *node
-	attr *client.Attr // Nil if the kernel is to take no attributes.
+	// If size is set and reports true, the kernel is to take that size. Otherwise it is to take no attributes.
+	size func() (uint64, bool)
 }
 
 func (f *fileSystem) newSelf() *self {
@@ -213,7 +214,7 @@ func (r *request) isSecret(name string) bool {
 
 func (r *request) answerSecret(name string, out *fuse.EntryOut) fuse.Status {
 	if r.node != r.self.dir {
-		r.enterSecret(secret{node: r.self.dir}, out)
+		r.enterSecret(r.self.dir, out)
 		out.SetEntryTimeout(forever)
 		out.SetAttrTimeout(forever)
 		return fuse.OK
@@ -223,29 +224,22 @@ func (r *request) answerSecret(name string, out *fuse.EntryOut) fuse.Status {
 		return fuse.EACCES // After ENOENT, the kernel would keep the name as an absent one.
 	}
 	s := entry.(secret)
-	if asked := s.attr; asked != nil { // A newer size might be greater than the kernel's, and would need rule 1.
-		now, err := r.client.Stat(r.ctx, s.node.ID, client.Recent)
-		if s.attr = &now; err != nil || asked.Precedes(now) || s.node.length.isOvertaken(now) {
-			s.attr = nil
-		}
-	}
-	if !r.enterSecret(s, out) {
+	if !r.enterSecret(s.node, out) {
 		return fuse.EACCES
 	}
-	if s.attr == nil {
-		r.void(s.node)
+	if s.size != nil {
+		if size, wanted := s.size(); wanted {
+			out.Size = size
+			s.node.runs.noteSize(size)
+			return fuse.OK
+		}
 	}
+	r.forgetAttr(s.node)
 	return fuse.OK
 }
 
 // enterSecret fills in an answer, unless the kernel has forgotten the node meanwhile.
-func (f *fileSystem) enterSecret(s secret, out *fuse.EntryOut) bool {
-	if !f.table.Refer(s.node) {
-		return false
-	}
-	*out = fuse.EntryOut{NodeId: s.node.Number, Attr: f.table.LastAttr(s.node)}
-	if s.attr != nil {
-		f.tell(s.node, *s.attr, &out.Attr)
-	}
-	return true
+func (f *fileSystem) enterSecret(n *node, out *fuse.EntryOut) bool {
+	*out = fuse.EntryOut{NodeId: n.Number, Attr: f.table.LastAttr(n)}
+	return f.table.Refer(n)
 }

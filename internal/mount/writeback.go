@@ -23,7 +23,7 @@ func holdUpWriteBack(nodes []*node) bool {
 
 // overwrite notes bytes that have changed past the pages. It reports whether any page may have them, which must then be dropped.
 func (n *node) overwrite(s spans.Span) bool {
-	s = n.pages.clip(s)
+	s = n.pages.Clip(s)
 	n.mapped.Overwrite(s)
 	return !s.IsEmpty()
 }
@@ -31,10 +31,10 @@ func (n *node) overwrite(s spans.Span) bool {
 // disown deals with bytes that the kernel takes to be the file's, and that are not. It may need
 // the answer to the present request before it can drop them.
 func (r *request) disown(s spans.Span) {
-	f, n := r.fileSystem, r.node
+	n := r.node
 	if n.overwrite(s) {
-		n.pages.mirror.Outdate() // So that an open or a lock waits until they are gone.
-		go f.forgetPages(n, s)
+		n.pages.Mirror.Outdate() // So that an open or a lock waits until they are gone.
+		n.pages.BeginDrop(s)
 	}
 }
 
@@ -49,7 +49,7 @@ func (r *request) writeBack(file *client.File, offset uint64, data []byte) error
 	// The kernel stops at its own size, and clears the rest of that page. Another client's bytes may belong there.
 	all := spans.At(offset, data)
 	if rest := spans.Of(all.End, all.WholePages().End); !rest.IsEmpty() {
-		if attr, err := file.Stat(r.ctx, client.Recent); err != nil || attr.Size > rest.Start && !r.node.pages.mirror.Holds(attr) {
+		if attr, err := file.Stat(r.ctx, client.Recent); err != nil || attr.Size > rest.Start && !r.node.pages.Mirror.Holds(attr) {
 			r.disown(rest)
 		}
 	}

@@ -75,8 +75,12 @@ func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, na
 }
 
 func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	if name == markerName {
-		f.table.Node(in.NodeId).runs.end()
+	if strings.HasPrefix(name, markerName) {
+		f.table.Node(in.NodeId).noteLocked()
+		if do, found := f.whileLocked.LoadAndDelete(name); found {
+			f.kernel.Relieve()
+			do.(func())()
+		}
 		return fuse.ENODATA
 	}
 	r := f.begin(interrupt, in)

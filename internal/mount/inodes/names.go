@@ -24,6 +24,8 @@ type Dentry[N any] struct {
 	name       string
 	// checked is the state in which the child's other names were last found to be true.
 	checked LinkState
+	// linked says that the name has been seen to be true together with all the child's others, and not to be false since.
+	linked bool
 	// toldTo is the last thread that was given this answer, or 0.
 	toldTo uint32
 }
@@ -53,9 +55,18 @@ func (i *Inode[N]) addName(dir *Inode[N], name string) *Dentry[N] {
 		dir.children = map[string]*Dentry[N]{}
 	}
 	dir.children[name] = d
+	i.setLinked(false)
 	i.names = append(i.names, d)
-	i.namesAdded++
+	i.nameChanges++
 	return d
+}
+
+func (i *Inode[N]) setLinked(linked bool) {
+	if i.ID.Snapshot == 0 {
+		for _, d := range i.names {
+			d.linked = linked
+		}
+	}
 }
 
 func (i *Inode[N]) removeName(dir *Inode[N], name string) {
@@ -76,7 +87,12 @@ func (t *Table[N]) Enter(at Place[N], attr client.Attr, checked LinkState) N {
 	if !attr.IsDir() {
 		t.usual[i.ID] = i.self
 	}
+	linked := checked.Simultaneous && checked.nameChanges == i.nameChanges
+	checked.Simultaneous = false
 	t.enterLocked(at, i).checked = checked
+	if linked {
+		i.setLinked(true)
+	}
 	return i.self
 }
 
@@ -185,8 +201,11 @@ func (t *Table[N]) ToldTo(thread uint32, names ...*Dentry[N]) (inos []uint64) {
 
 // LinkState changes whenever a file's names may have changed, in the cluster or in the table.
 type LinkState struct {
-	ctime      int64
-	namesAdded uint64
+	// Simultaneous is for the caller of UncheckedNames to set, if it has found all the names true at one moment.
+	Simultaneous bool
+
+	ctime       int64
+	nameChanges uint64
 }
 
 // UncheckedNames returns a file's usual node, or nil. It also returns up to limit of that node's
@@ -199,7 +218,7 @@ func (t *Table[N]) UncheckedNames(at Place[N], attr client.Attr, limit int) (n N
 		return n, nil, state
 	}
 	i := n.inode()
-	state = LinkState{attr.Ctime, i.namesAdded}
+	state = LinkState{attr.Ctime, i.nameChanges}
 	if d := at.latest(); d != nil && d.child == i && d.checked == state {
 		return n, nil, state
 	}
@@ -210,6 +229,20 @@ func (t *Table[N]) UncheckedNames(at Place[N], attr client.Attr, limit int) (n N
 		}
 	}
 	return n, others, state
+}
+
+// OutlivesLinks follows the discovery that some of a node's other names may be false. It reports whether the name at a place was a
+// hard link beside those. In that case the file has not moved from one of them to this place, and the name can keep its node.
+func (t *Table[N]) OutlivesLinks(at Place[N], n N, lost []client.Place) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	i := n.inode()
+	for _, d := range i.names {
+		d.linked = d.linked && !slices.Contains(lost, d.byID())
+	}
+	i.nameChanges++ // So that no check from before counts.
+	d := at.latest()
+	return d != nil && d.child == i && d.linked
 }
 
 // ForgetNames takes away names of a node that the kernel can no longer be using.

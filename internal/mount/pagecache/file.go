@@ -48,9 +48,9 @@ type Inode interface {
 	DroppingAll(func())
 	// Lengthen raises the size, if that is smaller. Then it waits for whoever has the last page locked.
 	Lengthen(size uint64)
-	// Shorten makes a lookup, and answers it with attr if stillWanted reports true by then. The kernel takes that size
+	// Shorten makes a lookup, and answers it with a size if stillWanted reports true by then. The kernel takes that size
 	// unless something crosses the answer. Then it clears and drops pages, and waits for those that are locked.
-	Shorten(attr client.Attr, stillWanted func() bool)
+	Shorten(size uint64, stillWanted func() bool)
 	// OpenGauge fails if the mount cannot reach itself. It includes a DiscardAnswers.
 	OpenGauge() (Gauge, error)
 	// WhileLocked calls a function while the kernel keeps the inode locked, so that no write and no setattr

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/spans"
 	"github.com/realmfs/realmfs/internal/wire"
 )
@@ -38,6 +37,12 @@ type shrink struct {
 type cut struct {
 	size      uint64
 	cancelled bool // The kernel is being given another size.
+}
+
+func (f *File) hasCut() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.cut != nil
 }
 
 func (f *File) cancelCutLocked(size uint64) {
@@ -74,6 +79,11 @@ func (f *File) beginShrinkLocked() *shrink {
 }
 
 func (f *File) runShrink(s *shrink) error {
+	f.update(func() { s.rounds++ })
+	// As a rule the file has only been written since the caller looked.
+	if attr, err := f.inode.Stat(f.ctx); err != nil || !f.MayExceed(attr.Size) && !f.hasCut() {
+		return err
+	}
 	gauge, err := f.inode.OpenGauge()
 	f.update(func() { f.unreachable = err != nil })
 	if err != nil {
@@ -129,22 +139,24 @@ func (f *File) shrinkOnce(s *shrink, gauge Gauge, impatient bool) (done bool, _ 
 	isOvertaken := attr.Precedes(f.newest) || max(f.size.allowed, f.size.rise.size) > attr.Size
 	if measured > attr.Size && f.cut == nil && !isOvertaken && (!callRises || impatient && s.waiters > 0) {
 		s.tries++
-		f.beginCutLocked(attr)
+		f.beginCutLocked(attr.Size)
 	}
 	return f.size.high <= attr.Size && f.cut == nil, nil
 }
 
-func (f *File) beginCutLocked(attr client.Attr) {
-	c := &cut{size: attr.Size}
+func (f *File) beginCutLocked(size uint64) {
+	c := &cut{size: size}
 	f.cut = c
 	f.cuts++
 	f.size.allow(c.size)
 	go func() {
 		// The kernel will clear the rest of the last page in place, and a pipe may refer to that page.
 		if c.size%spans.PageSize != 0 {
+			f.BeginChange() // This too can wait for the servers.
 			f.drop(spans.Of(c.size-1, c.size))
+			f.EndChange()
 		}
-		f.inode.Shorten(attr, func() bool {
+		f.inode.Shorten(c.size, func() bool {
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			return !c.cancelled

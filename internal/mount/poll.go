@@ -1,0 +1,55 @@
+package mount
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+// The kernel uses two attributes of what is open without asking. It ends an asynchronous read of a direct handle at the
+// size that it has, and judges fchmod by the owner that it has. So the mount must give it those unasked. A stat of
+// all that is open would swamp the metas, so it glances at all of it, and asks only about what differs.
+
+const openPoll = client.MaxAge / 2
+
+// pollOpenNodes ends with the mount.
+func (f *fileSystem) pollOpenNodes() {
+	var wasOpen map[*node]bool
+	for wire.Sleep(f.ctx, openPoll) == nil {
+		isOpen, polled := map[*node]bool{}, map[client.Node][]*node{}
+		for _, n := range f.table.AllOpen() {
+			isOpen[n] = true
+			if !n.ID.ReadOnly() && (wasOpen[n] || n.hasDirectReader()) { // A brief listing or save costs no call.
+				polled[n.ID] = append(polled[n.ID], n)
+			}
+		}
+		wasOpen = isOpen
+		if len(polled) > 0 { // So the client has come.
+			go f.catchUpAll(polled) // One file's servers must not hold up the others' next round.
+		}
+	}
+}
+
+func (n *node) hasDirectReader() bool { return !n.ID.IsDir() && n.pages.HasDirectReader() }
+
+func (f *fileSystem) catchUpAll(polled map[client.Node][]*node) {
+	ctx, cancel := context.WithTimeout(f.ctx, client.MaxAge)
+	defer cancel()
+	var round sync.WaitGroup
+	defer round.Wait()
+	r := request{fileSystem: f, ctx: ctx}
+	f.client.Glance(ctx, slices.Collect(maps.Keys(polled)), func(seen client.Glimpse) {
+		for _, n := range polled[seen.Node] {
+			if n.hasDirectReader() && !n.pages.Reaches(seen.Size) {
+				round.Go(func() { r.catchUp(n, client.Latest) })
+			}
+			if f.isOpenWithOtherOwner(n, client.Attr{UID: seen.UID, GID: seen.GID}) {
+				round.Go(func() { r.pushOwner(n) })
+			}
+		}
+	})
+}
