@@ -218,7 +218,7 @@ func (t *Table[N]) UncheckedNames(at Place[N], attr client.Attr, limit int) (n N
 		return n, nil, state
 	}
 	i := n.inode()
-	state = LinkState{attr.Ctime, i.nameChanges}
+	state = LinkState{ctime: attr.Ctime, nameChanges: i.nameChanges}
 	if d := at.latest(); d != nil && d.child == i && d.checked == state {
 		return n, nil, state
 	}
