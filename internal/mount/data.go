@@ -2,7 +2,6 @@ package mount
 
 import (
 	"errors"
-	"slices"
 	"syscall"
 	"time"
 
