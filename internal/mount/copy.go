@@ -12,8 +12,8 @@ import (
 // meanwhile, so its rename would wait with the directory locked, and hold up every snapshot there.
 const maxCopy = 8 << 20
 
-// CopyFileRange keeps cp away from the kernel's pages, in which a shrinking file can have false
-// zeros (shortread.go). After ENOTSUP the kernel makes the copy through those pages by itself.
+// CopyFileRange keeps cp away from the kernel's pages, which can be older than the
+// file (package pagecache). After ENOTSUP the kernel makes the copy through those pages by itself.
 func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()

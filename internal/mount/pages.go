@@ -17,13 +17,13 @@ import (
 // accessFor makes a live file's handle direct, with three exceptions. Before Linux 6.6 the kernel
 // refuses a shared mapping of a direct handle, so there those that can read are cached.
 // Under O_SYNC only a cached write() has an end that can be recognised: an fsync follows it.
-// And one that only reads a file whose mapping is in use must not break rule 5 by an mmap.
+// And one that can map a file whose mapping is in use must not break rule 5 by an mmap.
 func (r *request) accessFor(flags uint32) pagecache.Access {
 	mode := flags & syscall.O_ACCMODE
 	cached := r.node.ID.ReadOnly() ||
 		mode != syscall.O_WRONLY && !r.kernel.MapsDirectHandles() ||
 		mode != syscall.O_RDONLY && flags&syscall.O_DSYNC != 0 ||
-		mode == syscall.O_RDONLY && r.mayHaveMappedWrites(r.node.ID)
+		mode != syscall.O_WRONLY && r.mayHaveMappedWrites(r.node.ID)
 	return pagecache.Access{Direct: !cached, Mappable: mode == syscall.O_RDWR, Reads: mode != syscall.O_WRONLY}
 }
 

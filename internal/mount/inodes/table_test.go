@@ -94,3 +94,22 @@ func TestADirectoryIsNowhereWhileItMoves(t *testing.T) {
 		t.Error("it may take the name of another of its nodes")
 	}
 }
+
+func TestOnlyANameThatWasSeenBesideTheOthersOutlivesThem(t *testing.T) {
+	for _, simultaneous := range []bool{false, true} {
+		table := newTable()
+		a, b := atTop(table, "a"), atTop(table, "b")
+		n := table.Enter(a, frame, LinkState{})
+		_, _, state := table.UncheckedNames(b, frame, 16)
+		state.Simultaneous = simultaneous
+		table.Enter(b, frame, state)
+		if got := table.OutlivesLinks(a, n, []client.Place{b.ByID()}); got != simultaneous {
+			t.Errorf("the names were seen together: %v; the first keeps its node: %v", simultaneous, got)
+		}
+		// The file may now move from a to b, between the two lookups of a rename.
+		table.Enter(b, frame, state) // A slow lookup from before changes nothing.
+		if table.OutlivesLinks(b, n, []client.Place{a.ByID()}) {
+			t.Error("a name that has been lost keeps its node")
+		}
+	}
+}

@@ -55,9 +55,13 @@ func mapOnce(mode int) func(path string) error {
 		if err != nil {
 			return err
 		}
-		memory, err := unix.Mmap(int(file.Fd()), 0, page, unix.PROT_READ, unix.MAP_SHARED)
-		return errors.Join(err, unix.Munmap(memory), file.Close())
+		return errors.Join(mapBriefly(file), file.Close())
 	}
+}
+
+func mapBriefly(file *os.File) error {
+	memory, err := unix.Mmap(int(file.Fd()), 0, page, unix.PROT_READ, unix.MAP_SHARED)
+	return errors.Join(err, unix.Munmap(memory))
 }
 
 // testReadIntoMapping copies a file by direct reads, which pin the pages that they fill.

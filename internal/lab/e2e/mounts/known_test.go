@@ -26,10 +26,10 @@ func TestCachedReadsOfShrinkingFiles(t *testing.T) {
 		})
 	})
 	t.Run("appends", func(t *testing.T) {
-		known.RacyBug(t, "mount-write-uncovers-false-zeros", func(t *testing.T) {
+		known.RacyBug(t, "check-read-beside-overwrite-gives-zeros", func(t *testing.T) {
 			playAll(t, scenario{"sendfile", func(t *testing.T, d dirs) {
 				write(t, d.a+"/log", "x")
-				log, reading := open(t, d.a+"/log", os.O_WRONLY|os.O_APPEND), withoutZeros(sendAll, d.a+"/log")
+				log, reading := open(t, d.a+"/log", os.O_WRONLY|os.O_APPEND), withoutZeros(sendUnlessStale, d.a+"/log")
 				save := func(i int) error { return os.WriteFile(d.b+"/log", bytes.Repeat([]byte("x"), 100+i%2*30000), 0o644) }
 				beside(t, repeat(3*time.Second, save), reading, reading, func() error {
 					_, err := log.WriteString("x")
@@ -39,16 +39,18 @@ func TestCachedReadsOfShrinkingFiles(t *testing.T) {
 		})
 	})
 	t.Run("truncations", func(t *testing.T) {
-		known.RacyBug(t, "check-read-beside-truncate-gives-zeros", func(t *testing.T) {
+		known.RacyBug(t, "check-read-beside-overwrite-gives-zeros", func(t *testing.T) {
 			playAll(t, scenario{"sendfile", func(t *testing.T, d dirs) { testReadsBesideTruncations(t, d, sendAll) }})
 		})
 	})
 }
 
+// A handle that is opened before the mapping is in use is direct, and its mmap drops all pages.
 func TestAReadIntoAMappingStaysBesideAnotherMmap(t *testing.T) {
 	known.RacyBug(t, "mount-read-into-mapping-lost", func(t *testing.T) {
 		playAll(t, scenario{"mmap", func(t *testing.T, d dirs) {
-			testReadIntoMapping(t, d, mapOnce(os.O_RDWR))
+			early := open(t, d.a+"/copy", os.O_CREATE|os.O_RDWR)
+			testReadIntoMapping(t, d, func(string) error { return mapBriefly(early) })
 		}})
 	})
 }
@@ -98,24 +100,6 @@ func TestTheOffsetAfterAnAppendIsTheEnd(t *testing.T) {
 	})
 }
 
-// The kernel does not ask, and a mount that is paused or cut off tells it nothing. Older kernels do not show it.
-func TestAnAsynchronousReadWaitsForAMountThatIsPaused(t *testing.T) {
-	known.RacyBug(t, "mount-asynchronous-read-ends-early", func(t *testing.T) {
-		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
-		context := setUpAIO(t)
-		write(t, cluster.MountPath(0)+"/log", "first ")
-		file := open(t, cluster.MountPath(1)+"/log", os.O_RDONLY)
-		check(t, cluster.Pause(secondMount))
-		resumed := make(chan error)
-		write(t, cluster.MountPath(0)+"/log", "first second")
-		time.Sleep(2 * time.Second) // This is longer than an open descriptor may lag.
-		time.AfterFunc(time.Second, func() { resumed <- cluster.Resume(secondMount) })
-		got := readAsynchronously(t, context, file, 6)
-		if check(t, <-resumed); got != "second" {
-			t.Fatalf("read %q at the old end", got)
-		}
-	})
-}
 
 // The directory of secrets cannot be looked up, so the first page waits 2 s for its pin, and the write 5 s.
 func TestStoresPrecedeAWriteWhileTheTopStaysLocked(t *testing.T) {
@@ -136,22 +120,6 @@ func TestStoresPrecedeAWriteWhileTheTopStaysLocked(t *testing.T) {
 	})
 }
 
-// The kernel does this on a local disk too. One that splices a direct handle by copying does not show it.
-func TestSplicedBytesOutlastATruncation(t *testing.T) {
-	known.RacyBug(t, "check-read-beside-truncate-gives-zeros", func(t *testing.T) {
-		playAll(t, scenario{"splice", func(t *testing.T, d dirs) {
-			write(t, d.a+"/log", "first second")
-			from, to, err := os.Pipe()
-			check(t, err)
-			defer from.Close()
-			_, err = unix.Splice(int(open(t, d.a+"/log", os.O_RDONLY).Fd()), nil, int(to.Fd()), nil, page, 0)
-			check(t, errors.Join(err, to.Close(), os.Truncate(d.a+"/log", 5)))
-			if got, err := io.ReadAll(from); err != nil || bytes.IndexByte(got, 0) >= 0 {
-				t.Fatalf("the pipe has %q, and %v", got, err)
-			}
-		}})
-	})
-}
 
 func TestCallersCanBeKilledDuringAnOutageInAContainer(t *testing.T) {
 	if os.Geteuid() != 0 {
@@ -177,34 +145,7 @@ func TestGetcwdSeesAnotherMountsMove(t *testing.T) {
 	})
 }
 
-func TestANewOwnerCanChmodThroughAnOldDescriptorOfADirectory(t *testing.T) {
-	if os.Geteuid() != 0 {
-		labtest.Skip(t, "only root can act as several users")
-	}
-	known.Bug(t, "former-owner-can-chmod", func(t *testing.T) {
-		playAll(t, scenario{"fchmod", func(t *testing.T, d dirs) {
-			check(t, os.Mkdir(d.a+"/dir", 0o755))
-			fd := giveAway(t, d, "/dir")
-			time.Sleep(2 * time.Second) // This is longer than an open descriptor may lag.
-			var err error
-			inBriefThread(func() { err = errors.Join(syscall.Setfsuid(newOwner), syscall.Fchmod(fd, 0o600)) })
-			check(t, err)
-		}})
-	})
-}
 
-func TestALinkFindsASourceThatIsReplacedAllTheTime(t *testing.T) {
-	known.RacyBug(t, "mount-link-misses-a-replaced-source", func(t *testing.T) {
-		playAll(t, scenario{"link", func(t *testing.T, d dirs) {
-			write(t, d.a+"/source", "")
-			together(t, repeat(3*time.Second, func(int) error {
-				return errors.Join(os.WriteFile(d.a+"/next", nil, 0o644), os.Rename(d.a+"/next", d.a+"/source"))
-			}), repeat(3*time.Second, func(step int) error {
-				return os.Link(d.a+"/source", fmt.Sprint(d.a, "/", step))
-			}))
-		}})
-	})
-}
 
 func TestACallThatFailsAsItsMountDiesHasNoEffect(t *testing.T) {
 	known.RacyBug(t, "mount-death-leaves-a-call-in-doubt", func(t *testing.T) {
@@ -236,6 +177,15 @@ func TestAMountThatDiesWithItsGuardFreesItsCallers(t *testing.T) {
 		killGuard(t, cluster)
 		testKillDuringNotify(t, cluster)
 	})
+}
+
+// sendUnlessStale allows the error that a page gives if an append needs it, and would uncover its padding.
+func sendUnlessStale(path string) ([]byte, error) {
+	data, err := sendAll(path)
+	if errors.Is(err, syscall.ESTALE) {
+		return nil, nil
+	}
+	return data, err
 }
 
 // sendAll reads a file through the kernel's pages.

@@ -37,11 +37,15 @@ func TestANewOwnerCanChmodThroughAnOldDescriptor(t *testing.T) {
 	}
 	playAll(t, scenario{"fchmod", func(t *testing.T, d dirs) {
 		write(t, d.a+"/file", "")
-		fd := giveAway(t, d, "/file")
-		labtest.Eventually(t, 20*time.Second, func() (err error) {
-			inBriefThread(func() { err = errors.Join(unix.Setfsuid(newOwner), unix.Fchmod(fd, 0o600)) })
-			return err
-		})
+		check(t, os.Mkdir(d.a+"/dir", 0o755))
+		log := open(t, d.b+"/log", os.O_CREATE|os.O_WRONLY)
+		check(t, os.Chown(d.a+"/log", newOwner, newOwner))
+		for _, fd := range []int{giveAway(t, d, "/file"), giveAway(t, d, "/dir"), int(log.Fd())} {
+			labtest.Eventually(t, 20*time.Second, func() (err error) {
+				inBriefThread(func() { err = errors.Join(unix.Setfsuid(newOwner), unix.Fchmod(fd, 0o700)) })
+				return err
+			})
+		}
 	}})
 }
 

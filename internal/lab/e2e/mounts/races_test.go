@@ -35,6 +35,7 @@ func TestRacesWithTheKernelsCache(t *testing.T) {
 			testReadIntoMapping(t, d, func(path string) error { return unix.Stat(path, new(unix.Stat_t)) })
 		}},
 		scenario{"and beside a reader's mmap", func(t *testing.T, d dirs) { testReadIntoMapping(t, d, mapOnce(os.O_RDONLY)) }},
+		scenario{"and beside a later writer's", func(t *testing.T, d dirs) { testReadIntoMapping(t, d, mapOnce(os.O_RDWR)) }},
 		scenario{"a shrunk file's last page can be loaded beside stats", func(t *testing.T, d dirs) {
 			testLastPageOfAShrunkFile(t, d, func(file *os.File) error { return unix.Fstat(int(file.Fd()), new(unix.Stat_t)) })
 		}},
