@@ -22,7 +22,8 @@ type inode struct {
 	writers    int      // The handles that may write.
 	fenced     int      // Those that could until a session was lost.
 	overtaken  uint64   // Writers that were opened before this position have failed. See overtake.
-	unfinished bool     // It has been made or changed since it last had no writers.
+	unfinished bool     // It has been made, changed or mapped since it last had no writers. Its shard has a lease or a mark.
+	marking    *error   // Where the request for a mark that is under way leaves its error.
 	mark       uint64   // The number of the mark that it has at its shard, or 0.
 	quotas     []uint64 // Those that limit its bytes, as of its lease or its last commit.
 	untold     bool     // Its last commit's answer had no room for those.
@@ -38,7 +39,7 @@ type inode struct {
 
 // An inode is a tree.HostInode.
 
-func (n *inode) InUse() bool              { return n.handles > 0 || n.lease.state != unleased }
+func (n *inode) InUse() bool              { return n.handles > 0 || n.lease.state != unleased || n.marking != nil }
 func (n *inode) HasChanges() bool         { return len(n.changes) > 0 }
 func (n *inode) Changed() <-chan struct{} { return n.changed.next() }
 
@@ -66,7 +67,7 @@ func (c *Client) attr(n *inode) Attr {
 	}
 	for _, ch := range n.changes {
 		attr.Mode = wire.ModeAfter(ch.Drop, attr.Mode, attr.GID)
-		attr.Size, attr.Mtime, attr.Ctime, attr.Dirty = ch.Size, ch.Mtime, max(attr.Ctime, ch.Mtime), true
+		attr.Size, attr.Mtime, attr.Ctime, attr.Dirty = ch.Size, ch.Mtime, wire.CtimeAfter(attr.Ctime, ch.Mtime), true
 		// An estimate, but never 0 for a file with data, which tools take for a hole.
 		attr.Allocated = min(attr.Allocated+ch.Written, ch.Size)
 	}

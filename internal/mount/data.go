@@ -51,8 +51,10 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 
 // readPages fills pages of a live file.
 func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (int, error) {
+	if err := r.beginMapping(file); err != nil {
+		return 0, err
+	}
 	pages, basis := spans.At(offset, buffer), file.Basis()
-	r.noteMapper(true)
 	n, err := r.node.pages.Fill(r.ctx, pages, func() (int, error) {
 		r.node.mapped.BeginFill(pages) // At each try, since a write does not wait to drop the pages of a stalled fill.
 		return file.ReadAt(r.ctx, buffer, int64(offset))
@@ -125,11 +127,11 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, err error) {
 	run := r.beginPiece(in, piece.Patience == 0)
 	defer func() { run.endPiece(!piece.More || err != nil) }()
 	piece.Call, piece.Appends = run, r.appendCheck(in, !run.expectsPiece())
-	if err := r.awaitStoresBefore(in); err != nil {
+	if err := r.awaitMappedWritesBefore(in); err != nil {
 		return 0, err
 	}
 	if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 {
-		r.noteMapper(!run.expectsPiece())
+		r.noteMapper()
 	}
 	r.node.pages.BeginChange()
 	file, nodes := r.files.get(in.Fh), r.holdWriteBacks()
@@ -151,7 +153,7 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, err error) {
 	}
 	at, err := file.Write(r.ctx, piece)
 	// A killed caller gains nothing if its write is given up here: its close would wait for the write-back.
-	if piece.Insist != nil && client.Errno(err) == syscall.EINTR && r.coversStores(nodes, spans.At(in.Offset, data)) {
+	if piece.Insist != nil && client.Errno(err) == syscall.EINTR && r.coversStores(nodes, spans.At(in.Offset, data), false) {
 		if r.ctx, piece.Data = r.fileSystem.ctx, data; in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 			r.dropPrivileges()
 		}
@@ -202,7 +204,8 @@ func (r *request) finishWrite(in *fuse.WriteIn, assumed, written spans.Span, out
 // coversStores is for a cached write that is about to fail. The kernel has copied it over any
 // stores that only the pages had, so these would be lost with it.
 // To find out, the pages are dropped now: the kernel first writes back those that have stores.
-func (r *request) coversStores(nodes []*node, copied spans.Span) bool {
+// If the kernel does not get to them in time, the result is inDoubt.
+func (r *request) coversStores(nodes []*node, copied spans.Span, inDoubt bool) bool {
 	known := r.node.mapped.Cover(copied)
 	if len(known) == 0 {
 		return false
@@ -211,18 +214,19 @@ func (r *request) coversStores(nodes []*node, copied spans.Span) bool {
 	for !holdUpWriteBack(nodes) {
 		select {
 		case <-time.After(time.Millisecond):
-			continue
 		case <-dropped:
+			return false
 		case <-limit:
+			return inDoubt
 		}
-		return false
 	}
 	return true
 }
 
 // cutIfItCoversStores lets such a write go on in spite of a refusal, as far as the file's end.
+// It may try that in doubt too, since it gets none of the stores' margins unless a write-back waits for it.
 func (r *request) cutIfItCoversStores(nodes []*node, offset uint64, data []byte, within int) (kept []byte, covers bool) {
-	if !r.coversStores(nodes, spans.At(offset, data[:within])) {
+	if !r.coversStores(nodes, spans.At(offset, data[:within]), true) {
 		return data, false
 	}
 	r.disown(spans.At(offset+uint64(within), data[within:]))
@@ -234,7 +238,7 @@ func (r *request) cutIfItCoversStores(nodes []*node, offset uint64, data []byte,
 // and are returned unless an fsync will follow.
 func (r *request) noteCachedWrite(in *fuse.WriteIn, data []byte, basis client.Basis, written spans.Span, err error) spans.Set {
 	p, copied := r.node.pages, spans.Of(in.Offset, in.Offset+uint64(len(data)))
-	r.noteMapper(false) // The file may have become mappable while the write waited.
+	r.noteMapper() // The file may have become mappable while the write waited.
 	p.Touch(copied)
 	doubtful := r.node.mapped.Patch(in.Offset, data, basis)
 	if err == nil {
