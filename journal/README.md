@@ -8,8 +8,8 @@ guesses. Figures are as they were measured then; [docs/](../docs/) has the prese
 | The idea | [why a commit](why-a-commit.md), [who decides a clone](who-decides-a-clone.md), [how a shard keeps the past](key-layout.md), [trimming in any order](trimming-in-any-order.md), [who counts copies](who-counts-copies.md), [open files](open-files.md) |
 | Metadata | [recovery](raft-recovery.md), [eras, after a forced recovery](eras.md), [a Raft commit](raft-commit-path.md), [what a call costs](metadata-speed.md), [the servers' CPU](server-cpu.md), [the timeline's trade-offs](timeline-trade-offs.md), [growing](growing-the-metadata.md) |
 | Stores | [the disk engine](store-engine.md), [repair](store-repair.md), [repair that always finishes](repair-that-finishes.md), [placing by bytes](placing-by-bytes.md), [lost versions](lost-versions.md), [moving data, and restarts](moving-data.md), [what a write costs](store-costs.md), [hot data](hot-data.md), [forwarding](forwarding.md) |
-| Clients | [the log](client-log.md), [its own package](write-log.md), [the backlog](client-backlog.md), [after a fence](after-a-fence.md), [what a save waits for](save-path.md), [small files and the tail](small-files-and-the-tail.md), [the slowest saves](slowest-saves.md), [what a mount costs](mount-costs.md), [the write path's trade-offs](write-trade-offs.md), [the kernel's caches](kernel-caches.md), [the transport](transport.md), [mappings and whole writes](mappings.md), [no names in the kernel](no-names-in-the-kernel.md), [read leases](read-leases.md), [checking them](checking-read-leases.md), [how the mount reaches itself](private-copy.md), [finding the end of a write](marker.md), [a save beside a stream](beside-a-stream.md), [a cache on disk](disk-cache.md), [answering from the cache](cached-requests.md) |
-| Clients | [the log](client-log.md), [its own package](write-log.md), [the reader and the tree](reader-and-tree.md), [the backlog](client-backlog.md), [after a fence](after-a-fence.md), [what a save waits for](save-path.md), [small files and the tail](small-files-and-the-tail.md), [the slowest saves](slowest-saves.md), [what a mount costs](mount-costs.md), [the write path's trade-offs](write-trade-offs.md), [the kernel's caches](kernel-caches.md), [the transport](transport.md), [mappings and whole writes](mappings.md), [no names in the kernel](no-names-in-the-kernel.md), [read leases](read-leases.md), [checking them](checking-read-leases.md), [a save beside a stream](beside-a-stream.md), [a cache on disk](disk-cache.md), [answering from the cache](cached-requests.md) |
+| Clients | [the log](client-log.md), [its own package](write-log.md), [the backlog](client-backlog.md), [after a fence](after-a-fence.md), [what a save waits for](save-path.md), [small files and the tail](small-files-and-the-tail.md), [the slowest saves](slowest-saves.md), [what a mount costs](mount-costs.md), [the write path's trade-offs](write-trade-offs.md), [the kernel's caches](kernel-caches.md), [its size and pages of a changing file](page-cache.md), [the transport](transport.md), [mappings and whole writes](mappings.md), [no names in the kernel](no-names-in-the-kernel.md), [read leases](read-leases.md), [checking them](checking-read-leases.md), [how the mount reaches itself](private-copy.md), [finding the end of a write](marker.md), [a save beside a stream](beside-a-stream.md), [a cache on disk](disk-cache.md), [answering from the cache](cached-requests.md) |
+| Clients | [the log](client-log.md), [its own package](write-log.md), [the reader and the tree](reader-and-tree.md), [the backlog](client-backlog.md), [after a fence](after-a-fence.md), [what a save waits for](save-path.md), [small files and the tail](small-files-and-the-tail.md), [the slowest saves](slowest-saves.md), [what a mount costs](mount-costs.md), [the write path's trade-offs](write-trade-offs.md), [the kernel's caches](kernel-caches.md), [its size and pages of a changing file](page-cache.md), [the transport](transport.md), [mappings and whole writes](mappings.md), [no names in the kernel](no-names-in-the-kernel.md), [read leases](read-leases.md), [checking them](checking-read-leases.md), [a save beside a stream](beside-a-stream.md), [a cache on disk](disk-cache.md), [answering from the cache](cached-requests.md) |
 | Security | [TLS and credentials](tls.md), [hostile clients](authorisation.md), [bounding one command](bounded-commands.md), [budgets for clients](budgets.md), [control commands](control-commands.md) |
 | Supervisors | [rollback, clones and diffs](rollback.md), [a rollback and its writers](rollback-and-writers.md), [unfinished frames](unfinished-frames.md), [schedules and space](schedules-and-space.md), [the console](console.md), [quotas](quotas.md), [safe to review](safe-to-review.md) |
 | Operations | [installing and watching](installing-and-watching.md) |
@@ -22,7 +22,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | Lost data | State |
 |---|---|
 | [A file that another mount was saving again was read with zeros that it never had](bug-check-read-beside-overwrite-gives-zeros.md) | Partly fixed |
-| [A read beside a truncation on the same mount gave zeros](bug-check-read-beside-truncate-gives-zeros.md) | Partly fixed |
+| [A read beside a truncation on the same mount gave zeros](bug-check-read-beside-truncate-gives-zeros.md) | A limit |
 | [An open descriptor ended at the file's old length, long after another mount's close](bug-reads-open-file-read-cut-short.md) | Fixed |
 | [A mount read bytes that it had itself truncated away, after another mount had moved the file](bug-reads-own-truncation-unseen-after-a-move.md) | Fixed |
 | [After a mount had been paused, an open descriptor read bytes that were overwritten long before](bug-reads-paused-mount-stretches-the-second.md) | Fixed |
@@ -149,7 +149,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [Files that were closed just before their mount stopped stayed "still being written" for good](bug-closed-files-are-taken-for-abandoned.md) | Fixed |
 | [A diff called a file changed, where one was removed and another added](bug-diff-lacks-a-removal.md) | Fixed |
 | [A cluster that filled up cut a `write` in two, and snapshots held its first part](bug-full-cluster-cuts-a-write.md) | Fixed |
-| [An asynchronous read at a file's old end finds nothing, though another mount has lengthened it](bug-mount-asynchronous-read-ends-early.md) | Partly fixed |
+| [An asynchronous read at a file's old end finds nothing, though another mount has lengthened it](bug-mount-asynchronous-read-ends-early.md) | A limit |
 | [A file that was closed just before an unmount stays "still being written"](bug-mount-unmount-leaves-closed-file-unfinished.md) | A limit |
 | [On a busy mount, a command's proof failed now and then with EIO](bug-proof-fails-on-a-busy-mount.md) | Fixed |
 | [A recovery rolled a shot back to a snapshot of which a part was lost, and reported the rollback as repeated](bug-recovery-repeats-a-rollback-to-remains.md) | Fixed |
@@ -164,10 +164,11 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A late answer could hide a new quota on an open file](bug-late-answer-calls-off-a-question-about-a-quota.md) | Fixed |
 | [Two listings seemed stale on machines whose clocks were 30 ms apart](bug-listings-stale-under-skew.md) | No bug |
 | [With TLS, one long write gets ENOSPC though it fits](bug-long-write-exceeds-its-share.md) | Fixed |
-| [`link` said that its source was missing, when that had only been replaced](bug-mount-link-misses-a-replaced-source.md) | Partly fixed |
+| [`link` said that its source was missing, when that had only been replaced](bug-mount-link-misses-a-replaced-source.md) | A limit |
 | [A splice was taken for a part of its thread's next write](bug-mount-splice-taken-for-a-write.md) | Fixed |
 | [A snapshot had half of a write that had waited for the top](bug-mount-wait-for-the-top-cuts-a-write.md) | Fixed |
-| [A write that lengthened a file showed zeros in place of another mount's bytes](bug-mount-write-uncovers-false-zeros.md) | Partly fixed |
+| [A write that lengthened a file showed zeros in place of another mount's bytes](bug-mount-write-uncovers-false-zeros.md) | Fixed |
+| [A running program's path said "(deleted)" after another mount had removed a different hard link](bug-mount-running-program-loses-its-path.md) | Fixed |
 | [A change left stores out if their file was also mapped as another node](bug-mount-writes-back-another-node.md) | Fixed |
 | [A recovery served half of a cloned directory that had been moved out after a later rollback](bug-moved-out-copy-is-half-made.md) | Fixed |
 | [A recovery served half of a rollback in a directory that had been moved out of the target](bug-moved-out-of-a-torn-rollback.md) | Fixed |
@@ -281,7 +282,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [`realmfs up` takes a directory that another user may write to through an ACL](bug-security-up-trusts-a-directory-with-an-acl.md) | Fixed |
 | [Any local user could make everybody's first `realmfs up` hang](bug-leads-any-user-stalls-up.md) | Fixed |
 | [A fenced session could keep its locks for long, by telling of its closes one at a time](bug-fenced-session-keeps-its-locks.md) | Fixed |
-| [After a `chown` on one mount, another let the former owner change the mode, and refused the new one](bug-former-owner-can-chmod.md) | Partly fixed |
+| [After a `chown` on one mount, another let the former owner change the mode, and refused the new one](bug-former-owner-can-chmod.md) | A limit |
 | [A client that claims a slow link keeps a file from its next writer for 30 minutes](bug-claimed-slow-link-keeps-a-lease.md) | Open |
 | [A client can have the timeline log that an operator fenced it](bug-client-forges-a-fence-in-the-log.md) | Fixed |
 | [Control commands tell a user what modes hide](bug-control-commands-tell-too-much.md) | Fixed |

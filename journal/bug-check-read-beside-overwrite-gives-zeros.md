@@ -54,7 +54,7 @@ Each `mmap` of a live file, and so each start of a program, drops that file's pa
 again, can then wait 250 ms. A mount that cannot reach its own directory, as after `umount -l`, goes by an estimate of the kernel's size, and gives a last page regardless, so zeros and ESTALE are likelier there.
 Direct reads also bring [one new bug](bug-mount-asynchronous-read-ends-early.md) and [widen another](bug-mount-read-into-mapping-lost.md). Both are far rarer than this one, which was worse.
 
-**Known issue** If a file changes its length while `sendfile` or `splice` copies it, and a thread is held up at just the wrong moment or the mount has been detached, the copy can get zeros up to the end of a page. So can a `read` before Linux 6.6, or of a file that is mapped for writing on that machine. Publish by renaming.
+**Known issue** If a thread is preempted at one spot in the kernel while `sendfile` or `splice` takes the last page of a file, and the file grows meanwhile, the copy can get zeros up to the end of that page. So can a `read` before Linux 6.6, or of a file that is mapped for writing on that machine. Publish by renaming.
 
 **Attack** A second reader read the fix and reran the reproducer, which says "right". Crowds with `copy_file_range` had no zeros in three runs, once the mount answered it ("a copy goes past the kernel's pages" in `TestReadsOfChangingFiles` fails without that).
 Crowds with `sendfile` still got up to 3,104 zeros in the middle of a file, in 5 of 42 runs at a load near 170. Dating a short page by the attributes after its read, and voiding a `stat`
@@ -63,3 +63,5 @@ A third reader ran the crowd with plain reads of a file that was mapped for writ
 All that was before the two rules above. A fourth reader found that [a write on the reader's own mount broke both](bug-mount-write-uncovers-false-zeros.md), and that the mount's own lookup
 [needed the guard on every kernel](bug-mount-callers-hang-without-the-guard.md). Crowds with `sendfile` beside saves and `mkdir`, `link` or writes in place had no zeros and no errors, on root's mount and on a user's.
 The tests of a shrunk file pass on Linux 6.1. By the code, a secret name gives nothing to one who could not trace the mount.
+
+**Since then** [Package pagecache](page-cache.md) has replaced the files named above, and the guess of 250 ms. A mount that cannot reach itself gives ESTALE. What is left is the reader that is preempted between taking the last page and looking at the size. It has not shown in 158,000 readings.

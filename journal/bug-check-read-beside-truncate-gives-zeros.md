@@ -1,6 +1,6 @@
 # A read beside a truncation on the same mount gave zeros
 
-**State** Partly fixed.
+**State** A limit.
 
 **Seen** Up to 1 MiB of zeros, in a quarter of the truncations.
 
@@ -19,8 +19,10 @@ and `TestCachedReadsOfShrinkingFiles` marks the race, which has not shown.
 
 **Cost** That of direct reads, and of measuring the kernel's size once after a truncation, if the last page is read through the cache.
 
-**Known issue** A truncation turns bytes that `sendfile` or `splice` has already taken from the new last page into zeros, as on a local disk. So it can for a `read` before Linux 6.6, or if the file is mapped for writing there. Don't truncate files that are being copied.
+**Limit** A truncation on the same machine turns the bytes that it removes from the last page into zeros, also for a `sendfile`, a `splice` or a read through the kernel's cache that has already taken that page. ext4 does the same. Don't truncate files that are being copied.
 
 **Attack** A second reader read the fix and reran the reproducer, which says "right". `cp` no longer [uses the cache](bug-check-read-beside-overwrite-gives-zeros.md) as a rule. One more run of the marked test showed nothing.
 Nor did six runs with plain reads of a file that was mapped for writing, though those are cached.
 A further reader attacked [the measuring](bug-check-read-beside-overwrite-gives-zeros.md), and the reproducer still says "right". The source of `fuse_do_setattr` and `fuse_splice_read` is as described above.
+
+**Since then** It was run on ext4: after `splice` of "first second" and a truncation to 5 bytes, the pipe has "first" and seven zeros. `TestATruncationClearsOnlyTheSplicedBytesThatItRemoves` has replaced the marked test. Another mount's truncation leaves the pipe alone ("bytes in a pipe stay" in `TestAnOpenFileFollowsAnotherMountsTruncation`).

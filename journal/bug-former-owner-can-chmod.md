@@ -1,6 +1,6 @@
 # After a `chown` on one mount, another let the former owner change the mode, and refused the new one
 
-**State** Partly fixed.
+**State** A limit.
 
 **Seen** Every time, if the other mount had looked at the file before. [The refused work](refused-work.md) found it, by comparing several users' calls with a local disk.
 
@@ -22,10 +22,12 @@ Files no longer take turns to be polled, so 64 new owners could all `fchmod` aft
 
 **Cost** Protocol (wire 5). The kernel's cached pages of a closed file go when its owner changes. The mount's own `stat` keeps it busy for a moment. A former owner who is not root but has the capability gets EPERM, if she is outside the mount's pid namespace.
 
-**Known issue** After a `chown` on one mount, the new owner can get EPERM from `chmod` on another: through a descriptor that was already open (for about a second, if it is a file's and can read), or rarely by path. Call `stat` on it, and try again. A root that has dropped `CAP_FOWNER` can still pass for the former owner, in a sticky directory or from outside the mount's pid namespace.
+**Limit** After a `chown` on one mount, the kernel of another can refuse the new owner's `chmod` without asking: for about a second through a descriptor that was already open, or rarely by path. Call `stat` on it, and try again. FUSE does not tell a caller's capabilities, so a root that has dropped `CAP_FOWNER` can pass for the former owner, in a sticky directory or from outside the mount's pid namespace.
 
 **Attack** A second reader only read the first change and its test, and found no further bug.
 The check at the shard was read too. `forgetOwners` runs while the kernel holds the inode, and older answers are discarded after it. Capabilities of another user namespace count only for mapped owners. Truncation and `touch` need no ownership, as they should.
 User 0 was never checked, so a root without `CAP_FOWNER` could still change what it had just lost. It now is, wherever procfs shows it ("which root needs too" in `TestWhatAnotherMountHasGivenAway`, which failed first).
 Outside the mount's pid namespace it is still trusted, or every root there could be refused. Nor does the shard apply the rule for sticky directories to it. Those two have no test.
 The mount's own `stat` [took a thread for each file](bug-mount-new-owners-take-a-thread-each.md), which is fixed. By the code, the poll's second look at a file is answered from what the first has just fetched.
+
+**Since then** All that stays open for half a second is polled, directories and files that are only written too. The mount reaches a directory by its path, since the kernel would move it to a secret name. `TestANewOwnerCanChmodThroughAnOldDescriptor` has both, and fails without that. What is left is a refusal by the kernel, which sends no request, and capabilities that FUSE does not pass on.

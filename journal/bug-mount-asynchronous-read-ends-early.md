@@ -1,6 +1,6 @@
 # An asynchronous read at a file's old end finds nothing, though another mount has lengthened it
 
-**State** Partly fixed.
+**State** A limit.
 
 **Seen** On Linux 7.3, `io_submit` still gave 0 bytes 30 s after the other mount's close. By the kernel's code, io_uring does the same.
 
@@ -31,7 +31,7 @@ The last fails if the files take turns. So did its marked predecessor, which pas
 That is 5 µs for each file and round, or about four cores in all for 4,000 mounts with 100 files each, besides the calls themselves. A file that keeps growing costs each of its readers' mounts two `Stat`s a second.
 By the budget's figures, about 20,000 open files on one meta use up a machine's share of time there. While others save, its calls are then slowed, but not refused, and its heartbeats have their own share.
 
-**Known issue** While a mount is paused or cannot reach the metas, a read by io_uring or `io_submit` at a file's old end finds nothing, where `read` would wait. Call `fstat` before reading at the end.
+**Limit** While a mount is paused or cannot reach the metas, the kernel ends a read by io_uring or `io_submit` at a file's old end without asking, where `read` would wait. It gives no wrong byte. Call `fstat` before reading at the end.
 
 **Attack** This is about the first fix, which a second reader made. A third read it, and found no wrong answer that it adds. The processes are looked at in turn, so one whose memory map stays locked delays the others' sizes. That was not run.
 A fourth read the turns and found nothing. A read by io_uring saw the growth after 350 to 500 ms in four runs, one of them on a user's mount.
@@ -40,3 +40,5 @@ Run: 600 files had their new ends 1.4 s after the last save, at a load of over 1
 With the meta paused, a mount ended 5 s after SIGTERM, with 300 open files as with none.
 Read: the call judges files as `Stat` does, and the session in its header is checked. Files in snapshots have no direct handles, so they are not asked about. A round ends after a second, so rounds don't pile up in an outage.
 An answer from a deposed leader tells the router no more than its own probe would. Neither 4,000 mounts nor a paced mount was run.
+
+**Since then** Handles stay direct, since [an inode for each version](page-cache.md) cannot keep the promises, and cached handles share the race of the last page. For a direct handle no request comes, so the mount can neither wait nor give an error. `TestAnAsynchronousReadOnAPausedMountIsAtWorstLate` has replaced the marked test. The poll is now in `internal/mount/poll.go`.

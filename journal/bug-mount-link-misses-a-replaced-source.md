@@ -1,6 +1,6 @@
 # `link` said that its source was missing, when that had only been replaced
 
-**State** Partly fixed.
+**State** A limit.
 
 **Kind** Wrong answers.
 
@@ -21,8 +21,10 @@ Giving the replaced file a name again would be a wrong answer of its own: others
 
 **Cost** A second try for a link whose source has really gone.
 
-**Known issue** `link` can give ENOENT if its source is replaced during the call by the same mount, or twice by others. Try again.
+**Limit** `link` can give ENOENT, and make nothing, if its source is replaced during the call by the same mount, as on ext4, or twice by others. Try again.
 
 **Attack** A second reader only read it. If the second walk finds no source, the note of the first try stays, and that thread's next link to the same name gets no second try. It then gives the ENOENT that it gave before the fix.
 Another reader agrees that no whole fix is left, but not with one of the reasons. The kernel could be kept at a higher count while `fstat` gets the true one, by the discarded answer that `revealMtime` uses.
 That would take a notification for each `stat`, and discard the answers that lower a size. And it would only move the refusal to the shard, where two replacements still use up the one second try. It was not built.
+
+**Since then** It was run on ext4 again: ENOENT in 24,049 of 102,624 calls. `TestALinkBesideReplacementsMakesAWholeFileOrNothing` has replaced the marked test.

@@ -25,9 +25,11 @@ so its next `mmap`, or a resize, still loses the bytes. And the kernel cuts a ca
 
 **Cost** Those cached readers can get [zeros](bug-check-read-beside-overwrite-gives-zeros.md) if the file shrinks, as rarely as `sendfile` does.
 
-**Known issue** Bytes that `read` puts straight into a shared mapping can be lost without an error, if the mapped file is resized on that machine just then, or mapped again by a writer or an earlier reader, or another mount changes it. Read into a buffer, and copy.
+**Known issue** Bytes that `read` puts straight into a shared mapping can be lost without an error, if just then the mapped file is resized on that machine, or mapped again through a descriptor that is older than the mapping's first use, or changed by another mount. Read into a buffer, and copy.
 
 **Attack** A second reader read the fix and reran the reproducer, which says "right". A reader's `mmap` lost 4 MB of a 64 MiB copy, and now loses nothing ("and beside a reader's mmap" in `TestRacesWithTheKernelsCache`). A writer's still does.
 Two cures for the rest were rejected untried. A cached source brings the zeros back, since nothing tells at the open where its reads will go. Finding the destination in procfs and writing the bytes there costs two looks for each read, and a wrong guess would damage a file.
 **Judgement:** direct reads stay. The old bug gave wrong bytes to up to 3% of ordinary reads beside an ordinary save. This one needs a `read` straight into a shared mapping, and a change to that file at that moment.
 A further reader checked the drops in `fuse_file_mmap` and `fuse_do_setattr` against the kernel's source, but not the pinning. The reproducer still says "right".
+
+**Since then** A marker finds the end of a cached write too, so writers that open a file whose mapping is in use now get cached handles. Their `mmap` loses nothing ("and beside a later writer's" in `TestRacesWithTheKernelsCache`, which fails without that). The marked test now maps a descriptor that was opened before.

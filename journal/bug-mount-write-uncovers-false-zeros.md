@@ -1,6 +1,6 @@
 # A write that lengthened a file showed zeros in place of another mount's bytes
 
-**State** Partly fixed.
+**State** Fixed.
 
 **Kind** Wrong answers.
 
@@ -34,8 +34,6 @@ The case "appends" of `TestCachedReadsOfShrinkingFiles` marks what is left.
 **Cost** Such a write waits for the drop, if another client has changed a file of which the kernel has pages. An append that a truncation has overtaken can wait 250 ms more.
 Beside constant saves and stats, that held an appender to five calls a second in one run. Waiting only for the mount's own cuts avoided it, but gave zeros in 4 of 780 readings, and was not kept.
 
-**Known issue** If one machine appends to a file that another is shortening, `sendfile` and mappings there can show zeros in the last page. So can a read during a write under `O_SYNC` (or `O_RDWR` before Linux 6.6) beyond an end that another machine has moved, if that page takes over 50 ms to drop.
-
 **Attack** A second reader found two faults that came with this fix, and fixed both: [a `fallocate` and a read waited for each other](bug-mount-allocation-and-read-wait-for-each-other.md), and
 [a page whose read was put off could lose stores](bug-mount-page-read-during-an-append-loses-stores.md).
 
@@ -47,3 +45,5 @@ No refused read-ahead reached `sendfile` in 675 readings. By reading, every path
 The new tests passed 60 times, and 20 with the race detector.
 The part for cached writes was read, and ran in [a mixed load](bug-mount-mapped-store-missing-before-done.md) that looked for hangs and not for zeros. It could wait for a slow read after a write's first piece,
 which passes for the write's end where that is guessed. There it now waits 50 ms. That was found by reading, and has no test. By the code, a direct write's drops can pause in the same way, as they could before.
+
+**Since then** [Package pagecache](page-cache.md) pads no page until the inode's lock shows that such a write is over, and lowers the size before it lets the next append in. If the write waits for that very page, the read gets ESTALE after 2 s. A cached write waits 1 s for old padding to go, and not 50 ms. `TestAFillWaitsForAnAppendThatATruncationHasOvertaken` and `TestAFillFailsIfSuchAnAppendDoesNotEnd` fail without the rule. A [preempted reader](bug-check-read-beside-overwrite-gives-zeros.md) can meet any rise of the size, and is listed by itself.

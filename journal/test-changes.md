@@ -750,3 +750,12 @@ A cover no longer keeps a mount from following a move, so the tests in `internal
 `TestAParentThatCannotBeReachedGivesAnError` leaves the recovery to `TestOnlyCallsThatClimbFailInADirectoryThatCannotBeFollowed`. The two tests that counted shells count threads in `openat2`,
 and the link in the second is there from the start. The marked `TestWorkGoesOnInAContainersDirectoryThatCannotBeFollowed` has become `TestAMoveIsFollowedOnAMountThatHasBeenCovered`, which also reads `..`.
 `TestALongWriteToSlowStoresGetsNobodyFenced` only follows a changed signature.
+
+## The marked tests of the kernel's pages
+
+- `TestSplicedBytesOutlastATruncation`, `TestALinkFindsASourceThatIsReplacedAllTheTime` and `TestAnAsynchronousReadWaitsForAMountThatIsPaused` demanded what ext4 or FUSE does not give.
+  Three ordinary tests in `kernel_limits_test.go` pin what is safe in their place. The last of them pauses a mount.
+- `TestANewOwnerCanChmodThroughAnOldDescriptorOfADirectory` is now a case of `TestANewOwnerCanChmodThroughAnOldDescriptor`, and waits as that does.
+- The steps of `TestAReadIntoAMappingStaysBesideAnotherMmap` are now an unmarked case of `TestRacesWithTheKernelsCache`. The marked test maps a descriptor that was opened earlier, which is what is left of its bug.
+- All cases of `TestCachedReadsOfShrinkingFiles` name the one race that is left. Its case "appends" allows ESTALE, and still no zeros.
+- The unit tests of `length.go` and `shortread.go` went with that code. `internal/mount/pagecache` tests the same cases against a toy kernel.

@@ -6,6 +6,24 @@
 // The kernel keeps no name of the live tree, so every call by path sees the latest state
 // (lookup.go). Nor does it keep a live directory's attributes (moved.go), except those of the top and
 // of each .snap, for under a second. Package pagecache says what it may hold of a file.
+//
+// # Locks
+//
+// Whoever holds one of these locks may take only those further down:
+//
+//  1. pushingOwner and self.pinning, which are held during the mount's own system calls.
+//  2. The kernel's locks of directories, and then of an inode. A request may hold them until its answer.
+//  3. listing.mu, node.floorMu, and the lock of a refresh in pagecache.File, in that order.
+//  4. The kernel's locks of pages. A read holds them until its answer, and a drop waits for them and for write-backs.
+//  5. The locks that hold back write-backs (mapped.File), in the order of their nodes' numbers.
+//  6. audience.mu, and then the client's lock, under which the client asks about runs.
+//  7. runs.mu, moves.mu and the lock of mapped.Set.
+//  8. The locks of the table, and of the fields of pagecache.File and mapped.File.
+//  9. All others, under which none is taken.
+//
+// From 7 on, no lock is held while waiting. Whoever may wait for an earlier one must first relieve the device's reader.
+// The kernel forces two waits against this order, and both have a time limit: a read of pages
+// may need the inode's lock, and a cached write or a truncation may need a page that it holds up itself.
 package mount
 
 import (
