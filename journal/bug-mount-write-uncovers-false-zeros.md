@@ -46,4 +46,4 @@ The new tests passed 60 times, and 20 with the race detector.
 The part for cached writes was read, and ran in [a mixed load](bug-mount-mapped-store-missing-before-done.md) that looked for hangs and not for zeros. It could wait for a slow read after a write's first piece,
 which passes for the write's end where that is guessed. There it now waits 50 ms. That was found by reading, and has no test. By the code, a direct write's drops can pause in the same way, as they could before.
 
-**Since then** [Package pagecache](page-cache.md) pads no page until the inode's lock shows that such a write is over, and lowers the size before it lets the next append in. If the write waits for that very page, the read gets ESTALE after 2 s. A cached write waits 1 s for old padding to go, and not 50 ms. `TestAFillWaitsForAnAppendThatATruncationHasOvertaken` and `TestAFillFailsIfSuchAnAppendDoesNotEnd` fail without the rule. A [preempted reader](bug-check-read-beside-overwrite-gives-zeros.md) can meet any rise of the size, and is listed by itself.
+**Since then** [Package pagecache](page-cache.md) pads no page until the inode's lock shows that such a write is over, and lowers the size before it lets the next append in. If the write waits for that very page, the read gets ESTALE after 2 s. A cached write waits 1 s for old padding to go, and not 50 ms. `TestAFillFailsIfSuchAnAppendDoesNotEnd` fails without the rule. A [preempted reader](bug-check-read-beside-overwrite-gives-zeros.md) can meet any rise of the size, and is listed by itself.

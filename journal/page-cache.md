@@ -62,6 +62,7 @@ Crowds of 2 to 24 readers on Linux 7.3, on four or six cores of an overloaded ma
 | This mount's truncations, `sendfile` | 0 of 3,024 | 0 of 3,100 |
 
 None had an error. So the old guess seldom failed, and these runs show only that nothing was lost with it. The tests against a toy kernel hold threads up for an hour, which it could not survive.
+One wrong answer went too: after a cached write and another mount's truncation, `lseek(SEEK_END)` gave the old end ("a seek after a cached write" in `TestAnOpenFileFollowsAnotherMountsTruncation`).
 
 **The price.** If this mount appends without pause to a small file that another keeps truncating, while a third program reads its last page, the append and the read wait for each other.
 That takes 2 s each time, and the read then fails: 4 readings and 11 appends in 6 s, with one ESTALE, against 205 and 197 before. Such readings [used to have zeros](bug-mount-write-uncovers-false-zeros.md) now and then.

@@ -1,9 +1,13 @@
 // One snapshot: its frames, and what has changed.
 import { $, bytes, count, element, load, note, when } from "./kit.js";
+import { diffLines, followChanges } from "./changes.js";
 
 const maxStrips = 200;
 const maxRanges = 400;
-const faults = { missing: "missing", empty: "empty", damaged: "cut short or damaged", links: "not a regular file", open: "being written" };
+const faults = {
+  rewritten: "mixed: rewritten", missing: "missing", empty: "empty", damaged: "cut short or damaged", unwritten: "partly never written",
+  odd: "different size or channels", links: "not a regular file", open: "being written",
+};
 
 /** Shows what may change while a snapshot is being looked at. */
 export function describe(snapshot) {
@@ -24,7 +28,10 @@ export function showSnapshot(shot, snapshot) {
   $("#against").onchange = () => {
     const other = Number($("#against").value);
     const [sequence, to] = other && other < snapshot.sequence ? [other, snapshot.sequence] : [snapshot.sequence, other];
-    load($("#diff"), "diff", { dir: shot.dir, sequence, to }, diffLines);
+    const target = element("div");
+    $("#diff").replaceChildren(target);
+    if (to) load(target, "diff", { dir: shot.dir, sequence, to }, diffLines);
+    else followChanges(target, args, { isWanted: () => target.checkVisibility() });
   };
   $("#against").onchange();
 }
@@ -36,6 +43,7 @@ function verdict(report, unfinished) {
   const [tone, words] = {
     safe: ["good", "Safe to review"],
     unfinished: ["bad", `Not ready: ${count(unfinished, unfinished > report.bad_stills.length ? "unfinished sequence" : "unfinished picture")}`],
+    mixed: ["bad", "Not ready: mixed takes"],
     unknown_range: ["unsure", "Frame range unknown"],
     partly_checked: ["unsure", "Only partly checked"],
     unchecked: ["unsure", "Cannot be checked"],
@@ -46,7 +54,7 @@ function verdict(report, unfinished) {
 
 function strips(report) {
   const faulty = report.sequences.filter(isFaulty);
-  $("#verdict").append(verdict(report, faulty.length + report.not_begun.length + report.bad_stills.length));
+  $("#verdict").append(verdict(report, faulty.length + report.not_begun.length + report.emptied.length + report.bad_stills.length));
   const ordered = [...faulty, ...report.sequences.filter((s) => !isFaulty(s))];
   const shown = ordered.slice(0, maxStrips);
   const axis = { first: Math.min(...shown.map((s) => s.first)), last: Math.max(...shown.map((s) => s.last)) };
@@ -54,8 +62,8 @@ function strips(report) {
   if (shown.length > 0) parts.push(ruler(axis));
   if (ordered.length > maxStrips) parts.push(note(`And ${count(ordered.length - maxStrips, "more sequence")}.`));
   parts.push(...report.not_begun.slice(0, maxStrips).map((dir) => element("p.says-missing", null, `${dir} has a frame range, and no frames.`)));
-  parts.push(...report.bad_stills.slice(0, maxStrips).map((line) => element("p.says-missing", null, line)));
-  parts.push(...report.unchecked.slice(0, maxStrips).map((line) => note(line)));
+  parts.push(...[...report.emptied, ...report.bad_stills].slice(0, maxStrips).map((line) => element("p.says-missing", null, line)));
+  parts.push(...[...report.unchecked, ...report.notes].slice(0, maxStrips).map((line) => note(line)));
   if (ordered.some((s) => !s.range_known)) {
     parts.push(note("Where no range is declared, frames may be missing at either end. “realmfs snapshot range PATH FIRST-LAST” declares one for later snapshots."));
   }
@@ -83,7 +91,8 @@ function ruler(axis) {
 function strip(sequence, axis) {
   const bar = element(axis.last - axis.first < 300 ? "div.strip.ruled" : "div.strip");
   bar.style.setProperty("--frame", place([0, 0], axis).width);
-  bar.append(element("i.done", { style: place([sequence.first, sequence.last], axis) }));
+  const wanted = sequence.wanted.length <= maxRanges ? sequence.wanted : [[sequence.first, sequence.last]];
+  bar.append(...wanted.map((range) => element("i.done", { style: place(range, axis) })));
   const words = [];
   for (const [kind, word] of Object.entries(faults)) {
     const ranges = sequence[kind];
@@ -96,25 +105,11 @@ function strip(sequence, axis) {
     }
   }
   const facts = [
-    span([sequence.first, sequence.last]) + (sequence.range_known ? "" : "?"),
+    (sequence.wanted.length > 1 ? sequence.range : span(sequence.wanted[0])) + (sequence.range_known ? "" : "?"),
     count(sequence.frames, "frame"),
     sequence.outside > 0 && `${sequence.outside} outside the range`,
     !sequence.contents_checked && "contents not checked",
   ];
   const range = element("span.dim.grow", null, facts.filter(Boolean).join(" · "));
   return element("div.sequence", null, element("div.bar", null, element("code", null, sequence.path), range, ...words), bar);
-}
-
-/** Returns a diff's lines. Verbs, if given, say what will be done about each kind. */
-export function diffLines(diff, verbs) {
-  const lines = diff.lines.map(({ kind, text, count: frames }) =>
-    element("div.change", null,
-      element(verbs ? "span.verb" : `span.${kind}`, null, verbs?.[kind] ?? kind),
-      element("code", null, text),
-      element("span.dim", null, frames > 1 ? count(frames, "frame") : "")));
-  if (diff.left_out > 0) {
-    const totals = Object.entries(diff.totals).map(([kind, n]) => `${n} ${kind}`).join(", ");
-    lines.unshift(note(`${totals} in all. These are the first lines; “realmfs snapshot diff” lists the rest.`));
-  }
-  return lines.length > 0 ? lines : [note("Nothing has changed.")];
 }

@@ -79,7 +79,7 @@ type leader struct {
 
 func (s *Service) lead(ctx context.Context, term uint64) {
 	l := &leader{
-		Service: s, ctx: ctx, snapshotTerms: newSnapshotTerms(term),
+		Service: s, ctx: ctx, snapshotTerms: newSnapshotTerms(term), saves: latency.History{Since: time.Now().UnixNano()},
 		silent: map[realm.Session]time.Duration{}, stuck: map[realm.Session]*stuckClient{}, rollCalls: map[uint32][]uint64{},
 		applied: map[uint32]uint64{}, advanced: make(chan struct{}), sightings: map[uint32]sighting{}, told: map[uint32]uint64{},
 		stuckShare: share.Ledger{Common: maxSessions}, flushShare: share.Ledger{Own: ownFlushes, Common: commonFlushes},
@@ -152,7 +152,7 @@ func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, e
 	if awaits := l.recoveryAwaits.Load(); awaits != nil {
 		status.RecoveryAwaits = *awaits
 	}
-	status.Map, status.Objection = cluster.Since(0), l.objection()
+	status.Map = cluster.Since(0)
 	status.Settled = l.plan(cluster) == nil &&
 		!slices.ContainsFunc(cluster.Groups, func(group *pb.Group) bool { return len(group.Former) > 0 })
 	return status, nil

@@ -47,14 +47,11 @@ type Service struct {
 	router  *wire.Router
 	log     *slog.Logger
 	leader  atomic.Pointer[leader]
-
-	objectors objectors
 }
 
 // Serve makes the router's node answer calls to the timeline.
 func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	s := &Service{config: config, router: router, log: log}
-	wire.Object.Handle(router.Node, s.hearObjection)
 	wire.CallBack.Handle(router.Node, s.callBack)
 	handle(s, wire.OpenSession, (*leader).openSession)
 	handle(s, wire.EndSession, (*leader).leave)
@@ -187,7 +184,7 @@ func (l *leader) snapshotRequest(ctx context.Context, command *pb.TimelineComman
 	if err != nil {
 		return nil, err
 	}
-	return &pb.SnapshotReply{Position: outcome.Milestone.Position, Snapshot: outcome.Snapshot}, nil
+	return &pb.SnapshotReply{Position: outcome.Milestone.Position, Snapshot: outcome.Snapshot, Earlier: outcome.Earlier}, nil
 }
 
 // flushWait is kept by ticket, since a long wait outlasts one attempt at the call.

@@ -569,6 +569,10 @@ type Inode struct {
 	Superseded []uint64 `protobuf:"varint,270,rep,packed,name=superseded,proto3" json:"superseded,omitempty"`
 	// A writer's session ended before it had closed the file, and nobody has changed the contents since.
 	Abandoned bool `protobuf:"varint,271,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// How often all the contents under its name have been replaced, by a truncation or by a rename
+	// over it, and the size of what was replaced last. That is 0 if its writer had not finished.
+	Rewrites     uint32 `protobuf:"varint,170,opt,name=rewrites,proto3" json:"rewrites,omitempty"`
+	ReplacedSize uint64 `protobuf:"varint,171,opt,name=replaced_size,json=replacedSize,proto3" json:"replaced_size,omitempty"`
 	// Of an orphan: the directories above its last link, which decide who may use it.
 	Ancestors []uint64     `protobuf:"varint,75,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
 	Cuts      []*Inode_Cut `protobuf:"bytes,240,rep,name=cuts,proto3" json:"cuts,omitempty"`
@@ -776,6 +780,20 @@ func (x *Inode) GetAbandoned() bool {
 		return x.Abandoned
 	}
 	return false
+}
+
+func (x *Inode) GetRewrites() uint32 {
+	if x != nil {
+		return x.Rewrites
+	}
+	return 0
+}
+
+func (x *Inode) GetReplacedSize() uint64 {
+	if x != nil {
+		return x.ReplacedSize
+	}
+	return 0
 }
 
 func (x *Inode) GetAncestors() []uint64 {
@@ -1596,6 +1614,7 @@ type Cluster struct {
 	Open          uint32   `protobuf:"varint,7,opt,name=open,proto3" json:"open,omitempty"`
 	Tenures       uint64   `protobuf:"varint,8,opt,name=tenures,proto3" json:"tenures,omitempty"`          // The last one given out.
 	Revoked       []uint64 `protobuf:"fixed64,60,rep,packed,name=revoked,proto3" json:"revoked,omitempty"` // The serial numbers of credentials, sorted.
+	Removed       []string `protobuf:"bytes,120,rep,name=removed,proto3" json:"removed,omitempty"`         // Meta nodes that have left, oldest first. Mounts may still be given their addresses.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1689,6 +1708,13 @@ func (x *Cluster) GetTenures() uint64 {
 func (x *Cluster) GetRevoked() []uint64 {
 	if x != nil {
 		return x.Revoked
+	}
+	return nil
+}
+
+func (x *Cluster) GetRemoved() []string {
+	if x != nil {
+		return x.Removed
 	}
 	return nil
 }
@@ -2444,7 +2470,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xcd\x06\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x90\a\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -2475,7 +2501,9 @@ const file_types_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\x8e\x02 \x03(\x04R\n" +
 	"superseded\x12\x1d\n" +
-	"\tabandoned\x18\x8f\x02 \x01(\bR\tabandoned\x12\x1c\n" +
+	"\tabandoned\x18\x8f\x02 \x01(\bR\tabandoned\x12\x1b\n" +
+	"\brewrites\x18\xaa\x01 \x01(\rR\brewrites\x12$\n" +
+	"\rreplaced_size\x18\xab\x01 \x01(\x04R\freplacedSize\x12\x1c\n" +
 	"\tancestors\x18K \x03(\x04R\tancestors\x12'\n" +
 	"\x04cuts\x18\xf0\x01 \x03(\v2\x12.realmfs.Inode.CutR\x04cuts\x12 \n" +
 	"\vrolled_back\x18\xa2\x02 \x01(\x04R\n" +
@@ -2550,7 +2578,7 @@ const file_types_proto_rawDesc = "" +
 	"\tMapChange\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12&\n" +
 	"\x06stores\x18\x02 \x03(\v2\x0e.realmfs.StoreR\x06stores\x12&\n" +
-	"\x06groups\x18\x03 \x03(\v2\x0e.realmfs.GroupR\x06groups\"\xea\x01\n" +
+	"\x06groups\x18\x03 \x03(\v2\x0e.realmfs.GroupR\x06groups\"\x84\x02\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05metas\x18\x02 \x03(\tR\x05metas\x12\x16\n" +
@@ -2560,7 +2588,8 @@ const file_types_proto_rawDesc = "" +
 	"\bdraining\x18\x06 \x03(\tR\bdraining\x12\x12\n" +
 	"\x04open\x18\a \x01(\rR\x04open\x12\x18\n" +
 	"\atenures\x18\b \x01(\x04R\atenures\x12\x18\n" +
-	"\arevoked\x18< \x03(\x06R\arevoked\"\xa8\x02\n" +
+	"\arevoked\x18< \x03(\x06R\arevoked\x12\x18\n" +
+	"\aremoved\x18x \x03(\tR\aremoved\"\xa8\x02\n" +
 	"\bRecovery\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12-\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x17.realmfs.Recovery.StageR\x05stage\x12\x12\n" +
