@@ -24,7 +24,7 @@ type request struct {
 }
 
 func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
-	ctx := &requestContext{fs: f, inner: f.ctx, thread: header.Pid}
+	ctx := &requestContext{fs: f, inner: f.contextOf(header), thread: header.Pid}
 	if header.Opcode == opRmdir { // It may delete a snapshot, which is recorded.
 		ctx.inner = client.AsUser(f.ctx, header.Uid)
 	}

@@ -44,9 +44,10 @@ type self struct {
 	name    string   // Of dir.
 	secrets sync.Map // Has a secret for each name that is being looked up.
 
-	top, pinned heldPath      // The copy's top, and dir.
-	pinner      atomic.Uint32 // The thread that is opening dir, or 0.
-	pinning     sync.Mutex    // So that one thread at most waits for the top's lock.
+	top, pinned heldPath        // The copy's top, and dir.
+	copyWanted  context.Context // It ends when the copy is given up, and is nil if there was none.
+	pinner      atomic.Uint32   // The thread that is opening dir, or 0.
+	pinning     sync.Mutex      // So that one thread at most waits for the top's lock.
 }
 
 // secret is what a lookup is to be answered with.
@@ -73,10 +74,13 @@ func (s *self) keepCopy(ctx context.Context, owner *sync.WaitGroup, log *slog.Lo
 		return
 	}
 	s.top.set(top)
+	var giveUp context.CancelFunc
+	s.copyWanted, giveUp = context.WithCancel(ctx)
 	go s.pin() // It ends with the connection at the latest.
 	owner.Go(func() {
 		s.kernel.AwaitUnmount(ctx)
 		s.awaitIdle(ctx)
+		giveUp()
 		s.top.close()
 		s.pinned.close()
 	})
@@ -113,9 +117,13 @@ func (s *self) pin() {
 	}
 }
 
-// isPinning reports whether a request comes from pin. That must wait for no server, since it keeps an unmount from ending the mount.
-func (s *self) isPinning(in *fuse.InHeader) bool {
-	return in.NodeId == fuse.FUSE_ROOT_ID && in.Pid != 0 && in.Pid == s.pinner.Load()
+// contextOf returns what ends a request's waits. The request of pin may wait for
+// the servers, and must not keep the connection for that once the mount has been unmounted.
+func (f *fileSystem) contextOf(in *fuse.InHeader) context.Context {
+	if in.Pid != 0 && in.Pid == f.self.pinner.Load() && f.self.copyWanted != nil {
+		return f.self.copyWanted
+	}
+	return f.ctx
 }
 
 // open returns an O_PATH descriptor of a node. The kernel's attributes of the node stay as they are.
