@@ -33,3 +33,4 @@ Two cures for the rest were rejected untried. A cached source brings the zeros b
 A further reader checked the drops in `fuse_file_mmap` and `fuse_do_setattr` against the kernel's source, but not the pinning. The reproducer still says "right".
 
 **Since then** A marker finds the end of a cached write too, so writers that open a file whose mapping is in use now get cached handles. Their `mmap` loses nothing ("and beside a later writer's" in `TestRacesWithTheKernelsCache`, which fails without that). The marked test now maps a descriptor that was opened before.
+The price is that of any cached write to a mapped file: one that ends within a page that the kernel has read and then dropped unasked waits 250 ms. That cut saves beside a crowd from 93 to 12 in 8 s, until the mount took note of truncations. It remains after an `mmap` or a write of a direct handle.

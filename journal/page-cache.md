@@ -59,12 +59,14 @@ Crowds of 2 to 24 readers on Linux 7.3, on four or six cores of an overloaded ma
 | This mount's appends, `sendfile` | 0 of 47,454 | 0 of 54,326 |
 | The same, cached | 1 of 6,579 | 0 of 9,165 |
 | Another mount's saves of 1.2 MB, both ways | 0 of 1,396 | 0 of 4,405 |
+| This mount's saves of 1.2 MB, through cached handles (16 s) | 12 of 24,422 | @NEW@ |
 | This mount's truncations, `sendfile` | 0 of 3,024 | 0 of 3,100 |
 
-None had an error. So the old guess seldom failed, and these runs show only that nothing was lost with it. The tests against a toy kernel hold threads up for an hour, which it could not survive.
+None had an error. In the row of this mount's saves, the writer's handle [has become cached too](bug-mount-read-into-mapping-lost.md), which may be all of that gain.
+Otherwise the old guess seldom failed, and these runs show only that nothing was lost with it. The tests against a toy kernel hold threads up for an hour, which it could not survive.
 One wrong answer went too: after a cached write and another mount's truncation, `lseek(SEEK_END)` gave the old end ("a seek after a cached write" in `TestAnOpenFileFollowsAnotherMountsTruncation`).
 
-**The price.** If this mount appends without pause to a small file that another keeps truncating, while a third program reads its last page, the append and the read wait for each other.
+**The price.** If this mount appends without pause to a small file that another keeps truncating, or that is opened here with `O_TRUNC` again and again, while a third program reads its last page, the append and the read wait for each other.
 That takes 2 s each time, and the read then fails: 4 readings and 11 appends in 6 s, with one ESTALE, against 205 and 197 before. Such readings [used to have zeros](bug-mount-write-uncovers-false-zeros.md) now and then.
 A mount that [cannot reach itself](private-copy.md) now gives ESTALE for the last page of a file that has shrunk, where it gave the page on trust.
 

@@ -47,6 +47,7 @@ func (r *request) admit(handle uint64, flags uint32, attr client.Attr) (uint32, 
 			other.overwrite(spans.WholeFile)
 			other.mapped.ResumeWriteBacks()
 		}
+		n.mapped.Truncated()
 		n.runs.noteSize(0)
 		n.pages.Emptied(attr)
 		r.refreshTwins(attr)
@@ -122,6 +123,9 @@ func (n *node) impose(attr client.Attr, truncates bool, out *fuse.Attr) {
 
 // resized applies rule 3 before the answer to a fallocate or a truncation.
 func (n *node) resized(ctx context.Context, handle, size uint64, truncates bool) {
+	if truncates && n.pages.Differs(size) {
+		n.mapped.Truncated()
+	}
 	n.pages.Changed(ctx, pagecache.Change{Handle: handle, End: size, Written: spans.Of(size, size), HoldsPages: truncates})
 }
 

@@ -198,6 +198,14 @@ func (f *File) TakeDue() (due spans.Set) {
 	return due
 }
 
+// Truncated notes that the kernel is about to drop all pages by itself. A later cached write
+// then need not try to drop one, which may be the page that it keeps locked.
+func (f *File) Truncated() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.recentlyRead = nil
+}
+
 // DropAll calls a function that drops all of the file's pages.
 func (f *File) DropAll(drop func()) {
 	f.mu.Lock()

@@ -65,3 +65,10 @@ func (f *File) MayExceed(size uint64) bool {
 	defer f.mu.Unlock()
 	return size < f.size.high
 }
+
+// Differs reports whether the kernel is sure to have another size.
+func (f *File) Differs(size uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return size < f.size.low || size > f.size.high
+}
