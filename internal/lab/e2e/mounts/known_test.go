@@ -97,17 +97,6 @@ func TestTheOffsetAfterAnAppendIsTheEnd(t *testing.T) {
 	})
 }
 
-func TestCallersCanBeKilledDuringAnOutageInAContainer(t *testing.T) {
-	if os.Geteuid() != 0 {
-		labtest.Skip(t, "only root can make a pid namespace")
-	}
-	t.Parallel()
-	known.RacyBug(t, "mount-container-killed-caller-hangs", func(t *testing.T) {
-		cluster := labtest.Start(t, local.Options{Metas: 1, Shards: 1, Stores: 3, Mounts: 1})
-		testKillingCallers(t, cluster, mountInPidNamespace(t, cluster))
-	})
-}
-
 // The kernel names no working directory to the mount, until a path leads through it.
 func TestGetcwdSeesAnotherMountsMove(t *testing.T) {
 	known.Bug(t, "mount-dotdot-acts-in-old-parent", func(t *testing.T) {
@@ -118,29 +107,6 @@ func TestGetcwdSeesAnotherMountsMove(t *testing.T) {
 				t.Fatalf("the directory is said to be %s", got)
 			}
 		}})
-	})
-}
-
-func TestACallThatFailsAsItsMountDiesHasNoEffect(t *testing.T) {
-	known.RacyBug(t, "mount-death-leaves-a-call-in-doubt", func(t *testing.T) {
-		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
-		a, b := cluster.MountPath(0), cluster.MountPath(1)
-		write(t, a+"/source", "")
-		// The change waits at the shard, for the read lease of a mount that is paused.
-		time.Sleep(2 * time.Second)
-		wantFile(t, b+"/source", "")
-		reader := local.Node{Kind: local.Mount, Index: 1}
-		check(t, cluster.Pause(reader))
-		made := make(chan error)
-		go func() { made <- os.Mkdir(a+"/made", 0o755) }()
-		time.Sleep(10 * time.Millisecond)
-		pid, _ := cluster.Process(local.Node{Kind: local.Mount})
-		check(t, errors.Join(syscall.Kill(pid, syscall.SIGKILL), cluster.Resume(reader)))
-		err := <-made
-		time.Sleep(time.Second)
-		if _, statErr := os.Stat(b + "/made"); err != nil && statErr == nil {
-			t.Fatalf("the directory was made, and yet: %v", err)
-		}
 	})
 }
 
@@ -170,4 +136,30 @@ func sendAll(path string) ([]byte, error) {
 	}
 	defer file.Close()
 	return send(file)
+}
+
+// The change keeps the shot locked while it waits, and the kernel has not yet looked up the shot's .snap.
+func TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot(t *testing.T) {
+	known.RacyBug(t, "change-waits-for-a-mapped-files-writer", func(t *testing.T) {
+		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+		shot := cluster.MountPath(0) + "/shot"
+		check(t, os.Mkdir(shot, 0o755))
+		write(t, shot+"/frame", "..")
+		memory := mapShared(t, open(t, shot+"/frame", os.O_RDWR), page)
+		writeAt(t, open(t, cluster.MountPath(1)+"/shot/frame", os.O_WRONLY), 1, ".")
+		check(t, cluster.Pause(secondMount))
+		memory[0] = 'x'
+		together(t, func() error { return os.Mkdir(shot+"/done", 0o755) }, func() error {
+			time.Sleep(8 * time.Second)
+			return cluster.Resume(secondMount)
+		}, func() error {
+			time.Sleep(time.Second) // If the change does not wait by then, the test only shows less.
+			began := time.Now()
+			err := os.Mkdir(shot+"/.snap/during", 0o755)
+			if took := time.Since(began); took > 5*time.Second {
+				t.Errorf("the snapshot took %v", took)
+			}
+			return err
+		})
+	})
 }
