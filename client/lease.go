@@ -30,7 +30,7 @@ type lease struct {
 	yield    bool      // It has been recalled, or its file closed.
 	recalled bool      // Another client waits for it.
 	used     bool      // An operation has entered the log since the grant.
-	losses   bool      // At the grant, the shard had versions that were given up.
+	losses   bool      // At the grant, the shard had versions that were given up or had no copy.
 	waiters  int       // Operations that wait for it.
 	asked    time.Time // When the latest request for it began.
 	failure  *error    // Where the latest request for it leaves its error.
@@ -115,7 +115,7 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 	shard := n.node.shard()
 	header := c.header(shard, s)
 	resume := c.tree.Surrender(header, wire.LeasesOn(n.Record()))
-	request := &pb.AcquireRequest{Header: header, Ino: n.node.Ino, Objects: objectmap.PageObjects, Claim: claim, WriteBack: n.writeBacks > 0}
+	request := &pb.AcquireRequest{Header: header, Ino: n.node.Ino, Tag: n.Record().GetTag(), Objects: objectmap.PageObjects, Claim: claim, WriteBack: n.writeBacks > 0}
 	c.mu.Unlock()
 	reply, err := ask(s.ctx, c, wire.Acquire, shard, request)
 

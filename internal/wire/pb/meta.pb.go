@@ -720,6 +720,7 @@ type Part struct {
 	Entries       []*Part_EntryEdit      `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	Links         []*Part_LinkEdit       `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
 	Changes       *Changes               `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
+	Tags          []*Part_Tag            `protobuf:"bytes,120,rep,name=tags,proto3" json:"tags,omitempty"` // The part gets ESTALE if one of these inodes has another.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,6 +779,13 @@ func (x *Part) GetLinks() []*Part_LinkEdit {
 func (x *Part) GetChanges() *Changes {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+func (x *Part) GetTags() []*Part_Tag {
+	if x != nil {
+		return x.Tags
 	}
 	return nil
 }
@@ -4433,6 +4441,58 @@ func (x *Part_LinkEdit) GetName() []byte {
 	return nil
 }
 
+type Part_Tag struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
+	Tag           uint64                 `protobuf:"fixed64,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Part_Tag) Reset() {
+	*x = Part_Tag{}
+	mi := &file_meta_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Part_Tag) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Part_Tag) ProtoMessage() {}
+
+func (x *Part_Tag) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Part_Tag.ProtoReflect.Descriptor instead.
+func (*Part_Tag) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{6, 2}
+}
+
+func (x *Part_Tag) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+func (x *Part_Tag) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
 type Seed_Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -4443,7 +4503,7 @@ type Seed_Mark struct {
 
 func (x *Seed_Mark) Reset() {
 	*x = Seed_Mark{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4455,7 +4515,7 @@ func (x *Seed_Mark) String() string {
 func (*Seed_Mark) ProtoMessage() {}
 
 func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4496,7 +4556,7 @@ type Seed_Session struct {
 
 func (x *Seed_Session) Reset() {
 	*x = Seed_Session{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4508,7 +4568,7 @@ func (x *Seed_Session) String() string {
 func (*Seed_Session) ProtoMessage() {}
 
 func (x *Seed_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4555,7 +4615,7 @@ type TimelineCommand_Replan struct {
 
 func (x *TimelineCommand_Replan) Reset() {
 	*x = TimelineCommand_Replan{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4567,7 +4627,7 @@ func (x *TimelineCommand_Replan) String() string {
 func (*TimelineCommand_Replan) ProtoMessage() {}
 
 func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4609,7 +4669,7 @@ type TimelineDir_Branches struct {
 
 func (x *TimelineDir_Branches) Reset() {
 	*x = TimelineDir_Branches{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4621,7 +4681,7 @@ func (x *TimelineDir_Branches) String() string {
 func (*TimelineDir_Branches) ProtoMessage() {}
 
 func (x *TimelineDir_Branches) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4662,7 +4722,7 @@ type TimelineDir_Move struct {
 
 func (x *TimelineDir_Move) Reset() {
 	*x = TimelineDir_Move{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4674,7 +4734,7 @@ func (x *TimelineDir_Move) String() string {
 func (*TimelineDir_Move) ProtoMessage() {}
 
 func (x *TimelineDir_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4715,7 +4775,7 @@ type TimelineDir_Move_Stay struct {
 
 func (x *TimelineDir_Move_Stay) Reset() {
 	*x = TimelineDir_Move_Stay{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4727,7 +4787,7 @@ func (x *TimelineDir_Move_Stay) String() string {
 func (*TimelineDir_Move_Stay) ProtoMessage() {}
 
 func (x *TimelineDir_Move_Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4765,6 +4825,7 @@ type ShardCommand_Acquire struct {
 	WriteBack     bool                   `protobuf:"varint,4,opt,name=write_back,json=writeBack,proto3" json:"write_back,omitempty"` // See AcquireRequest,
 	Announce      uint64                 `protobuf:"varint,5,opt,name=announce,proto3" json:"announce,omitempty"`                    // also for this
 	Mark          uint64                 `protobuf:"varint,140,opt,name=mark,proto3" json:"mark,omitempty"`                          // and this.
+	Tag           uint64                 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"`                           // As in AcquireRequest.
 	Position      uint64                 `protobuf:"varint,40,opt,name=position,proto3" json:"position,omitempty"`                   // That the client had heard of.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4772,7 +4833,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4784,7 +4845,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4842,6 +4903,13 @@ func (x *ShardCommand_Acquire) GetMark() uint64 {
 	return 0
 }
 
+func (x *ShardCommand_Acquire) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
 func (x *ShardCommand_Acquire) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
@@ -4859,7 +4927,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4871,7 +4939,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4910,7 +4978,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4922,7 +4990,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4954,7 +5022,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4966,7 +5034,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4999,7 +5067,7 @@ type ShardCommand_Void struct {
 
 func (x *ShardCommand_Void) Reset() {
 	*x = ShardCommand_Void{}
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5011,7 +5079,7 @@ func (x *ShardCommand_Void) String() string {
 func (*ShardCommand_Void) ProtoMessage() {}
 
 func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5053,7 +5121,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5065,7 +5133,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5119,7 +5187,7 @@ type ShardSession_Lane struct {
 
 func (x *ShardSession_Lane) Reset() {
 	*x = ShardSession_Lane{}
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5131,7 +5199,7 @@ func (x *ShardSession_Lane) String() string {
 func (*ShardSession_Lane) ProtoMessage() {}
 
 func (x *ShardSession_Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5175,7 +5243,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5187,7 +5255,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5255,7 +5323,7 @@ type RecoveryStep_Stopped struct {
 
 func (x *RecoveryStep_Stopped) Reset() {
 	*x = RecoveryStep_Stopped{}
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5267,7 +5335,7 @@ func (x *RecoveryStep_Stopped) String() string {
 func (*RecoveryStep_Stopped) ProtoMessage() {}
 
 func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5303,7 +5371,7 @@ type RecoveryStep_SetAside struct {
 
 func (x *RecoveryStep_SetAside) Reset() {
 	*x = RecoveryStep_SetAside{}
-	mi := &file_meta_proto_msgTypes[58]
+	mi := &file_meta_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5315,7 +5383,7 @@ func (x *RecoveryStep_SetAside) String() string {
 func (*RecoveryStep_SetAside) ProtoMessage() {}
 
 func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[58]
+	mi := &file_meta_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5417,12 +5485,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x1a/\n" +
 	"\x05Reach\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xd4\x02\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xa6\x03\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x121\n" +
 	"\aentries\x18\x02 \x03(\v2\x17.realmfs.Part.EntryEditR\aentries\x12,\n" +
 	"\x05links\x18\x03 \x03(\v2\x16.realmfs.Part.LinkEditR\x05links\x12*\n" +
-	"\achanges\x18\x04 \x01(\v2\x10.realmfs.ChangesR\achanges\x1aU\n" +
+	"\achanges\x18\x04 \x01(\v2\x10.realmfs.ChangesR\achanges\x12%\n" +
+	"\x04tags\x18x \x03(\v2\x11.realmfs.Part.TagR\x04tags\x1aU\n" +
 	"\tEntryEdit\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x10\n" +
 	"\x03was\x18\x02 \x01(\x04R\x03was\x12$\n" +
@@ -5431,7 +5500,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x12\n" +
-	"\x04name\x18( \x01(\fR\x04name\"u\n" +
+	"\x04name\x18( \x01(\fR\x04name\x1a)\n" +
+	"\x03Tag\x12\x10\n" +
+	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x10\n" +
+	"\x03tag\x18\x02 \x01(\x06R\x03tag\"u\n" +
 	"\bPrepared\x12*\n" +
 	"\aattempt\x18\x01 \x01(\v2\x10.realmfs.AttemptR\aattempt\x12!\n" +
 	"\x04part\x18\x02 \x01(\v2\r.realmfs.PartR\x04part\x12\x1a\n" +
@@ -5584,7 +5656,7 @@ const file_meta_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
 	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\x12,\n" +
-	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\xc2\v\n" +
+	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\xd4\v\n" +
 	"\fShardCommand\x12'\n" +
 	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
@@ -5607,7 +5679,7 @@ const file_meta_proto_rawDesc = "" +
 	"sweep_file\x18\xf0\x01 \x01(\x04H\x00R\tsweepFile\x12&\n" +
 	"\rsweep_session\x18\xf1\x01 \x01(\x04H\x00R\fsweepSession\x12)\n" +
 	"\bfinished\x18F \x03(\v2\r.realmfs.MarkR\bfinished\x12\x1a\n" +
-	"\brecalled\x18\b \x03(\x04R\brecalled\x1a\xb7\x01\n" +
+	"\brecalled\x18\b \x03(\x04R\brecalled\x1a\xc9\x01\n" +
 	"\aAcquire\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x14\n" +
@@ -5615,7 +5687,8 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"write_back\x18\x04 \x01(\bR\twriteBack\x12\x1a\n" +
 	"\bannounce\x18\x05 \x01(\x04R\bannounce\x12\x13\n" +
-	"\x04mark\x18\x8c\x01 \x01(\x04R\x04mark\x12\x1a\n" +
+	"\x04mark\x18\x8c\x01 \x01(\x04R\x04mark\x12\x10\n" +
+	"\x03tag\x18x \x01(\x06R\x03tag\x12\x1a\n" +
 	"\bposition\x18( \x01(\x04R\bposition\x1a0\n" +
 	"\x06Orphan\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x10\n" +
@@ -5787,7 +5860,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -5833,197 +5906,199 @@ var file_meta_proto_goTypes = []any{
 	(*Decision_Reach)(nil),                 // 41: realmfs.Decision.Reach
 	(*Part_EntryEdit)(nil),                 // 42: realmfs.Part.EntryEdit
 	(*Part_LinkEdit)(nil),                  // 43: realmfs.Part.LinkEdit
-	(*Seed_Mark)(nil),                      // 44: realmfs.Seed.Mark
-	(*Seed_Session)(nil),                   // 45: realmfs.Seed.Session
-	(*TimelineCommand_Replan)(nil),         // 46: realmfs.TimelineCommand.Replan
-	(*TimelineDir_Branches)(nil),           // 47: realmfs.TimelineDir.Branches
-	(*TimelineDir_Move)(nil),               // 48: realmfs.TimelineDir.Move
-	(*TimelineDir_Move_Stay)(nil),          // 49: realmfs.TimelineDir.Move.Stay
-	(*ShardCommand_Acquire)(nil),           // 50: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 51: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 52: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 53: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Void)(nil),              // 54: realmfs.ShardCommand.Void
-	(*ShardCommand_Delivered_Stretch)(nil), // 55: realmfs.ShardCommand.Delivered.Stretch
-	(*ShardSession_Lane)(nil),              // 56: realmfs.ShardSession.Lane
-	(*RecoveryStep_Begin)(nil),             // 57: realmfs.RecoveryStep.Begin
-	(*RecoveryStep_Stopped)(nil),           // 58: realmfs.RecoveryStep.Stopped
-	(*RecoveryStep_SetAside)(nil),          // 59: realmfs.RecoveryStep.SetAside
-	(*Snapshot)(nil),                       // 60: realmfs.Snapshot
-	(*MapChange)(nil),                      // 61: realmfs.MapChange
-	(*Quota)(nil),                          // 62: realmfs.Quota
-	(*Restore)(nil),                        // 63: realmfs.Restore
-	(*RestoreTrace)(nil),                   // 64: realmfs.RestoreTrace
-	(*EditCounts)(nil),                     // 65: realmfs.EditCounts
-	(*Inode)(nil),                          // 66: realmfs.Inode
-	(*Changes)(nil),                        // 67: realmfs.Changes
-	(*Header)(nil),                         // 68: realmfs.Header
-	(*LogPoint)(nil),                       // 69: realmfs.LogPoint
-	(*Holder)(nil),                         // 70: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 71: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 72: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 73: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 74: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 75: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 76: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 77: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 78: realmfs.KeepRequest
-	(*Chore)(nil),                          // 79: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 80: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 81: realmfs.Cluster
-	(*Recovery)(nil),                       // 82: realmfs.Recovery
-	(*Session)(nil),                        // 83: realmfs.Session
-	(*Place)(nil),                          // 84: realmfs.Place
-	(*Schedule)(nil),                       // 85: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 86: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 87: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 88: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 89: realmfs.LossRequest
-	(*Mark)(nil),                           // 90: realmfs.Mark
-	(*Outcome)(nil),                        // 91: realmfs.Outcome
-	(*Empty)(nil),                          // 92: realmfs.Empty
-	(*TreeEdit)(nil),                       // 93: realmfs.TreeEdit
-	(*Lock)(nil),                           // 94: realmfs.Lock
-	(*Entry)(nil),                          // 95: realmfs.Entry
+	(*Part_Tag)(nil),                       // 44: realmfs.Part.Tag
+	(*Seed_Mark)(nil),                      // 45: realmfs.Seed.Mark
+	(*Seed_Session)(nil),                   // 46: realmfs.Seed.Session
+	(*TimelineCommand_Replan)(nil),         // 47: realmfs.TimelineCommand.Replan
+	(*TimelineDir_Branches)(nil),           // 48: realmfs.TimelineDir.Branches
+	(*TimelineDir_Move)(nil),               // 49: realmfs.TimelineDir.Move
+	(*TimelineDir_Move_Stay)(nil),          // 50: realmfs.TimelineDir.Move.Stay
+	(*ShardCommand_Acquire)(nil),           // 51: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 52: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 53: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 54: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Void)(nil),              // 55: realmfs.ShardCommand.Void
+	(*ShardCommand_Delivered_Stretch)(nil), // 56: realmfs.ShardCommand.Delivered.Stretch
+	(*ShardSession_Lane)(nil),              // 57: realmfs.ShardSession.Lane
+	(*RecoveryStep_Begin)(nil),             // 58: realmfs.RecoveryStep.Begin
+	(*RecoveryStep_Stopped)(nil),           // 59: realmfs.RecoveryStep.Stopped
+	(*RecoveryStep_SetAside)(nil),          // 60: realmfs.RecoveryStep.SetAside
+	(*Snapshot)(nil),                       // 61: realmfs.Snapshot
+	(*MapChange)(nil),                      // 62: realmfs.MapChange
+	(*Quota)(nil),                          // 63: realmfs.Quota
+	(*Restore)(nil),                        // 64: realmfs.Restore
+	(*RestoreTrace)(nil),                   // 65: realmfs.RestoreTrace
+	(*EditCounts)(nil),                     // 66: realmfs.EditCounts
+	(*Inode)(nil),                          // 67: realmfs.Inode
+	(*Changes)(nil),                        // 68: realmfs.Changes
+	(*Header)(nil),                         // 69: realmfs.Header
+	(*LogPoint)(nil),                       // 70: realmfs.LogPoint
+	(*Holder)(nil),                         // 71: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 72: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 73: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 74: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 75: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 76: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 77: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 78: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 79: realmfs.KeepRequest
+	(*Chore)(nil),                          // 80: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 81: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 82: realmfs.Cluster
+	(*Recovery)(nil),                       // 83: realmfs.Recovery
+	(*Session)(nil),                        // 84: realmfs.Session
+	(*Place)(nil),                          // 85: realmfs.Place
+	(*Schedule)(nil),                       // 86: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 87: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 88: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 89: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 90: realmfs.LossRequest
+	(*Mark)(nil),                           // 91: realmfs.Mark
+	(*Outcome)(nil),                        // 92: realmfs.Outcome
+	(*Empty)(nil),                          // 93: realmfs.Empty
+	(*TreeEdit)(nil),                       // 94: realmfs.TreeEdit
+	(*Lock)(nil),                           // 95: realmfs.Lock
+	(*Entry)(nil),                          // 96: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	60,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	61,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
 	2,   // 1: realmfs.Event.opened:type_name -> realmfs.Opened
 	6,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	61,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	62,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	4,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	62,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	63,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
 	31,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
 	3,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
-	60,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	63,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	61,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	64,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
 	40,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	64,  // 11: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
-	65,  // 12: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
+	65,  // 11: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
+	66,  // 12: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
 	5,   // 13: realmfs.Decision.attempt:type_name -> realmfs.Attempt
 	40,  // 14: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	66,  // 15: realmfs.Decision.made:type_name -> realmfs.Inode
+	67,  // 15: realmfs.Decision.made:type_name -> realmfs.Inode
 	41,  // 16: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
 	42,  // 17: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
 	43,  // 18: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	67,  // 19: realmfs.Part.changes:type_name -> realmfs.Changes
-	5,   // 20: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
-	7,   // 21: realmfs.Prepared.part:type_name -> realmfs.Part
-	68,  // 22: realmfs.PrepareRequest.header:type_name -> realmfs.Header
-	8,   // 23: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	44,  // 24: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	69,  // 25: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	69,  // 26: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
-	1,   // 27: realmfs.Events.events:type_name -> realmfs.Event
-	13,  // 28: realmfs.Events.seed:type_name -> realmfs.Seed
-	29,  // 29: realmfs.Events.era:type_name -> realmfs.EraStart
-	69,  // 30: realmfs.Events.seen:type_name -> realmfs.LogPoint
-	44,  // 31: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	44,  // 32: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	40,  // 33: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	60,  // 34: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	45,  // 35: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	61,  // 36: realmfs.Seed.map:type_name -> realmfs.MapChange
-	62,  // 37: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	68,  // 38: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	70,  // 39: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	71,  // 40: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	72,  // 41: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	73,  // 42: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	74,  // 43: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
-	6,   // 44: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	75,  // 45: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	46,  // 46: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	76,  // 47: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	77,  // 48: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	78,  // 49: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	17,  // 50: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	79,  // 51: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	80,  // 52: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	28,  // 53: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	81,  // 54: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	69,  // 55: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	82,  // 56: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	83,  // 57: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	5,   // 58: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	47,  // 59: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	48,  // 60: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	64,  // 61: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	60,  // 62: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
-	14,  // 63: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	60,  // 64: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
-	84,  // 65: realmfs.RestoreRecord.source:type_name -> realmfs.Place
-	84,  // 66: realmfs.RestoreRecord.target:type_name -> realmfs.Place
-	14,  // 67: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
-	60,  // 68: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
-	60,  // 69: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	14,  // 70: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	85,  // 71: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	60,  // 72: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
-	70,  // 73: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	12,  // 74: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	86,  // 75: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	8,   // 76: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	50,  // 77: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	52,  // 78: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	53,  // 79: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	87,  // 80: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	69,  // 81: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	88,  // 82: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	54,  // 83: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	89,  // 84: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	89,  // 85: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	90,  // 86: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	44,  // 87: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	56,  // 88: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
-	5,   // 89: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	91,  // 90: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	59,  // 91: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	58,  // 92: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	57,  // 93: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	30,  // 94: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	92,  // 95: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	63,  // 96: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	69,  // 97: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	69,  // 98: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	61,  // 99: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	62,  // 100: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	93,  // 101: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	60,  // 102: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	60,  // 103: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	31,  // 104: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	40,  // 105: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	7,   // 106: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	60,  // 107: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	66,  // 108: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	68,  // 109: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	61,  // 110: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	64,  // 111: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	68,  // 112: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 113: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	42,  // 114: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	66,  // 115: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	40,  // 116: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	60,  // 117: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	94,  // 118: realmfs.Locks.locks:type_name -> realmfs.Lock
-	66,  // 119: realmfs.Remains.inode:type_name -> realmfs.Inode
-	70,  // 120: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	95,  // 121: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	5,   // 122: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	61,  // 123: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	49,  // 124: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	51,  // 125: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	55,  // 126: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	14,  // 127: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	61,  // 128: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	64,  // 129: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	84,  // 130: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	31,  // 131: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	132, // [132:132] is the sub-list for method output_type
-	132, // [132:132] is the sub-list for method input_type
-	132, // [132:132] is the sub-list for extension type_name
-	132, // [132:132] is the sub-list for extension extendee
-	0,   // [0:132] is the sub-list for field type_name
+	68,  // 19: realmfs.Part.changes:type_name -> realmfs.Changes
+	44,  // 20: realmfs.Part.tags:type_name -> realmfs.Part.Tag
+	5,   // 21: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
+	7,   // 22: realmfs.Prepared.part:type_name -> realmfs.Part
+	69,  // 23: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	8,   // 24: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
+	45,  // 25: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	70,  // 26: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	70,  // 27: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	1,   // 28: realmfs.Events.events:type_name -> realmfs.Event
+	13,  // 29: realmfs.Events.seed:type_name -> realmfs.Seed
+	29,  // 30: realmfs.Events.era:type_name -> realmfs.EraStart
+	70,  // 31: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	45,  // 32: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	45,  // 33: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	40,  // 34: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	61,  // 35: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	46,  // 36: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	62,  // 37: realmfs.Seed.map:type_name -> realmfs.MapChange
+	63,  // 38: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	69,  // 39: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	71,  // 40: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	72,  // 41: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	73,  // 42: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	74,  // 43: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	75,  // 44: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	6,   // 45: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
+	76,  // 46: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	47,  // 47: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	77,  // 48: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	78,  // 49: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	79,  // 50: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	17,  // 51: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
+	80,  // 52: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	81,  // 53: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	28,  // 54: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	82,  // 55: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	70,  // 56: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	83,  // 57: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	84,  // 58: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	5,   // 59: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	48,  // 60: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	49,  // 61: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	65,  // 62: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	61,  // 63: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	14,  // 64: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
+	61,  // 65: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
+	85,  // 66: realmfs.RestoreRecord.source:type_name -> realmfs.Place
+	85,  // 67: realmfs.RestoreRecord.target:type_name -> realmfs.Place
+	14,  // 68: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
+	61,  // 69: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
+	61,  // 70: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	14,  // 71: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	86,  // 72: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	61,  // 73: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
+	71,  // 74: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	12,  // 75: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	87,  // 76: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	8,   // 77: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	51,  // 78: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	53,  // 79: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	54,  // 80: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	88,  // 81: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	70,  // 82: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	89,  // 83: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	55,  // 84: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	90,  // 85: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	90,  // 86: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	91,  // 87: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	45,  // 88: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	57,  // 89: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	5,   // 90: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	92,  // 91: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	60,  // 92: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	59,  // 93: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	58,  // 94: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	30,  // 95: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	93,  // 96: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	64,  // 97: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	70,  // 98: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	70,  // 99: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	62,  // 100: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	63,  // 101: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	94,  // 102: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	61,  // 103: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	61,  // 104: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	31,  // 105: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	40,  // 106: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 107: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	61,  // 108: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	67,  // 109: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	69,  // 110: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	62,  // 111: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	65,  // 112: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	69,  // 113: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 114: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	42,  // 115: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	67,  // 116: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	40,  // 117: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	61,  // 118: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	95,  // 119: realmfs.Locks.locks:type_name -> realmfs.Lock
+	67,  // 120: realmfs.Remains.inode:type_name -> realmfs.Inode
+	71,  // 121: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	96,  // 122: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	5,   // 123: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	62,  // 124: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	50,  // 125: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	52,  // 126: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	56,  // 127: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	14,  // 128: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	62,  // 129: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	65,  // 130: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	85,  // 131: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	31,  // 132: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	133, // [133:133] is the sub-list for method output_type
+	133, // [133:133] is the sub-list for method input_type
+	133, // [133:133] is the sub-list for extension type_name
+	133, // [133:133] is the sub-list for extension extendee
+	0,   // [0:133] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -6115,7 +6190,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   59,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
