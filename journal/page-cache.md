@@ -59,7 +59,7 @@ Crowds of 2 to 24 readers on Linux 7.3, on four or six cores of an overloaded ma
 | This mount's appends, `sendfile` | 0 of 47,454 | 0 of 54,326 |
 | The same, cached | 1 of 6,579 | 0 of 9,165 |
 | Another mount's saves of 1.2 MB, both ways | 0 of 1,396 | 0 of 4,405 |
-| This mount's saves of 1.2 MB, through cached handles (16 s) | 12 of 24,422 | @NEW@ |
+| This mount's saves of 1.2 MB, through cached handles (16 s) | 12 of 24,422 | 0 of 23,106 |
 | This mount's truncations, `sendfile` | 0 of 3,024 | 0 of 3,100 |
 
 None had an error. In the row of this mount's saves, the writer's handle [has become cached too](bug-mount-read-into-mapping-lost.md), which may be all of that gain.
