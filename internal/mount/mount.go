@@ -5,7 +5,25 @@
 //
 // The kernel keeps no name of the live tree, so every call by path sees the latest state
 // (lookup.go). Nor does it keep a live directory's attributes (moved.go), except those of the top and
-// of each .snap, for under a second. pages.go says what it may hold of a file.
+// of each .snap, for under a second. Package pagecache says what it may hold of a file.
+//
+// # Locks
+//
+// Whoever holds one of these locks may take only those further down:
+//
+//  1. pushingOwner and self.pinning, which are held during the mount's own system calls.
+//  2. The kernel's locks of directories, and then of an inode. A request may hold them until its answer.
+//  3. listing.mu, node.floorMu, and the lock of a refresh in pagecache.File, in that order.
+//  4. The kernel's locks of pages. A read holds them until its answer, and a drop waits for them and for write-backs.
+//  5. The locks that hold back write-backs (mapped.File), in the order of their nodes' numbers.
+//  6. audience.mu, and then the client's lock, under which the client asks about runs.
+//  7. runs.mu, moves.mu and the lock of mapped.Set.
+//  8. The locks of the table, and of the fields of pagecache.File and mapped.File.
+//  9. All others, under which none is taken.
+//
+// From 7 on, no lock is held while waiting. Whoever may wait for an earlier one must first relieve the device's reader.
+// The kernel forces two waits against this order, and both have a time limit: a read of pages
+// may need the inode's lock, and a cached write or a truncation may need a page that it holds up itself.
 package mount
 
 import (
@@ -75,6 +93,7 @@ type fileSystem struct {
 	markers  chan struct{} // Has an element for each marker on its way (marker.go).
 	stalls   atomic.Int32  // The requests that may have directories locked, and have waited for killPoll.
 
+	whileLocked  sync.Map   // Has a func() for the name of each marker that is to keep its inode locked (kernel_inode.go).
 	pushingOwner sync.Mutex // Each push takes a thread, and Go ends a process that has 10,000 (owner.go).
 
 	audiences sync.Map // Has an *audience for the number of each open file (fenced.go).
@@ -97,10 +116,10 @@ func Run(ctx context.Context, config Config) error {
 		ctx:           serving,
 		dir:           dir,
 		log:           config.Log,
-		table:         newTable(),
 		moves:         newMoves(),
 		markers:       make(chan struct{}, maxMarkers),
 	}
+	f.table = inodes.NewTable(f.newNode)
 	f.self = f.newSelf()
 	entrance := &lobby{f, make(chan struct{})}
 	if len(config.Client) > 0 {
@@ -113,7 +132,7 @@ func Run(ctx context.Context, config Config) error {
 	f.self.keepCopy(serving, &owned, config.Log)
 	exists := func(ctx context.Context, id client.Node) bool { return f.client.Exists(ctx, id) } // The client may be yet to come.
 	owned.Go(func() { inodes.Prune(serving, f.table, f.kernel, exists, config.TableBytes) })
-	owned.Go(f.followGrowth)
+	owned.Go(f.pollOpenNodes)
 	unmounted := make(chan error, 1)
 	// Serve ends only when the kernel lets go, which a user of a detached mount
 	// can put off until this process exits. So nothing waits for it then.
