@@ -13,6 +13,9 @@ import "fmt"
 type Level int32
 
 const (
+	// Disk5 and Disk6 are those of the first two releases, whose metas' disks had these format versions.
+	Disk5 Level = -1
+	Disk6 Level = 0
 	// One is that of the last release that stored no level.
 	One Level = 1
 	// Two is the first that is stored.
@@ -24,8 +27,17 @@ const (
 	Highest = Two
 )
 
-// Stored returns the level that a field of a record or a message means.
-func Stored(field int32) Level { return max(Level(field), One) }
+// Origin returns the level at which a group's log began. The levels before Two are stored
+// nowhere in the group, so only the format of its first disks tells them apart.
+type Origin func() Level
+
+// Or returns a group's stored level, or its origin if it has stored none. A nil Origin means One.
+func (o Origin) Or(stored int32) Level {
+	if stored != 0 || o == nil {
+		return max(Level(stored), One)
+	}
+	return o()
+}
 
 // Check returns an *UnknownError if the level is too high for this program.
 func (l Level) Check() error {

@@ -36,7 +36,7 @@ func TestAllRecordings(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, r := range parseRuns(data) {
+		for _, r := range parseRuns(filepath.Base(*recordings), data) {
 			if err := r.tryReplay(empty); err != nil {
 				t.Errorf("%s: %v", filepath.Base(file), err) // As it must, if a test has changed a limit or a record by hand.
 				continue
@@ -129,6 +129,6 @@ func (r *run) tryReplay(empty *pebble.DB) (err error) {
 			err = fmt.Errorf("panic: %v", cause)
 		}
 	}()
-	_, _, err = r.replay(empty)
+	_, err = r.check(empty)
 	return err
 }

@@ -34,7 +34,7 @@ func recordedBy(t *testing.T, release string) []*run {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return parseRuns(data)
+	return parseRuns(release, data)
 }
 
 // If this fails, a change has given an old command another result. Put the change behind
@@ -43,14 +43,11 @@ func TestRecordedLogsGiveTheirRecordedStates(t *testing.T) {
 	const want = "ecbd382463542492a776343b4abf41c47d4ece8e06ff3a573617e2a769b6cad9"
 	empty, all := emptyDB(t), sha256.New()
 	for _, r := range recordedBy(t, "5a6ff27") {
-		then, now, err := r.replay(empty)
+		hash, err := r.check(empty)
 		if err != nil {
 			t.Fatalf("an old command has another result, which needs a level: %v", err)
 		}
-		hash := StateHash(now, r.group)
-		if all.Write(hash[:]); hash != StateHash(then, r.group) {
-			t.Errorf("equal states of group %d have different hashes", r.group)
-		}
+		all.Write(hash[:])
 	}
 	if got := fmt.Sprintf("%x", all.Sum(nil)); got != want {
 		t.Errorf("the states hash to %s, not %s", got, want)
@@ -73,6 +70,17 @@ func TestTheRecordedLogsHaveEveryKindOfCommand(t *testing.T) {
 		}
 		if kinds.Len()-len(missing) != want {
 			t.Errorf("the logs lack %v", missing)
+		}
+	}
+}
+
+func TestLogsOfTheFirstReleasesGiveTheirRecordedStates(t *testing.T) {
+	empty := emptyDB(t)
+	for _, release := range []string{"d6cd3c2", "34e1abb"} {
+		for _, r := range recordedBy(t, release) {
+			if _, err := r.check(empty); err != nil {
+				t.Fatalf("a command of %s has another result: %v", release, err)
+			}
 		}
 	}
 }

@@ -78,7 +78,9 @@ func GetUint(state pebble.Reader, key Key) (n uint64) {
 }
 
 // Put stores a message.
-func Put(state *State, key Key, message proto.Message) { Set(state, key, Encode(nil, message)) }
+func Put(state *State, key Key, message proto.Message) {
+	Set(state, key, Encode(nil, state.Strip(message)))
+}
 
 // PutUint stores a number.
 func PutUint(state *State, key Key, n uint64) { Set(state, key, Key(nil).Uint(n)) }

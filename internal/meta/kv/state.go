@@ -32,6 +32,8 @@ type State struct {
 	cut   atomic.Pointer[edits] // Older, and on their way to the db. They change no more.
 
 	cloning sync.Mutex
+
+	omissions *Omissions
 }
 
 type edits = btreemap.BTreeMap[[]byte, edit]
@@ -57,6 +59,9 @@ func Set(state *State, key Key, value []byte) { state.set(key, value, false) }
 func Add(state *State, key Key, value []byte) { state.set(key, value, true) }
 
 func (s *State) set(key Key, value []byte, added bool) {
+	if s.omissions.has(key) {
+		return
+	}
 	both := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
 	key, value = both[:len(key):len(key)], both[len(key):]
 	// What it replaces may have been hiding a key beneath.

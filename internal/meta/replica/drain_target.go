@@ -111,6 +111,7 @@ func (h *Host) inherit(seat *pb.Seat) error {
 	}
 	id := &pb.MetaIdentity{
 		Roster: h.Roster(), Address: seat.Address, Tenure: seat.Tenure, Cluster: former.GetCluster(), Blank: former.GetBlank(), Era: former.GetEra(),
+		FirstFormat: former.GetFirstFormat(),
 	}
 	dir := h.disk.path(inheritedDir)
 	if err := errors.Join(makeDir(h.config.FS, dir), writeIdentity(h.config.FS, dir, id)); err != nil {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/process/durable"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"
@@ -38,8 +40,8 @@ import (
 //
 //	| version (4) | pb.MetaIdentity | CRC-32 of all before it (4) |
 const (
-	// Format is that version.
-	Format = 8
+	// Format is that version. It keeps out the releases that know no level.
+	Format = 9
 
 	dataDir        = "raft"
 	identityFile   = "identity"
@@ -49,6 +51,17 @@ const (
 
 	maxFileBytes = 256 << 20 // More than the largest write-ahead log.
 )
+
+// olderFormats are those of the releases that stored no level. Their files have today's layout.
+var olderFormats = map[uint32]level.Level{5: level.Disk5, 6: level.Disk6, 8: level.One}
+
+// Origin is the group's level.Origin. A member knows it before it is sent any command.
+func (g *Group) Origin() level.Level {
+	if origin, older := olderFormats[g.host.identity().FirstFormat]; older {
+		return origin
+	}
+	return level.One
+}
 
 // ErrDamaged marks data that cannot be used, and that the others can replace. If
 // it ends Run, the caller may close the host and open another, which starts empty.
@@ -68,13 +81,17 @@ func decodeIdentity(data []byte) (*pb.MetaIdentity, error) {
 	if end < 4 || binary.BigEndian.Uint32(data[end:]) != crc32.ChecksumIEEE(data[:end]) {
 		return nil, damaged("the identity file fails its checksum")
 	}
-	if version := binary.BigEndian.Uint32(data); version != Format {
-		return nil, fmt.Errorf("it has format version %d, and this program knows only version %d: run the release that wrote it",
-			version, Format)
+	version := binary.BigEndian.Uint32(data)
+	_, older := olderFormats[version]
+	if version != Format && !older {
+		return nil, fmt.Errorf("it has format version %d, which this program does not know: run the release that wrote it", version)
 	}
 	id := &pb.MetaIdentity{}
 	if proto.Unmarshal(data[4:end], id) != nil || id.Roster == nil || id.Roster.Version != 0 && roster.Check(id.Roster) != nil {
 		return nil, damaged("the identity file makes no sense")
+	}
+	if older && id.Cluster != 0 {
+		id.FirstFormat = version
 	}
 	return id, nil
 }
@@ -128,7 +145,17 @@ func (d *disk) loadIdentity(want *pb.MetaIdentity) error {
 		return damaged("an earlier run found that %s", reason)
 	}
 	d.identity.Store(id)
-	return nil
+	return d.shutOutOlderReleases()
+}
+
+// shutOutOlderReleases comes before anything else in their directory is changed. It is all that a
+// member converts by itself, and takes one atomic write.
+func (d *disk) shutOutOlderReleases() error {
+	data, err := d.readFile(identityFile)
+	if err != nil || bytes.HasPrefix(data, binary.BigEndian.AppendUint32(nil, Format)) {
+		return err
+	}
+	return d.storeIdentity(d.identity.Load())
 }
 
 func (d *disk) storeIdentity(id *pb.MetaIdentity) error {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -130,6 +131,7 @@ func (h *Host) beginEra(p *poll) error {
 		number, runs := id.Era.GetNumber(), []uint64{h.run}
 		for _, other := range p.replies {
 			number, runs = max(number, other.Identity.Era.GetNumber()), append(runs, other.Identity.OfferedBy)
+			id.FirstFormat = cmp.Or(id.FirstFormat, other.Identity.FirstFormat)
 		}
 		slices.Sort(runs)
 		id.OfferedBy = h.run

@@ -291,6 +291,7 @@ func (h *Host) join(p *poll, polls uint64) error {
 		// Nothing can have been forgotten before the first election.
 		id.Cluster, id.Roster.Id, id.Blank = cluster, cluster, !p.pristine()
 		for _, reply := range p.replies {
+			id.FirstFormat = cmp.Or(id.FirstFormat, reply.Identity.FirstFormat)
 			if era := reply.Identity.Era; era.GetNumber() > id.Era.GetNumber() {
 				id.Era = era
 			}

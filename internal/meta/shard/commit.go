@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/shard/namespace"
 	"github.com/realmfs/realmfs/internal/meta/shard/records"
@@ -111,7 +112,7 @@ func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error)
 	case *pb.Step_SetLock:
 		return u.setLock(session, op.SetLock)
 	}
-	plan, err := namespace.For(step, localView{u.Reader, u.id})
+	plan, err := namespace.For(step, localView{u.Reader, u.id, u.Level})
 	if err != nil {
 		return nil, err
 	}
@@ -145,11 +146,15 @@ func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error)
 type localView struct {
 	records.Reader
 	shard realm.Shard
+	level level.Level
 }
 
 func (v localView) Entry(place *pb.Place) (*pb.Entry, error) {
 	if realm.Ino(place.Dir).Shard() != v.shard {
 		return nil, errAcross
+	}
+	if v.level == level.Disk5 && v.HasMoved(place) {
+		return nil, wire.Refused(syscall.ESTALE)
 	}
 	return lookup(v.Reader, place, realm.Live)
 }
@@ -188,7 +193,7 @@ func (u *update) prepare(prepared *pb.Prepared) any {
 		reply.Errno = uint32(errno)
 	} else if reply.Retry = err != nil; !reply.Retry {
 		u.prepared[laneOf(attempt)] = prepared
-		kv.Put(u.state, laneOf(attempt).under(u.keys.prepared), prepared)
+		kv.Put(u.state, u.preparedKey(laneOf(attempt)), prepared)
 	}
 	return reply
 }
@@ -196,7 +201,7 @@ func (u *update) prepare(prepared *pb.Prepared) any {
 func (u *update) unprepare(id laneID) {
 	if u.prepared[id] != nil {
 		delete(u.prepared, id)
-		kv.Delete(u.state, id.under(u.keys.prepared))
+		kv.Delete(u.state, u.preparedKey(id))
 	}
 }
 
@@ -224,7 +229,7 @@ func (u *update) decided(decision *pb.Decision) {
 		u.unprepare(laneOf(held.Attempt))
 	}
 	final := decision.Commit || decision.Errno != 0
-	if final && realm.Shard(decision.Attempt.Home) == u.id && decision.Attempt.Number > u.lane(laneOf(decision.Attempt)).GetNumber() {
+	if final && u.homeOf(decision) == u.id && decision.Attempt.Number > u.lane(laneOf(decision.Attempt)).GetNumber() {
 		lane := u.editLane(laneOf(decision.Attempt))
 		lane.Number = decision.Attempt.Number
 		u.remember(laneOf(decision.Attempt), []*pb.Outcome{outcome}, func(int) bool { return decision.Made != nil })

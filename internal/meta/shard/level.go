@@ -6,12 +6,15 @@ import (
 )
 
 // level returns the shard's stored level, by whose rules the present command is applied.
-func (m *Machine) level() level.Level { return level.Stored(m.totals.Level) }
+func (m *Machine) level() level.Level { return m.Origin.Or(m.totals.Level) }
 
 // raise never lowers the level.
 func (u *update) raise(to int32) {
+	was := u.Level
 	u.totals.Level = max(u.totals.Level, to)
-	u.Level = u.level()
+	if u.followLevel(); was < level.One && u.Level > was {
+		u.upgrade()
+	}
 	u.publishLevel()
 }
 
@@ -33,5 +36,5 @@ func checkKnownEvents(news *pb.Events) error {
 		}
 		highest = max(highest, event.GetLevel())
 	}
-	return level.Stored(highest).Check()
+	return level.Level(highest).Check()
 }

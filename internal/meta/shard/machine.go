@@ -72,6 +72,8 @@ type keys struct {
 
 // Machine is a shard's replicated state.
 type Machine struct {
+	Origin level.Origin
+
 	id   realm.Shard
 	keys keys
 
@@ -146,7 +148,7 @@ func NewMachine(id realm.Shard) *Machine {
 
 // Load implements replica.Machine.
 func (m *Machine) Load(state pebble.Reader) error {
-	if err := level.Stored(kv.Get[pb.ShardTotals](state, m.keys.totals).GetLevel()).Check(); err != nil {
+	if err := level.Level(kv.Get[pb.ShardTotals](state, m.keys.totals).GetLevel()).Check(); err != nil {
 		return err
 	}
 	m.load(state)
@@ -200,7 +202,7 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 	}
 	m.totals.Index = index
 	u := &update{Machine: m, Writer: m.records.Write(state, realm.Position(m.totals.Position)), state: state}
-	u.Level = m.level()
+	u.followLevel()
 	defer u.finish()
 	u.watchInodes()
 	u.digest(command, encoded)
@@ -328,7 +330,7 @@ func (u *update) makeRoot(time int64) {
 func (u *update) acquire(request *pb.ShardCommand_Acquire) any {
 	session, ino, claim := realm.Session(request.Session), realm.Ino(request.Ino), request.Claim
 	inode := u.Inode(ino, realm.Live)
-	switch claims := kv.Get[pb.Claims](u.state, u.keys.claims.Uint(uint64(session))); {
+	switch claims := u.claimsOf(session); {
 	case u.sessions[session] == nil:
 		return wire.Ended(session)
 	case !standsBy(claims, claim):

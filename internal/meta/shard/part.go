@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/shard/namespace"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -212,6 +213,21 @@ func (u *update) changeFile(change *pb.FileChange, all *pb.Changes, time int64) 
 	file := u.Edit(realm.Ino(change.Ino))
 	file.Generation++
 	takeOver(file, change)
+	u.changeObjects(file, change)
+	file.Size, file.Mtime, file.Ctime = change.Size, change.Mtime, time
+	file.Mode = wire.ModeAfter(change.Drop, file.Mode, file.Gid)
+	if slices.Contains(all.Releases, file.Ino) {
+		u.endLease(file, all)
+	}
+	u.putInode(file)
+	return file
+}
+
+func (u *update) changeObjects(file *pb.Inode, change *pb.FileChange) {
+	if u.Level == level.Disk5 {
+		u.changeObjectsAtOnce(file, change)
+		return
+	}
 	// Objects are put before the rest is cut, so that one that is replaced leaves
 	// no shortened record behind, and its clone is counted as what it is.
 	for _, staged := range change.Objects {
@@ -220,11 +236,4 @@ func (u *update) changeFile(change *pb.FileChange, all *pb.Changes, time int64) 
 	if kept := keptBy(change); kept < file.Size {
 		u.truncate(file, kept)
 	}
-	file.Size, file.Mtime, file.Ctime = change.Size, change.Mtime, time
-	file.Mode = wire.ModeAfter(change.Drop, file.Mode, file.Gid)
-	if slices.Contains(all.Releases, file.Ino) {
-		u.endLease(file, all)
-	}
-	u.putInode(file)
-	return file
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/shard/readlease"
 	"github.com/realmfs/realmfs/internal/meta/shard/records"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -27,7 +28,7 @@ func (unrecalled) Error() string { return "a read lease has not been recalled" }
 
 func (u *update) checkRecalled(broken []wire.ReadLease) error {
 	missing := slices.DeleteFunc(broken, func(lease wire.ReadLease) bool { return slices.Contains(u.recalled, uint64(lease)) })
-	if len(missing) > 0 {
+	if len(missing) > 0 && u.Level > level.Disk5 { // That had no read leases.
 		return unrecalled(missing)
 	}
 	return nil

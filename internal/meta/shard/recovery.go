@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/saved"
 	"github.com/realmfs/realmfs/internal/meta/shard/records"
@@ -290,7 +291,7 @@ func (l *leader) standing(ctx context.Context, request *pb.StandingRequest) (sta
 			Position: totals.Position, EventTime: totals.EventTime, Lost: totals.Lost, Intact: totals.Intact,
 			Serial: totals.Serial, LastRestore: totals.LastRestore, Map: l.machine.cluster.Since(0), Level: totals.Level,
 		}
-		if request.TracesFrom != 0 {
+		if request.TracesFrom != 0 && l.machine.level() >= level.One { // Older traces do not say what is torn.
 			standing.Traces, standing.NextTrace = l.machine.tracesFrom(state, request.TracesFrom)
 		}
 		for key := range kv.Under(state, l.machine.keys.dismissed) {

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/shard/readlease"
 	"github.com/realmfs/realmfs/internal/meta/shard/records"
@@ -63,6 +64,9 @@ func (u *update) restoring(news *pb.Restoring) {
 	job.Applied, job.NextObject = known.GetApplied(), known.GetNextObject()
 	u.restores[job.Number] = job
 	kv.Put(u.state, key, job)
+	if u.Level < level.One && known == nil && job.Undo != nil {
+		u.voidAtOnce(job)
+	}
 }
 
 // within reports whether an inode is what a restore replaces, or has a name below that,
@@ -214,9 +218,15 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (ste
 		inode.Context = &pb.Context{Realm: job.Snapshot.Dir, Sequence: job.Snapshot.Sequence}
 		inode.Writer, inode.Voided, inode.Revision, inode.Allocated, inode.OpenIn, inode.Announced = 0, 0, 0, 0, nil, 0
 		inode.LeaseVoid, inode.Cuts, inode.Superseded, inode.Abandoned = false, nil, nil, wire.Unfinished(original)
+		if u.Level == level.Disk5 {
+			inode.Context = nil
+		}
 		u.totals.Inodes++
 	}
 	for index, object := range u.ObjectSteps(from, first, objectCount(inode.Size), at) {
+		if object == nil && u.Level < level.One {
+			continue
+		}
 		if steps == budget {
 			job.NextObject = index
 			break
@@ -227,6 +237,9 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (ste
 		steps++
 	}
 	u.Put(inode)
+	if u.Level < level.One {
+		return steps
+	}
 	return steps + wire.InodeWeight(original)/(maxCommandWeight/editBudget)
 }
 
@@ -238,7 +251,7 @@ func (u *update) restoreName(job *pb.Restore, edit *pb.Edit_Name) {
 	}
 	if !edit.Touch {
 		u.SetEntry(dir, edit.Entry)
-		if job.Undo != nil && inode.RolledBack != job.Number {
+		if job.Undo != nil && inode.RolledBack != job.Number && u.Level >= level.One {
 			inode = u.Edit(dir)
 			inode.RolledBack = job.Number
 			u.Put(inode)
@@ -262,10 +275,13 @@ func (u *update) restoreLink(job *pb.Restore, edit *pb.Edit_Link, relinked map[u
 	}
 	u.changeLink(inode, &pb.Part_LinkEdit{From: edit.From, To: edit.To, Name: edit.Name}, job.Time)
 	if inode.Links == 0 {
+		if u.Level < level.One {
+			inode.Revision++ // It was stored twice.
+		}
 		// Whoever has it open would otherwise write into nothing, and never know.
 		inode.Voided = uint64(realm.Forever)
 	}
-	if realm.Ino(edit.Ino).IsDir() {
+	if realm.Ino(edit.Ino).IsDir() || u.Level < level.One {
 		u.putInode(inode)
 	} else {
 		relinked[edit.Ino] = inode

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/shard/records"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -193,6 +194,9 @@ func (s scope) allow(step *pb.Step, subject *pb.Inode) error {
 		return errHidden
 	}
 	for _, place := range wire.PlacesOf(step) {
+		if s.Level == level.Disk5 && s.hidesTrail(place) {
+			return errHidden
+		}
 		if place != nil && !s.hasDir(realm.Ino(place.Dir), realm.Live) {
 			return outside(realm.Ino(place.Dir))
 		}

@@ -35,6 +35,7 @@ type Dispatcher struct {
 // Attach serves a shard from now on.
 func (d *Dispatcher) Attach(group *replica.Group) *Machine {
 	s := &Service{machine: NewMachine(group.ID()), group: group, router: d.router, outage: d.outage, load: d.load, log: d.log.With("shard", group.ID())}
+	s.machine.Origin = group.Origin
 	group.OnLead(s.lead)
 	d.shards.Store(group.ID(), s)
 	return s.machine

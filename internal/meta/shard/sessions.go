@@ -4,6 +4,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/share"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -31,12 +32,13 @@ func (m *Machine) loadSessions(state pebble.Reader) {
 	m.sessions = map[realm.Session]*pb.ShardSession{}
 	for key, value := range kv.Under(state, m.keys.sessions) {
 		id, session := realm.Session(key.LastUint()), kv.Decode[pb.ShardSession](value)
+		readOlderSession(session)
 		m.sessions[id] = session
 		m.lockers.Note(id, session.Credential, int(session.LockedFiles))
 	}
 	m.ended = map[realm.Session]uint64{}
 	for key, value := range kv.Under(state, m.keys.ended) {
-		m.ended[realm.Session(key.LastUint())] = kv.Key(value).UintAt(0)
+		m.ended[realm.Session(key.LastUint())] = kv.Key(value).Uint(0).UintAt(0) // It was empty before level.One.
 	}
 }
 
@@ -80,12 +82,12 @@ func (m *Machine) mayWriteMore(id realm.Session, writeBack bool) bool {
 	if writeBack {
 		limit *= 2
 	}
-	return m.writing(id) < limit && m.writers.HasRoom(id, m.credentialOf(id))
+	return m.level() == level.Disk5 || m.writing(id) < limit && m.writers.HasRoom(id, m.credentialOf(id))
 }
 
 // mayLockMore reports whether a session may have locks on one more file.
 func (m *Machine) mayLockMore(id realm.Session) bool {
-	return m.lockers.Held(id) < m.maxHeld && m.lockers.HasRoom(id, m.credentialOf(id))
+	return m.level() == level.Disk5 || m.lockers.Held(id) < m.maxHeld && m.lockers.HasRoom(id, m.credentialOf(id))
 }
 
 // recount follows each change to a session's leases or marks.

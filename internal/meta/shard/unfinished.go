@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -130,7 +131,7 @@ func (u *update) unmarkSome(command *pb.ShardCommand) {
 	if command.GetAdvance() != nil {
 		limit = snapshotMarksWeight
 	}
-	u.moreClosed = len(command.Finished) >= marksPerSnapshot
+	u.moreClosed = len(command.Finished) >= marksPerSnapshot && u.Level >= level.One
 	for _, mark := range command.Finished {
 		if u.Work() >= limit {
 			u.moreClosed = true

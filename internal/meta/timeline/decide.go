@@ -4,6 +4,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -57,7 +58,7 @@ func (u update) checkMoves(moves []*pb.Decision_Move) syscall.Errno {
 			}
 			depth++
 		}
-		if move.Parent != 0 && depth+u.levelsBelow(move.Dir) > realm.MaxDepth {
+		if move.Parent != 0 && depth+u.levelsBelow(move.Dir) > realm.MaxDepth && u.level() > level.Disk5 {
 			return syscall.ENAMETOOLONG
 		}
 	}

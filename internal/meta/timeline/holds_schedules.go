@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/snapshot/schedule"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -58,7 +59,9 @@ func (u update) setHold(request *pb.KeepRequest_SetHold) *pb.SnapshotOutcome {
 		before = append([]*pb.Hold{snapshot.Hold}, snapshot.LaterHolds...)
 	}
 	after, errno := changeHolds(before, request)
-	if errno != 0 {
+	if u.level() < level.One && request.Hold != nil && before != nil {
+		after = before // A snapshot had one hold at most.
+	} else if errno != 0 {
 		return refusal(errno)
 	}
 	if len(after) != len(before) {
@@ -99,7 +102,7 @@ func (u update) addSchedule(s *pb.Schedule) *pb.SnapshotOutcome {
 		return refusal(syscall.EACCES)
 	case readDir(u.state, s.Dir) == nil:
 		return refusal(syscall.ENOENT)
-	case isFullFor(s.Asker, slices.Values(u.schedules), schedule.Max), isFullForUser(s, u.schedules):
+	case isFullFor(s.Asker, slices.Values(u.schedules), schedule.Max), u.level() >= level.One && isFullForUser(s, u.schedules):
 		return refusal(syscall.ENOSPC)
 	case taken():
 		return refusal(syscall.EEXIST)
@@ -152,7 +155,9 @@ func (u update) chore(chore *pb.Chore) any {
 	}
 	if len(chore.Take) > 0 {
 		snapshot := &pb.Snapshot{Dir: chore.Dir, Name: chore.Take, Created: u.time, Uid: s.Uid, Schedule: s.Id}
-		u.stepAside(snapshot)
+		if u.level() >= level.One {
+			u.stepAside(snapshot)
+		}
 		if errno := u.recorded(pb.Deed_CREATE, nil, u.createSnapshot(snapshot)).Errno; errno != 0 {
 			return wire.Refused(syscall.Errno(errno))
 		}

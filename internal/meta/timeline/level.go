@@ -1,6 +1,9 @@
 package timeline
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/realmfs/realmfs/internal/level"
@@ -8,7 +11,7 @@ import (
 )
 
 // level returns the timeline's stored level, by whose rules the present command is applied.
-func (m *Machine) level() level.Level { return level.Stored(m.totals.Level) }
+func (m *Machine) level() level.Level { return m.Origin.Or(m.totals.Level) }
 
 // checkKnown returns a *level.UnknownError for a command of a later release.
 func checkKnown(command *pb.TimelineCommand) error {
@@ -16,7 +19,7 @@ func checkKnown(command *pb.TimelineCommand) error {
 	if command.What == nil || len(command.ProtoReflect().GetUnknown()) > 0 || step != nil && step.What == nil {
 		return level.Unknown("a command in the timeline's log")
 	}
-	return level.Stored(max(command.GetRaise(), step.GetBegin().GetLevel())).Check()
+	return level.Level(max(command.GetRaise(), step.GetBegin().GetLevel())).Check()
 }
 
 // raise never lowers the level. A halted timeline makes no events, so the shards then hear of it in the next era.
@@ -24,9 +27,23 @@ func (u update) raise(to int32) {
 	if to <= u.totals.Level {
 		return
 	}
+	was := u.level()
+	if was == level.Disk5 && !u.countSomeBranches() {
+		return // The leader asks again.
+	}
 	u.totals.Level = to
-	if u.totals.Recovery.GetStage() != pb.Recovery_HALTED {
-		u.emit(&pb.Event{What: &pb.Event_Level{Level: to}})
+	u.state.Omit(nil)
+	if u.totals.Recovery.GetStage() == pb.Recovery_HALTED {
+		return
+	}
+	u.emit(&pb.Event{What: &pb.Event_Level{Level: to}})
+	if was < level.One {
+		u.abortOlderRestores()
+	}
+	if was < level.Two { // No client of those releases can connect any more, so nobody need wait for their leases.
+		for _, id := range slices.Sorted(maps.Keys(u.sessions)) {
+			u.end(&pb.EndSessionRequest{Session: uint64(id)})
+		}
 	}
 }
 
@@ -39,11 +56,14 @@ func (u update) levelEra(ofShards int32) {
 
 // raiseLevel comes before a new leader serves anybody. By then it has applied all of the earlier leaders' commands.
 func (l *leader) raiseLevel() error {
-	var stored level.Level
-	l.group.View(func(pebble.Reader) { stored = l.machine.level() })
-	if stored >= level.Lowest {
-		return nil
+	for {
+		var stored level.Level
+		l.group.View(func(pebble.Reader) { stored = l.machine.level() })
+		if stored >= level.Lowest {
+			return nil
+		}
+		if _, err := propose[pb.Empty](l.ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Raise{Raise: int32(level.Highest)}}); err != nil {
+			return err
+		}
 	}
-	_, err := propose[pb.Empty](l.ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Raise{Raise: int32(level.Highest)}})
-	return err
 }

@@ -42,6 +42,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/replica"
 	"github.com/realmfs/realmfs/internal/meta/saved"
@@ -86,6 +87,8 @@ const maxEventBytes = 64 << 10
 
 // Machine is the timeline's replicated state.
 type Machine struct {
+	Origin level.Origin
+
 	roster    *pb.Cluster // Replaced, never changed. Its first leader gives it one.
 	totals    *pb.TimelineTotals
 	sessions  map[realm.Session]*pb.TimelineSession
@@ -146,6 +149,7 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 		return err
 	}
 	u := update{m, state, command.Time, command.Caller}
+	state.Omit(omittedAt[m.level()])
 	defer kv.Put(state, totalsKey, m.totals)
 	if reign := command.GetReign(); reign != 0 {
 		u.crown(reign)

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/saved"
 	"github.com/realmfs/realmfs/internal/meta/timeline/mend"
@@ -152,7 +153,9 @@ func (u update) stop(job *pb.Restore) {
 	trace := cmp.Or(stoppedTrace(u.state, job.Number), wire.TraceOf(job))
 	trace.Tried, trace.CutShort = true, job.Stage == pb.Restore_SWITCHING
 	u.putStopped(trace)
-	job.Ticket = &pb.Ticket{} // Its client must not hear that it has succeeded.
+	if u.level() >= level.One {
+		job.Ticket = &pb.Ticket{} // Its client must not hear that it has succeeded.
+	}
 	u.stepRestore(&pb.RestoreStep{Restore: job.Number, Stage: pb.Restore_OVER})
 }
 

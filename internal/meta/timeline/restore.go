@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -38,7 +39,7 @@ func (u update) delaysSnapshotOf(dir uint64) bool {
 	linked := readDir(u.state, dir).GetLinked()
 	for _, job := range u.restores {
 		if u.under(dir, job.Occupant) && dir != job.Target.Dir ||
-			job.Stage == pb.Restore_SWITCHING && (slices.Contains(linked, job.Number) || u.under(job.Target.Dir, dir)) {
+			job.Stage == pb.Restore_SWITCHING && (isWide(job) || slices.Contains(linked, job.Number) || u.under(job.Target.Dir, dir)) {
 			return true
 		}
 	}
@@ -104,13 +105,13 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 		return refusal(syscall.EACCES)
 	case from == nil || readDir(u.state, job.Target.Dir) == nil:
 		return refusal(syscall.ENOENT)
-	case job.Occupant != job.Target.Dir && u.under(job.Target.Dir, job.Occupant):
+	case job.Occupant != job.Target.Dir && u.under(job.Target.Dir, job.Occupant) && u.level() >= level.One:
 		return refusal(syscall.ESTALE) // A name cannot lead to a directory above it, and the undo snapshot would wait for ever.
 	case !u.hasNumberFor(request.Asker):
 		return refusal(syscall.ENOSPC)
 	case u.era() != 0 && !u.recovering() && !kv.Any(u.state, joinKeys):
 		return refusal(syscall.EAGAIN) // A store may know of higher numbers: see realm.RestoresInEra.
-	case u.isUnfinished(job.Target.Dir) || isFullFor(request.Asker, maps.Values(u.restores), maxRunning):
+	case u.isUnfinished(job.Target.Dir) || u.level() > level.Disk5 && isFullFor(request.Asker, maps.Values(u.restores), maxRunning):
 		return refusal(syscall.EAGAIN)
 	case slices.ContainsFunc(slices.Collect(maps.Values(u.restores)), func(other *pb.Restore) bool { return u.overlap(job, other) }):
 		return refusal(syscall.EAGAIN)
@@ -126,13 +127,18 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 		if kv.Get[pb.Snapshot](u.state, snapshotKeys.Uint(undo.Dir).Bytes(undo.Name)) != nil || u.isPlannedUndo(undo) {
 			return refusal(syscall.EEXIST)
 		}
-		undo.Sequence = 0
+		if undo.Sequence = 0; u.level() < level.One {
+			undo.Sequence = u.next() + 1
+		}
 	}
 	u.takeNumber(request.Asker)
 	u.totals.Frozen = u.next()
 	job.Number, job.Stage, job.Ticket, job.Time, job.Applied = u.totals.Restores, pb.Restore_BUILDING, request.Ticket, u.time, 0
 	job.Asker, job.Deed = request.Asker, u.recordRestore(job, from)
 	u.emit(&pb.Event{What: &pb.Event_Restoring{Restoring: &pb.Restoring{Restore: job}}})
+	if job.Undo != nil && u.level() < level.One {
+		u.createSnapshot(job.Undo)
+	}
 	u.restores[job.Number] = job
 	kv.Put(u.state, restoreKeys.Uint(job.Number), job)
 	return &pb.SnapshotOutcome{} // Until answerRestore.
@@ -211,7 +217,7 @@ func (u update) stepRestore(step *pb.RestoreStep) any {
 	if step.TakeUndo {
 		return u.takeUndo(job)
 	}
-	if step.Errno != 0 {
+	if step.Errno != 0 && u.level() >= level.One { // Before, it came with the last stage.
 		if job.Stage != pb.Restore_BUILDING {
 			return wire.Unavailable("it is switching names, and can no longer be refused (%v)", syscall.Errno(step.Errno))
 		}
@@ -240,6 +246,7 @@ func (u update) stepRestore(step *pb.RestoreStep) any {
 	if step.Stage > job.Stage {
 		job.Shards = union(job.Shards, union(readDir(u.state, job.Top).GetShards(), readDir(u.state, job.Occupant).GetShards()))
 		job.Stage, job.Levels, news.Restore = step.Stage, step.Levels, job
+		keepWide(job, step)
 	}
 	if proto.Size(news) > 0 {
 		u.emit(&pb.Event{What: &pb.Event_Restoring{Restoring: news}})
@@ -247,7 +254,7 @@ func (u update) stepRestore(step *pb.RestoreStep) any {
 	if kv.Put(u.state, restoreKeys.Uint(job.Number), job); job.Stage == pb.Restore_OVER {
 		u.forgetRestore(job)
 		u.markRestored(job)
-		u.answerRestore(job, 0)
+		u.answerRestore(job, step.Errno)
 	}
 	return &pb.Empty{}
 }

@@ -91,7 +91,7 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 
 // Attach gives the service its group, before the node listens.
 func (s *Service) Attach(group *replica.Group) *Machine {
-	s.group, s.machine = group, &Machine{}
+	s.group, s.machine = group, &Machine{Origin: group.Origin}
 	group.OnLead(s.lead)
 	return s.machine
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -37,7 +38,7 @@ func (u update) open(request *pb.OpenSessionRequest) any {
 	if repeat && u.sessions[id].Session.Holder.GetSerial() != u.caller.GetSerial() {
 		return wire.ErrNotYours
 	}
-	if !repeat && u.hasMostSessions() {
+	if !repeat && u.level() > level.Disk5 && u.hasMostSessions() {
 		return wire.Denied(syscall.EUSERS, "the credential %q has %d sessions already", u.caller.Name, maxSessions)
 	}
 	if !repeat {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -32,7 +33,7 @@ func (u update) once(ticket *pb.Ticket, do func() *pb.SnapshotOutcome) any {
 		session.OldestTicket = oldest
 		u.putSession(session)
 	}
-	if ticket.Number-session.OldestTicket > maxTickets {
+	if ticket.Number-session.OldestTicket > maxTickets && u.level() > level.Disk5 {
 		return wire.Denied(syscall.EBUSY, "a session may be at most %d tickets ahead of its oldest", maxTickets)
 	}
 	outcome := kv.Get[pb.SnapshotOutcome](u.state, tickets.Uint(ticket.Number))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/saved"
 	"github.com/realmfs/realmfs/internal/placement"
@@ -24,7 +25,7 @@ func (u update) join(request *pb.JoinRequest) any {
 	if returning && u.cluster.Store(id).GetAddress() != request.Address {
 		id = 0 // It may have got its id in the history that was lost, and another store may have that now.
 	}
-	if id == 0 || u.hasJoinedAsAnother(request) {
+	if id == 0 || u.level() >= level.One && u.hasJoinedAsAnother(request) {
 		id = uint32(len(u.cluster.Stores) + 1)
 		for _, store := range u.cluster.Stores {
 			// The nonce tells a late repeat of a removed store's request from a new store.
@@ -46,7 +47,7 @@ func (u update) join(request *pb.JoinRequest) any {
 			Full: old.GetFull(), Draining: old.GetDraining(),
 		}
 		change := &pb.MapChange{Stores: []*pb.Store{store}}
-		if returning || id != request.Id {
+		if returning || id != request.Id && u.level() >= level.One {
 			change.Groups = u.cluster.WithFormer(id, request.Held)
 		}
 		if returning && request.Restores > 0 && request.Restores <= realm.MaxRestores {

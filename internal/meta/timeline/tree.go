@@ -92,8 +92,10 @@ func (u update) placeDir(ino uint64, dir *pb.TimelineDir, parent uint64, name []
 	dir.Parent, dir.Name = parent, name
 	kv.Put(u.state, dirKeys.Uint(ino), dir)
 	if parent != from {
-		u.changeBranch(parent, none, height(dir))
-		u.changeBranch(from, height(dir), none)
+		if u.isCounted(ino) {
+			u.changeBranch(parent, none, height(dir))
+			u.changeBranch(from, height(dir), none)
+		}
 		u.extend(parent, dir.Shards)
 		for _, restore := range dir.Linked {
 			u.markLinked(parent, restore)
@@ -104,7 +106,9 @@ func (u update) placeDir(ino uint64, dir *pb.TimelineDir, parent uint64, name []
 func (u update) removeDir(ino uint64) {
 	dir := readDir(u.state, ino)
 	kv.Delete(u.state, dirKeys.Uint(ino))
-	u.changeBranch(dir.GetParent(), height(dir), none)
+	if u.isCounted(ino) {
+		u.changeBranch(dir.GetParent(), height(dir), none)
+	}
 	u.dropQuota(ino)
 }
 
@@ -117,7 +121,7 @@ func (u update) changeBranch(parent uint64, was, now int) {
 		countBranch(dir, now, +1)
 		kv.Put(u.state, dirKeys.Uint(ino), dir)
 		was, now = before, height(dir)
-		if was == now {
+		if was == now || !u.isCounted(ino) {
 			return
 		}
 	}

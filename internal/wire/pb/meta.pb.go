@@ -1857,6 +1857,7 @@ type TimelineTotals struct {
 	Receipts      uint64                 `protobuf:"varint,330,opt,name=receipts,proto3" json:"receipts,omitempty"`                             // How many there have been.
 	ReceiptsFrom  uint64                 `protobuf:"varint,331,opt,name=receipts_from,json=receiptsFrom,proto3" json:"receipts_from,omitempty"` // None is forgotten of a restore that ended after this position.
 	Level         int32                  `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`                                   // See package level.
+	CountedDir    uint64                 `protobuf:"varint,111,opt,name=counted_dir,json=countedDir,proto3" json:"counted_dir,omitempty"`       // How far the heights of a tree of level.Disk5 have been worked out.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2034,6 +2035,13 @@ func (x *TimelineTotals) GetReceiptsFrom() uint64 {
 func (x *TimelineTotals) GetLevel() int32 {
 	if x != nil {
 		return x.Level
+	}
+	return 0
+}
+
+func (x *TimelineTotals) GetCountedDir() uint64 {
+	if x != nil {
+		return x.CountedDir
 	}
 	return 0
 }
@@ -5408,7 +5416,7 @@ const file_meta_proto_rawDesc = "" +
 	"\rShardSighting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12'\n" +
-	"\x05point\x18\x03 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xe7\x04\n" +
+	"\x05point\x18\x03 \x01(\v2\x11.realmfs.LogPointR\x05point\"\x88\x05\n" +
 	"\x0eTimelineTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12\x1c\n" +
@@ -5432,7 +5440,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x06unused\x18\xa0\x01 \x01(\bR\x06unused\x12\x1b\n" +
 	"\breceipts\x18\xca\x02 \x01(\x04R\breceipts\x12$\n" +
 	"\rreceipts_from\x18\xcb\x02 \x01(\x04R\freceiptsFrom\x12\x14\n" +
-	"\x05level\x18n \x01(\x05R\x05level\"\xa4\x01\n" +
+	"\x05level\x18n \x01(\x05R\x05level\x12\x1f\n" +
+	"\vcounted_dir\x18o \x01(\x04R\n" +
+	"countedDir\"\xa4\x01\n" +
 	"\x0fTimelineSession\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12*\n" +

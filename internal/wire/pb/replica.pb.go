@@ -36,7 +36,9 @@ type MetaIdentity struct {
 	Blank bool `protobuf:"varint,5,opt,name=blank,proto3" json:"blank,omitempty"`
 	Era   *Era `protobuf:"bytes,6,opt,name=era,proto3" json:"era,omitempty"`
 	// The run that last answered a forcing poll from this disk. Earlier copies of the disk lack it.
-	OfferedBy     uint64 `protobuf:"fixed64,7,opt,name=offered_by,json=offeredBy,proto3" json:"offered_by,omitempty"`
+	OfferedBy uint64 `protobuf:"fixed64,7,opt,name=offered_by,json=offeredBy,proto3" json:"offered_by,omitempty"`
+	// The format version with which the crew was founded, if that stored no level. It comes with `cluster`.
+	FirstFormat   uint32 `protobuf:"varint,110,opt,name=first_format,json=firstFormat,proto3" json:"first_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +118,13 @@ func (x *MetaIdentity) GetEra() *Era {
 func (x *MetaIdentity) GetOfferedBy() uint64 {
 	if x != nil {
 		return x.OfferedBy
+	}
+	return 0
+}
+
+func (x *MetaIdentity) GetFirstFormat() uint32 {
+	if x != nil {
+		return x.FirstFormat
 	}
 	return 0
 }
@@ -1454,7 +1463,7 @@ var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
 	"\n" +
-	"\rreplica.proto\x12\arealmfs\x1a\vtypes.proto\"\xd9\x01\n" +
+	"\rreplica.proto\x12\arealmfs\x1a\vtypes.proto\"\xfc\x01\n" +
 	"\fMetaIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12(\n" +
 	"\x06roster\x18\x02 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x18\n" +
@@ -1463,7 +1472,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x05blank\x18\x05 \x01(\bR\x05blank\x12\x1e\n" +
 	"\x03era\x18\x06 \x01(\v2\f.realmfs.EraR\x03era\x12\x1d\n" +
 	"\n" +
-	"offered_by\x18\a \x01(\x06R\tofferedBy\"b\n" +
+	"offered_by\x18\a \x01(\x06R\tofferedBy\x12!\n" +
+	"\ffirst_format\x18n \x01(\rR\vfirstFormat\"b\n" +
 	"\x03Era\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
 	"\bprevious\x18\x8c\x01 \x01(\x04R\bprevious\x12\x12\n" +

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -283,7 +284,7 @@ func (r Reader) inodeEldest(inode *pb.Inode, span realm.Span) (eldest realm.Posi
 	if ino := realm.Ino(inode.Ino); ino.IsDir() {
 		return r.dirEldest(ino, span)
 	}
-	if len(inode.Parents) > fewLinks {
+	if len(inode.Parents) > fewLinks && r.Level > level.Disk5 {
 		return r.inodeHolder(inode, span) // Any holder is correct, and this one takes one search.
 	}
 	for _, parent := range inode.Parents {

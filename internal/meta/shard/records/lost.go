@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -45,10 +46,11 @@ func (w *Writer) SetGivenUp(version *pb.Version, lost bool) bool {
 // HasLosses reports whether any version that a record names has been given up.
 func (r Reader) HasLosses() bool { return kv.GetUint(r.state, r.prefix.Byte(givenUpKey)) > 0 }
 
-// countGivenUp follows each mark that is made or goes. Marks that are older than the count are not in it.
+// countGivenUp follows each mark that is made or goes.
 func (w *Writer) countGivenUp(marked bool) {
 	key := w.prefix.Byte(givenUpKey)
 	switch count := kv.GetUint(w.state, key); {
+	case w.Level < level.One:
 	case marked:
 		kv.PutUint(w.batch, key, count+1)
 	case count > 1:

@@ -34,6 +34,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -170,10 +171,14 @@ type Reader struct {
 	*Records
 	state pebble.Reader
 	work  *int // Only in a Writer. See Work.
+	// Level is the format level by whose rules a Writer's command is applied.
+	Level level.Level
 }
 
 // Read returns a reader of a state that agrees with r.
-func (r *Records) Read(state pebble.Reader) Reader { return Reader{Records: r, state: state} }
+func (r *Records) Read(state pebble.Reader) Reader {
+	return Reader{Records: r, state: state, Level: level.Highest}
+}
 
 func (r Reader) live(k kind, id kv.Key) value {
 	key := r.liveKey(k, id)

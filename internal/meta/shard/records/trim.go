@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -18,7 +19,7 @@ func (w *Writer) CreateSnapshot(snapshot *pb.Snapshot) {
 	w.remember(snapshot)
 	w.StoreSnapshot(snapshot)
 	// A recovery can bring back one that has yet to be trimmed.
-	if i, found := slices.BinarySearch(w.deleted, realm.Position(snapshot.Sequence)); found {
+	if i, found := slices.BinarySearch(w.deleted, realm.Position(snapshot.Sequence)); found && w.Level >= level.One {
 		w.deleted = slices.Delete(w.deleted, i, i+1)
 		kv.Delete(w.batch, w.prefix.Byte(deletedKeys).Uint(snapshot.Sequence))
 	}

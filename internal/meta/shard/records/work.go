@@ -3,6 +3,7 @@ package records
 import (
 	"slices"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -23,7 +24,13 @@ const (
 )
 
 // Work returns the weight of the inodes that the command has edited so far, and of its searches.
-func (w *Writer) Work() int { return *w.work }
+// The levels before level.One had no budgets.
+func (w *Writer) Work() int {
+	if w.Level < level.One {
+		return 0
+	}
+	return *w.work
+}
 
 func (r Reader) count(weight int) {
 	if r.work != nil {

@@ -24,8 +24,6 @@ type Writer struct {
 	Released []*pb.Version
 	// Watch, if set, sees each inode before it is stored, with its last state or nil.
 	Watch func(was, now *pb.Inode)
-	// Level is the shard's stored format level, by whose rules the command is applied.
-	Level level.Level
 
 	recounted      []realm.Position
 	found          searches
@@ -34,7 +32,7 @@ type Writer struct {
 
 // Write returns a writer to a batch that agrees with r.
 func (r *Records) Write(batch *kv.State, now realm.Position) *Writer {
-	return &Writer{Reader: Reader{Records: r, state: batch, work: new(int)}, batch: batch, Now: now}
+	return &Writer{Reader: Reader{Records: r, state: batch, work: new(int), Level: level.Highest}, batch: batch, Now: now}
 }
 
 // Finish writes what the command's changes add up to.
@@ -52,7 +50,7 @@ func (w *Writer) Finish() {
 }
 
 func (w *Writer) put(k kind, id kv.Key, message proto.Message) {
-	key, v := w.liveKey(k, id), kv.Encode(kv.Key(nil).Uint(uint64(w.Now)), message)
+	key, v := w.liveKey(k, id), kv.Encode(kv.Key(nil).Uint(uint64(w.Now)), w.batch.Strip(message))
 	kv.Set(w.batch, key, v)
 	w.recent.set(key, v)
 }
@@ -157,7 +155,7 @@ func (w *Writer) Move(move *pb.Decision_Move) {
 	if move.Parent == 0 {
 		w.remove(linkKind, id)
 	} else {
-		w.put(linkKind, id, &pb.TreeLink{Parent: move.Parent, Name: move.Name, Moved: v != nil || w.hasOldLinks(id)})
+		w.put(linkKind, id, &pb.TreeLink{Parent: move.Parent, Name: move.Name, Moved: v != nil || w.Level > level.Disk5 && w.hasOldLinks(id)})
 	}
 	delete(w.links, realm.Ino(move.Dir))
 	w.found.chains = nil
