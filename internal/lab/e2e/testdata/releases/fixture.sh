@@ -166,7 +166,7 @@ crashes() {
 forced() {
   rm -r "$dir"/data/meta.{1,2}
   start_metas
-  await realmfs force-recovery "${metas[0]}" --accept-data-loss --credential "$dir/tls/administrator.pem"
+  await realmfs force-recovery "${metas[1]}" --accept-data-loss --credential "$dir/tls/administrator.pem"
   up
   await realmfs accept-recovery --dir "$dir"
   cp "$dir"/confirmed/{early-frames,frames}
