@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -99,5 +100,20 @@ func TestPagesMissNoSnapshotOfAFileThatIsRewrittenMeanwhile(t *testing.T) {
 	}
 	if len(named) != snapshots*objects {
 		t.Errorf("the pages name %d uses in snapshots, of %d", len(named), snapshots*objects)
+	}
+}
+
+func TestLossesFromBeforeTheCountAreCounted(t *testing.T) {
+	records, state := newRecords(t)
+	w, version := records.Write(state, 1), &pb.Version{Number: 1}
+	w.Level = level.Disk6
+	w.SetObject(&pb.Inode{Ino: uint64(realm.FileIno(1, 1))}, &pb.Object{Length: 1, Version: version})
+	w.SetGivenUp(version, true)
+	w.Level = level.Two
+	if w.RecountGivenUp(); !w.HasLosses() {
+		t.Error("the loss is not counted")
+	}
+	if w.SetGivenUp(version, false); w.HasLosses() {
+		t.Error("the loss was counted twice")
 	}
 }

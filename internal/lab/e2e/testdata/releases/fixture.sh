@@ -26,7 +26,7 @@ await() {
   done
 }
 
-is_gone() { ! grep -qs . /proc/"$1"/task/*/cmdline; }
+is_gone() { ! grep -qs '^State:.[^ZX]' /proc/"$1"/task/*/status; }
 
 # stop SIGNAL NODE...
 stop() {

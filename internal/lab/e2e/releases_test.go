@@ -1,0 +1,41 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+)
+
+// A change that fails this test needs code that reads the old format. No fixture may be made anew.
+func TestTheDataOfEveryReleaseOpens(t *testing.T) { checkFixtures(t, "") }
+
+// checkFixtures takes one of the variants that fixture.sh lists.
+func checkFixtures(t *testing.T, variant string) {
+	t.Parallel()
+	labtest.NeedFUSE(t)
+	for _, tool := range []string{"getfattr", "ip", "unshare", "xz"} {
+		labtest.NeedTool(t, tool)
+	}
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "a fixture needs a network namespace, and its files belong to several users")
+	}
+	archives, err := filepath.Glob("testdata/releases/*.tar.xz")
+	if err != nil || len(archives) == 0 {
+		t.Fatal("there is no fixture", err)
+	}
+	for _, archive := range archives {
+		t.Run(filepath.Base(archive), func(t *testing.T) {
+			t.Parallel()
+			dir := labtest.Dir(t)
+			labtest.Adopt(t, dir)
+			cmd := exec.CommandContext(t.Context(), "testdata/releases/fixture.sh", "check", archive, dir, variant)
+			cmd.Env = append(os.Environ(), "PATH="+filepath.Dir(labtest.Binary(t))+":"+os.Getenv("PATH"))
+			if output, err := cmd.CombinedOutput(); err != nil {
+				t.Errorf("%v\n%s", err, output)
+			}
+		})
+	}
+}
