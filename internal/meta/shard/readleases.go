@@ -27,8 +27,11 @@ type unrecalled []wire.ReadLease
 func (unrecalled) Error() string { return "a read lease has not been recalled" }
 
 func (u *update) checkRecalled(broken []wire.ReadLease) error {
+	if u.Level == level.Disk5 { // That had no read leases.
+		return nil
+	}
 	missing := slices.DeleteFunc(broken, func(lease wire.ReadLease) bool { return slices.Contains(u.recalled, uint64(lease)) })
-	if len(missing) > 0 && u.Level > level.Disk5 { // That had no read leases.
+	if len(missing) > 0 {
 		return unrecalled(missing)
 	}
 	return nil
