@@ -27,7 +27,7 @@ the revisions of restored files, among others. So the rules are now checked agai
 | 0.1 (d6cd3c2) | 189,189 | None of 3,212 |
 | 34e1abb | 345,617 | 21 of 5,731, all from the shard's unit tests, some of which lower a limit or set a machine's memory by hand |
 
-A second reading, function by function, had still missed four differences that this comparison found.
+A second reading, function by function, had left four differences that seemed harmless or unreachable, and this comparison showed them.
 Not imitated: format 5 let a client change a half-built copy if it guessed the inode's number.
 
 ## What the raise converts
