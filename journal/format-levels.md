@@ -26,3 +26,11 @@ The cheapest runs alone lacked `sweep_session`, so every kind of command is now 
 The recordings reach few of the large limits, such as 65,536 open files, since tests lower those. A change to one of them may pass.
 
 The hash (`meta.StateHash`) walks decoded messages by field number, and ignores unknown fields, which old records may still carry.
+
+## The wire and the ioctl
+
+The wire's version rose one last time. Levels follow the greeting, and two ends connect if their ranges overlap. They are read only after
+the version has matched, since an older peer sends none, and would otherwise look silent.
+
+The ioctl of `control` needs no level. A mount refuses an operation or a field that it does not know, so a newer command
+works on an older mount for as long as it asks for nothing new.

@@ -80,6 +80,11 @@ func Is(err error, code pb.Failure_Code) bool {
 	return ok && e.Code == code
 }
 
+// NotUnderstood reports whether the other end could make nothing of a call. It may not be the node that was meant.
+func NotUnderstood(err error) bool {
+	return Is(err, pb.Failure_MALFORMED) || Is(err, pb.Failure_UNKNOWN_METHOD)
+}
+
 // Barred reports whether a call failed because a client's own credential has been
 // revoked or has expired, which is also FENCED. Any other lack of trust may be one
 // node's fault, so it is UNAVAILABLE, with EKEYREJECTED.

@@ -101,7 +101,7 @@ func (r *Router) Find(ctx context.Context, group realm.Shard) error {
 		return nil
 	}
 	if group <= realm.MaxShards {
-		if _, err := r.Refresh(ctx); Is(err, pb.Failure_MALFORMED) { // Strangers have the timeline's addresses.
+		if _, err := r.Refresh(ctx); NotUnderstood(err) { // Strangers have the timeline's addresses.
 			return Unavailable("looking for shard %d: %v", group, err)
 		} else if err != nil || uint32(group) <= r.Cluster().Shards {
 			return err
@@ -147,7 +147,7 @@ func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shar
 			}
 		}
 		if backoff.Wait(ctx) != nil {
-			if Is(err, pb.Failure_MALFORMED) { // A stranger has said so, and it must not pass for the leader's word.
+			if NotUnderstood(err) { // A stranger has said so, and it must not pass for the leader's word.
 				err = Unavailable("%v", err)
 			}
 			return nil, fmt.Errorf("%w: %w", context.Cause(ctx), err)

@@ -15,7 +15,7 @@ import (
 // drop its accepted writes, and would keep calling that address while the rest of the crew serves.
 
 func mayBeStrangers(err error) bool {
-	return Is(err, pb.Failure_WRONG_CLUSTER) || Is(err, pb.Failure_MALFORMED)
+	return Is(err, pb.Failure_WRONG_CLUSTER) || NotUnderstood(err)
 }
 
 // OutwaitStrangers makes calls wait however many addresses are taken. That is for a caller who

@@ -130,7 +130,8 @@ func (n *Node) Serve(ctx context.Context, request Request) Reply {
 	}
 	handler, ok := n.handlers[request.Method]
 	if !ok {
-		return Failed(Malformed("this node does not serve method %d: is the address that of another kind of node?", request.Method))
+		return Failed(Errorf(pb.Failure_UNKNOWN_METHOD,
+			"this node does not serve method %d: is the address that of another kind of node, or of an earlier release?", request.Method))
 	}
 	return handler(ctx, request)
 }

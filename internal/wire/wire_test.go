@@ -66,3 +66,9 @@ func FuzzReply(f *testing.F) {
 		}
 	})
 }
+
+func TestAnUnknownMethodIsNotMalformed(t *testing.T) {
+	if err := decodeFailure(NewNode(nil).Serve(t.Context(), Request{Method: Commit.ID}).Message); !Is(err, pb.Failure_UNKNOWN_METHOD) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -150,7 +150,7 @@ func final(err error) bool {
 // unlessStrangers makes a call. Only a store's own refusal is final. If something
 // else has taken its address, it merely counts as down.
 func (p *Pool) unlessStrangers(ctx context.Context, address string, call func() error) error {
-	if err := call(); !wire.Is(err, pb.Failure_MALFORMED) {
+	if err := call(); !wire.NotUnderstood(err) {
 		return err
 	}
 	if _, err := wire.Ping.Call(ctx, p.node, address, &pb.Empty{}); err != nil {

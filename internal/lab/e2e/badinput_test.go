@@ -137,7 +137,7 @@ func TestMalformedMessagesCrashNothingAndLoseNothing(t *testing.T) {
 
 // sendNoise sends what is no frame of ours, and frames that are too large.
 func sendNoise(t *testing.T, address string) {
-	const greeting, huge = "realmfs" + string(rune(transport.Version)), "\xff\xff\xff\xff"
+	greeting, huge := string(transport.Greeting(false)), "\xff\xff\xff\xff"
 	header := greeting + string(make([]byte, 20))
 	for opening, want := range map[string]string{
 		"GET / HTTP/1.1\r\n\r\n":                      greeting,

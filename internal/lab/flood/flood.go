@@ -166,8 +166,7 @@ func (f *flood) dial(ctx context.Context, address string) (_ net.Conn, hangUp fu
 	}
 	stop := context.AfterFunc(ctx, func() { socket.Close() })
 	hangUp = func() { stop(); socket.Close() }
-	const withTLS = 0x80
-	greeting := append([]byte("realmfs"), transport.Version|withTLS)
+	greeting := transport.Greeting(true)
 	_, writeErr := socket.Write(greeting)
 	_, readErr := io.ReadFull(socket, greeting)
 	secured := tls.Client(socket, &tls.Config{Certificates: []tls.Certificate{f.own.Certificate}, InsecureSkipVerify: true})

@@ -103,7 +103,7 @@ func (d *disk) path(names ...string) string {
 func (d *disk) options(log *slog.Logger) *pebble.Options {
 	return &pebble.Options{
 		FS:                          pebbleFS{d.fs, d},
-		FormatMajorVersion:          pebble.FormatNewest,
+		FormatMajorVersion:          durable.PebbleFormat,
 		ErrorIfNotExists:            d.identity.Load().Cluster != 0,
 		Logger:                      durable.Logger{Log: log},
 		MemTableStopWritesThreshold: 4,

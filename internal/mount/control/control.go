@@ -6,7 +6,8 @@
 //
 //	| JSON | zeros, up to bufferSize |
 //
-// The ioctl's number holds the version of these messages.
+// The ioctl's number never changes, and neither does the meaning of a field. A mount refuses a request
+// with an operation or a field that it does not know, so a new field must be omitted while it is zero.
 package control
 
 import (
@@ -26,13 +27,12 @@ import (
 )
 
 const (
-	version    = 7
 	bufferSize = 16000 // An ioctl's number has 14 bits for it.
 	pageSize   = 24    // So many snapshots fit, with the longest names.
 
-	ioctlType = 0xe7 // The same in every version.
-	// Ioctl is _IOWR(ioctlType, version, [bufferSize]byte).
-	Ioctl = 3<<30 | bufferSize<<16 | ioctlType<<8 | version
+	ioctlType = 0xe7
+	// Ioctl is _IOWR(ioctlType, 7, [bufferSize]byte). Earlier releases had lower numbers.
+	Ioctl = 3<<30 | bufferSize<<16 | ioctlType<<8 | 7
 )
 
 var (
@@ -144,6 +144,9 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 	if decode(request, &in) != nil || in.Flush < 0 || len(in.Numbers) > maxSequences {
 		return syscall.EINVAL
 	}
+	if hasUnknownField(request) {
+		return syscall.EPROTONOSUPPORT
+	}
 	if writable := dir.UseProof(in.Proof); !writable && in.Operation.changes() {
 		return errUnproved
 	}
@@ -185,7 +188,7 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 	case opProgress, opFetch:
 		err = d.read(folderKey{dir.UID(), in.Token}, in, &out)
 	default:
-		err = syscall.EINVAL
+		err = syscall.EPROTONOSUPPORT
 	}
 	if err != nil {
 		return err
@@ -338,4 +341,11 @@ func encode(buffer []byte, value any) error {
 
 func decode(buffer []byte, value any) error {
 	return json.Unmarshal(bytes.TrimRight(buffer, "\x00"), value)
+}
+
+// hasUnknownField takes a request that decodes. The field may be a later command's safeguard, which must not be ignored.
+func hasUnknownField(request []byte) bool {
+	decoder := json.NewDecoder(bytes.NewReader(request))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(&message{}) != nil
 }

@@ -35,7 +35,7 @@ func (visitor) Counters() client.Counters { return client.Counters{} }
 func (visitor) UseProof(uint64) bool      { return true }
 
 // Any user can send any bytes to a mount that belongs to root.
-func FuzzEveryMessageGetsAReplyOrEINVAL(f *testing.F) {
+func FuzzEveryMessageGetsAReplyOrARefusal(f *testing.F) {
 	for _, request := range []string{
 		`{"Operation":"list"}`, `{"Operation":"create","Name":"eA=="}`, `{"Operation":"counters"}`,
 		`{"Operation":"entries"}`, `{"Operation":"hold"}`, `{"Operation":"next-schedule"}`, `{"Operation":"quotas"}`,
@@ -49,7 +49,7 @@ func FuzzEveryMessageGetsAReplyOrEINVAL(f *testing.F) {
 			return // These need a folder: see FuzzDeskAnswersOrGivesAnErrno.
 		}
 		answer := []byte(strings.Repeat("?", bufferSize))
-		if err := new(Desk).Serve(request, answer, visitor(1)); errors.Is(err, syscall.EINVAL) {
+		if err := new(Desk).Serve(request, answer, visitor(1)); errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EPROTONOSUPPORT) {
 			return
 		} else if err != nil {
 			t.Fatal(err)
@@ -76,6 +76,16 @@ func TestAnotherVersionIsToldFromAnotherIoctl(t *testing.T) {
 	} {
 		if got := Admit(ioctl); got != want {
 			t.Errorf("ioctl %#x gets %v, want %v", ioctl, got, want)
+		}
+	}
+}
+
+func TestWhatALaterCommandAsksIsRefusedAndNotIgnored(t *testing.T) {
+	for request, want := range map[string]error{
+		`{"Operation":"create"}`: nil, `{"Operation":"create","DryRun":true}`: syscall.EPROTONOSUPPORT, `{"Operation":"later"}`: syscall.EPROTONOSUPPORT,
+	} {
+		if err := new(Desk).Serve([]byte(request+"\x00\x00"), make([]byte, bufferSize), visitor(1)); !errors.Is(err, want) {
+			t.Errorf("%s gets %v", request, err)
 		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 func (e *Engine) openIndex() error {
 	options := &pebble.Options{
 		FS:                          patientFS{e.config.FS, e},
-		FormatMajorVersion:          pebble.FormatNewest,
+		FormatMajorVersion:          durable.PebbleFormat,
 		DisableWAL:                  true,
 		CacheSize:                   24 << 20,
 		MemTableSize:                4 << 20,

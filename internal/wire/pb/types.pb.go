@@ -27,37 +27,40 @@ const (
 type Failure_Code int32
 
 const (
-	Failure_UNAVAILABLE   Failure_Code = 0 // Try again. The request may or may not have taken effect.
-	Failure_NOT_LEADER    Failure_Code = 1 // Try again, at `leader` if it is set.
-	Failure_REFUSED       Failure_Code = 2 // Final, with `errno`.
-	Failure_MALFORMED     Failure_Code = 3 // Final: the request makes no sense.
-	Failure_WRONG_CLUSTER Failure_Code = 4
-	Failure_FENCED        Failure_Code = 5 // Final: the session has ended.
-	Failure_LACKS         Failure_Code = 6 // The store has no sound copy of the version, or of its base.
-	Failure_NO_SPACE      Failure_Code = 7
+	Failure_UNAVAILABLE    Failure_Code = 0 // Try again. The request may or may not have taken effect.
+	Failure_NOT_LEADER     Failure_Code = 1 // Try again, at `leader` if it is set.
+	Failure_REFUSED        Failure_Code = 2 // Final, with `errno`.
+	Failure_MALFORMED      Failure_Code = 3 // Final: the request makes no sense.
+	Failure_WRONG_CLUSTER  Failure_Code = 4
+	Failure_FENCED         Failure_Code = 5 // Final: the session has ended.
+	Failure_LACKS          Failure_Code = 6 // The store has no sound copy of the version, or of its base.
+	Failure_NO_SPACE       Failure_Code = 7
+	Failure_UNKNOWN_METHOD Failure_Code = 110 // The node is of another kind or an earlier release. It has not judged the request.
 )
 
 // Enum value maps for Failure_Code.
 var (
 	Failure_Code_name = map[int32]string{
-		0: "UNAVAILABLE",
-		1: "NOT_LEADER",
-		2: "REFUSED",
-		3: "MALFORMED",
-		4: "WRONG_CLUSTER",
-		5: "FENCED",
-		6: "LACKS",
-		7: "NO_SPACE",
+		0:   "UNAVAILABLE",
+		1:   "NOT_LEADER",
+		2:   "REFUSED",
+		3:   "MALFORMED",
+		4:   "WRONG_CLUSTER",
+		5:   "FENCED",
+		6:   "LACKS",
+		7:   "NO_SPACE",
+		110: "UNKNOWN_METHOD",
 	}
 	Failure_Code_value = map[string]int32{
-		"UNAVAILABLE":   0,
-		"NOT_LEADER":    1,
-		"REFUSED":       2,
-		"MALFORMED":     3,
-		"WRONG_CLUSTER": 4,
-		"FENCED":        5,
-		"LACKS":         6,
-		"NO_SPACE":      7,
+		"UNAVAILABLE":    0,
+		"NOT_LEADER":     1,
+		"REFUSED":        2,
+		"MALFORMED":      3,
+		"WRONG_CLUSTER":  4,
+		"FENCED":         5,
+		"LACKS":          6,
+		"NO_SPACE":       7,
+		"UNKNOWN_METHOD": 110,
 	}
 )
 
@@ -2427,7 +2430,7 @@ var File_types_proto protoreflect.FileDescriptor
 const file_types_proto_rawDesc = "" +
 	"\n" +
 	"\vtypes.proto\x12\arealmfs\"\a\n" +
-	"\x05Empty\"\x99\x02\n" +
+	"\x05Empty\"\xae\x02\n" +
 	"\aFailure\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.realmfs.Failure.CodeR\x04code\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x18\n" +
@@ -2435,7 +2438,7 @@ const file_types_proto_rawDesc = "" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\x05 \x01(\bR\n" +
-	"overloaded\"{\n" +
+	"overloaded\"\x8f\x01\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2446,7 +2449,8 @@ const file_types_proto_rawDesc = "" +
 	"\n" +
 	"\x06FENCED\x10\x05\x12\t\n" +
 	"\x05LACKS\x10\x06\x12\f\n" +
-	"\bNO_SPACE\x10\a\";\n" +
+	"\bNO_SPACE\x10\a\x12\x12\n" +
+	"\x0eUNKNOWN_METHOD\x10n\";\n" +
 	"\aContext\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\x04R\x05realm\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xbf\x01\n" +

@@ -18,19 +18,12 @@ import (
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
-// Each end of a connection first sends the greeting, whose form never changes,
-// and then frames. With TLS, the handshake follows the greetings, and the server's
+// Frames follow the greetings (greeting.go). With TLS, the handshake comes in between, and the server's
 // frames follow its verdict on the caller. Numbers are big-endian.
 //
-//	greeting  | "realmfs" | TLS (1 bit) | version (7 bits) |
 //	verdict   | admitted, revoked, expired or unknown (1) |
 //	frame     | kind (1) | lane (1) | method (2) | call (8) | cluster (8) | n (4) | m (4) | message (n) | bulk (m) |
-const (
-	magic      = "realmfs"
-	Version    = 7
-	withTLS    = 0x80
-	headerSize = 28
-)
+const headerSize = 28
 
 type kind uint8
 
@@ -118,26 +111,6 @@ func checkSizes(message, bulk int) error {
 	return nil
 }
 
-// readGreeting is given our own TLS bit.
-func readGreeting(reader io.Reader, ours byte) error {
-	var greeting [len(magic) + 1]byte
-	if _, err := io.ReadFull(reader, greeting[:]); err != nil {
-		return err
-	}
-	if string(greeting[:len(magic)]) != magic {
-		return fmt.Errorf("%w: the other end is not a realmfs node", errProtocol)
-	}
-	if theirs := greeting[len(magic)] &^ withTLS; theirs != Version {
-		return fmt.Errorf("%w: the other end speaks version %d of the realmfs protocol, and this one version %d", errProtocol, theirs, Version)
-	}
-	if theirs := greeting[len(magic)] & withTLS; theirs < ours {
-		return errPlain
-	} else if theirs > ours {
-		return errSecure
-	}
-	return nil
-}
-
 // conn is one end of a connection. Any goroutine may send; one reads, and learns
 // of a failure to send because that closes the socket.
 type conn struct {
@@ -151,7 +124,7 @@ type conn struct {
 func newConn(established net.Conn) *conn {
 	socket := newSocket(established)
 	c := &conn{socket: socket, reader: bufio.NewReaderSize(socket, readBuffer), turn: make(chan struct{}, 1)}
-	if _, err := socket.Write(append([]byte(magic), Version)); err != nil {
+	if _, err := socket.Write(Greeting(false)); err != nil {
 		socket.Close()
 	}
 	return c

@@ -35,7 +35,7 @@ type sealer struct {
 func handshake(established net.Conn, wrap func(net.Conn) *tls.Conn) (*conn, error) {
 	s := &sealer{socket: newSocket(established), direct: true}
 	_ = s.SetDeadline(time.Now().Add(handshakeLimit)) // Fails only on a closed socket.
-	if _, err := s.Write(append([]byte(magic), Version|withTLS)); err != nil {
+	if _, err := s.Write(Greeting(true)); err != nil {
 		return nil, err
 	}
 	if err := readGreeting(s, withTLS); err != nil {

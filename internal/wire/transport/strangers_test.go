@@ -31,7 +31,7 @@ func knock(t *testing.T, address string, from net.IP) net.Conn {
 
 // greetAndShake returns once the server has answered a call.
 func greetAndShake(conn net.Conn, as *Network) error {
-	if _, err := conn.Write(append([]byte(magic), Version|withTLS)); err != nil {
+	if _, err := conn.Write(Greeting(true)); err != nil {
 		return err
 	}
 	secure := tls.Client(conn, as.trust.config())
@@ -125,7 +125,7 @@ func TestOnlyAHandshakeThatComputesHasADesk(t *testing.T) {
 	serveOn(t, server, address, echo)
 	desks := server.own.Load().desks
 	for range 2 * cap(desks) { // Each stalls in its first record.
-		if _, err := knock(t, address, nil).Write(append([]byte(magic), Version|withTLS, 22, 3)); err != nil {
+		if _, err := knock(t, address, nil).Write(append(Greeting(true), 22, 3)); err != nil {
 			t.Fatal(err)
 		}
 	}

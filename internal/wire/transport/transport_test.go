@@ -140,7 +140,7 @@ func impostor(t *testing.T, says string) (address string, accepted <-chan net.Co
 	return listener.Addr().String(), sockets
 }
 
-const greeting = magic + string(rune(Version))
+var greeting = string(Greeting(false))
 
 func TestAPeerOfAnotherKindIsNamed(t *testing.T) {
 	n := New()

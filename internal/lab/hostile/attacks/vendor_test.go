@@ -96,8 +96,9 @@ func (v *vendor) dial(from, address string) (*tls.Conn, error) {
 		return nil, err
 	}
 	v.Cleanup(func() { socket.Close() })
-	socket.Write(append([]byte("realmfs"), transport.Version|0x80))
-	io.ReadFull(socket, make([]byte, 8))
+	greeting := transport.Greeting(true)
+	socket.Write(greeting)
+	io.ReadFull(socket, greeting)
 	c := tls.Client(socket, &tls.Config{Certificates: []tls.Certificate{v.own.Certificate}, InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519}})
 	_, err = io.ReadFull(c, make([]byte, 1)) // The verdict.
 	return c, err
