@@ -141,7 +141,7 @@ type Directory interface {
 // Serve answers one message.
 func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 	var in, out message
-	if decode(request, &in) != nil || in.Flush < 0 || len(in.Numbers) > maxSequences {
+	if decode(request, &in) != nil || in.Operation == "" || in.Flush < 0 || len(in.Numbers) > maxSequences {
 		return syscall.EINVAL
 	}
 	if hasUnknownField(request) {

@@ -82,7 +82,8 @@ func TestAnotherVersionIsToldFromAnotherIoctl(t *testing.T) {
 
 func TestWhatALaterCommandAsksIsRefusedAndNotIgnored(t *testing.T) {
 	for request, want := range map[string]error{
-		`{"Operation":"create"}`: nil, `{"Operation":"create","DryRun":true}`: syscall.EPROTONOSUPPORT, `{"Operation":"later"}`: syscall.EPROTONOSUPPORT,
+		`null`: syscall.EINVAL, `{"Operation":"create"}`: nil,
+		`{"Operation":"create","DryRun":true}`: syscall.EPROTONOSUPPORT, `{"Operation":"later"}`: syscall.EPROTONOSUPPORT,
 	} {
 		if err := new(Desk).Serve([]byte(request+"\x00\x00"), make([]byte, bufferSize), visitor(1)); !errors.Is(err, want) {
 			t.Errorf("%s gets %v", request, err)

@@ -145,7 +145,7 @@ func FuzzDeskAnswersOrGivesAnErrno(f *testing.F) {
 			t.Fatal(err)
 		}
 		err := desk.Serve(request, make([]byte, bufferSize), visitor(1))
-		if err != nil && !slices.Contains([]syscall.Errno{syscall.EINVAL, syscall.EXDEV, syscall.ETIMEDOUT, syscall.ENOMEM}, client.Errno(err)) {
+		if err != nil && !slices.Contains([]syscall.Errno{syscall.EINVAL, syscall.EXDEV, syscall.ETIMEDOUT, syscall.ENOMEM, syscall.EPROTONOSUPPORT}, client.Errno(err)) {
 			t.Fatal(err)
 		}
 	})
