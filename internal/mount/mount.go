@@ -18,6 +18,7 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -70,10 +71,8 @@ type fileSystem struct {
 
 	mappings mapped.Set
 	ownOpens ownOpens
-	lockers  sync.Map // Has the user who last took a lock through each handle (lock.go).
-	symlinks symlinks
-	peeks    atomic.Int32  // Those under way (climb.go).
-	shells   chan struct{} // Has an element for each guide that runs (moved.go).
+	lockers  sync.Map      // Has the user who last took a lock through each handle (lock.go).
+	markers  chan struct{} // Has an element for each marker on its way (marker.go).
 	stalls   atomic.Int32  // The requests that may have directories locked, and have waited for killPoll.
 
 	pushingOwner sync.Mutex // Each push takes a thread, and Go ends a process that has 10,000 (owner.go).
@@ -100,7 +99,7 @@ func Run(ctx context.Context, config Config) error {
 		log:           config.Log,
 		table:         newTable(),
 		moves:         newMoves(),
-		shells:        make(chan struct{}, guidesAtOnce),
+		markers:       make(chan struct{}, maxMarkers),
 	}
 	f.self = f.newSelf()
 	entrance := &lobby{f, make(chan struct{})}
@@ -138,10 +137,16 @@ func Run(ctx context.Context, config Config) error {
 	}
 }
 
+const subtype = "realmfs"
+
+// ClearDead removes a mount from a directory if its process has died, and frees its callers. It does the same
+// with one that answers nothing for 30 s, which has been fenced by then and has nothing left to save.
+func ClearDead(dir string) error { return device.ClearDead(dir, subtype, 30*time.Second) }
+
 func options(config Config) fuse.MountOptions {
 	return fuse.MountOptions{
 		FsName:        cmp.Or(config.Source, "realmfs"),
-		Name:          "realmfs",
+		Name:          subtype,
 		Options:       append([]string{"default_permissions"}, config.Options...),
 		MaxBackground: 128,
 		EnableLocks:   true,

@@ -20,7 +20,7 @@ func (h *Host) Status(ctx context.Context, _ *pb.Empty) (*pb.MetaStatus, error) 
 	return inLoop(ctx, h, func() *pb.MetaStatus {
 		id := h.identity()
 		status := &pb.MetaStatus{Address: h.config.Self, Roster: id.Roster, Tenure: id.Tenure, Cluster: id.Roster.Id, Recovering: h.recovering() || id.Blank}
-		status.Hung = h.Hung()
+		status.Hung, status.Empty = h.Hung(), id.Cluster == 0
 		if rot := h.rot.Load(); rot != nil {
 			status.Rot = rot.Error()
 		}
@@ -43,7 +43,7 @@ func (g *Group) status() *pb.MetaStatus_Group {
 	h := g.host
 	status := &pb.MetaStatus_Group{
 		Group: uint32(g.id), Role: "candidate", Leader: g.leaderAddress(), Term: g.log.term,
-		Applied: g.log.applied.index, Commit: g.log.applied.index, LogBytes: g.log.size(),
+		Applied: g.log.applied.index, Commit: g.log.applied.index, LogBytes: g.log.size(), Disagreement: g.disagreement(),
 	}
 	if g.raft != nil {
 		status.Commit = g.raft.BasicStatus().GetCommit()

@@ -221,6 +221,9 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (ste
 		if u.Level == level.Disk5 {
 			inode.Context = nil
 		}
+		if inode.Tag != 0 { // Two copies of one original must differ too.
+			inode.Tag ^= uint64(job.Time) << 1
+		}
 		u.totals.Inodes++
 	}
 	for index, object := range u.ObjectSteps(from, first, objectCount(inode.Size), at) {
