@@ -44,6 +44,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/replica"
 	"github.com/realmfs/realmfs/internal/meta/saved"
@@ -90,6 +91,8 @@ const maxEventBytes = 64 << 10
 
 // Machine is the timeline's replicated state.
 type Machine struct {
+	Origin level.Origin
+
 	roster    *pb.Cluster // Replaced, never changed. Its first leader gives it one.
 	totals    *pb.TimelineTotals
 	sessions  map[realm.Session]*pb.TimelineSession
@@ -159,6 +162,7 @@ func (m *Machine) Skip(state *kv.State, index uint64, encoded []byte) {
 
 func (m *Machine) applyDecoded(state *kv.State, index uint64, encoded []byte, command *pb.TimelineCommand) any {
 	u := update{m, state, command.Time, command.Caller}
+	state.Omit(omittedAt[m.level()])
 	defer kv.Put(state, totalsKey, m.totals)
 	if reign := command.GetReign(); reign != 0 {
 		u.crown(reign)
