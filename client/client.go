@@ -117,6 +117,8 @@ type Client struct {
 
 	allowance uint64 // From the last heartbeat, for the next session.
 
+	spaceKnown signal // A heartbeat has set space.
+
 	writeBackMappings func(context.Context) // See OnFlush.
 
 	holdUps     map[*File]*holdUp // What keeps the client stuck.
@@ -267,10 +269,15 @@ type Space struct {
 	FreeFiles, CapacityFiles uint64 // 0 unless a quota limits them.
 }
 
-// StatFS returns the cluster's space as of the last heartbeat.
-func (c *Client) StatFS(context.Context) (Space, error) {
+// StatFS returns the cluster's space as of the last heartbeat that gave it. If none has, it waits a little.
+func (c *Client) StatFS(ctx context.Context) (Space, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.space.CapacityBytes == 0 {
+		ctx, cancel := context.WithTimeout(ctx, 3*wire.HeartbeatEvery)
+		defer cancel()
+		_ = c.await(ctx, c.spaceKnown.next()) // df must not hang while the stores are down.
+	}
 	if c.closed {
 		return Space{}, errClosed
 	}

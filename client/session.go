@@ -208,7 +208,10 @@ func (c *Client) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.enterEra(reply.Era)
-	c.space = Space{FreeBytes: reply.FreeBytes, CapacityBytes: reply.CapacityBytes}
+	if reply.CapacityBytes > 0 {
+		c.space = Space{FreeBytes: reply.FreeBytes, CapacityBytes: reply.CapacityBytes}
+		c.spaceKnown.raise()
+	}
 	c.allowance = reply.AllowanceBytes
 	return reply, nil
 }

@@ -1,6 +1,6 @@
 # After a pause that its clocks did not show, an open descriptor read bytes that were overwritten long before
 
-**State** Partly fixed.
+**State** Fixed.
 
 **Kind** Wrong answers.
 
@@ -11,12 +11,14 @@
 **Cause** A record is believed for a second by the mount's own clocks. [The fix for paused virtual machines](bug-reads-paused-vm-mount.md) took away their leases, and left that second.
 
 **Fix** Without read leases, each read and each `SEEK_DATA` or `SEEK_HOLE` of a live file asks its shard, even if the mount has its write lease, and so does `stat` of a file that is open on the mount (`client/clocks.go`).
-So do `getxattr` and `listxattr` of such a file, and of any live directory (`xattrFreshness`).
+So do `getxattr` and `listxattr`.
 Nothing cheaper is sound: what the servers sent during the pause arrives only after it, and a read can come first.
 
-What still goes by the clocks, for a second after such a pause: `fstat` of a directory, a file's attributes, extended or not, through `O_PATH`, and the attributes of the mount's top.
+At first three things still went by the clocks: `fstat` of a directory, a file's attributes through `O_PATH`, and the attributes of the mount's top. Now every request for a live node's
+attributes asks (`withinMaxAge` in `internal/mount/attr.go`), and the kernel does not cache the top. That is the second variant below, widened to nodes that are not open, since
+`O_PATH` sends no open. It costs one more round trip for the top of each path, and one for each `stat` by name. One round trip for each system call would win that back.
 
-**Built and not kept.** Each of these gave right answers where it says so below. Each adds requests to ordinary calls, and the fault tests' final reading has little time to spare without leases.
+**Built, and at first not kept.** Each of these gave right answers where it says so below. Each adds requests to ordinary calls, and the fault tests' final reading has little time to spare without leases.
 The times are of `stat` five names deep, from one run each on an overloaded machine. Unchanged, it took 5.1 to 7.7 ms.
 
 | Change | Seen |
@@ -37,7 +39,7 @@ A first run with both was stopped by hand during its faults, since `go test` had
 
 **Test** `TestAnOpenReaderWithoutLeasesNoticesCommitsAtOnce` in `client/read_test.go`, and `TestAnOpenFileLagsByNoClockWithoutLeases` in `internal/lab/e2e/mounts/clocks_test.go`. Each fails without its part.
 So do `TestExtendedAttributesLagByNoClockWithoutLeases` there, and `TestAFencedWriterWithoutLeasesReadsByNoClock` in `client`.
-`TestAnOpenDirectoryLagsByNoClockWithoutLeases` in the former file is marked. Seed 970062 passed afterwards.
+`TestAnOpenDirectoryLagsByNoClockWithoutLeases` and `TestAPathDescriptorLagsByNoClockWithoutLeases` are in the former file. Seed 970062 passed afterwards.
 
 **Cost** Large, on a virtual machine without `--read-leases`, and none elsewhere. Each such call is a round trip, and waits in an outage, also in a file that the mount is writing. Over loopback on a very busy machine, in two runs each:
 
@@ -46,8 +48,6 @@ So do `TestExtendedAttributesLagByNoClockWithoutLeases` there, and `TestAFencedW
 | Reading 4 KiB again | 0.2, 0.3 ms | 1.9, 2.1 ms |
 | `fstat` | 0.1, 0.1 ms | 1.4, 1.8 ms |
 | Reading 1 MiB for the first time | 3.7, 4.8 ms | 7.7, 10.6 ms |
-
-**Known issue** For a second after a virtual machine resumes from a pause that its clocks did not show, an open descriptor can give a directory's old attributes, or with `O_PATH` a file's. Open it again.
 
 **Attack** A second reader found no harm but the cost. By reading, a read now does every time what it did once a second, so an unlinked, rolled-back or fenced file gives the same answers, only sooner.
 In an outage, reads of cached bytes and `fstat` now wait from its first moment. A write-back that compares a page asks too, and waits for nothing but the shard and a commit that has been applied.

@@ -23,3 +23,9 @@ Some histories stay alike: a take, a mended last frame and a whole take leave th
 
 **A pass that a rollback removed is not emptied.** At first we went only by the directory's mtime, which a rollback restores. In a trial with oiiotool, the next take
 changed that mtime, and `--when-complete` then waited for a fog pass that had been rolled back. Now a pass is also excused if a rollback's own snapshot is the last to hold it, and an older one lacks it.
+
+## A snapshot from the middle of the first take
+
+The first version excused unequal counts if every frame had been written once since some snapshot, and counted a frame that the snapshot lacked as written once. The history checker
+then had 3 of 10 mixed sequences called safe (seed 693234318): save 1 and 2, snapshot, save 3 and 4, rewrite 1 and 2. That history is the same as a whole take that follows an
+unfinished one and happens to begin with 3 and 4. Nothing can tell them apart, so both are now mixed.

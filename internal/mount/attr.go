@@ -75,10 +75,10 @@ func (f *fileSystem) tell(n *node, attr client.Attr, out *fuse.Attr) time.Durati
 	switch {
 	case n.ID.Snapshot != 0:
 		return forever
-	case n.canMove(), n.ID == client.Root && f.moves.hasStrays():
-		return 0
-	case n.ID.IsDir():
+	case n.ID == client.Root && f.trustsClocks() && !f.moves.hasStrays():
 		return max(tickSlack, time.Until(attr.Expires)) - tickSlack
+	case n.ID.IsDir():
+		return 0
 	}
 	n.runs.noteSize(attr.Size)
 	if n.pages.Tell(attr, out) {
@@ -152,10 +152,28 @@ func (r *request) stat() (client.Attr, error) {
 		return client.Attr{}, errWalkAgain
 	} else if r.node.canMove() {
 		return r.statInPlace()
-	} else if !r.node.ID.ReadOnly() && r.table.IsOpen(r.node) {
-		return r.client.Stat(r.ctx, r.node.ID, r.client.OpenFileFreshness())
+	} else if r.node.ID.SnapDir { // Its mode and owner are its directory's, and must be the latest too.
+		return r.client.Lookup(r.ctx, client.Place{Dir: client.Node{Ino: r.node.ID.Ino}, Name: realm.SnapDir})
 	}
-	return r.client.Stat(r.ctx, r.node.ID, client.Recent)
+	return withinMaxAge(r, func(fresh client.Freshness) (client.Attr, error) { return r.client.Stat(r.ctx, r.node.ID, fresh) })
+}
+
+// trustsClocks is false on a machine that may be paused without its clocks showing that.
+func (f *fileSystem) trustsClocks() bool { return f.client.OpenFileFreshness() == client.Recent }
+
+// withinMaxAge reads attributes of the request's node that are at most client.MaxAge old. A mount
+// that cannot trust its clocks asks the shard each time, since the call may have come through a
+// descriptor, with no lookup.
+func withinMaxAge[T any](r *request, read func(client.Freshness) (T, error)) (T, error) {
+	if r.node.ID.Snapshot != 0 || r.trustsClocks() {
+		return read(client.Recent)
+	}
+	value, err := read(client.Latest)
+	if isGone(err) && !r.node.ID.IsDir() && !r.table.IsOpen(r.node) {
+		// A call by path must not fail because its file has been replaced since the lookup.
+		return read(client.Recent)
+	}
+	return value, err
 }
 
 // SetAttr must not wait long for a page of its node: during a truncation the kernel holds back the

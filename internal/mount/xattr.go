@@ -16,15 +16,6 @@ const capabilityXattr = "security.capability"
 // makes cp and rsync fall back to the mode bits.
 func isACL(name string) bool { return strings.HasPrefix(name, "system.") }
 
-// xattrFreshness is for a node that a call may have reached by no lookup. Any other has just been fetched,
-// and to ask again could fail for a file whose name has since been given to another.
-func (r *request) xattrFreshness() client.Freshness {
-	if !r.node.ID.ReadOnly() && (r.node.ID.IsDir() || r.table.IsOpen(r.node)) {
-		return r.client.OpenFileFreshness()
-	}
-	return client.Recent
-}
-
 func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
 	if isACL(name) {
 		return 0, fuse.ENOTSUP
@@ -33,7 +24,7 @@ func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name
 	}
 	r := f.begin(interrupt, in)
 	defer r.end()
-	value, err := f.client.GetXattr(r.ctx, r.node.ID, name, r.xattrFreshness())
+	value, err := withinMaxAge(&r, func(fresh client.Freshness) ([]byte, error) { return f.client.GetXattr(r.ctx, r.node.ID, name, fresh) })
 	if err != nil {
 		return 0, r.status(err)
 	}
@@ -43,7 +34,7 @@ func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name
 func (f *fileSystem) ListXAttr(interrupt <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
 	r := f.begin(interrupt, in)
 	defer r.end()
-	names, err := f.client.ListXattrs(r.ctx, r.node.ID, r.xattrFreshness())
+	names, err := withinMaxAge(&r, func(fresh client.Freshness) ([]string, error) { return f.client.ListXattrs(r.ctx, r.node.ID, fresh) })
 	if err != nil {
 		return 0, r.status(err)
 	}

@@ -172,7 +172,6 @@ func (l *leader) tendMap() {
 	defer l.countSpare() // With the groups that are made now.
 	cluster := l.clusterMap()
 	l.mu.Lock()
-	l.free, l.capacity = 0, 0
 	for _, store := range cluster.Stores {
 		health, known := l.health[store.Id]
 		if !known && store.Down {
@@ -180,11 +179,8 @@ func (l *leader) tendMap() {
 			health.Silent = min(max(time.Since(time.Unix(0, store.DownSince)), 0), placement.OutAfter-inheritedGrace)
 		}
 		l.health[store.Id] = health.After(tick)
-		if !store.Out && !store.Draining {
-			l.free += health.Status.GetFreeBytes() / placement.Replicas
-			l.capacity += health.Status.GetCapacityBytes() / placement.Replicas
-		}
 	}
+	l.sumSpaceLocked(cluster)
 	// Stores that start together are placed together, so that nothing has to move.
 	wait := l.joined
 	l.joined = false

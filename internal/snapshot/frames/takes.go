@@ -120,14 +120,12 @@ func (t take) leastWholeSize(rewrites uint32) uint64 {
 	return least - min(2*(most-least), least/4)
 }
 
-// followsInFull reports whether every frame has been written exactly once since an earlier
-// take. Unequal counts then come from before that one.
+// followsInFull reports whether every frame has been replaced exactly once since an earlier take. Unequal
+// counts then come from before that one. A frame that it lacks, or has unfinished, may be the rest of that same take.
 func (t take) followsInFull(earlier take) bool {
 	return !slices.ContainsFunc(t.frames, func(m *member) bool {
-		if was := earlier.frame(m.number); was != nil {
-			return was.sameContents(m.Stat) || m.Rewrites > was.Rewrites+1
-		}
-		return m.Rewrites > 0
+		was := earlier.frame(m.number)
+		return was == nil || !was.seemsFinished() || was.sameContents(m.Stat) || m.Rewrites > was.Rewrites+1
 	})
 }
 

@@ -1,16 +1,17 @@
 package mounts
 
 import (
+	"errors"
 	"io"
 	"os"
 	"os/exec"
+	"strconv"
 	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 )
@@ -18,9 +19,11 @@ import (
 // To a mount whose clocks have stood still, a change of long ago looks like one of just now.
 
 // withoutLeases starts two mounts that may not rely on their clocks.
-func withoutLeases(t *testing.T) dirs {
+func withoutLeases(t *testing.T) dirs { return withLeases(t, false) }
+
+func withLeases(t *testing.T, leases bool) dirs {
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: func(_ local.Node, cmd *exec.Cmd) {
-		cmd.Env = append(cmd.Environ(), client.ReadLeasesVariable+"=false")
+		cmd.Env = append(cmd.Environ(), client.ReadLeasesVariable+"="+strconv.FormatBool(leases))
 	}})
 	return dirs{cluster.MountPath(0), cluster.MountPath(1)}
 }
@@ -67,14 +70,63 @@ func TestExtendedAttributesLagByNoClockWithoutLeases(t *testing.T) {
 
 func TestAnOpenDirectoryLagsByNoClockWithoutLeases(t *testing.T) {
 	t.Parallel()
-	known.RacyBug(t, "paused-vm-reads-old-bytes", func(t *testing.T) {
-		d := withoutLeases(t)
-		check(t, os.Mkdir(d.a+"/shot", 0o755))
-		shot := open(t, d.b+"/shot", os.O_RDONLY)
-		check(t, os.Mkdir(d.a+"/shot/take", 0o755))
-		var stat syscall.Stat_t
-		if check(t, syscall.Fstat(int(shot.Fd()), &stat)); stat.Nlink != 3 {
-			t.Errorf("it has %d links", stat.Nlink)
+	d := withoutLeases(t)
+	check(t, os.Mkdir(d.a+"/shot", 0o755))
+	for _, name := range []string{"/shot", "/"} {
+		fd := int(open(t, d.b+name, os.O_RDONLY).Fd())
+		var before, after syscall.Stat_t
+		check(t, syscall.Fstat(fd, &before))
+		check(t, os.Mkdir(d.a+name+"/take", 0o755))
+		check(t, syscall.Fstat(fd, &after))
+		if after.Nlink != before.Nlink+1 {
+			t.Errorf("%s had %d links, and has %d", name, before.Nlink, after.Nlink)
 		}
-	})
+	}
+}
+
+func TestAPathDescriptorLagsByNoClockWithoutLeases(t *testing.T) {
+	t.Parallel()
+	d := withoutLeases(t)
+	write(t, d.a+"/frame", "one")
+	frame := open(t, d.b+"/frame", unix.O_PATH)
+	write(t, d.a+"/frame", "three")
+	var stat syscall.Stat_t
+	check(t, syscall.Fstat(int(frame.Fd()), &stat))
+	if stat.Size != 5 {
+		t.Errorf("it has %d bytes", stat.Size)
+	}
+}
+
+// A call that starts inside a directory does not look that up, so only the kernel's request for its
+// attributes can bring the new mode.
+func TestAUserInsideADirectoryMeetsItsNewModeAtOnce(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root can act as several users")
+	}
+	for _, leases := range []bool{false, true} {
+		d := withLeases(t, leases)
+		check(t, os.Mkdir(d.a+"/embargo", 0o755))
+		write(t, d.a+"/embargo/cut", "secret")
+		check(t, errors.Join(os.Chmod(d.a+"/embargo", 0o755), os.Chmod(d.a+"/embargo/cut", 0o644)))
+		for dir, name := range map[string]string{"/embargo": "cut", "/embargo/.snap": "."} {
+			inside := int(open(t, d.b+dir, unix.O_PATH).Fd()) // Like a working directory, it is unknown to the mount.
+			for _, mode := range []os.FileMode{0o700, 0o755, 0o700, 0o755} {
+				check(t, os.Chmod(d.a+"/embargo", mode))
+				var fd int
+				var err error
+				inBriefThread(func() {
+					if err = unix.Setfsuid(1001); err == nil {
+						fd, err = unix.Openat(inside, name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+					}
+				})
+				if err == nil {
+					check(t, unix.Close(fd))
+				}
+				if mode == 0o755 && err != nil || mode == 0o700 && !errors.Is(err, unix.EACCES) {
+					t.Errorf("with leases %v and the mode %o, opening %s in %s gave %v", leases, mode, name, dir, err)
+				}
+			}
+		}
+	}
 }

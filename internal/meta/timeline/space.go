@@ -1,0 +1,20 @@
+package timeline
+
+import "github.com/realmfs/realmfs/internal/placement"
+
+// sumSpaceLocked keeps the last sums until every store that is up has reported. A new leader's are 0, which clients ignore.
+func (l *leader) sumSpaceLocked(cluster *placement.Map) {
+	var free, capacity uint64
+	for _, store := range cluster.Stores {
+		if store.Out || store.Draining {
+			continue
+		}
+		status := l.health[store.Id].Status
+		if status == nil && !store.Down {
+			return
+		}
+		free += status.GetFreeBytes() / placement.Replicas
+		capacity += status.GetCapacityBytes() / placement.Replicas
+	}
+	l.free, l.capacity = free, capacity
+}
