@@ -90,10 +90,10 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 		f.mappings.Release(&n.mapped)
 	}
 	f.table.Release(n, mappable)
-	handle := in.Fh
+	n.runs.release(in.Fh)
+	handle := in.Fh // The request's buffer is used again once this returns.
 	f.afterLockersMappedWrites(handle, func() {
 		file := f.files.take(handle)
-		n.runs.release(in.Fh)
 		f.noteRelease(handle, file)
 		if err := file.Release(f.ctx); err != nil && f.ctx.Err() == nil {
 			f.log.Warn("releasing a file", "inode", n.ID.Ino, "error", err)

@@ -37,7 +37,7 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 	defer r.end()
 	at := place{Dir: r.node, Name: name}
 	r.node = f.table.Node(in.Oldnodeid)
-	r.node.runs.end()
+	r.holdsLockOf(r.node)
 	attr, err := f.client.Link(r.ctx, r.node.ID, at.ByID())
 	// A file that has lost its last name may have been replaced, so the kernel must walk again. It
 	// does that once, and a caller who has named the file by a descriptor then comes back with it.
@@ -81,7 +81,7 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	defer r.end()
 	at := place{Dir: r.node, Name: name}
 	victim := f.table.Dentry(at)
-	f.endRunsAt(victim)
+	r.holdsLocksAt(victim)
 	err := f.client.Remove(r.asRemover(victim), at.ByID(), dir)
 	if err == nil {
 		f.table.Move(victim, place{})
@@ -95,7 +95,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	flags := client.RenameFlags(in.Flags)
 	from, to := place{Dir: r.node, Name: oldName}, place{Dir: f.table.Node(in.Newdir), Name: newName}
 	source, target := f.table.Dentry(from), f.table.Dentry(to)
-	f.endRunsAt(source, target)
+	r.holdsLocksAt(source, target)
 	if flags == 0 && from.ByID() == to.ByID() && f.table.Spare(target) {
 		return fuse.Status(syscall.ESTALE)
 	}

@@ -21,6 +21,7 @@ type request struct {
 	life   *requestContext
 	caller requester
 	node   *node
+	locked []*node // See holdsLockOf.
 }
 
 func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
@@ -32,7 +33,7 @@ func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
 	ctx.mayLockDirs = header.Opcode == opLookup || header.Opcode == opFsyncDir || followsMappedWrites(header.Opcode) ||
 		header.Opcode == opSetAttr && r.node.ID.IsDir()
 	if locksItsNode(header.Opcode) {
-		r.node.noteLocked()
+		r.holdsLockOf(r.node)
 	}
 	if followsMappedWrites(header.Opcode) {
 		_ = r.awaitMappedWrites() // It fails only once ctx has ended, and then so does the operation.
@@ -40,7 +41,12 @@ func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
 	return r
 }
 
-func (r *request) end() { r.life.end() }
+func (r *request) end() {
+	for _, n := range r.locked {
+		n.runs.addLockHolders(-1)
+	}
+	r.life.end()
+}
 
 // requestContext ends with its request, with the mount, or when the caller is killed (dying.go).
 //

@@ -34,6 +34,7 @@ type runs struct {
 	current *run       // Nil if all pieces so far are known to be whole calls.
 
 	cachedWriters []uint64 // The handles whose writes go through the kernel's pages.
+	lockHolders   int      // The unanswered requests, other than writes, for which the kernel keeps the node locked.
 
 	size    uint64 // What the kernel has been told last, or has written up to since.
 	resized bool   // It has been told another size since the last piece came.
@@ -122,11 +123,25 @@ func (all *runs) endBy(thread uint32) {
 	}
 }
 
-// endRunsAt is end for the files that a removal or a rename has locked. A name may be nil.
-func (f *fileSystem) endRunsAt(names ...*dentry) {
+func (all *runs) addLockHolders(count int) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.lockHolders += count
+}
+
+// holdsLockOf notes that the kernel keeps a node locked until the request is answered. That ends its
+// run, and no write-back begins another meanwhile, since a marker could not pass the request.
+func (r *request) holdsLockOf(n *node) {
+	r.locked = append(r.locked, n)
+	n.runs.addLockHolders(1)
+	n.noteLocked()
+}
+
+// holdsLocksAt is holdsLockOf for the files of a removal or a rename. A name may be nil.
+func (r *request) holdsLocksAt(names ...*dentry) {
 	for _, name := range names {
 		if name != nil {
-			name.Node().noteLocked()
+			r.holdsLockOf(name.Node())
 		}
 	}
 }
@@ -213,7 +228,7 @@ type writeBackFile struct {
 func (f writeBackFile) Write(ctx context.Context, w client.Write) (int64, error) {
 	all := &f.node.runs
 	all.mu.Lock()
-	if len(all.cachedWriters) > 0 {
+	if len(all.cachedWriters) > 0 && all.lockHolders == 0 {
 		if all.current == nil {
 			all.current = &run{fs: f.fs, node: f.node}
 		}

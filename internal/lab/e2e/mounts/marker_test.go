@@ -36,6 +36,7 @@ func TestWritesInAContainer(t *testing.T) {
 		scenario{"a stalled write holds up nothing", testStalledWrite},
 		scenario{"a splice is no part of the next write", testSpliceBeforeWrite},
 		scenario{"a change of an open file waits for no marker", testChangesOfAnOpenFile},
+		scenario{"nor does that of a mapped file", testChangesOfAMappedFile},
 		scenario{"a write-back waits for a write that is being copied", testWriteBackBesideCachedWrite},
 		scenario{"an append that cannot be recognised covers no bytes", testUnseenAppend},
 	)
@@ -132,6 +133,15 @@ func testStalledOverwrite(t *testing.T, d dirs) {
 
 // Each change has the file locked while it waits for a commit. If that waited for a marker, the change would always take three seconds.
 func testChangesOfAnOpenFile(t *testing.T, d dirs) {
+	wantQuickChangesAfter(t, d, func(path string) { writeAt(t, open(t, path, os.O_WRONLY), 0, random(page)) })
+}
+
+// The change has the page written back, while the kernel keeps the inode locked.
+func testChangesOfAMappedFile(t *testing.T, d dirs) {
+	wantQuickChangesAfter(t, d, func(path string) { mapShared(t, open(t, path, os.O_RDWR|os.O_SYNC), page)[0]++ })
+}
+
+func wantQuickChangesAfter(t *testing.T, d dirs, use func(path string)) {
 	for what, change := range map[string]func(path string) error{
 		"chmod":    func(path string) error { return os.Chmod(path, 0o600) },
 		"setxattr": func(path string) error { return unix.Setxattr(path, "user.take", []byte("2"), 0) },
@@ -145,7 +155,7 @@ func testChangesOfAnOpenFile(t *testing.T, d dirs) {
 			path := fmt.Sprint(d.a, "/", what, try)
 			write(t, path+".next", "")
 			write(t, path, random(2*page))
-			writeAt(t, open(t, path, os.O_WRONLY), 0, random(page))
+			use(path)
 			began := time.Now()
 			check(t, change(path))
 			took = time.Since(began)
