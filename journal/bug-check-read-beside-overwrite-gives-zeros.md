@@ -64,4 +64,4 @@ All that was before the two rules above. A fourth reader found that [a write on 
 [needed the guard on every kernel](bug-mount-callers-hang-without-the-guard.md). Crowds with `sendfile` beside saves and `mkdir`, `link` or writes in place had no zeros and no errors, on root's mount and on a user's.
 The tests of a shrunk file pass on Linux 6.1. By the code, a secret name gives nothing to one who could not trace the mount.
 
-**Since then** [Package pagecache](page-cache.md) has replaced the files named above, and the guess of 250 ms. A mount that cannot reach itself gives ESTALE. What is left is the reader that is preempted between taking the last page and looking at the size. It has not shown in 158,000 readings.
+**Since then** [Package pagecache](page-cache.md) has replaced the files named above, and the guess of 250 ms. A mount that cannot reach itself gives ESTALE until a `stat` or an open, and then trusts the size. What is left is the reader that is preempted between taking the last page and looking at the size. It has not shown in 158,000 readings.

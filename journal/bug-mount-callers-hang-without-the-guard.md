@@ -18,7 +18,7 @@ Sending them from another process, through a clone of the device, would not help
 On 7.3 a trace showed such a thread in `invalidate_inode_pages2_range_killable`, and a kill freed it. By the code, raising a size and taking a name away still wait there for a lock, and no signal ends that.
 
 A mount that starts clears a dead one from its directory (`internal/mount/device/dead.go`), so restarting a container frees the callers. It asks for an extended attribute that a living mount answers from memory.
-ENOTCONN shows a death at once. Silence could be a pause, so it aborts only after 30 s, when a fence has cost that mount its unconfirmed writes anyway. `dead_test.go` there has both.
+ENOTCONN shows a death at once. Silence could be a pause, so it aborts only after 30 s, the longest pause that S20 covers. Such a mount may not have been fenced yet, as during an outage. It then loses unconfirmed writes that it could have saved, and its writers get errors. `dead_test.go` there has both.
 
 **Test** `internal/lab/e2e/mounts/guard_test.go` has the mount's own lookup and its own write-back. Both fail without the fix. `TestThreadsApartLackTheProcesssDescriptorsAndKeepTheRuntimes` runs the collector on such threads.
 `TestAMountThatDiesWithItsGuardFreesItsCallers` is expected to fail on older kernels only (`scripts/old-kernel`).

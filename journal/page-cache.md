@@ -68,7 +68,7 @@ One wrong answer went too: after a cached write and another mount's truncation, 
 
 **The price.** If this mount appends without pause to a small file that another keeps truncating, or that is opened here with `O_TRUNC` again and again, while a third program reads its last page, the append and the read wait for each other.
 That takes 2 s each time, and the read then fails: 4 readings and 11 appends in 6 s, with one ESTALE, against 205 and 197 before. Such readings [used to have zeros](bug-mount-write-uncovers-false-zeros.md) now and then.
-A mount that [cannot reach itself](private-copy.md) now gives ESTALE for the last page of a file that has shrunk, where it gave the page on trust.
+A mount that [cannot reach itself](private-copy.md) gives ESTALE for the last page of a file that has shrunk, until a `stat` or an open. From then on it [gives the page on trust](reading-the-new-mount.md).
 
 **A wrong guess** was that this would take far less code. The package is about as long as what it replaces.
 

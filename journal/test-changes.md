@@ -762,6 +762,7 @@ The test now adds and removes that meta first, and calls the addresses that must
 ## The unmount of a mount that has moved is an ordinary test
 
 `TestAnUnmountRightAfterACloseOnAMountThatHasMoved` has lost its mark, with the same steps. `TestAnotherFileSystemAtTheDirectoryIsLeftAlone` asks for a private copy where it asked for a reference, and still demands a refusal.
+A second reader found both as strict.
 
 ## The test of disks that are a moment old has lost its mark
 
@@ -775,12 +776,14 @@ The test now adds and removes that meta first, and calls the addresses that must
 ## The test of a patch on lost bytes has lost its mark
 
 `TestAPatchCostsNoOtherFileItsWritesBeforeItsBaseIsGivenUp` has the same steps and demands.
+A second reader agrees.
 ## Moved directories are stranded by detaching the mount
 
 A cover no longer keeps a mount from following a move, so the tests in `internal/lab/e2e/mounts/moved_test.go` that need a failure detach the mount and wait until it has given up its private copy. Their demands are the same.
 `TestAParentThatCannotBeReachedGivesAnError` leaves the recovery to `TestOnlyCallsThatClimbFailInADirectoryThatCannotBeFollowed`. The two tests that counted shells count threads in `openat2`,
 and the link in the second is there from the start. The marked `TestWorkGoesOnInAContainersDirectoryThatCannotBeFollowed` has become `TestAMoveIsFollowedOnAMountThatHasBeenCovered`, which also reads `..`.
 `TestALongWriteToSlowStoresGetsNobodyFenced` only follows a changed signature.
+A second reader found them as strict, but for the test of the link, which no longer replaces the directory during the walk. It still fails a guide that follows links.
 
 ## The marked tests of the kernel's pages
 
@@ -790,6 +793,9 @@ and the link in the second is there from the start. The marked `TestWorkGoesOnIn
 - The steps of `TestAReadIntoAMappingStaysBesideAnotherMmap` are now an unmarked case of `TestRacesWithTheKernelsCache`. The marked test maps a descriptor that was opened earlier, which is what is left of its bug.
 - All cases of `TestCachedReadsOfShrinkingFiles` name the one race that is left. Its case "appends" allows ESTALE, and still no zeros.
 - The unit tests of `length.go` and `shortread.go` went with that code. `internal/mount/pagecache` tests the same cases against a toy kernel.
+A second reader found the three pins right for their limits. The directory's case allows 20 s where it allowed 2 s. The case "appends" is weaker, so [its ESTALE](bug-append-and-copy-wait-for-each-other.md) now has a marked test of its own.
+`TestStoresCountInAPageThatIsReadAtASecondTry` has no successor, though `readPages` keeps its rule. The rest is as strict.
+
 ## Five marks of mapped and late writes
 
 - `TestStoresPrecedeAWriteWhileTheTopStaysLocked` is now `TestMappedWritesPrecedeAWriteWhileTheTopStaysLocked`, with the same steps and no mark.
@@ -798,6 +804,8 @@ and the link in the second is there from the start. The marked `TestWorkGoesOnIn
 - `TestAWriteBackGetsALeaseThoughItsSessionHasUsedUpTheShare` has no mark. Its file now gets a mapper's mark before the share is used up, as on a mount. It also demands that a later mapping is refused.
 - `TestAnUnconfirmedWriteOfAnUnreachableClientOutlastsARollback` demanded what P5 forbids. `TestAnUnconfirmedWriteThatMissesARollbackIsRefused` has its steps. It demands ESTALE from `fsync` and `close`, the old bytes
   in the live file and the undo snapshot, and that the writer can still read what it wrote.
+A second reader found the first and the third as strict, and the last right for its limit. The second omits the reproducer's later snapshot by the writer's own mount, which the other implies.
+The fourth demands something else: a mapping that begins after the share is used up now gets SIGBUS, where its write-back waited.
 
 ## Comparing replicas
 
@@ -806,6 +814,7 @@ but its calls shift what a seed does after its first tidy moment.
 ## A change that waits for the writer of a mapped file
 
 `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot` is new, and is marked as expected to fail.
+A second reader found that it demands the 5 s of Y2.
 
 ## ECANCELED is no longer excused
 
@@ -817,3 +826,4 @@ One story demands that. It replaces the two that allowed the error. The check th
 the killed caller ends once the servers are back, with its write saved, and the call happens wholly or not at all.
 `TestARecoveryBeforeTheUndoSnapshotLeavesAllOfARollbackOrNothing` demanded the cancellation, and so failed after the fix.
 As `TestARecoveryBeforeTheUndoSnapshotStillFinishesTheRollback` it has the same faults, and demands the snapshot's bytes in all four cases.
+A second reader found that the two tests in `death_test.go` pin what is safe. As they say, a slow machine makes them show less, and never fail.

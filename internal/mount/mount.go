@@ -159,7 +159,7 @@ func Run(ctx context.Context, config Config) error {
 const subtype = "realmfs"
 
 // ClearDead removes a mount from a directory if its process has died, and frees its callers. It does the same
-// with one that answers nothing for 30 s, which has been fenced by then and has nothing left to save.
+// with one that answers nothing for 30 s, the longest pause that is promised to lose nothing. Its writers get errors.
 func ClearDead(dir string) error { return device.ClearDead(dir, subtype, 30*time.Second) }
 
 func options(config Config) fuse.MountOptions {

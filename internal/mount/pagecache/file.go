@@ -19,6 +19,7 @@
 //     while a direct read fills it loses those bytes. The kernel drops all pages when it is told a new mtime, so it is not told one.
 //
 // The mount knows the kernel's size by bounds, which only a measurement narrows, and never the passing of time.
+// One that cannot reach itself cannot measure, and has to trust that the kernel has taken the latest size.
 // Package mapped sees to it that old pages do no harm when they are written back.
 //
 // One thing is beyond the mount. A reader takes a page and then looks at the size, with no lock and no request between.
@@ -105,7 +106,7 @@ type File struct {
 
 // New returns the File of an inode that the kernel is about to make with the given size.
 func New(ctx context.Context, inode Inode, initial uint64) *File {
-	return &File{ctx: ctx, inode: inode, size: size{low: initial, high: initial}}
+	return &File{ctx: ctx, inode: inode, size: size{low: initial, high: initial, expected: initial}}
 }
 
 // Open notes a new handle.

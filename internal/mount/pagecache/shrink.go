@@ -81,12 +81,18 @@ func (f *File) beginShrinkLocked() *shrink {
 func (f *File) runShrink(s *shrink) error {
 	f.update(func() { s.rounds++ })
 	// As a rule the file has only been written since the caller looked.
-	if attr, err := f.inode.Stat(f.ctx); err != nil || !f.MayExceed(attr.Size) && !f.hasCut() {
+	attr, err := f.inode.Stat(f.ctx)
+	if err != nil || !f.MayExceed(attr.Size) && !f.hasCut() {
 		return err
 	}
 	gauge, err := f.inode.OpenGauge()
 	f.update(func() { f.unreachable = err != nil })
 	if err != nil {
+		// Otherwise the last page of a file that has ever been longer would fail for good.
+		f.update(func() { f.size.high = f.size.expected })
+		if !f.MayExceed(attr.Size) {
+			return nil
+		}
 		return fmt.Errorf("%w: %s", errTooLong, err.Error()) // The caller must not get that error's number.
 	}
 	defer gauge.Close()

@@ -6,8 +6,10 @@ type size struct {
 	low, high uint64
 	// allowed is the greatest size that the kernel has been given since the latest measurement began.
 	allowed uint64
-	call    call
-	rise    rise
+	// expected is the size that the kernel has if it has ignored nothing that it was told.
+	expected uint64
+	call     call
+	rise     rise
 }
 
 // call is the latest write, fallocate or setattr, until it is known to be over. The kernel takes its size whatever
@@ -29,12 +31,13 @@ type rise struct {
 // allow notes a size that the kernel may take in place of the one that it has.
 func (s *size) allow(size uint64) {
 	s.low, s.rise.low = min(s.low, size), min(s.rise.low, size)
+	s.expected = size
 	s.allowRise(size)
 }
 
 // allowRise notes a size that the kernel may take if it has a smaller one.
 func (s *size) allowRise(size uint64) {
-	s.high, s.allowed = max(s.high, size), max(s.allowed, size)
+	s.high, s.allowed, s.expected = max(s.high, size), max(s.allowed, size), max(s.expected, size)
 	s.rise.alone = s.rise.alone && size < s.rise.size
 }
 

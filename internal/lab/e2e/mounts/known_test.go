@@ -42,6 +42,21 @@ func TestCachedReadsOfShrinkingFiles(t *testing.T) {
 	})
 }
 
+func TestAnAppendAndACopyOfAnEmptiedLogDoNotWaitForEachOther(t *testing.T) {
+	known.RacyBug(t, "append-and-copy-wait-for-each-other", func(t *testing.T) {
+		playAll(t, scenario{"sendfile", func(t *testing.T, d dirs) {
+			log := open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY|os.O_APPEND)
+			beside(t, repeat(5*time.Second, func(int) error { return os.WriteFile(d.a+"/log", nil, 0o644) }), func() error {
+				_, err := sendAll(d.a + "/log")
+				return err
+			}, func() error {
+				_, err := log.WriteString("x")
+				return err
+			})
+		}})
+	})
+}
+
 // A handle that is opened before the mapping is in use is direct, and its mmap drops all pages.
 func TestAReadIntoAMappingStaysBesideAnotherMmap(t *testing.T) {
 	known.RacyBug(t, "mount-read-into-mapping-lost", func(t *testing.T) {

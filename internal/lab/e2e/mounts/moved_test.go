@@ -179,7 +179,13 @@ func TestAParentThatCannotBeReachedGivesAnError(t *testing.T) {
 
 // strand moves the held shot where the second mount cannot follow. That has been detached with nothing open, and has given up its private copy.
 func strand(t *testing.T, cluster *local.Cluster, d dirs) {
-	check(t, errors.Join(os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"), unix.Unmount(d.b, unix.MNT_DETACH)))
+	check(t, os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"))
+	detachSecondMount(t, cluster)
+}
+
+// detachSecondMount returns once that has given up its private copy, and so cannot reach itself.
+func detachSecondMount(t *testing.T, cluster *local.Cluster) {
+	check(t, unix.Unmount(cluster.MountPath(1), unix.MNT_DETACH))
 	pid, _ := cluster.Process(secondMount)
 	labtest.Eventually(t, time.Minute, func() error {
 		links, err := filepath.Glob(fmt.Sprint("/proc/", pid, "/fd/*"))

@@ -103,3 +103,20 @@ func TestAFileThatHasShrunkCanBeMappedOnADetachedMount(t *testing.T) {
 	check(t, errors.Join(os.Truncate(d.b+"/cache", page+100), unix.Flock(int(file.Fd()), unix.LOCK_EX)))
 	wantLoad(t, memory, page+99, 'x')
 }
+
+// So it is with a container that has borrowed a mount, once the host has unmounted that.
+func TestAFileThatHasShrunkCanBeMappedOnAMountThatCannotReachItself(t *testing.T) {
+	t.Parallel()
+	cluster, d := startAsRoot(t, 2)
+	write(t, d.b+"/cache", strings.Repeat("x", 5*page))
+	path := from(open(t, d.b, unix.O_PATH), "/cache")
+	detachSecondMount(t, cluster)
+	file := open(t, path, os.O_RDWR)
+	memory := mapToRead(t, file, 5*page)
+	check(t, file.Truncate(3*page+100))
+	wantLoad(t, memory, 3*page+99, 'x')
+	check(t, errors.Join(os.Truncate(d.a+"/cache", page+100), unix.Fstat(int(file.Fd()), new(unix.Stat_t))))
+	wantLoad(t, memory, page+99, 'x')
+	write(t, path, "new")
+	wantLoad(t, memory, 2, 'w')
+}

@@ -1,0 +1,27 @@
+# A second reading of the marker, the private copy, mapped writes and the page cache
+
+**Read** Those parts of `internal/mount`, `client/mapped.go` and `writelog/split.go`.
+
+**Tried**, with 5a6ff27 as the control, on Linux 7.3. A checked mix of 15 operations (mappings, `O_SYNC`, truncation, appends, `sendfile`) ran on one mount, and on two that took turns under a lock.
+So did SQLite in both modes, `tail -F` beside a rotation, a program run from the mount and 40 writers: on root's mount, one in its own pid namespace, and one left only in another mount namespace.
+rsync and git ran to their end on root's. Not tried: a user's mount, since only root could open `/dev/fuse`, and a paused mount beyond the existing tests.
+
+| Found | Result |
+|---|---|
+| A `chmod` or `setxattr` of a file with a dirty mapping and an `O_SYNC` descriptor held up all of the mount's commits for 3 s. Its write-back began a run, whose marker could not pass it. | Fixed: no run begins while a request has the inode locked (`testChangesOfAMappedFile`). |
+| On a mount that cannot reach itself, the last page of any file that had shrunk gave SIGBUS for good. A container's mount is such once the host has unmounted it. The old test had come to use the private copy. | Fixed: it trusts the latest size that it has told the kernel (`TestAFileThatHasShrunkCanBeMappedOnAMountThatCannotReachItself`). If the kernel has ignored that answer, zeros can show, as in 5a6ff27. After only a lock the page still fails: trusting there too gave a wrong `lseek`. |
+| A release that ended in the background read its handle from a buffer that was in use again. | Fixed. It was found by reading, and has no test. |
+| [An append and a copy wait for each other.](bug-append-and-copy-wait-for-each-other.md) | Open. |
+
+| Doubt | Weaker than in 5a6ff27? |
+|---|---|
+| That wait, and its ESTALE | Yes: no such error was documented. It replaces rare zeros. |
+| ESTALE for a `pwrite` at the old end, if the caller cannot be traced | Yes, S46. It replaces a silent overwrite by `RWF_APPEND`. |
+| A change waits for a mapped file's unreachable writer | Yes: Y2, B6 and S19 are [broken](bug-change-waits-for-a-mapped-files-writer.md), and P2 holds in return. |
+| SIGBUS for a new mapping while too many files are open | Yes: its write-back used to wait. |
+| A stalled overwrite in a container holds up saves for 3 s | In time only. It was cut after 1 s of silence. |
+| A rollback misses a mapping that began without a session | No: it missed all. The new sentence in semantics.md now leaves this out. |
+| A `flock` ends in the background | No, but `LOCK_NB` can be refused for as long as its last holder's write-backs take. |
+| A writable mapping makes its file unfinished | No. It errs towards "not safe". |
+| A mount that is silent for 30 s is aborted | No: S20 ends there, and the writers get errors. The comment that claimed a fence was wrong. |
+| The ctime is the writer's | No: that was documented. |
