@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 
 	"github.com/realmfs/realmfs/client/internal/oplog"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -15,31 +14,6 @@ import (
 func (f *File) GivenUp(ctx context.Context) (bool, error) {
 	node := f.inode.node
 	return f.client.askLosses(ctx, node.shard(), &pb.LossesRequest{Snapshot: node.Snapshot, Ino: node.Ino})
-}
-
-// placeOnSoundBytesLocked is placeLocked, and refuses a write that patches a version which has been given up.
-// Once accepted, that could never be committed, and nor could anything after it (P2).
-func (f *File) placeOnSoundBytesLocked(ctx context.Context, w *Write) (*session, error) {
-	c, n := f.client, f.inode
-	for asked := map[uint64]bool{}; ; {
-		s, err := f.placeLocked(ctx, w)
-		if err != nil || !n.lease.losses {
-			return s, err
-		}
-		unasked := slices.DeleteFunc(w.newPatches(n), func(p patch) bool { return asked[p.index] })
-		if len(unasked) == 0 {
-			return s, nil
-		}
-		asked[unasked[0].index] = true
-		n.lease.waiters++ // Or two appenders could take the lease from each other for ever.
-		c.mu.Unlock()
-		err = c.checkBase(ctx, n, unasked[0])
-		c.mu.Lock()
-		n.lease.waiters--
-		if err != nil {
-			return nil, err
-		}
-	}
 }
 
 // patch is the range [from, to) of an object, laid over at most keep of its committed bytes.

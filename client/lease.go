@@ -98,7 +98,7 @@ func (f *File) AwaitOtherWriter(ctx context.Context) error {
 	if !c.hasOtherWriterLocked(f.inode) {
 		return nil
 	}
-	_, err := f.prepareLocked(ctx, false, false)
+	err := (&admission{file: f, write: &Write{}}).await(ctx, toHoldLease)
 	c.reviewLocked(f.inode)
 	return err
 }

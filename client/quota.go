@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -284,43 +283,6 @@ func (c *Client) askRoomLocked(ctx context.Context, s *session, n *inode, fresh 
 func (s *session) noteResized(n *inode, ch *writelog.Change) {
 	for _, dir := range n.quotas {
 		s.moved[dir] += int64(max(ch.Size, n.Record().Size) - min(ch.Size, n.Record().Size))
-	}
-}
-
-// prepareToGrowLocked is prepareLocked for a change that leaves the file with the given size. Only the
-// answer to its own question refuses it, since any other may be out of date.
-func (f *File) prepareToGrowLocked(ctx context.Context, splits bool, sizeAfter func(now uint64) uint64) (*session, error) {
-	c, n := f.client, f.inode
-	var bound *roomBound // Nil until it has asked.
-	var backoff wire.Backoff
-	for announced := false; ; {
-		s, err := f.prepareLocked(ctx, splits, announced)
-		if err != nil {
-			return nil, err
-		}
-		size, asked := sizeAfter(n.size()), bound != nil
-		tooLarge := bound.rulesOut(n, size)
-		fits := !tooLarge && (asked || !n.untold) && s.fits(n, size, asked)
-		switch {
-		case fits && !s.mustAnnounce(n, size):
-			return s, nil
-		case fits:
-			bound, err = c.announceLocked(ctx, s, n, size)
-		case announced:
-			// A rival may have announced at the same moment. Each gives up its lease before it asks again, so one gets the room.
-			c.reviewLocked(n)
-			c.mu.Unlock()
-			_ = backoff.Wait(ctx) // The next question notices that ctx has ended.
-			c.mu.Lock()
-			bound = nil
-		case tooLarge:
-			return nil, syscall.EDQUOT
-		default:
-			bound, err = c.askAfterQueueLocked(ctx, s, n)
-		}
-		if announced = fits; err != nil {
-			return nil, err
-		}
 	}
 }
 

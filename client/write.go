@@ -159,12 +159,12 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	if err := f.yieldLocked(ctx, len(w.Data)); err != nil {
 		return 0, err
 	}
-	s, footprint, err := f.placeWithRoomLocked(ctx, &w)
+	s, footprint, err := f.admitWriteLocked(ctx, &w)
 	if err == nil && w.Insist != nil && !w.Append && uint64(w.Offset)+uint64(len(w.Data)) > realm.MaxFileSize {
 		err = syscall.EFBIG // Already, since its first bytes may have covered stores.
 	}
 	if f.insistLocked(&w, err) {
-		s, footprint, err = f.placeWithRoomLocked(ctx, &w)
+		s, footprint, err = f.admitWriteLocked(ctx, &w)
 		copies = nil
 	}
 	if offset = uint64(w.Offset); w.Append {
@@ -226,21 +226,6 @@ func (f *File) insistLocked(w *Write, err error) bool {
 	return true
 }
 
-// placeLocked prepares for a write, and settles whether it appends.
-func (f *File) placeLocked(ctx context.Context, w *Write) (*session, error) {
-	s, err := f.prepareToGrowLocked(ctx, w.More, w.sizeAfter)
-	if err != nil || w.Appends == nil || uint64(w.Offset) == f.inode.size() {
-		return s, err
-	}
-	f.client.mu.Unlock()
-	w.Append, err = w.Appends()
-	f.client.mu.Lock()
-	if err != nil {
-		return nil, err
-	}
-	return f.prepareToGrowLocked(ctx, w.More, w.sizeAfter)
-}
-
 // noteChangeLocked follows the handle's logging of a change to a file that had the given size.
 func (f *File) noteChangeLocked(s *session, was uint64) {
 	n := f.inode
@@ -248,44 +233,6 @@ func (f *File) noteChangeLocked(s *session, was uint64) {
 	f.noteEdit()
 	n.lease.used, n.unfinished = true, true
 	s.spend(n, was)
-}
-
-// prepareLocked waits until the handle may log a change: there is
-// a session, room in the backlog, and the lease, in that order. A change that
-// has been admitted before does not wait for the backlog again.
-func (f *File) prepareLocked(ctx context.Context, splits, admitted bool) (*session, error) {
-	c, n := f.client, f.inode
-	if !f.writable {
-		return nil, syscall.EBADF
-	}
-	for {
-		if err := f.checkLocked(); err != nil {
-			return nil, err
-		}
-		s, err := c.admitLocked(ctx)
-		switch {
-		case f.checkLocked() != nil:
-			continue
-		case err != nil:
-		case n.Record().Voided > f.opened:
-			err = errVoided
-		case !admitted && !s.log.HasRoom(n, f, splits), s.log.StepIsFull(f):
-			// Whoever was admitted waits for no backlog, with a lease that another client may want.
-			// But any number were admitted at once, and a shard refuses a step that is too heavy.
-			err = c.await(ctx, c.changed.next())
-		case n.lease.announcing > 0 && (n.lease.yield || n.Record().LeaseVoid):
-			// Only announcements keep the lease. A change now could be void, or keep it longer by announcing too.
-			err = c.await(ctx, n.changed.next())
-		case n.lease.state == held:
-			return s, nil
-		default:
-			admitted = true
-			err = c.awaitLeaseLocked(ctx, s, n)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
 }
 
 // Truncate sets the file's size. Like a write, it is committed later.
@@ -302,15 +249,16 @@ func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.session.log.EndSplitWritesTo(f.inode)
-	s, err := f.prepareToGrowLocked(ctx, false, func(uint64) uint64 { return size })
+	change := admission{file: f, write: &Write{}, sizeAfter: func(uint64) uint64 { return size }}
+	err := change.await(ctx, toResize)
 	if err == nil && (mayShorten || size > f.inode.size()) {
-		was := f.inode.size()
+		s, was := change.session, f.inode.size()
 		s.log.Truncate(f.inode, f, size).DropPrivileges(privilegesToDrop(ctx))
 		f.noteChangeLocked(s, was)
 		s.log.CutIfLong()
 	}
 	c.reviewLocked(f.inode)
-	if err == nil && (f.synchronous || s.tookMuchRoom(f.inode)) {
+	if err == nil && (f.synchronous || change.session.tookMuchRoom(f.inode)) {
 		err = f.confirmLocked(ctx, false)
 	}
 	return f.reportLocked(err)

@@ -1,0 +1,237 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// A change to a file's contents enters the log only when nothing can refuse it any more, since nothing may overtake
+// it there (P2). So it must first meet some conditions, all at one moment. A wait gives up Client.mu, and any condition
+// may be lost meanwhile. So admission checks them in order, waits for the first that is lacking, and starts again.
+
+// condition reports true if it is met. Otherwise it waits for a while, or refuses the change.
+type condition func(*admission, context.Context) (met bool, err error)
+
+var (
+	toHoldLease = []condition{(*admission).lease}
+	toResize    = []condition{(*admission).lease, (*admission).quota}
+	toWrite     = []condition{(*admission).lease, (*admission).quota, (*admission).place, (*admission).base, (*admission).space}
+)
+
+// admission is one change's way into the log. Its methods need Client.mu.
+type admission struct {
+	file      *File
+	write     *Write // Empty unless the change is a write.
+	sizeAfter func(now uint64) uint64
+
+	// These are the results. The caller spends the footprint.
+	session   *session
+	footprint int64
+
+	// What it has learnt about a condition is forgotten when it waits for a later one.
+	passedBacklog bool
+	quotaWait     quotaWait
+	placed        bool     // Write.Appends has been asked.
+	checkedBases  []uint64 // By object index.
+	spaceWait     roomWait
+
+	soughtSpace  *session // The one in which it has last asked the stores for space.
+	leaseBackoff wire.Backoff
+}
+
+type quotaWait struct {
+	bound     *roomBound // Nil until it has asked.
+	announced bool
+	backoff   wire.Backoff
+}
+
+func (f *File) admitWriteLocked(ctx context.Context, w *Write) (s *session, footprint int64, err error) {
+	a := admission{file: f, write: w, sizeAfter: w.sizeAfter}
+	err = a.await(ctx, toWrite)
+	return a.session, a.footprint, err
+}
+
+// await returns once all the conditions are met.
+func (a *admission) await(ctx context.Context, conditions []condition) error {
+	a.countWaiting(1)
+	defer a.countWaiting(-1)
+	for next := 0; next < len(conditions); {
+		met, err := conditions[next](a, ctx)
+		if a.write.WriteBack && errors.Is(err, syscall.ENFILE) {
+			// Its bytes were accepted long ago, and it may be other machines that have taken the credential's share of leases.
+			a.forgetPlace()
+			a.pause(ctx, &a.leaseBackoff)
+			err = interrupted(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		if next++; !met {
+			next = 0
+		}
+	}
+	return nil
+}
+
+// countWaiting keeps the space that a write has been granted while it waits for other things.
+// A write-back keeps none, since it may wait for a lease without end.
+func (a *admission) countWaiting(more int) {
+	if a.write.WriteBack {
+		a.file.inode.writeBacks += more
+	} else if a.soughtSpace != nil {
+		a.soughtSpace.credit.returning += more
+	}
+}
+
+func (a *admission) forgetPlace() { a.passedBacklog, a.quotaWait, a.placed = false, quotaWait{}, false }
+
+func (a *admission) pause(ctx context.Context, backoff *wire.Backoff) {
+	a.file.client.mu.Unlock()
+	defer a.file.client.mu.Lock()
+	_ = backoff.Wait(ctx) // The next step notices that ctx has ended.
+}
+
+// lease asks for a session, room in the backlog, and the file's write lease, in that order.
+func (a *admission) lease(ctx context.Context) (met bool, err error) {
+	f, c, n := a.file, a.file.client, a.file.inode
+	if !f.writable {
+		return false, syscall.EBADF
+	}
+	if err := f.checkLocked(); err != nil {
+		return false, err
+	}
+	s, err := c.admitLocked(ctx)
+	switch {
+	case f.checkLocked() != nil:
+		return false, nil
+	case err != nil:
+		return false, err
+	case n.Record().Voided > f.opened:
+		return false, errVoided
+	case !a.passedBacklog && !s.log.HasRoom(n, f, a.write.More), s.log.StepIsFull(f):
+		// Whoever has passed waits for no backlog again, with a lease that another client may want.
+		// But any number have passed at once, and a shard refuses a step that is too heavy.
+		return false, c.await(ctx, c.changed.next())
+	case n.lease.announcing > 0 && (n.lease.yield || n.Record().LeaseVoid):
+		// Only announcements keep the lease. A change now could be void, or keep it longer by announcing too.
+		return false, c.await(ctx, n.changed.next())
+	case n.lease.state != held:
+		a.passedBacklog = true
+		return false, c.awaitLeaseLocked(ctx, s, n)
+	}
+	a.session = s
+	return true, nil
+}
+
+// quota lets only the answer to the change's own question refuse it, since any other may be out of date.
+func (a *admission) quota(ctx context.Context) (met bool, err error) {
+	c, n, s, wait := a.file.client, a.file.inode, a.session, &a.quotaWait
+	size, asked := a.sizeAfter(n.size()), wait.bound != nil
+	tooLarge := wait.bound.rulesOut(n, size)
+	fits := !tooLarge && (asked || !n.untold) && s.fits(n, size, asked)
+	switch {
+	case fits && !s.mustAnnounce(n, size):
+		return true, nil
+	case fits:
+		wait.bound, err = c.announceLocked(ctx, s, n, size)
+	case wait.announced:
+		// A rival may have announced at the same moment. Each gives up its lease before it asks again, so one gets the room.
+		c.reviewLocked(n)
+		a.pause(ctx, &wait.backoff)
+		wait.bound = nil
+	case tooLarge:
+		return false, syscall.EDQUOT
+	default:
+		wait.bound, err = c.askAfterQueueLocked(ctx, s, n)
+	}
+	wait.announced, a.passedBacklog = fits, fits
+	return false, err
+}
+
+// place settles whether the write appends.
+func (a *admission) place(context.Context) (met bool, err error) {
+	w := a.write
+	if a.placed || w.Appends == nil || uint64(w.Offset) == a.file.inode.size() {
+		return true, nil
+	}
+	a.forgetPlace()
+	a.placed = true
+	a.file.client.mu.Unlock()
+	defer a.file.client.mu.Lock()
+	w.Append, err = w.Appends()
+	return false, err
+}
+
+// base refuses a write that patches a version which has been given up. Once accepted, that
+// could never be committed, and nor could anything after it. A write-back cannot be refused.
+func (a *admission) base(ctx context.Context) (met bool, err error) {
+	c, n := a.file.client, a.file.inode
+	if a.write.WriteBack || !n.lease.losses {
+		return true, nil
+	}
+	unchecked := slices.DeleteFunc(a.write.newPatches(n), func(p patch) bool { return slices.Contains(a.checkedBases, p.index) })
+	if len(unchecked) == 0 {
+		return true, nil
+	}
+	a.forgetPlace()
+	a.checkedBases = append(a.checkedBases, unchecked[0].index)
+	n.lease.waiters++ // Or two appenders could take the lease from each other for ever.
+	c.mu.Unlock()
+	err = c.checkBase(ctx, n, unchecked[0])
+	c.mu.Lock()
+	n.lease.waiters--
+	return false, err
+}
+
+// space asks that the stores are sure to have room for the write (space.go).
+func (a *admission) space(ctx context.Context) (met bool, err error) {
+	c, n, s, w := a.file.client, a.file.inode, a.session, a.write
+	need, begun := pb.ReserveRequest_NEW, !w.WriteBack && s.log.InSplitWrite(a.file)
+	a.spaceWait.patience = roomPatience
+	if w.isPressing() {
+		need = pb.ReserveRequest_ACCEPTED // The program made its mapped writes long ago.
+	} else if begun {
+		need, a.spaceWait.patience = pb.ReserveRequest_BEGUN, begunPatience
+	}
+	a.footprint = w.footprint(n)
+	if begun && !c.coversLocked(s, pb.ReserveRequest_NEW, a.footprint) {
+		s.log.FindEnd(n) // The calls that follow must not take the space that is kept for one that has begun.
+	}
+	if w.WriteBack && n.fenced > 0 || c.coversLocked(s, need, a.footprint) {
+		return true, nil
+	}
+	a.countWaiting(-1)
+	defer a.countWaiting(1)
+	a.forgetPlace()
+	a.checkedBases, a.soughtSpace = nil, s
+	c.reviewLocked(n) // Another client may want the lease meanwhile.
+	return false, a.seekSpace(ctx, need, begun)
+}
+
+func (a *admission) seekSpace(ctx context.Context, need pb.ReserveRequest_Need, begun bool) error {
+	c, s, wait := a.file.client, a.session, &a.spaceWait
+	began, queued := time.Now(), s.credit.asking
+	// A write that has begun can keep leases from others, and must not cost the session a fence (R14).
+	starved := func() bool {
+		waited := min(time.Since(began), 2*wire.LongPoll)
+		began = time.Now()
+		return begun && (wait.committed || c.stores.Full()) && s.log.Starve(a.file, waited)
+	}
+	resume := c.stepAsideLocked(a.write)
+	err := c.seekRoomLocked(ctx, s, need, a.footprint, wait)
+	// It takes its turn at once, since a new write would have that while the caller takes its locks again.
+	for err == nil && queued && need == pb.ReserveRequest_BEGUN && !s.ended && !starved() && !c.coversLocked(s, need, a.footprint) {
+		queued = s.credit.asking
+		err = c.seekRoomLocked(ctx, s, need, a.footprint, wait)
+	}
+	if resume(); err == nil && starved() {
+		return syscall.ENOSPC
+	}
+	return err
+}
