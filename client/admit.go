@@ -168,7 +168,7 @@ func (a *admission) place(context.Context) (met bool, err error) {
 	return false, err
 }
 
-// base refuses a write that patches a version which has been given up. Once accepted, that
+// base refuses a write that patches a version which has been given up, or has no copy. Once accepted, that
 // could never be committed, and nor could anything after it. A write-back cannot be refused.
 func (a *admission) base(ctx context.Context) (met bool, err error) {
 	c, n := a.file.client, a.file.inode

@@ -763,6 +763,18 @@ The test now adds and removes that meta first, and calls the addresses that must
 
 `TestAnUnmountRightAfterACloseOnAMountThatHasMoved` has lost its mark, with the same steps. `TestAnotherFileSystemAtTheDirectoryIsLeftAlone` asks for a private copy where it asked for a reference, and still demands a refusal.
 
+## The test of disks that are a moment old has lost its mark
+
+`TestStoresDeleteNothingForDisksThatAreAMomentOld` has the same steps. It now also demands that `status` shows the trash, and that the data counts as stored again afterwards.
+
+## A lost file's number is tested where it does harm
+
+`TestAShardVouchesForNoOldPointOfAnotherHistory` was marked, and demanded what [no group of bounded size can do](bug-raft-old-disks-write-lands-in-other-file.md). It is gone.
+`TestTheNumberOfALostFileReachesNoOtherThoughNobodyNoticesTheLoss` in `internal/lab/sim` takes that failure as given, and demands ESTALE and an untouched other file.
+
+## The test of a patch on lost bytes has lost its mark
+
+`TestAPatchCostsNoOtherFileItsWritesBeforeItsBaseIsGivenUp` has the same steps and demands.
 ## Moved directories are stranded by detaching the mount
 
 A cover no longer keeps a mount from following a move, so the tests in `internal/lab/e2e/mounts/moved_test.go` that need a failure detach the mount and wait until it has given up its private copy. Their demands are the same.
@@ -778,6 +790,10 @@ and the link in the second is there from the start. The marked `TestWorkGoesOnIn
 - `TestAnUnconfirmedWriteOfAnUnreachableClientOutlastsARollback` demanded what P5 forbids. `TestAnUnconfirmedWriteThatMissesARollbackIsRefused` has its steps. It demands ESTALE from `fsync` and `close`, the old bytes
   in the live file and the undo snapshot, and that the writer can still read what it wrote.
 
+## Comparing replicas
+
+Every seed of the simulation now also compares all replicas of each group, whenever the cluster has become tidy and at its end. That only adds a check,
+but its calls shift what a seed does after its first tidy moment.
 ## A change that waits for the writer of a mapped file
 
 `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot` is new, and is marked as expected to fail.

@@ -60,7 +60,7 @@ func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.A
 		file := r.Inode(ino, realm.Live)
 		reply = &pb.AcquireReply{
 			Position: m.totals.Position, Inode: scopeOf(ctx, r).shown(file, realm.Live), Objects: objects(r, file, 0, request.Objects, realm.Live),
-			Context: r.ContextOf(file), Wanted: wanted, Quotas: l.byteLimits(r, file, session), Losses: r.HasLosses(),
+			Context: r.ContextOf(file), Wanted: wanted, Quotas: l.byteLimits(r, file, session), Losses: r.HasLosses() || l.hasSourceless(),
 		}
 	})
 	if reply == nil {
@@ -84,7 +84,7 @@ func (l *leader) markMapped(ctx context.Context, request *pb.AcquireRequest) (*p
 func (l *leader) proposeAcquire(ctx context.Context, request *pb.AcquireRequest) error {
 	command := &pb.ShardCommand_Acquire{
 		Session: request.Header.Session, Ino: request.Ino, Claim: request.Claim, WriteBack: request.WriteBack, Announce: request.Announce,
-		Position: request.Header.Position, Mark: request.Mark,
+		Position: request.Header.Position, Tag: request.Tag, Mark: request.Mark,
 	}
 	_, err := proposeChange[pb.Empty](ctx, l, readlease.ChangerOf(command.Session, request.Header),
 		&pb.ShardCommand{What: &pb.ShardCommand_Acquire_{Acquire: command}},

@@ -198,6 +198,15 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 	if err := checkKnown(command); err != nil {
 		return err
 	}
+	return m.applyDecoded(state, index, encoded, command)
+}
+
+// Skip implements replica.Machine.
+func (m *Machine) Skip(state *kv.State, index uint64, encoded []byte) {
+	m.applyDecoded(state, index, encoded, &pb.ShardCommand{})
+}
+
+func (m *Machine) applyDecoded(state *kv.State, index uint64, encoded []byte, command *pb.ShardCommand) any {
 	m.totals.Index = index
 	u := &update{Machine: m, Writer: m.records.Write(state, realm.Position(m.totals.Position)), state: state}
 	u.Level = m.level()
@@ -333,7 +342,7 @@ func (u *update) acquire(request *pb.ShardCommand_Acquire) any {
 		return wire.Ended(session)
 	case request.Mark == 0 && !standsBy(claims, claim):
 		return wire.Malformed("request %d for a lease was answered long ago", claim)
-	case inode == nil:
+	case inode == nil || wire.TagsDiffer(request.Tag, inode.Tag):
 		return wire.Refused(syscall.ESTALE)
 	case inode.Mode&syscall.S_IFMT != syscall.S_IFREG:
 		return wire.Refused(syscall.EINVAL)
