@@ -12,15 +12,15 @@ import (
 // meanwhile, so its rename would wait with the directory locked, and hold up every snapshot there.
 const maxCopy = 8 << 20
 
-// CopyFileRange keeps cp away from the kernel's pages, in which a shrinking file can have false
-// zeros (shortread.go). After ENOTSUP the kernel makes the copy through those pages by itself.
+// CopyFileRange keeps cp away from the kernel's pages, which can be older than the
+// file (package pagecache). After ENOTSUP the kernel makes the copy through those pages by itself.
 func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	source, frozen := f.files.get(in.FhIn), r.node.ID.ReadOnly()
 	r.node = f.table.Node(in.NodeIdOut)
 	// Afterwards the kernel discards the target's pages with their stores, and O_SYNC gets no fsync.
-	if frozen || f.mayHaveMappedWrites(r.node.ID) || !r.node.pages.isDirect(in.FhOut) {
+	if frozen || f.mayHaveMappedWrites(r.node.ID) || !r.node.pages.IsDirect(in.FhOut) {
 		return 0, fuse.ENOTSUP
 	}
 	// A mapping may come into use meanwhile, so those pages must hold none of the target's other bytes.

@@ -112,7 +112,7 @@ func (m mappedNode) Sync() error {
 }
 
 func (m mappedNode) DropPages() {
-	m.fs.forgetPages(m.node, spans.WholeFile)
+	<-m.fs.beginDropping(m.node, spans.WholeFile)
 	m.fs.kernel.AwaitWriteBacks(m.node.Number)
 }
 

@@ -220,14 +220,7 @@ func (u *update) changeFile(change *pb.FileChange, all *pb.Changes, time int64) 
 		u.countRewrite(file, file)
 	}
 	takeOver(file, change)
-	// Objects are put before the rest is cut, so that one that is replaced leaves
-	// no shortened record behind, and its clone is counted as what it is.
-	for _, staged := range change.Objects {
-		u.putObject(file, staged.Object)
-	}
-	if kept := keptBy(change); kept < file.Size {
-		u.truncate(file, kept)
-	}
+	u.changeObjects(file, change)
 	if u.level() >= level.Two {
 		time = wire.CtimeAfter(file.Ctime, change.Mtime)
 	}
@@ -238,4 +231,19 @@ func (u *update) changeFile(change *pb.FileChange, all *pb.Changes, time int64) 
 	}
 	u.putInode(file)
 	return file
+}
+
+func (u *update) changeObjects(file *pb.Inode, change *pb.FileChange) {
+	if u.Level == level.Disk5 {
+		u.changeObjectsAtOnce(file, change)
+		return
+	}
+	// Objects are put before the rest is cut, so that one that is replaced leaves
+	// no shortened record behind, and its clone is counted as what it is.
+	for _, staged := range change.Objects {
+		u.putObject(file, staged.Object)
+	}
+	if kept := keptBy(change); kept < file.Size {
+		u.truncate(file, kept)
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/shard/records"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -193,6 +194,9 @@ func (s scope) allow(step *pb.Step, subject *pb.Inode) error {
 		return errHidden
 	}
 	for _, place := range wire.PlacesOf(step) {
+		if s.Level == level.Disk5 && s.hidesTrail(place) {
+			return errHidden
+		}
 		if place != nil && !s.hasDir(realm.Ino(place.Dir), realm.Live) {
 			return outside(realm.Ino(place.Dir))
 		}
@@ -252,24 +256,15 @@ func (l *leader) allowLease(ctx context.Context, request *pb.AcquireRequest) (er
 
 // allowPins drops from a report of open files the inodes that are hidden, and those that
 // do not exist, with which a client could fill the leader's memory.
-func (l *leader) allowPins(ctx context.Context, request *pb.AttendRequest) {
+func (l *leader) allowPins(ctx context.Context, request *pb.AttendRequest) error {
 	var allowed []uint64
 	doubtful := request.Open
 	if len(wire.Caller(ctx).Subtrees) == 0 {
 		allowed, doubtful = l.guests.splitPinned(realm.Session(request.Header.Session), request.Open)
 	}
-	for some := range slices.Chunk(doubtful, trimBudget) { // Commits get their turn in between.
-		l.group.View(func(state pebble.Reader) {
-			s := scopeOf(ctx, l.machine.records.Read(state))
-			for _, ino := range some {
-				inode := s.Inode(realm.Ino(ino), realm.Live)
-				if inode != nil && s.hasOrWrites(request.Header.Session, inode, realm.Live) {
-					allowed = append(allowed, ino)
-				}
-			}
-		})
-	}
+	err := l.eachVisible(ctx, request.Header.Session, doubtful, func(inode *pb.Inode) { allowed = append(allowed, inode.Ino) })
 	request.Open = allowed
+	return err
 }
 
 // ancestorsOf returns a directory and those above it, or the topmost of them.
