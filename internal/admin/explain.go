@@ -21,6 +21,7 @@ type cause int
 const (
 	well cause = iota
 	away
+	inMaintenance
 	beingReplaced
 	replaced
 	hung
@@ -37,8 +38,13 @@ const (
 var causes = [...]struct{ one, several, response, advice string }{
 	away: {
 		"does not answer", "do not answer",
-		fmt.Sprintf("clients use the other copies; after %.0f s of silence, new copies are made elsewhere", placement.OutAfter.Seconds()),
+		"clients use the other copies",
 		"check the machine and its network, and start what has stopped",
+	},
+	inMaintenance: {
+		"is away for maintenance", "are away for maintenance",
+		"clients use the other copies; until the maintenance ends, only a replica group that loses a second store gets new ones",
+		"start what has stopped, and then run 'realmfs stores maintenance end'",
 	},
 	beingReplaced: {
 		"is away, and not yet replaced", "are away, and not yet replaced",
@@ -52,7 +58,7 @@ var causes = [...]struct{ one, several, response, advice string }{
 	},
 	hung: {
 		"has a disk that does not answer", "have disks that do not answer",
-		fmt.Sprintf("clients use the other copies; after %.0f s, new copies are made elsewhere", placement.OutAfter.Seconds()),
+		"clients use the other copies",
 		"check the disk and the kernel's log; 'realmfs stores drain' has the copies made at once",
 	},
 	outOfRoom: {
@@ -115,6 +121,10 @@ func (s *survey) explainStores(cluster *placement.Map) {
 		}
 		trouble := Trouble{What: s.describe(stores, words.one, words.several), Response: words.response, Advice: words.advice}
 		switch c {
+		case away, hung:
+			if s.OutAfterSeconds > 0 {
+				trouble.Response += fmt.Sprintf("; after %.0f s of silence, new copies are made elsewhere", s.OutAfterSeconds)
+			}
 		case copying:
 			trouble.Response = fmt.Sprintf("%d copies to go, those of weakened groups first", s.MissingCopies)
 		case replaced:

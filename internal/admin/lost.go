@@ -148,8 +148,8 @@ func lostFile(name []byte, uses []*pb.LocateReply_Use) LostFile {
 // CanGiveUp says why it is too early to give up what the report found lost, if it is.
 func (r *FsckReport) CanGiveUp() error {
 	if len(r.expected) > 0 {
-		return fmt.Errorf("%s may still have those versions: start what has stopped, or wait until the cluster has taken it out, after %.0f s of silence",
-			Abridge(r.expected), placement.OutAfter.Seconds())
+		return fmt.Errorf("%s may still have those versions: start what has stopped, or wait until the cluster has taken it out, "+
+			"which a maintenance puts off: 'realmfs status' says how long that takes", Abridge(r.expected))
 	}
 	return nil
 }

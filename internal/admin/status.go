@@ -69,6 +69,8 @@ type Report struct {
 	Position      uint64 `json:"position"`
 	ReplicaGroups int    `json:"replica_groups"`
 	MovingGroups  int    `json:"moving_groups"` // Those that a new member is still copying.
+	// OutAfterSeconds is how long a store may be silent before it is replaced, or 0 if the timeline did not answer.
+	OutAfterSeconds float64 `json:"out_after_seconds"`
 
 	// Recovery is the latest from a loss of metadata, or nil.
 	Recovery *RecoveryReport `json:"recovery,omitempty"`
@@ -432,7 +434,7 @@ func (s *survey) askTimeline(ctx context.Context) *placement.Map {
 			Advice: "start more with 'realmfs store'",
 		})
 	}
-	s.settled = a.reply.Settled
+	s.settled, s.OutAfterSeconds = a.reply.Settled, time.Duration(a.reply.OutAfterNanoseconds).Seconds()
 	s.noteRecovery(a.reply)
 	s.noteRestores(a.reply.Restores)
 	for _, c := range a.reply.Expiring {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -22,6 +23,8 @@ type StoreReport struct {
 	// Groups counts the replica groups that rely on it.
 	Groups   int  `json:"groups"`
 	Draining bool `json:"draining"`
+	// MaintenanceUntil is zero unless it is in maintenance.
+	MaintenanceUntil time.Time `json:"maintenance_until,omitzero"`
 
 	CapacityBytes uint64 `json:"capacity_bytes"`
 	StoredBytes   uint64 `json:"stored_bytes"`
@@ -82,6 +85,9 @@ func (s *survey) askStores(ctx context.Context, cluster *placement.Map, uninform
 		status, err := answers[i].reply, answers[i].err
 		report := s.addStore(store, status)
 		report.Groups = duties[store.GetId()]
+		if placement.InMaintenance(store) {
+			report.MaintenanceUntil = time.Unix(0, store.MaintenanceUntil)
+		}
 		switch {
 		case err != nil:
 			report.State, report.Why = Silent, err.Error()
@@ -114,6 +120,8 @@ func (s *survey) askStores(ctx context.Context, cluster *placement.Map, uninform
 
 func silence(store *pb.Store, groups int) cause {
 	switch {
+	case !store.GetOut() && placement.InMaintenance(store):
+		return inMaintenance
 	case !store.GetOut():
 		return away
 	case groups > 0:

@@ -100,6 +100,22 @@ func (s *Stores) Undrain(ctx context.Context) error {
 	return s.arrange(ctx, pb.ArrangeStoresRequest_UNDRAIN)
 }
 
+// BeginMaintenance lets the stores be silent for a while without being replaced, and returns when that ends.
+func (s *Stores) BeginMaintenance(ctx context.Context, length time.Duration) (until time.Time, err error) {
+	before := s.cluster
+	request := &pb.ArrangeStoresRequest{What: pb.ArrangeStoresRequest_BEGIN_MAINTENANCE, MaintenanceNanoseconds: int64(length)}
+	err = s.askUntil(ctx, request, func(store *pb.Store) bool {
+		until = time.Unix(0, store.MaintenanceUntil)
+		return placement.InMaintenance(store) && store.MaintenanceUntil != before.Store(store.Id).MaintenanceUntil
+	})
+	return until, err
+}
+
+// EndMaintenance lets the stores' silence count again, also that which has passed.
+func (s *Stores) EndMaintenance(ctx context.Context) error {
+	return s.arrange(ctx, pb.ArrangeStoresRequest_END_MAINTENANCE)
+}
+
 // Remove takes drained stores out of the cluster for good. A refusal counts only if it lasts:
 // a store that was fetching a version as it was deleted reports for a moment that it has no source.
 func (s *Stores) Remove(ctx context.Context) error {
@@ -112,11 +128,15 @@ func (s *Stores) Remove(ctx context.Context) error {
 	}
 }
 
-// arrange asks for a change until the map shows it.
 func (s *Stores) arrange(ctx context.Context, what pb.ArrangeStoresRequest_What) error {
-	for slices.ContainsFunc(s.IDs, func(id uint32) bool { return !placement.Arranged(s.cluster.Store(id), what) }) {
-		request := &pb.ArrangeStoresRequest{What: what, Stores: s.IDs, MapPosition: uint64(s.cluster.Position)}
-		if what == pb.ArrangeStoresRequest_DRAIN {
+	return s.askUntil(ctx, &pb.ArrangeStoresRequest{What: what}, func(store *pb.Store) bool { return placement.Arranged(store, what) })
+}
+
+// askUntil asks for a change until the map shows it of each store.
+func (s *Stores) askUntil(ctx context.Context, request *pb.ArrangeStoresRequest, done func(*pb.Store) bool) error {
+	for slices.ContainsFunc(s.IDs, func(id uint32) bool { return !done(s.cluster.Store(id)) }) {
+		request.Stores, request.MapPosition, request.EmptyGroups = s.IDs, uint64(s.cluster.Position), nil
+		if request.What == pb.ArrangeStoresRequest_DRAIN {
 			if err := s.findEmptyGroups(ctx, request); err != nil {
 				return err
 			}

@@ -15,6 +15,7 @@ import (
 	"github.com/realmfs/realmfs/internal/cli/monitor"
 	"github.com/realmfs/realmfs/internal/local"
 	"github.com/realmfs/realmfs/internal/meta"
+	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/process/tuning"
 	"github.com/realmfs/realmfs/internal/realm"
 )
@@ -48,6 +49,9 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
 			if config.Shards < 1 || config.Shards > realm.MaxShards {
 				return fmt.Errorf("--shards must be from 1 to %d", realm.MaxShards)
 			}
+			if err := placement.CheckOutAfter(config.OutAfter); err != nil {
+				return fmt.Errorf("--out-after: %w", err)
+			}
 			network, err := flags.network()
 			if err != nil {
 				return err
@@ -75,6 +79,7 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
 	cmd.Flags().IntVar(&config.Seats, "seats", 0, "how many meta nodes hold each shard (default 3, or all of exactly five)")
 	cmd.Flags().BoolVar(&config.Join, "join", false, "join a running cluster as a spare; --metas are then any of its nodes")
 	cmd.Flags().DurationVar(&config.ReplaceAfter, "replace-after", meta.DefaultReplaceAfter, "give a spare the seat of a node that is silent for this long")
+	cmd.Flags().DurationVar(&config.OutAfter, "out-after", placement.DefaultOutAfter, "copy a store's data elsewhere once it is silent for this long; give all metas the same")
 	return cmd
 }
 

@@ -102,6 +102,7 @@ func printTroubles(say func(string, ...any), r *admin.Report, limit int) {
 		say("The credential %s (%s) is in use, and expires at %s. Put a new one in its file on each node.",
 			c.Name, c.Serial, c.Expires.Local().Format(time.DateTime))
 	}
+	printMaintenance(say, r.Stores, limit)
 	var full, drained []string
 	for _, store := range r.Stores {
 		if store.Drained() {

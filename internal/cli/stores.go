@@ -23,7 +23,7 @@ func newStores() *cobra.Command {
 	var flags storesFlags
 	cmd := &cobra.Command{
 		Use:   "stores",
-		Short: "List, drain and remove stores",
+		Short: "List, drain and remove stores, and announce their maintenance",
 		Long: `List, drain and remove stores. 'realmfs store' adds one, and data moves to it by itself.
 
 A store keeps its copies until the new ones are complete. A drain is refused if it
@@ -38,6 +38,7 @@ the command, the drain goes on.`,
 	cmd.PersistentFlags().StringVar(&flags.domain, "domain", "", "all stores of the failure domain with this `NAME`")
 	cmd.AddCommand(
 		newStoresList(&flags),
+		newMaintenance(&flags),
 		flags.change("drain", "Move all data off stores, and wait until it has three copies elsewhere", "Drained", drain),
 		flags.change("undrain", "Call off a drain, and let the stores fill again", "Called off the drain of", undrain),
 		flags.change("remove", "Drain stores, dead or alive, and forget them; those that are running exit", "Removed", drain, forget),
@@ -131,6 +132,9 @@ func printStores(say func(string, ...any), stores []admin.StoreReport) {
 			state += ", draining"
 		case s.Full:
 			state += ", full"
+		}
+		if !s.MaintenanceUntil.IsZero() {
+			state += ", in maintenance"
 		}
 		if s.State != admin.Silent {
 			figures = fmt.Sprintf("%s\t%s\t%d", formatBytes(s.StoredBytes), formatBytes(s.FreeBytes), s.MissingCopies)

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/realmfs/realmfs/internal/placement"
 )
 
 const (
@@ -131,6 +133,7 @@ func (c *Cluster) command(node Node) (cmd *exec.Cmd, err error) {
 	switch node.Kind {
 	case Meta:
 		args = append(args, "--listen", c.Address(node), "--data", c.path(node), "--shards", strconv.Itoa(c.Layout.Shards))
+		args = append(args, "--out-after", placement.MinOutAfter.String())
 		if c.Layout.Seats > 0 {
 			args = append(args, "--seats", strconv.Itoa(c.Layout.Seats))
 		}

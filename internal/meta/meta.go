@@ -21,6 +21,7 @@ import (
 	"github.com/realmfs/realmfs/internal/meta/replica"
 	"github.com/realmfs/realmfs/internal/meta/shard"
 	"github.com/realmfs/realmfs/internal/meta/timeline"
+	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -54,6 +55,8 @@ type Config struct {
 	Join bool
 	// ReplaceAfter is how long a node may be silent before a spare takes its seat.
 	ReplaceAfter time.Duration
+	// OutAfter is how long a store may be silent before its data is copied elsewhere.
+	OutAfter time.Duration
 	// HandOverLimit is how long the node may go on, once the context has ended, to
 	// pass the groups that it leads to others.
 	HandOverLimit time.Duration
@@ -70,6 +73,7 @@ var ErrRemoved = errors.New("this node has been removed from the cluster")
 func Run(ctx context.Context, config Config) error {
 	config.Advertise, config.Log = cmp.Or(config.Advertise, config.Listen), cmp.Or(config.Log, slog.Default())
 	config.ReplaceAfter = cmp.Or(config.ReplaceAfter, DefaultReplaceAfter)
+	config.OutAfter = cmp.Or(config.OutAfter, placement.DefaultOutAfter)
 	founding, err := config.founding()
 	if err != nil {
 		return err
@@ -115,7 +119,7 @@ func (n *node) serve(ctx context.Context, founding *pb.Cluster) (err error) {
 	endpoint := wire.NewNode(n.Network)
 	n.router = wire.NewRouter(endpoint, n.Metas, &pb.Cluster{})
 	line := timeline.Serve(n.router, n.Log, timeline.Config{
-		Stored: func() *pb.Cluster { return n.host.Roster() }, ReplaceAfter: n.ReplaceAfter,
+		Stored: func() *pb.Cluster { return n.host.Roster() }, ReplaceAfter: n.ReplaceAfter, OutAfter: n.OutAfter,
 	})
 	shards := shard.Serve(n.router, n.outage, n.Log)
 	n.host, err = replica.Open(replica.Config{

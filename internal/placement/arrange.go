@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -58,13 +59,17 @@ func Arranged(store *pb.Store, what pb.ArrangeStoresRequest_What) bool {
 		return store.GetDraining()
 	case pb.ArrangeStoresRequest_UNDRAIN:
 		return !store.GetDraining()
+	case pb.ArrangeStoresRequest_BEGIN_MAINTENANCE:
+		return false // Each request sets a new end.
+	case pb.ArrangeStoresRequest_END_MAINTENANCE:
+		return !InMaintenance(store)
 	}
 	return store.GetRemoved()
 }
 
 // Arrange returns the change that an operator asks for, nil if there is nothing to
 // do, or why it must not be made.
-func Arrange(m *Map, health map[uint32]Health, request *pb.ArrangeStoresRequest) (*pb.MapChange, error) {
+func Arrange(m *Map, health map[uint32]Health, request *pb.ArrangeStoresRequest, now time.Time) (*pb.MapChange, error) {
 	change, duties, wanting := &pb.MapChange{}, dutiesAfterRecall(m, health), wantingGroup(m, health)
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(request.Stores))) {
 		store := proto.CloneOf(m.Store(id))
@@ -81,6 +86,14 @@ func Arrange(m *Map, health map[uint32]Health, request *pb.ArrangeStoresRequest)
 			store.Draining = false
 		case request.What == pb.ArrangeStoresRequest_DRAIN:
 			store.Draining = true
+		case request.What == pb.ArrangeStoresRequest_BEGIN_MAINTENANCE:
+			length := time.Duration(request.MaintenanceNanoseconds)
+			if err := CheckMaintenance(length); err != nil {
+				return nil, err
+			}
+			store.MaintenanceUntil = now.Add(length).UnixNano()
+		case request.What == pb.ArrangeStoresRequest_END_MAINTENANCE:
+			endMaintenance(store, now)
 		case request.What != pb.ArrangeStoresRequest_REMOVE:
 			return nil, fmt.Errorf("%d is nothing that can be done to a store", request.What)
 		case !store.Draining:

@@ -29,7 +29,7 @@ func newRacks(t *testing.T, racks, each int) *farm {
 // arrange wants a refusal with the given words, or none.
 func (f *farm) arrange(refusal string, what pb.ArrangeStoresRequest_What, stores ...uint32) {
 	f.t.Helper()
-	change, err := Arrange(f.Map, f.health(), &pb.ArrangeStoresRequest{What: what, Stores: stores, MapPosition: uint64(f.Position)})
+	change, err := Arrange(f.Map, f.health(), &pb.ArrangeStoresRequest{What: what, Stores: stores, MapPosition: uint64(f.Position)}, f.policy.Now)
 	if (err == nil) != (refusal == "") || !strings.Contains(fmt.Sprint(err), refusal) {
 		f.t.Fatalf("%v of %v gave %v, want %q", what, stores, err, refusal)
 	}
@@ -120,8 +120,8 @@ func TestAStoreThatDiesDuringItsDrainIsReplacedAtOnce(t *testing.T) {
 	f.arrange("", drain, 1)
 	health := f.health()
 	health[1] = Health{Silent: DownAfter}
-	f.apply(Plan(f.Map, health))
-	if f.apply(Plan(f.Map, health)); f.loads()[0] != 0 {
+	f.apply(Plan(f.Map, health, f.policy))
+	if f.apply(Plan(f.Map, health, f.policy)); f.loads()[0] != 0 {
 		t.Errorf("the loads are %v", f.loads())
 	}
 }
@@ -133,7 +133,7 @@ func TestADrainWaitsRatherThanGiveUpADomain(t *testing.T) {
 	f.apply(&pb.MapChange{Stores: []*pb.Store{{Id: 2, Domain: "rack0", Full: true, Incarnation: f.Store(2).Incarnation}}})
 	health := f.health()
 	health[2].Status.Full = true
-	if change := Plan(f.Map, health); change != nil {
+	if change := Plan(f.Map, health, f.policy); change != nil {
 		t.Errorf("with its rack's other store full, the plan is %v", change)
 	}
 }
@@ -143,7 +143,7 @@ func TestNoGroupMovesToAStoreThatItWouldFill(t *testing.T) {
 	f.join(1, "new")
 	health := f.health()
 	health[7].Status.FreeBytes = f.stored / groupsPerStore * 3 / 2
-	f.apply(Plan(f.Map, health))
+	f.apply(Plan(f.Map, health, f.policy))
 	if loads := f.loads(); loads[6] != 1 {
 		t.Errorf("the new store has room for one group, and the loads are %v", loads)
 	}
@@ -174,7 +174,7 @@ func TestALateRepeatOfADrainDoesNothing(t *testing.T) {
 	late := &pb.ArrangeStoresRequest{What: drain, Stores: []uint32{1}, MapPosition: uint64(f.Position)}
 	f.arrange("", drain, 1)
 	f.arrange("", undrain, 1)
-	if change, err := Arrange(f.Map, f.health(), late); change != nil || err != nil {
+	if change, err := Arrange(f.Map, f.health(), late, f.policy.Now); change != nil || err != nil {
 		t.Errorf("it gave %v, %v", change, err)
 	}
 }

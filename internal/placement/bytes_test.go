@@ -61,7 +61,7 @@ func (d *depot) health() map[uint32]Health {
 func (d *depot) settle() {
 	d.t.Helper()
 	for range 200 {
-		change := Plan(d.Map, d.health())
+		change := Plan(d.Map, d.health(), d.policy)
 		if change == nil {
 			return
 		}
@@ -119,8 +119,8 @@ func TestRepairWaitsForRoomAndUsesStoresThatAreAdded(t *testing.T) {
 func TestANewcomerThatRunsOutOfRoomIsReplaced(t *testing.T) {
 	d := newDepot(t, 6, 0.5, 1)
 	d.silent[1] = true
-	d.apply(Plan(d.Map, d.health()))
-	d.apply(Plan(d.Map, d.health()))
+	d.apply(Plan(d.Map, d.health(), d.policy))
+	d.apply(Plan(d.Map, d.health(), d.policy))
 	moved := d.Groups[slices.IndexFunc(d.Groups, func(g *pb.Group) bool { return len(g.Former) > 0 })]
 	newcomer := moved.Members[Replicas-1]
 	d.change = func(id uint32, status *pb.StoreStatus) {
@@ -166,7 +166,7 @@ func TestAStoreThatKeepsStartingGivesUpItsGroups(t *testing.T) {
 		health := f.health()
 		sick = sick.Joined().Reported(health[1].Status)
 		health[1] = sick
-		if change := Plan(f.Map, health); (change != nil) != (starts >= maxStarts) {
+		if change := Plan(f.Map, health, f.policy); (change != nil) != (starts >= maxStarts) {
 			t.Fatalf("after %d starts the plan is %v", starts, change)
 		} else if change != nil {
 			f.apply(change)
@@ -184,7 +184,7 @@ func TestEmptyStoresMakeAFullClusterWritableAtOnce(t *testing.T) {
 	for rack := range 3 {
 		d.joinSized(1, fmt.Sprint("rack", rack), 1<<40)
 	}
-	if d.apply(Plan(d.Map, d.health())); !slices.ContainsFunc(d.Groups, d.HasRoom) {
+	if d.apply(Plan(d.Map, d.health(), d.policy)); !slices.ContainsFunc(d.Groups, d.HasRoom) {
 		t.Error("no group has room")
 	}
 }
@@ -193,7 +193,7 @@ func BenchmarkPlanForAFarm(b *testing.B) {
 	d := newDepot(b, 600, 0.8, 8)
 	health := d.health()
 	for b.Loop() {
-		Plan(d.Map, health)
+		Plan(d.Map, health, d.policy)
 	}
 }
 

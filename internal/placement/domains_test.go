@@ -56,7 +56,7 @@ func TestRacksThatWereAwayStayListedAndAreTakenBack(t *testing.T) {
 		f.rejoin(id)
 	}
 	before := f.Map
-	change := Plan(f.Map, f.health())
+	change := Plan(f.Map, f.health(), f.policy)
 	for _, group := range change.GetGroups() {
 		if newcomer := group.Members[Replicas-1]; !slices.Contains(before.Group(group.Id).Former, newcomer) {
 			t.Errorf("group %v became %v, and must be copied anew", before.Group(group.Id), group)
@@ -75,7 +75,7 @@ func TestRepairUsesTheMarginRatherThanGiveUpADomain(t *testing.T) {
 	for range 2 {
 		health := f.health()
 		health[2].Status.Full, health[2].Status.FreeBytes, health[2].Status.RoomBytes = true, 0, f.free
-		f.apply(Plan(f.Map, health))
+		f.apply(Plan(f.Map, health, f.policy))
 	}
 	if f.wantThreeRacks((*pb.Group).GetMembers, f.Groups); f.loads()[0] > 0 {
 		t.Errorf("the loads are %v", f.loads())
@@ -98,10 +98,10 @@ func TestAStoreThatMayHaveTheLastCopyIsListedAgainAndCannotBeRemoved(t *testing.
 	f.settle()
 	health := f.health()
 	health[id].Status.Groups = []*pb.GroupStatus{{Id: 1, Bytes: 1000}}
-	if _, err := Arrange(f.Map, health, &pb.ArrangeStoresRequest{What: remove, Stores: []uint32{id}, MapPosition: uint64(f.Position)}); err == nil {
+	if _, err := Arrange(f.Map, health, &pb.ArrangeStoresRequest{What: remove, Stores: []uint32{id}, MapPosition: uint64(f.Position)}, f.policy.Now); err == nil {
 		t.Error("the store can be removed")
 	}
-	if change := Plan(f.Map, health); change == nil || !slices.Contains(Holders(change.Groups[0]), id) {
+	if change := Plan(f.Map, health, f.policy); change == nil || !slices.Contains(Holders(change.Groups[0]), id) {
 		t.Errorf("the plan is %v", change)
 	}
 }
@@ -116,7 +116,7 @@ func TestAStoreThatIsDownIsNotRemovedWhileAGroupLacksItsData(t *testing.T) {
 	health := f.health()
 	lacking := health[f.Groups[0].Members[0]].with(1)
 	lacking.Behind, lacking.Stalled, lacking.Missing, lacking.Sourceless = true, true, 1, 1
-	if _, err := Arrange(f.Map, health, &pb.ArrangeStoresRequest{What: remove, Stores: []uint32{replaced}, MapPosition: uint64(f.Position)}); err == nil {
+	if _, err := Arrange(f.Map, health, &pb.ArrangeStoresRequest{What: remove, Stores: []uint32{replaced}, MapPosition: uint64(f.Position)}, f.policy.Now); err == nil {
 		t.Error("the store can be removed while a version has no source")
 	}
 
@@ -140,7 +140,7 @@ func TestAStoreThatIsDownIsNotRemovedBeforeAGroupKnowsWhatItLacks(t *testing.T) 
 	health := f.health()
 	for i, id := range f.Groups[0].Members {
 		health[id].with(1).Behind = true
-		_, err := Arrange(f.Map, health, &pb.ArrangeStoresRequest{What: remove, Stores: []uint32{replaced}, MapPosition: uint64(f.Position)})
+		_, err := Arrange(f.Map, health, &pb.ArrangeStoresRequest{What: remove, Stores: []uint32{replaced}, MapPosition: uint64(f.Position)}, f.policy.Now)
 		if refused := err != nil; refused != (i+1 == Replicas) {
 			t.Errorf("with %d members behind, removal gives %v", i+1, err)
 		}
@@ -151,12 +151,12 @@ func TestANewcomerThatIsCutOffIsNotReplacedAtThePriceOfADomain(t *testing.T) {
 	for disks, replaced := range map[int]bool{2: false, 3: true} {
 		f := newRacks(t, 3, disks)
 		f.silent[1] = true
-		f.apply(Plan(f.Map, f.health()))
-		f.apply(Plan(f.Map, f.health()))
+		f.apply(Plan(f.Map, f.health(), f.policy))
+		f.apply(Plan(f.Map, f.health(), f.policy))
 		group := f.Groups[slices.IndexFunc(f.Groups, func(g *pb.Group) bool { return len(g.Former) > 0 })]
 		newcomer, health := group.Members[Replicas-1], f.health()
 		health[newcomer].with(group.Id).Behind, health[newcomer].with(group.Id).CutOff = true, true
-		f.apply(Plan(f.Map, health))
+		f.apply(Plan(f.Map, health, f.policy))
 		if f.wantThreeRacks((*pb.Group).GetMembers, f.Groups); slices.Contains(f.Group(group.Id).Members, newcomer) == replaced {
 			t.Errorf("with %d disks in a rack, group %v became %v", disks, group, f.Group(group.Id))
 		}

@@ -21,12 +21,13 @@ type Health struct {
 	Silent time.Duration
 	Status *pb.StoreStatus // Nil until it has reported to this leader.
 
+	joined  bool          // It has started under this leader.
 	starts  int           // Since it was last steady.
 	running time.Duration // Since the last start.
 }
 
 // Joined returns the health of a store that has just started.
-func (h Health) Joined() Health { return Health{starts: h.starts + 1} }
+func (h Health) Joined() Health { return Health{joined: true, starts: h.starts + 1} }
 
 // Reported returns the health of a store that has just reported.
 func (h Health) Reported(status *pb.StoreStatus) Health {

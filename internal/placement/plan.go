@@ -4,20 +4,11 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
-	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 const (
-	// DownAfter is the silence after which clients are told to avoid a store.
-	DownAfter = 3 * time.Second
-	// OutAfter is the silence after which a store's groups get other members.
-	// It outlasts a restart or a reboot, which need no copying.
-	OutAfter = 60 * time.Second
-
 	// Data moves in whole groups, so a store can be brought no nearer to its share than
 	// one group. With groupsPerStore, that is about 4%. More would even out better, but
 	// make it likelier that three random failures meet in one group.
@@ -39,13 +30,14 @@ const (
 
 // Plan returns the next change that the map needs, or nil. Positions in it are
 // left for Stamp.
-func Plan(m *Map, health map[uint32]Health) *pb.MapChange {
-	if stores := planFlags(m, health); len(stores) > 0 {
+func Plan(m *Map, health map[uint32]Health, policy Policy) *pb.MapChange {
+	if stores := planFlags(m, health, policy); len(stores) > 0 {
 		return &pb.MapChange{Stores: stores}
 	}
 	p := newPlanner(m, health)
 	p.retireFormer()
 	p.recallFormer()
+	p.giveBack()
 	p.repair()
 	p.replaceCutOff()
 	p.drain()
@@ -55,11 +47,14 @@ func Plan(m *Map, health map[uint32]Health) *pb.MapChange {
 		p.addGroups(p.groupsWanted())
 	}
 	p.addGroupsWithRoom()
+	waiting := p.awaitsStores(policy)
 	if !p.repairing() {
 		p.widen()
-		p.rebalance()
+		if !waiting {
+			p.rebalance()
+		}
 	}
-	if p.calm() {
+	if !waiting && p.calm() {
 		p.addGroups(p.groupsWanted())
 	}
 	change := &pb.MapChange{}
@@ -92,36 +87,6 @@ func Stamp(change *pb.MapChange, position uint64) (reshuffles bool) {
 	return reshuffles
 }
 
-func planFlags(m *Map, health map[uint32]Health) (changed []*pb.Store) {
-	for _, store := range m.Stores {
-		h := health[store.Id]
-		down, out, full, capacity := store.Down, store.Out, store.Full, store.Capacity
-		if h.Silent >= DownAfter {
-			// Nobody expects a draining store back, so repair need not wait.
-			down, out = true, out || h.Silent >= OutAfter || store.Draining
-			// It cannot say that it has room again, and where nobody can replace it, writes would fail for ever.
-			full = full && !out
-		} else if h.Status.GetIncarnation() == store.Incarnation {
-			down, full = false, h.Status.Full
-			// Some file systems tell a slightly different size each time.
-			if now := h.Status.CapacityBytes; !full && max(now, capacity)-min(now, capacity) > capacity/8 {
-				capacity = now
-			}
-		}
-		if store.Removed || down == store.Down && out == store.Out && full == store.Full && capacity == store.Capacity {
-			continue
-		}
-		next := proto.CloneOf(store)
-		next.Down, next.Out, next.Full, next.Capacity = down, out, full, capacity
-		if out {
-			// Shards stop queueing notices for it, so it must come back as a newcomer.
-			next.Incarnation = 0
-		}
-		changed = append(changed, next)
-	}
-	return changed
-}
-
 // retireFormer lets a whole group's former members go, except those that widen it.
 func (p *planner) retireFormer() {
 	for _, g := range p.groups {
@@ -130,7 +95,7 @@ func (p *planner) retireFormer() {
 		}
 		needed := slices.DeleteFunc(slices.Clone(g.Former), func(id uint32) bool { return !p.Widens(g.Group, id) })
 		if len(needed) < len(g.Former) {
-			g.Group = &pb.Group{Id: g.Id, Members: g.Members, Since: g.Since, Former: needed}
+			g.edit().Former = needed
 		}
 	}
 }
@@ -145,7 +110,7 @@ func (p *planner) recallFormer() {
 		}
 		for _, s := range p.stores {
 			if !s.Down && s.with(g.Id).GetBytes() > 0 && !slices.Contains(Holders(g.Group), s.Id) && (precarious || p.Widens(g.Group, s.Id)) {
-				g.Group = &pb.Group{Id: g.Id, Members: g.Members, Since: g.Since, Former: append(slices.Clone(g.Former), s.Id)}
+				g.edit().Former = append(slices.Clone(g.Former), s.Id)
 			}
 		}
 	}
@@ -159,9 +124,9 @@ func (p *planner) precarious(g *group) bool {
 	return !p.whole(g) && (p.Up(g.Group) < Quorum || slices.ContainsFunc(g.Members, sourceless))
 }
 
-// repair replaces the members that cannot hold their group: those that are out, and
-// those that have no room for what they lack. It is not paced. The largest groups
-// choose first, since the small ones fit into what is left.
+// repair replaces the members that cannot hold their group: those that are out, those that
+// it cannot wait for, and those that have no room for what they lack. It is not paced. The
+// largest groups choose first, since the small ones fit into what is left.
 func (p *planner) repair() {
 	needy := slices.DeleteFunc(slices.Clone(p.groups), func(g *group) bool {
 		return !slices.ContainsFunc(g.Members, func(id uint32) bool { return p.unfit(g, id) })
@@ -210,7 +175,7 @@ func (p *planner) replaceCutOff() {
 // A group whose stores are all away waits for them, unless an operator drains them.
 func (p *planner) unfit(g *group, member uint32) bool {
 	s := p.store(member)
-	if s.Out {
+	if s.Out || p.cannotWaitFor(g, s) {
 		return g.measured || s.Draining
 	}
 	return !s.Down && s.Status.GetOutOfRoom() && s.with(g.Id).GetMissing() > s.with(g.Id).GetSourceless()
@@ -393,7 +358,10 @@ func (p *planner) swap(g *group, leaver uint32, newcomer *store) {
 		p.moving++
 	}
 	former := slices.DeleteFunc(slices.Clone(g.Former), func(id uint32) bool { return id == newcomer.Id })
-	g.Group = &pb.Group{Id: g.Id, Members: append(others(g.Group, leaver), newcomer.Id), Former: append(former, leaver)}
+	g.Group = &pb.Group{
+		Id: g.Id, Members: append(others(g.Group, leaver), newcomer.Id), Former: append(former, leaver),
+		Displaced: displacedAfter(g.Group, p.store(leaver), newcomer),
+	}
 	p.store(leaver).groups--
 	p.store(leaver).load -= p.weight(g)
 	p.enter(g, newcomer)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -12,6 +13,7 @@ import (
 type farm struct {
 	*Map
 	t      testing.TB
+	policy Policy
 	silent map[uint32]bool
 	behind map[uint32]bool
 	// Each store says that it holds and has free so many bytes, spread evenly over its groups.
@@ -21,7 +23,7 @@ type farm struct {
 }
 
 func newFarm(t testing.TB) *farm {
-	return &farm{Map: &Map{}, t: t, silent: map[uint32]bool{}, behind: map[uint32]bool{}, watch: func(*pb.MapChange) {}}
+	return &farm{Map: &Map{}, t: t, policy: Policy{OutAfter: MinOutAfter, Now: time.Unix(1e9, 0)}, silent: map[uint32]bool{}, behind: map[uint32]bool{}, watch: func(*pb.MapChange) {}}
 }
 
 func (f *farm) apply(change *pb.MapChange) {
@@ -51,7 +53,7 @@ func (f *farm) health() map[uint32]Health {
 			}
 		}
 		if health[store.Id] = (Health{Status: status}); f.silent[store.Id] {
-			health[store.Id] = Health{Silent: OutAfter}
+			health[store.Id] = Health{Silent: MinOutAfter}
 		}
 	}
 	return health
@@ -60,7 +62,7 @@ func (f *farm) health() map[uint32]Health {
 func (f *farm) settle() {
 	f.t.Helper()
 	for range 50 {
-		change := Plan(f.Map, f.health())
+		change := Plan(f.Map, f.health(), f.policy)
 		if change == nil {
 			return
 		}

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -39,6 +41,12 @@ type group struct {
 	bytes    uint64 // The most that any of its stores holds.
 	measured bool   // Some store of the group is up, and has reported.
 	moving   bool   // It counts in planner.moving.
+}
+
+// edit gives the group a record of its own, and returns it. The map's records never change.
+func (g *group) edit() *pb.Group {
+	g.Group = proto.CloneOf(g.Group)
+	return g.Group
 }
 
 func newPlanner(m *Map, health map[uint32]Health) *planner {
@@ -107,7 +115,7 @@ func (p *planner) whole(g *group) bool {
 func (p *planner) atRest(g *group) bool {
 	return !slices.ContainsFunc(g.Members, func(id uint32) bool {
 		s := p.store(id)
-		return !s.Out && !s.hasAllItCan(g.Group) && !s.Status.GetOutOfRoom()
+		return !s.absent() && !s.hasAllItCan(g.Group) && !s.Status.GetOutOfRoom()
 	})
 }
 

@@ -15,8 +15,8 @@ func Spare(cluster *Map, health map[uint32]Health) (total uint64) {
 		}
 		least := uint64(math.MaxUint64)
 		for _, id := range group.Members {
-			if store := cluster.Store(id); !store.GetOut() && (health[id].Status != nil || !store.GetDown()) {
-				least = min(least, health[id].Status.GetSpareBytes())
+			if s := (store{Store: cluster.Store(id), Health: health[id]}); !s.absent() && (s.Status != nil || !s.Down) {
+				least = min(least, s.Status.GetSpareBytes())
 			}
 		}
 		if least == 0 || least == math.MaxUint64 {

@@ -29,7 +29,7 @@ type role int
 
 const (
 	stranger role = iota
-	former
+	former        // It keeps its copies: the group may need them, or is to take the store back.
 	member
 )
 
@@ -135,7 +135,7 @@ func (l *ledger) roleIn(group *pb.Group) role {
 	switch {
 	case slices.Contains(group.GetMembers(), l.self):
 		return member
-	case slices.Contains(group.GetFormer(), l.self):
+	case slices.Contains(group.GetFormer(), l.self) || placement.Displaced(group, l.self):
 		return former
 	}
 	return stranger

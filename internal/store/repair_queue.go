@@ -26,7 +26,7 @@ const (
 	// outOfRoomAfter gives compaction time to make room, before the store says that it has none.
 	outOfRoomAfter = 5 * time.Second
 	// cutOffAfter is how long peers that are up may fail to answer, before the store says so.
-	cutOffAfter = placement.OutAfter
+	cutOffAfter = placement.AbsentAfter
 )
 
 // lane is a set of repair workers. Fetches that are likely to fail have their own,

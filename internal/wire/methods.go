@@ -123,7 +123,7 @@ var (
 	AcceptRecovery = Method[pb.AcceptRecoveryRequest, pb.Recovery]{ID: 140, Who: Administrators}
 	// Vouch is for a store that is about to act on the word of a shard's new leader.
 	Vouch = Method[pb.VouchRequest, pb.Empty]{ID: 147, Who: Servers}
-	// ArrangeStores drains or removes stores.
+	// ArrangeStores drains or removes stores, or begins or ends their maintenance.
 	ArrangeStores = Method[pb.ArrangeStoresRequest, pb.MapChange]{ID: 69, Who: Administrators}
 )
 

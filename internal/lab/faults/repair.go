@@ -55,7 +55,7 @@ func (p *play) hungStore() {
 		if drain {
 			p.insist("stores", "drain", store.String())
 		}
-		p.awaitReplaced(store, placement.OutAfter+healLimit)
+		p.awaitReplaced(store, placement.MinOutAfter+healLimit)
 	}))
 	end()
 	if drain {

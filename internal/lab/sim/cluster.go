@@ -36,6 +36,7 @@ import (
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/meta"
 	"github.com/realmfs/realmfs/internal/meta/replica"
+	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/store"
 	"github.com/realmfs/realmfs/internal/wire"
 )
@@ -51,6 +52,8 @@ type Options struct {
 	// no founders, and join as spares.
 	Seats, Joiners int
 	ReplaceAfter   time.Duration
+	// OutAfter is passed to each meta. It is a minute by default, as in a cluster of 'realmfs up'.
+	OutAfter time.Duration
 	// Place gives store k its failure domain and capacity. By default each is a domain,
 	// and has its whole disk.
 	Place func(k int) (domain string, capacity int64)
@@ -135,6 +138,7 @@ func (c *Cluster) runMeta(ctx context.Context, name string, network wire.Network
 			Network: network, FS: disk, Dir: "/data", Listen: name, Advertise: name, Log: c.logger(name),
 			Metas: founders, Join: !slices.Contains(founders, name), Shards: cmp.Or(c.options.Shards, 3), Seats: c.options.Seats,
 			ReplaceAfter: c.options.ReplaceAfter, KeepLogBytes: c.options.KeepLogBytes, HandOverLimit: c.options.HandOverLimit,
+			OutAfter: cmp.Or(c.options.OutAfter, placement.MinOutAfter),
 		})
 		// One that is removed comes back as a spare.
 		if !errors.Is(err, meta.ErrRemoved) {

@@ -77,6 +77,8 @@ type farm struct {
 	growing, hasty bool
 	// With reshelving, stores are drained, removed and added.
 	reshelving bool
+	// With rebooting, stores are away for over a minute.
+	rebooting bool
 	// With crowded, there are twice as many renderers, and all share one mount.
 	crowded bool
 

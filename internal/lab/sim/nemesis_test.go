@@ -83,6 +83,9 @@ func (n *nemesis) run(ctx context.Context) {
 	if n.reshelving {
 		kinds = append(kinds, storeChanges(n.random, len(kinds))...)
 	}
+	if n.rebooting {
+		kinds = append(kinds, absences(n.random, len(kinds))...)
+	}
 	for range 2 {
 		n.stir()
 		_ = wire.Sleep(ctx, 150*time.Millisecond)
@@ -413,13 +416,17 @@ func (f *fault) corrupt(ctx context.Context) {
 
 // loseStore ends at about the time when the store's groups get other members.
 func (f *fault) loseStore(ctx context.Context) {
-	store := pick(f.random, f.Stores...)
+	f.keepAway(ctx, pick(f.random, f.Stores...), 59*time.Second, 4*time.Second)
+}
+
+// keepAway stops a store for the least time and up to some more, and follows its return with another fault.
+func (f *fault) keepAway(ctx context.Context, store *Server, least, more time.Duration) {
 	if f.random.IntN(2) == 0 {
 		store.CutPower(f.someLoss())
 	} else {
 		f.Net.Pause(store.Name)
 	}
-	f.last(ctx, 59*time.Second+upTo(f.random, 4*time.Second), store.Name)
+	f.last(ctx, least+upTo(f.random, more), store.Name)
 	f.Net.Resume(store.Name)
 	store.Start()
 	f.midBurst(ctx)

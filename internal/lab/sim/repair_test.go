@@ -224,12 +224,12 @@ func TestNearlyFullStores(t *testing.T) {
 			if stored > 0.85*float64(left) {
 				break
 			}
-			time.Sleep(placement.OutAfter)
+			time.Sleep(placement.MinOutAfter)
 			w.await(4*time.Minute, w.repaired)
 			fill, furthest := w.spread()
 			t.note("three copies again, %.0f%% full, with the furthest store %.1f%% from its share", 100*fill, 100*furthest)
 		}
-		time.Sleep(placement.OutAfter + 30*time.Second)
+		time.Sleep(placement.MinOutAfter + 30*time.Second)
 		if w.threeCopies(w.ctx) != nil {
 			w.wantTrouble("room")
 		}
@@ -252,7 +252,7 @@ func TestANewcomerThatFillsUpIsReplaced(t *testing.T) {
 			}
 		}
 		w.kill(w.Stores[0])
-		time.Sleep(placement.OutAfter + 2*time.Second)
+		time.Sleep(placement.MinOutAfter + 2*time.Second)
 		cluster := w.clusterMap()
 		moved := cluster.Groups[slices.IndexFunc(cluster.Groups, func(g *pb.Group) bool { return len(g.Former) > 0 })]
 		w.server(cluster.Store(moved.Members[placement.Replicas-1])).Disk().SetCapacity(1 << 20)
@@ -270,7 +270,7 @@ func TestANewcomerThatIsCutOffFromItsPeersIsReplaced(t *testing.T) {
 			w.Net.Cut(w.Stores[1].Name, peer.Name)
 		}
 		w.kill(w.Stores[0])
-		time.Sleep(placement.OutAfter)
+		time.Sleep(placement.MinOutAfter)
 		w.await(3*time.Minute, w.repaired)
 	})
 }
@@ -361,7 +361,7 @@ func TestThreeStoresThatAreGoneForGoodCanBeRemoved(t *testing.T) {
 		if report := w.fsck(); report.Lost == 0 || w.giveUp(report) == nil {
 			t.Fatalf("%d versions were given up while their stores were still expected back", report.Lost)
 		}
-		time.Sleep(2 * placement.OutAfter)
+		time.Sleep(2 * placement.MinOutAfter)
 		var selection admin.Selection
 		for server := range w.dead {
 			selection.Stores = append(selection.Stores, server.Name+":7200")
@@ -429,7 +429,7 @@ func TestAStoreThatHasLeftItsGroupKeepsAndHandsOverTheLastCopy(t *testing.T) {
 			var away *Server
 			w.loseGroup("/frame", func(server *Server) { away = server })
 			away.Kill()
-			time.Sleep(placement.OutAfter + 30*time.Second)
+			time.Sleep(placement.MinOutAfter + 30*time.Second)
 			w.loseGroup("/frame", w.replace)
 			time.Sleep(20 * time.Second)
 			if givenUp {

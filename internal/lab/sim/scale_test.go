@@ -24,7 +24,7 @@ func TestNewLeadersDoNotPutOffRepair(t *testing.T) {
 	directed(t, Options{}, func(ctx context.Context, c *Cluster, must func(error)) {
 		c.Stores[0].Kill()
 		for range 3 {
-			time.Sleep(placement.OutAfter / 3)
+			time.Sleep(placement.MinOutAfter / 3)
 			leader := c.Router.Leader(realm.Timeline)
 			c.Net.Pause(leader)
 			time.Sleep(4 * time.Second)

@@ -152,7 +152,7 @@ func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, e
 	if awaits := l.recoveryAwaits.Load(); awaits != nil {
 		status.RecoveryAwaits = *awaits
 	}
-	status.Map = cluster.Since(0)
+	status.Map, status.OutAfterNanoseconds = cluster.Since(0), int64(l.config.OutAfter)
 	status.Settled = l.plan(cluster) == nil &&
 		!slices.ContainsFunc(cluster.Groups, func(group *pb.Group) bool { return len(group.Former) > 0 })
 	return status, nil

@@ -37,6 +37,8 @@ type Config struct {
 	Stored func() *pb.Cluster
 	// ReplaceAfter is how long a meta node may be silent and keep its seat.
 	ReplaceAfter time.Duration
+	// OutAfter is how long a store may be silent before its data is copied elsewhere.
+	OutAfter time.Duration
 }
 
 // Service answers calls to the timeline while this node leads it.

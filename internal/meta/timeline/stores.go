@@ -44,6 +44,7 @@ func (u update) join(request *pb.JoinRequest) any {
 		store := &pb.Store{
 			Id: id, Address: request.Address, Domain: request.Domain, Capacity: request.Capacity,
 			Full: old.GetFull(), Draining: old.GetDraining(),
+			MaintenanceUntil: old.GetMaintenanceUntil(), MaintenanceEnded: old.GetMaintenanceEnded(),
 		}
 		change := &pb.MapChange{Stores: []*pb.Store{store}}
 		if returning || id != request.Id {
@@ -176,7 +177,7 @@ func (l *leader) tendMap() {
 		health, known := l.health[store.Id]
 		if !known && store.Down {
 			// Leaders that come and go must not put off repair for good.
-			health.Silent = min(max(time.Since(time.Unix(0, store.DownSince)), 0), placement.OutAfter-inheritedGrace)
+			health.Silent = min(max(time.Since(time.Unix(0, store.DownSince)), 0), l.config.OutAfter-inheritedGrace)
 		}
 		l.health[store.Id] = health.After(tick)
 		if !store.Out && !store.Draining {
@@ -192,17 +193,16 @@ func (l *leader) tendMap() {
 		return
 	}
 	if change := l.plan(cluster); change != nil {
-		for _, store := range change.Stores {
-			if store.Down && !cluster.Store(store.Id).Down {
-				store.DownSince = time.Now().UnixNano()
-			}
-		}
 		_ = l.replan(l.ctx, cluster, change) // A failure is tried again at the next tick.
 	}
 }
 
 func (l *leader) plan(cluster *placement.Map) *pb.MapChange {
-	return placement.Plan(cluster, l.storeHealth())
+	return placement.Plan(cluster, l.storeHealth(), l.policy())
+}
+
+func (l *leader) policy() placement.Policy {
+	return placement.Policy{OutAfter: l.config.OutAfter, Now: time.Now()}
 }
 
 func (l *leader) storeHealth() map[uint32]placement.Health {
@@ -224,7 +224,7 @@ func (l *leader) arrangeStores(ctx context.Context, request *pb.ArrangeStoresReq
 	if slices.ContainsFunc(cluster.Stores, func(store *pb.Store) bool { return !store.Down && health[store.Id].Status == nil }) {
 		return nil, wire.Unavailable("the timeline's leader has yet to hear which stores are up")
 	}
-	change, refusal := placement.Arrange(cluster, health, request)
+	change, refusal := placement.Arrange(cluster, health, request, time.Now())
 	if refusal != nil {
 		return nil, wire.Denied(syscall.EINVAL, "%v", refusal)
 	}
@@ -244,7 +244,8 @@ func (l *leader) replan(ctx context.Context, base *placement.Map, change *pb.Map
 	}
 	for _, store := range change.Stores {
 		l.log.Info("store changed", "store", store.Id, "address", store.Address,
-			"down", store.Down, "out", store.Out, "full", store.Full, "draining", store.Draining, "removed", store.Removed)
+			"down", store.Down, "out", store.Out, "full", store.Full, "draining", store.Draining, "removed", store.Removed,
+			"maintenance", placement.InMaintenance(store))
 	}
 	if len(change.Groups) > 0 {
 		l.log.Info("groups changed", "groups", len(change.Groups))

@@ -26,22 +26,28 @@ const (
 type ArrangeStoresRequest_What int32
 
 const (
-	ArrangeStoresRequest_DRAIN   ArrangeStoresRequest_What = 0
-	ArrangeStoresRequest_UNDRAIN ArrangeStoresRequest_What = 1
-	ArrangeStoresRequest_REMOVE  ArrangeStoresRequest_What = 2 // Only those that have been drained.
+	ArrangeStoresRequest_DRAIN             ArrangeStoresRequest_What = 0
+	ArrangeStoresRequest_UNDRAIN           ArrangeStoresRequest_What = 1
+	ArrangeStoresRequest_REMOVE            ArrangeStoresRequest_What = 2 // Only those that have been drained.
+	ArrangeStoresRequest_BEGIN_MAINTENANCE ArrangeStoresRequest_What = 200
+	ArrangeStoresRequest_END_MAINTENANCE   ArrangeStoresRequest_What = 201
 )
 
 // Enum value maps for ArrangeStoresRequest_What.
 var (
 	ArrangeStoresRequest_What_name = map[int32]string{
-		0: "DRAIN",
-		1: "UNDRAIN",
-		2: "REMOVE",
+		0:   "DRAIN",
+		1:   "UNDRAIN",
+		2:   "REMOVE",
+		200: "BEGIN_MAINTENANCE",
+		201: "END_MAINTENANCE",
 	}
 	ArrangeStoresRequest_What_value = map[string]int32{
-		"DRAIN":   0,
-		"UNDRAIN": 1,
-		"REMOVE":  2,
+		"DRAIN":             0,
+		"UNDRAIN":           1,
+		"REMOVE":            2,
+		"BEGIN_MAINTENANCE": 200,
+		"END_MAINTENANCE":   201,
 	}
 )
 
@@ -1415,20 +1421,21 @@ func (x *VouchRequest) GetSeen() *LogPoint {
 }
 
 type TimelineStatus struct {
-	state           protoimpl.MessageState    `protogen:"open.v1"`
-	Position        uint64                    `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Snapshots       uint64                    `protobuf:"varint,2,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
-	Sessions        uint64                    `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	Map             *MapChange                `protobuf:"bytes,4,opt,name=map,proto3" json:"map,omitempty"`             // The whole map.
-	Settled         bool                      `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"`    // The placement needs no further change.
-	Expiring        []*ExpiringCredential     `protobuf:"bytes,100,rep,name=expiring,proto3" json:"expiring,omitempty"` // Those that running nodes use, the earliest first.
-	Restores        []*TimelineStatus_Restore `protobuf:"bytes,120,rep,name=restores,proto3" json:"restores,omitempty"` // Rollbacks and clones that are under way, oldest first.
-	Recovery        *Recovery                 `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	RecoveryAwaits  string                    `protobuf:"bytes,141,opt,name=recovery_awaits,json=recoveryAwaits,proto3" json:"recovery_awaits,omitempty"`     // While one is under way.
-	Stopped         []*TimelineStatus_Restore `protobuf:"bytes,240,rep,name=stopped,proto3" json:"stopped,omitempty"`                                         // The rollbacks and clones that the recovery has found, and may be half done.
-	UnlistedStopped uint64                    `protobuf:"varint,330,opt,name=unlisted_stopped,json=unlistedStopped,proto3" json:"unlisted_stopped,omitempty"` // How many more there are.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state               protoimpl.MessageState    `protogen:"open.v1"`
+	Position            uint64                    `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Snapshots           uint64                    `protobuf:"varint,2,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Sessions            uint64                    `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
+	Map                 *MapChange                `protobuf:"bytes,4,opt,name=map,proto3" json:"map,omitempty"`             // The whole map.
+	Settled             bool                      `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"`    // The placement needs no further change.
+	Expiring            []*ExpiringCredential     `protobuf:"bytes,100,rep,name=expiring,proto3" json:"expiring,omitempty"` // Those that running nodes use, the earliest first.
+	Restores            []*TimelineStatus_Restore `protobuf:"bytes,120,rep,name=restores,proto3" json:"restores,omitempty"` // Rollbacks and clones that are under way, oldest first.
+	Recovery            *Recovery                 `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	RecoveryAwaits      string                    `protobuf:"bytes,141,opt,name=recovery_awaits,json=recoveryAwaits,proto3" json:"recovery_awaits,omitempty"`                   // While one is under way.
+	Stopped             []*TimelineStatus_Restore `protobuf:"bytes,240,rep,name=stopped,proto3" json:"stopped,omitempty"`                                                       // The rollbacks and clones that the recovery has found, and may be half done.
+	UnlistedStopped     uint64                    `protobuf:"varint,330,opt,name=unlisted_stopped,json=unlistedStopped,proto3" json:"unlisted_stopped,omitempty"`               // How many more there are.
+	OutAfterNanoseconds int64                     `protobuf:"varint,200,opt,name=out_after_nanoseconds,json=outAfterNanoseconds,proto3" json:"out_after_nanoseconds,omitempty"` // The silence after which this leader takes a store out.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *TimelineStatus) Reset() {
@@ -1534,6 +1541,13 @@ func (x *TimelineStatus) GetStopped() []*TimelineStatus_Restore {
 func (x *TimelineStatus) GetUnlistedStopped() uint64 {
 	if x != nil {
 		return x.UnlistedStopped
+	}
+	return 0
+}
+
+func (x *TimelineStatus) GetOutAfterNanoseconds() int64 {
+	if x != nil {
+		return x.OutAfterNanoseconds
 	}
 	return 0
 }
@@ -1988,9 +2002,10 @@ type ArrangeStoresRequest struct {
 	// Nothing happens if one of them has changed since, so a late repeat is harmless.
 	MapPosition uint64 `protobuf:"varint,3,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
 	// The caller has found that these groups hold nothing, so their stores may be drained though all are down.
-	EmptyGroups   []uint32 `protobuf:"varint,150,rep,packed,name=empty_groups,json=emptyGroups,proto3" json:"empty_groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EmptyGroups            []uint32 `protobuf:"varint,150,rep,packed,name=empty_groups,json=emptyGroups,proto3" json:"empty_groups,omitempty"`
+	MaintenanceNanoseconds int64    `protobuf:"varint,200,opt,name=maintenance_nanoseconds,json=maintenanceNanoseconds,proto3" json:"maintenance_nanoseconds,omitempty"` // How long the maintenance lasts that is to begin.
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ArrangeStoresRequest) Reset() {
@@ -2049,6 +2064,13 @@ func (x *ArrangeStoresRequest) GetEmptyGroups() []uint32 {
 		return x.EmptyGroups
 	}
 	return nil
+}
+
+func (x *ArrangeStoresRequest) GetMaintenanceNanoseconds() int64 {
+	if x != nil {
+		return x.MaintenanceNanoseconds
+	}
+	return 0
 }
 
 // The answer to a Snapshot that has its sequence, directory and name.
@@ -2468,7 +2490,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"K\n" +
 	"\fVouchRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12%\n" +
-	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xcf\x05\n" +
+	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\x84\x06\n" +
 	"\x0eTimelineStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x01(\x04R\tsnapshots\x12\x1a\n" +
@@ -2480,7 +2502,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12(\n" +
 	"\x0frecovery_awaits\x18\x8d\x01 \x01(\tR\x0erecoveryAwaits\x12:\n" +
 	"\astopped\x18\xf0\x01 \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\astopped\x12*\n" +
-	"\x10unlisted_stopped\x18\xca\x02 \x01(\x04R\x0funlistedStopped\x1a\xe6\x01\n" +
+	"\x10unlisted_stopped\x18\xca\x02 \x01(\x04R\x0funlistedStopped\x123\n" +
+	"\x15out_after_nanoseconds\x18\xc8\x01 \x01(\x03R\x13outAfterNanoseconds\x1a\xe6\x01\n" +
 	"\aRestore\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05clone\x18\x02 \x01(\bR\x05clone\x12\x12\n" +
@@ -2523,17 +2546,20 @@ const file_timeline_proto_rawDesc = "" +
 	"\x05drain\x18\x02 \x01(\tH\x00R\x05drain\x12\x18\n" +
 	"\x06forget\x18\x03 \x01(\tH\x00R\x06forget\x12\x18\n" +
 	"\x06revoke\x18< \x01(\x06H\x00R\x06revokeB\x06\n" +
-	"\x04what\"\xd9\x01\n" +
+	"\x04what\"\xc1\x02\n" +
 	"\x14ArrangeStoresRequest\x126\n" +
 	"\x04what\x18\x01 \x01(\x0e2\".realmfs.ArrangeStoresRequest.WhatR\x04what\x12\x16\n" +
 	"\x06stores\x18\x02 \x03(\rR\x06stores\x12!\n" +
 	"\fmap_position\x18\x03 \x01(\x04R\vmapPosition\x12\"\n" +
-	"\fempty_groups\x18\x96\x01 \x03(\rR\vemptyGroups\"*\n" +
+	"\fempty_groups\x18\x96\x01 \x03(\rR\vemptyGroups\x128\n" +
+	"\x17maintenance_nanoseconds\x18\xc8\x01 \x01(\x03R\x16maintenanceNanoseconds\"X\n" +
 	"\x04What\x12\t\n" +
 	"\x05DRAIN\x10\x00\x12\v\n" +
 	"\aUNDRAIN\x10\x01\x12\n" +
 	"\n" +
-	"\x06REMOVE\x10\x02\"p\n" +
+	"\x06REMOVE\x10\x02\x12\x16\n" +
+	"\x11BEGIN_MAINTENANCE\x10\xc8\x01\x12\x14\n" +
+	"\x0fEND_MAINTENANCE\x10\xc9\x01\"p\n" +
 	"\x16ConfirmSnapshotRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +

@@ -1342,17 +1342,20 @@ type Store struct {
 	Domain  string                 `protobuf:"bytes,3,opt,name=domain,proto3" json:"domain,omitempty"` // Failure domain.
 	// The position at which this run of the process joined. What it acknowledged
 	// under an earlier incarnation does not count towards a commit.
-	Incarnation   uint64 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Down          bool   `protobuf:"varint,5,opt,name=down,proto3" json:"down,omitempty"` // Silent for seconds: avoid it.
-	Out           bool   `protobuf:"varint,6,opt,name=out,proto3" json:"out,omitempty"`   // Silent for long: its groups get other members.
-	Full          bool   `protobuf:"varint,7,opt,name=full,proto3" json:"full,omitempty"`
-	Changed       uint64 `protobuf:"varint,8,opt,name=changed,proto3" json:"changed,omitempty"`                      // The position of the last change to this record.
-	DownSince     int64  `protobuf:"varint,9,opt,name=down_since,json=downSince,proto3" json:"down_since,omitempty"` // While it is down: in nanoseconds since 1970, by some leader's clock.
-	Draining      bool   `protobuf:"varint,10,opt,name=draining,proto3" json:"draining,omitempty"`                   // To give up its groups, and take no others.
-	Removed       bool   `protobuf:"varint,11,opt,name=removed,proto3" json:"removed,omitempty"`                     // For good: it is down, out and in no group, and its id is never used again.
-	Capacity      uint64 `protobuf:"varint,12,opt,name=capacity,proto3" json:"capacity,omitempty"`                   // In bytes. Its share of the groups is in proportion.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incarnation uint64 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Down        bool   `protobuf:"varint,5,opt,name=down,proto3" json:"down,omitempty"` // Silent for seconds: avoid it.
+	Out         bool   `protobuf:"varint,6,opt,name=out,proto3" json:"out,omitempty"`   // Silent for long: its groups get other members.
+	Full        bool   `protobuf:"varint,7,opt,name=full,proto3" json:"full,omitempty"`
+	Changed     uint64 `protobuf:"varint,8,opt,name=changed,proto3" json:"changed,omitempty"`                      // The position of the last change to this record.
+	DownSince   int64  `protobuf:"varint,9,opt,name=down_since,json=downSince,proto3" json:"down_since,omitempty"` // While it is down: in nanoseconds since 1970, by some leader's clock.
+	Draining    bool   `protobuf:"varint,10,opt,name=draining,proto3" json:"draining,omitempty"`                   // To give up its groups, and take no others.
+	Removed     bool   `protobuf:"varint,11,opt,name=removed,proto3" json:"removed,omitempty"`                     // For good: it is down, out and in no group, and its id is never used again.
+	Capacity    uint64 `protobuf:"varint,12,opt,name=capacity,proto3" json:"capacity,omitempty"`                   // In bytes. Its share of the groups is in proportion.
+	// While it is in maintenance: when that ends, in nanoseconds since 1970, by some leader's clock.
+	MaintenanceUntil int64 `protobuf:"varint,200,opt,name=maintenance_until,json=maintenanceUntil,proto3" json:"maintenance_until,omitempty"`
+	MaintenanceEnded int64 `protobuf:"varint,201,opt,name=maintenance_ended,json=maintenanceEnded,proto3" json:"maintenance_ended,omitempty"` // When the last one ended, likewise.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Store) Reset() {
@@ -1469,15 +1472,31 @@ func (x *Store) GetCapacity() uint64 {
 	return 0
 }
 
+func (x *Store) GetMaintenanceUntil() int64 {
+	if x != nil {
+		return x.MaintenanceUntil
+	}
+	return 0
+}
+
+func (x *Store) GetMaintenanceEnded() int64 {
+	if x != nil {
+		return x.MaintenanceEnded
+	}
+	return 0
+}
+
 type Group struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Members []uint32               `protobuf:"varint,2,rep,packed,name=members,proto3" json:"members,omitempty"` // Three stores.
 	// Earlier members. They keep and serve their copies until all the present
 	// members have caught up, and are then taken off this list.
-	Former        []uint32 `protobuf:"varint,3,rep,packed,name=former,proto3" json:"former,omitempty"`
-	Since         uint64   `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"` // The position of the last change to `members`.
-	Changed       uint64   `protobuf:"varint,5,opt,name=changed,proto3" json:"changed,omitempty"`
+	Former  []uint32 `protobuf:"varint,3,rep,packed,name=former,proto3" json:"former,omitempty"`
+	Since   uint64   `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"` // The position of the last change to `members`.
+	Changed uint64   `protobuf:"varint,5,opt,name=changed,proto3" json:"changed,omitempty"`
+	// Stores that were replaced for being away, and get their places back if they return. The earliest comes first.
+	Displaced     []*Group_Displaced `protobuf:"bytes,200,rep,name=displaced,proto3" json:"displaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1545,6 +1564,13 @@ func (x *Group) GetChanged() uint64 {
 		return x.Changed
 	}
 	return 0
+}
+
+func (x *Group) GetDisplaced() []*Group_Displaced {
+	if x != nil {
+		return x.Displaced
+	}
+	return nil
 }
 
 // MapChange brings a cluster map up to `position`. Records replace those with
@@ -2431,6 +2457,58 @@ func (x *Inode_Cut) GetPosition() uint64 {
 	return 0
 }
 
+type Group_Displaced struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	StandIn       uint32                 `protobuf:"varint,2,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"` // The member that has its place now.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Group_Displaced) Reset() {
+	*x = Group_Displaced{}
+	mi := &file_types_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Group_Displaced) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Group_Displaced) ProtoMessage() {}
+
+func (x *Group_Displaced) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Group_Displaced.ProtoReflect.Descriptor instead.
+func (*Group_Displaced) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{15, 0}
+}
+
+func (x *Group_Displaced) GetStore() uint32 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *Group_Displaced) GetStandIn() uint32 {
+	if x != nil {
+		return x.StandIn
+	}
+	return 0
+}
+
 var File_types_proto protoreflect.FileDescriptor
 
 const file_types_proto_rawDesc = "" +
@@ -2563,7 +2641,7 @@ const file_types_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x12\x16\n" +
 	"\x06opened\x18\x03 \x01(\x03R\x06opened\x12'\n" +
-	"\x06holder\x18\x04 \x01(\v2\x0f.realmfs.HolderR\x06holder\"\xb0\x02\n" +
+	"\x06holder\x18\x04 \x01(\v2\x0f.realmfs.HolderR\x06holder\"\x8c\x03\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -2578,13 +2656,19 @@ const file_types_proto_rawDesc = "" +
 	"\bdraining\x18\n" +
 	" \x01(\bR\bdraining\x12\x18\n" +
 	"\aremoved\x18\v \x01(\bR\aremoved\x12\x1a\n" +
-	"\bcapacity\x18\f \x01(\x04R\bcapacity\"y\n" +
+	"\bcapacity\x18\f \x01(\x04R\bcapacity\x12,\n" +
+	"\x11maintenance_until\x18\xc8\x01 \x01(\x03R\x10maintenanceUntil\x12,\n" +
+	"\x11maintenance_ended\x18\xc9\x01 \x01(\x03R\x10maintenanceEnded\"\xf0\x01\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\rR\amembers\x12\x16\n" +
 	"\x06former\x18\x03 \x03(\rR\x06former\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12\x18\n" +
-	"\achanged\x18\x05 \x01(\x04R\achanged\"w\n" +
+	"\achanged\x18\x05 \x01(\x04R\achanged\x127\n" +
+	"\tdisplaced\x18\xc8\x01 \x03(\v2\x18.realmfs.Group.DisplacedR\tdisplaced\x1a<\n" +
+	"\tDisplaced\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\rR\x05store\x12\x19\n" +
+	"\bstand_in\x18\x02 \x01(\rR\astandIn\"w\n" +
 	"\tMapChange\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12&\n" +
 	"\x06stores\x18\x02 \x03(\v2\x0e.realmfs.StoreR\x06stores\x12&\n" +
@@ -2678,7 +2762,7 @@ func file_types_proto_rawDescGZIP() []byte {
 }
 
 var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_types_proto_goTypes = []any{
 	(Failure_Code)(0),          // 0: realmfs.Failure.Code
 	(Recovery_Stage)(0),        // 1: realmfs.Recovery.Stage
@@ -2708,7 +2792,8 @@ var file_types_proto_goTypes = []any{
 	(*Quota)(nil),              // 25: realmfs.Quota
 	(*RestoreTrace)(nil),       // 26: realmfs.RestoreTrace
 	(*Inode_Cut)(nil),          // 27: realmfs.Inode.Cut
-	nil,                        // 28: realmfs.LogPoints.GroupsEntry
+	(*Group_Displaced)(nil),    // 28: realmfs.Group.Displaced
+	nil,                        // 29: realmfs.LogPoints.GroupsEntry
 }
 var file_types_proto_depIdxs = []int32{
 	0,  // 0: realmfs.Failure.code:type_name -> realmfs.Failure.Code
@@ -2719,22 +2804,23 @@ var file_types_proto_depIdxs = []int32{
 	12, // 5: realmfs.Snapshot.hold:type_name -> realmfs.Hold
 	12, // 6: realmfs.Snapshot.later_holds:type_name -> realmfs.Hold
 	13, // 7: realmfs.Session.holder:type_name -> realmfs.Holder
-	16, // 8: realmfs.MapChange.stores:type_name -> realmfs.Store
-	17, // 9: realmfs.MapChange.groups:type_name -> realmfs.Group
-	23, // 10: realmfs.Cluster.crews:type_name -> realmfs.Crew
-	1,  // 11: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
-	28, // 12: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
-	24, // 13: realmfs.Crew.seats:type_name -> realmfs.Seat
-	10, // 14: realmfs.RestoreTrace.target:type_name -> realmfs.Place
-	11, // 15: realmfs.RestoreTrace.undo:type_name -> realmfs.Snapshot
-	11, // 16: realmfs.RestoreTrace.rescues:type_name -> realmfs.Snapshot
-	10, // 17: realmfs.RestoreTrace.set_aside_from:type_name -> realmfs.Place
-	21, // 18: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	28, // 8: realmfs.Group.displaced:type_name -> realmfs.Group.Displaced
+	16, // 9: realmfs.MapChange.stores:type_name -> realmfs.Store
+	17, // 10: realmfs.MapChange.groups:type_name -> realmfs.Group
+	23, // 11: realmfs.Cluster.crews:type_name -> realmfs.Crew
+	1,  // 12: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
+	29, // 13: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
+	24, // 14: realmfs.Crew.seats:type_name -> realmfs.Seat
+	10, // 15: realmfs.RestoreTrace.target:type_name -> realmfs.Place
+	11, // 16: realmfs.RestoreTrace.undo:type_name -> realmfs.Snapshot
+	11, // 17: realmfs.RestoreTrace.rescues:type_name -> realmfs.Snapshot
+	10, // 18: realmfs.RestoreTrace.set_aside_from:type_name -> realmfs.Place
+	21, // 19: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }
@@ -2748,7 +2834,7 @@ func file_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_types_proto_rawDesc), len(file_types_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,63 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// A group remembers each member that was replaced for being away, and which member stands in for it.
+// If that store returns with its data, it gets its place back. It then copies only what it has
+// missed, and the stores are as even as they were before it went.
+
+// Displaced reports whether a store is to get its place in a group back, and should therefore keep its copies.
+func Displaced(group *pb.Group, store uint32) bool {
+	return slices.ContainsFunc(group.GetDisplaced(), func(d *pb.Group_Displaced) bool { return d.Store == store })
+}
+
+// giveBack settles the claims of displaced stores that have returned, or never will. It is not paced, and
+// need not wait for anything, since the stand-in keeps its copies as a former member until the group is whole.
+func (p *planner) giveBack() {
+	for _, g := range p.groups {
+		for {
+			i := slices.IndexFunc(g.Displaced, func(d *pb.Group_Displaced) bool {
+				s := p.store(d.Store)
+				return s.Draining || !s.Down && s.Status.GetIncarnation() == s.Incarnation
+			})
+			if i < 0 {
+				break
+			}
+			if s, standIn := p.store(g.Displaced[i].Store), p.store(g.Displaced[i].StandIn); p.canReturn(g, s, standIn) {
+				p.swap(g, standIn.Id, s)
+			} else {
+				g.edit().Displaced = slices.Delete(slices.Clone(g.Displaced), i, i+1)
+			}
+		}
+	}
+}
+
+// canReturn is false of a store on an empty disk, which evening out fills at its own pace.
+func (p *planner) canReturn(g *group, s, standIn *store) bool {
+	rest := others(g.Group, standIn.Id)
+	return !s.leaving() && !s.Full && s.Status.GetStoredBytes() > 0 && s.coming+s.needs(g) <= s.freeBytes() &&
+		p.neighbours(s, rest) <= p.neighbours(standIn, rest)
+}
+
+// displacedAfter returns a group's displaced stores once a newcomer has taken a member's place.
+func displacedAfter(group *pb.Group, leaver, newcomer *store) (after []*pb.Group_Displaced) {
+	restored := false // The place has gone back to an earlier holder, which voids the claims of later ones.
+	for _, d := range group.Displaced {
+		switch {
+		case d.Store == newcomer.Id:
+			restored = d.StandIn == leaver.Id
+		case d.StandIn != leaver.Id:
+			after = append(after, d)
+		case !restored:
+			after = append(after, &pb.Group_Displaced{Store: d.Store, StandIn: newcomer.Id})
+		}
+	}
+	if leaver.Down && !leaver.Draining && !restored {
+		after = append(after, &pb.Group_Displaced{Store: leaver.Id, StandIn: newcomer.Id})
+	}
+	return after
+}
