@@ -168,7 +168,7 @@ func whereIs(cluster *placement.Map, group *pb.Group) string {
 func (s *survey) explainRoom(cluster *placement.Map) {
 	full := map[uint32]bool{}
 	for _, store := range s.Stores {
-		full[store.ID] = store.Full || store.latelyFull
+		full[store.ID] = store.Full || store.status.GetLatelyFull()
 	}
 	writable, unplaced := len(cluster.Groups) == 0, 0
 	for _, group := range cluster.Groups {

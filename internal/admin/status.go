@@ -82,6 +82,9 @@ type Report struct {
 	Metas  []MetaReport  `json:"metas"`
 	Groups []GroupReport `json:"groups"` // The timeline, then the shards.
 	Stores []StoreReport `json:"stores"`
+
+	roster  *pb.Cluster
+	cluster *placement.Map // Nil unless the timeline and all shards have answered.
 }
 
 // ExpiringCredential is one that a running node uses, and that must soon be renewed.
@@ -153,7 +156,6 @@ type survey struct {
 	Report
 	target  Target
 	node    *wire.Node
-	roster  *pb.Cluster
 	settled bool // The timeline plans no change to the map.
 }
 
@@ -171,6 +173,9 @@ func Status(ctx context.Context, network wire.Network, target Target) (*Report, 
 	}
 	cluster := s.askTimeline(ctx)
 	uninformed := s.askShards(ctx)
+	if !s.Partial {
+		s.cluster = cluster
+	}
 	s.askStores(ctx, cluster, uninformed)
 	return &s.Report, ctx.Err()
 }
@@ -178,10 +183,15 @@ func Status(ctx context.Context, network wire.Network, target Target) (*Report, 
 // AwaitHealth asks until the cluster is healthy or the limit has passed, and
 // returns the last answer.
 func AwaitHealth(ctx context.Context, limit time.Duration, status func(context.Context) (*Report, error)) (*Report, error) {
+	return Await(ctx, limit, status, func(report *Report) bool { return report.Healthy })
+}
+
+// Await is like AwaitHealth, for any condition.
+func Await(ctx context.Context, limit time.Duration, status func(context.Context) (*Report, error), done func(*Report) bool) (*Report, error) {
 	for deadline := time.Now().Add(limit); ; {
 		began := time.Now()
 		report, err := status(ctx)
-		if err == nil && report.Healthy || !time.Now().Before(deadline) {
+		if err == nil && done(report) || !time.Now().Before(deadline) {
 			return report, err
 		}
 		// Asking a large cluster is work for all of it, so it gets as long a rest.

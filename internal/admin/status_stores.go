@@ -37,8 +37,8 @@ type StoreReport struct {
 	Repaired      uint64 `json:"repaired_copies"`
 	Clones        uint64 `json:"clones"`
 
-	cause      cause
-	latelyFull bool
+	cause  cause
+	status *pb.StoreStatus // Nil if it did not answer.
 }
 
 // Drained reports whether the cluster has no more use for the store.
@@ -158,7 +158,7 @@ func (s *survey) addStore(store *pb.Store, status *pb.StoreStatus) *StoreReport 
 		CapacityBytes: store.GetCapacity(), StoredBytes: status.GetStoredBytes(), FreeBytes: status.GetFreeBytes(),
 		WrittenBytes: status.GetWrittenBytes(), Versions: status.GetVersions(), Staged: status.GetStaged(),
 		MissingCopies: status.GetMissing(), Repaired: status.GetRepaired(), Clones: status.GetClones(),
-		TrashBytes: status.GetTrashBytes(), latelyFull: status.GetLatelyFull(),
+		TrashBytes: status.GetTrashBytes(), status: status,
 	})
 	return &s.Stores[len(s.Stores)-1]
 }

@@ -21,6 +21,7 @@ const screenful = 20
 func newStatus() *cobra.Command {
 	var target targetFlags
 	var asJSON, all bool
+	var stopping []string
 	var wait time.Duration
 	cmd := &cobra.Command{
 		Use:   "status",
@@ -32,12 +33,20 @@ copies. One that is not healthy usually still works. The exit code is 0 either w
 and 1 only if no meta node answers.
 
 With --wait it returns as soon as the cluster is healthy, and exits with 1 if it is
-not by then. Run that between the steps of a rolling restart.`,
+not by then. Run that between the steps of a rolling restart.
+
+With --safe-to-stop it says only whether the named servers can be stopped together
+now, and exits with 1 if not. That takes a working majority left in each meta's crew,
+and two stores that have caught up in each replica group. --wait then waits for that.`,
 		Example: `  realmfs status
   realmfs status --metas meta1:7100 --json | jq .healthy
-  systemctl restart realmfs-meta && realmfs status --metas meta1:7100,meta2:7100 --wait 10m`,
+  systemctl restart realmfs-meta && realmfs status --metas meta1:7100,meta2:7100 --wait 10m
+  realmfs status --metas meta1:7100 --safe-to-stop rack3,meta3:7100 --wait 10m`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if cmd.Flags().Changed("safe-to-stop") {
+				return safeToStop(cmd, &target, stopping, wait, asJSON)
+			}
 			cluster, err := target.local()
 			if err != nil {
 				return err
@@ -61,20 +70,25 @@ not by then. Run that between the steps of a rolling restart.`,
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.Flags().BoolVar(&all, "all", false, "list every store and every problem, however many there are")
 	cmd.Flags().DurationVar(&wait, "wait", 0, "wait at most this long for the cluster to be healthy, and fail if it is not")
+	cmd.Flags().StringSliceVar(&stopping, "safe-to-stop", nil, "fail unless all stays available without these `NODES`: metas, stores or failure domains")
 	return cmd
 }
 
-func (f *targetFlags) status(ctx context.Context, wait time.Duration) (report *admin.Report, _ error) {
+func (f *targetFlags) status(ctx context.Context, wait time.Duration) (*admin.Report, error) {
+	return f.statusUntil(ctx, wait, func(report *admin.Report) bool { return report.Healthy })
+}
+
+func (f *targetFlags) statusUntil(ctx context.Context, wait time.Duration, done func(*admin.Report) bool) (report *admin.Report, _ error) {
 	cluster, err := f.local()
 	if err != nil {
 		return nil, err
 	} else if cluster != nil {
-		return admin.AwaitHealth(ctx, wait, cluster.Status)
+		return admin.Await(ctx, wait, cluster.Status, done)
 	}
 	err = f.run(func(network wire.Network, metas []string) (err error) {
-		report, err = admin.AwaitHealth(ctx, wait, func(ctx context.Context) (*admin.Report, error) {
+		report, err = admin.Await(ctx, wait, func(ctx context.Context) (*admin.Report, error) {
 			return admin.Status(ctx, network, admin.Target{Metas: metas})
-		})
+		}, done)
 		return err
 	})
 	return report, err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -188,5 +189,57 @@ func (f *fault) maintainStore(ctx context.Context) {
 	}
 	if err != nil && !wire.Passing(err) {
 		f.t.Errorf("the maintenance of %s: %v", store.Name, err)
+	}
+}
+
+// wantVerdict wants the given words among the reasons against stopping some servers, or no reason.
+func (w *warehouse) wantVerdict(reason string, names ...string) {
+	w.t.Helper()
+	if verdict := w.status().SafeToStop(names); verdict.Safe != (reason == "") || !strings.Contains(strings.Join(verdict.Reasons, "\n"), reason) {
+		w.t.Fatalf("stopping %v: got %+v, want %q", names, verdict, reason)
+	}
+}
+
+func TestAStoreIsSafeToStopOnlyOnceTheOthersHaveCaughtUp(t *testing.T) {
+	inWarehouse(t, Options{Shards: 1, Stores: 6, Place: inRacksOfTwo}, func(w *warehouse) {
+		w.wantVerdict("", " Rack1", "meta1")
+		w.wantVerdict("fewer than 2 stores", "rack1", "store0:7200")
+		w.wantVerdict("has no meta, store or failure domain", "rack9")
+		w.Stores[0].Kill()
+		w.wantVerdict("is not answering", "rack1")
+		w.wantVerdict("", "store1:7200")
+		w.Stores[1].Kill()
+		w.writeFiles(40, 1)
+
+		w.Net.Partition(Names(w.Stores[:2]), Names(w.Stores[2:]))
+		w.Stores[0].Start()
+		w.Stores[1].Start()
+		time.Sleep(10 * time.Second)
+		w.wantVerdict("is catching up", "rack1")
+		w.Net.Heal()
+		w.await(time.Minute, w.healthy)
+		w.wantVerdict("", "rack1")
+	})
+}
+
+func TestAMetaIsSafeToStopOnlyIfItsCrewGoesOnAndTakesItBack(t *testing.T) {
+	for _, metas := range []int{3, 5} {
+		inWarehouse(t, Options{Shards: 1, Metas: metas}, func(w *warehouse) {
+			for _, meta := range w.Metas[:metas/2] {
+				w.wantVerdict("", meta.Name)
+				meta.Kill()
+				time.Sleep(10 * time.Second)
+				w.writeFiles(1, 1)
+			}
+			last := w.Metas[metas-1]
+			w.wantVerdict("meta0 is not answering", last.Name)
+			w.Metas[metas/2-1].Start()
+			time.Sleep(15 * time.Second)
+			w.wantVerdict("", last.Name)
+
+			w.Metas[metas/2-1].Kill()
+			last.Kill()
+			w.wantVerdict("the timeline or a shard does not answer", "store0")
+		})
 	}
 }

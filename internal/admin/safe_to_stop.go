@@ -1,0 +1,124 @@
+package admin
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
+)
+
+// StopVerdict says whether some servers can be stopped together, at the moment of a report.
+type StopVerdict struct {
+	Safe    bool     `json:"safe_to_stop"`
+	Nodes   []string `json:"nodes"`   // The servers that were asked about.
+	Reasons []string `json:"reasons"` // Why it is not safe.
+}
+
+// SafeToStop judges whether everything stays available without some servers. Each name is that of
+// a meta, a store or a failure domain, or an address, or a store's id. What is unknown counts as unsafe.
+func (r *Report) SafeToStop(names []string) StopVerdict {
+	verdict := StopVerdict{Nodes: []string{}, Reasons: []string{}}
+	stopping, found := map[string]bool{}, map[string]bool{} // By address, and by name.
+	match := func(node, address string, aliases ...string) {
+		for _, name := range names {
+			if slices.ContainsFunc(append(aliases, node, address), func(alias string) bool { return strings.EqualFold(alias, strings.TrimSpace(name)) }) {
+				stopping[address], found[name] = true, true
+			}
+		}
+		if stopping[address] {
+			verdict.Nodes = append(verdict.Nodes, node)
+		}
+	}
+	for _, meta := range r.Metas {
+		match(meta.Name, meta.Address)
+	}
+	for _, store := range r.Stores {
+		match(store.Name, store.Address, store.Domain, strconv.Itoa(int(store.ID)))
+	}
+	verdict.Reasons = append(verdict.Reasons, r.crewsAtRisk(stopping)...)
+	if r.cluster == nil {
+		verdict.Reasons = append(verdict.Reasons, "the timeline or a shard does not answer, so nobody can tell what the stores lack")
+		return verdict
+	}
+	for _, name := range names {
+		if !found[name] {
+			verdict.Reasons = append(verdict.Reasons, fmt.Sprintf("the cluster has no meta, store or failure domain %q: 'realmfs status --all' shows them", name))
+		}
+	}
+	verdict.Reasons = append(verdict.Reasons, r.groupsAtRisk(stopping)...)
+	verdict.Safe = len(verdict.Reasons) == 0
+	return verdict
+}
+
+// crewsAtRisk wants a majority of each crew left that has caught up. A meta that is still recovering
+// does not vote, and the one that is stopped must hear from such a majority when it starts again (R15).
+func (r *Report) crewsAtRisk(stopping map[string]bool) (reasons []string) {
+	for crew, members := range r.roster.GetCrews() {
+		var unwell []string
+		concerned, left := false, 0
+		for _, meta := range r.Metas {
+			switch {
+			case meta.Crew != crew:
+			case stopping[meta.Address]:
+				concerned = true
+			case meta.State == Up:
+				left++
+			default:
+				unwell = append(unwell, fmt.Sprintf("%s is %s", meta.Name, meta.State))
+			}
+		}
+		if seats := len(members.Seats); concerned && left <= seats/2 {
+			reasons = append(reasons, fmt.Sprintf("crew %d would have %d of its %d metas working, and needs %d%s", crew, left, seats, seats/2+1, because(unwell)))
+		}
+	}
+	for _, meta := range r.Metas {
+		if stopping[meta.Address] && roster.IsSource(r.roster, meta.Address) {
+			reasons = append(reasons, meta.Name+" is still handing its data over to the meta that has taken its seat")
+		}
+	}
+	return reasons
+}
+
+// groupsAtRisk wants two members left that have caught up, in each replica group that relies on one of the stores.
+func (r *Report) groupsAtRisk(stopping map[string]bool) []string {
+	stores, unwell, count := map[uint32]StoreReport{}, map[string]bool{}, 0
+	for _, store := range r.Stores {
+		stores[store.ID] = store
+	}
+	stops := func(id uint32) bool { return stopping[stores[id].Address] }
+	for _, group := range r.cluster.Groups {
+		staying := slices.DeleteFunc(slices.Clone(group.Members), stops)
+		lagging := slices.DeleteFunc(slices.Clone(staying), func(id uint32) bool { return stores[id].holdsAll(group) })
+		if len(staying)-len(lagging) >= placement.Quorum || !slices.ContainsFunc(placement.Holders(group), stops) {
+			continue
+		}
+		count++
+		for _, id := range lagging {
+			unwell[fmt.Sprintf("%s is %s", stores[id].Name, stores[id].State)] = true
+		}
+	}
+	if count == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("%d of %d replica groups would have fewer than %d stores that are up and caught up%s",
+		count, len(r.cluster.Groups), placement.Quorum, because(slices.Sorted(maps.Keys(unwell))))}
+}
+
+// holdsAll reports whether a store is known to have all of a group, though it may be busy with another.
+func (r StoreReport) holdsAll(group *pb.Group) bool {
+	return r.State != Silent && slices.Contains([]cause{well, outOfRoom, sourceless, copying, checking}, r.cause) &&
+		r.status.GetMapPosition() >= group.Since &&
+		!slices.ContainsFunc(r.status.GetGroups(), func(g *pb.GroupStatus) bool { return g.Id == group.Id && g.Behind })
+}
+
+func because(causes []string) string {
+	if len(causes) == 0 {
+		return ""
+	}
+	return ": " + Abridge(causes)
+}
