@@ -64,6 +64,7 @@ type leader struct {
 	sightings map[uint32]sighting // Guarded by mu.
 	told      map[uint32]uint64   // The last index of this reign that each store has got. Guarded by mu.
 
+	pacer         placement.Pacer // Only tendMap uses it.
 	drivers       drivers
 	credentials   expiringCredentials
 	snapshotTerms *snapshotTerms

@@ -192,7 +192,7 @@ func (l *leader) tendMap() {
 	if wait {
 		return
 	}
-	if change := l.plan(cluster); change != nil {
+	if change := l.pacer.Plan(cluster, l.storeHealth(), l.policy()); change != nil {
 		_ = l.replan(l.ctx, cluster, change) // A failure is tried again at the next tick.
 	}
 }

@@ -1,0 +1,32 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// quietPlanEvery is how often the groups of a quiet cluster are planned. It is also
+// how long after a change to the map the stores' reports on that change are expected.
+const quietPlanEvery = 5 * time.Second
+
+// Pacer spares a quiet cluster most of the planning, which takes tens of milliseconds among a thousand stores.
+type Pacer struct {
+	position         realm.Position
+	changed, planned time.Time
+}
+
+// Plan is like the function Plan. It always notices a store that is silent or full, but may put off other changes for some seconds.
+func (p *Pacer) Plan(m *Map, health map[uint32]Health, policy Policy) *pb.MapChange {
+	if m.Position != p.position {
+		p.position, p.changed = m.Position, policy.Now
+	}
+	moving := slices.ContainsFunc(m.Groups, func(group *pb.Group) bool { return len(group.Former) > 0 })
+	if !moving && policy.Now.Sub(p.changed) >= quietPlanEvery && policy.Now.Sub(p.planned) < quietPlanEvery && planFlags(m, health, policy) == nil {
+		return nil
+	}
+	p.planned = policy.Now
+	return Plan(m, health, policy)
+}
