@@ -775,6 +775,12 @@ The test now adds and removes that meta first, and calls the addresses that must
 ## The test of a patch on lost bytes has lost its mark
 
 `TestAPatchCostsNoOtherFileItsWritesBeforeItsBaseIsGivenUp` has the same steps and demands.
+## Moved directories are stranded by detaching the mount
+
+A cover no longer keeps a mount from following a move, so the tests in `internal/lab/e2e/mounts/moved_test.go` that need a failure detach the mount and wait until it has given up its private copy. Their demands are the same.
+`TestAParentThatCannotBeReachedGivesAnError` leaves the recovery to `TestOnlyCallsThatClimbFailInADirectoryThatCannotBeFollowed`. The two tests that counted shells count threads in `openat2`,
+and the link in the second is there from the start. The marked `TestWorkGoesOnInAContainersDirectoryThatCannotBeFollowed` has become `TestAMoveIsFollowedOnAMountThatHasBeenCovered`, which also reads `..`.
+`TestALongWriteToSlowStoresGetsNobodyFenced` only follows a changed signature.
 ## Five marks of mapped and late writes
 
 - `TestStoresPrecedeAWriteWhileTheTopStaysLocked` is now `TestMappedWritesPrecedeAWriteWhileTheTopStaysLocked`, with the same steps and no mark.
@@ -784,6 +790,15 @@ The test now adds and removes that meta first, and calls the addresses that must
 - `TestAnUnconfirmedWriteOfAnUnreachableClientOutlastsARollback` demanded what P5 forbids. `TestAnUnconfirmedWriteThatMissesARollbackIsRefused` has its steps. It demands ESTALE from `fsync` and `close`, the old bytes
   in the live file and the undo snapshot, and that the writer can still read what it wrote.
 
+## Comparing replicas
+
+Every seed of the simulation now also compares all replicas of each group, whenever the cluster has become tidy and at its end. That only adds a check,
+but its calls shift what a seed does after its first tidy moment.
 ## A change that waits for the writer of a mapped file
 
 `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot` is new, and is marked as expected to fail.
+
+## Two limits of a mount are pinned
+
+`TestCallersCanBeKilledDuringAnOutageInAContainer`, its reproducer and `TestACallThatFailsAsItsMountDiesHasNoEffect` demanded what no file system on FUSE can give. `internal/lab/e2e/mounts/death_test.go` demands the safe behaviour instead:
+the killed caller ends once the servers are back, with its write saved, and the call happens wholly or not at all.

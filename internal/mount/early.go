@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/device"
 )
 
 // lobby holds requests back until the file system has a client, so that a machine can
@@ -36,7 +37,7 @@ func (l *lobby) isOpen() bool {
 func (l *lobby) after(in *fuse.InHeader, answer func() fuse.Status) fuse.Status {
 	if !l.isOpen() {
 		l.kernel.Relieve()
-		waiting, cancel := context.WithCancel(l.ctx)
+		waiting, cancel := context.WithCancel(l.contextOf(in))
 		defer cancel()
 		go func() {
 			awaitDeath(waiting, in.Pid)
@@ -70,6 +71,9 @@ func (l *lobby) StatFs(interrupt <-chan struct{}, in *fuse.InHeader, out *fuse.S
 }
 
 func (l *lobby) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if name == l.self.name { // It needs no client, and must not keep the top locked.
+		return l.fileSystem.Lookup(interrupt, in, name, out)
+	}
 	return l.after(in, func() fuse.Status { return l.fileSystem.Lookup(interrupt, in, name, out) })
 }
 
@@ -82,6 +86,9 @@ func (l *lobby) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse
 }
 
 func (l *lobby) GetXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
+	if name == device.ProbeXattr {
+		return 0, fuse.ENODATA
+	}
 	if status := l.after(in, func() fuse.Status { return fuse.OK }); !status.Ok() {
 		return 0, status
 	}

@@ -118,7 +118,9 @@ func (s *stretch) long() bool {
 // Append puts operations or barriers at the end of the log, and cuts it.
 func (l *Log) Append(entries ...*Entry) {
 	l.open.followers = append(l.open.followers, entries...)
-	l.Cut()
+	if l.Cut(); l.open.obstacle != nil {
+		l.stageAhead()
+	}
 }
 
 // Release gives up a file's write lease after all that is in the log, and cuts it.
@@ -139,10 +141,12 @@ func (l *Log) QueueBarrier() *Entry {
 // CutIfLong must follow each write and truncation. It keeps steps within their limits, and
 // ensures that a full backlog has something on its way out.
 func (l *Log) CutIfLong() {
-	if l.open.long() || l.open.cost >= l.backlog.maxDirty/2 {
+	if l.isCutDue() {
 		l.Cut()
 	}
 }
+
+func (l *Log) isCutDue() bool { return l.open.long() || l.open.cost >= l.backlog.maxDirty/2 }
 
 // Cut moves the open stretch to the queue, as soon as that would divide no split write.
 func (l *Log) Cut() {

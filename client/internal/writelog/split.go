@@ -53,6 +53,16 @@ type Call interface {
 	Progress() Progress
 }
 
+// Run is a Call that stands for any number of write() calls in a row, since it takes time to find where one ends.
+// It has returned when all of them have. Its methods are called with the host's lock held.
+type Run interface {
+	Call
+	// FindEnd asks for the run to be ended after its present call. Log.ReviewRun follows when more is known.
+	FindEnd()
+	// LatestCall is Progress. With UnderWay it gives the Piece.Offset at which the present call began. The earlier ones have returned.
+	LatestCall() (progress Progress, start uint64)
+}
+
 // Piece describes one request of a write().
 type Piece struct {
 	Inode  Inode
@@ -73,6 +83,7 @@ type splitWrite struct {
 	caller      uint64
 	call        Call
 	start, next uint64 // Its pieces so far lie between these.
+	shift       uint64 // How far they lie beyond their Piece.Offset, as an append can. It may wrap around.
 	cost        int64  // Their share of their change's.
 	// before is what the file's open change was without them. It is nil if they are all of that change.
 	before *earlierState
@@ -95,15 +106,37 @@ type splitWrite struct {
 	timer                    *time.Timer
 }
 
+// progress looks at the write. Of a run, it keeps only the call that is under way.
 func (w *splitWrite) progress() Progress {
 	if w.call == nil {
 		return Hidden
 	}
-	return w.call.Progress()
+	run, isRun := w.call.(Run)
+	if !isRun {
+		return w.call.Progress()
+	}
+	progress, start := run.LatestCall()
+	switch start += w.shift; {
+	case progress != UnderWay || w.tied:
+	case int64(start) >= int64(w.next):
+		return Returned
+	case int64(start) > int64(w.start):
+		w.skipTo(start)
+	}
+	return progress
+}
+
+func (w *splitWrite) findEnd() {
+	if run, isRun := w.call.(Run); isRun {
+		run.FindEnd()
+	}
 }
 
 // continuedBy reports whether a piece of the same handle belongs to the write.
 func (w *splitWrite) continuedBy(p Piece) bool {
+	if _, isRun := w.call.(Run); isRun {
+		return p.Call == w.call
+	}
 	switch {
 	case !p.Append && w.next != p.Offset:
 		return false
@@ -116,6 +149,14 @@ func (w *splitWrite) continuedBy(p Piece) bool {
 // PieceArrived must precede any wait for room. A piece that continues no split write shows
 // that those of its file are over, since the kernel lets a file have one write() at a time.
 func (l *Log) PieceArrived(p Piece) {
+	if w := l.splitWrites[p.Call]; w != nil { // See WriteBack.
+		delete(l.splitWrites, p.Call)
+		if l.InSplitWrite(p.Handle) {
+			l.forgetSplitWrite(p.Handle)
+		}
+		w.timer.Stop()
+		l.beginSplitWrite(p.Handle, &splitWrite{inode: p.Inode, call: p.Call, start: p.Offset, next: p.Offset, tied: true})
+	}
 	if w := l.splitWrites[p.Handle]; w != nil && w.continuedBy(p) {
 		w.busy = true
 	} else {
@@ -131,18 +172,36 @@ func (l *Log) WritePiece(p Piece, offset uint64, data []byte, copies [][]byte) *
 	}
 	if w == nil {
 		w = &splitWrite{inode: p.Inode, call: p.Call, start: offset, next: offset, before: stateOf(p.Inode)}
-		w.pause, w.due = defaultPatience, time.Now().Add(defaultPatience)
-		w.timer = l.host.After(w.pause, func() { l.review(p.Handle, w) })
-		l.splitWrites[p.Handle] = w
+		l.beginSplitWrite(p.Handle, w)
 	}
 	tied, cost := w.tied || offset != w.next, l.open.cost
 	w.before.save(p.Inode, offset, offset+uint64(len(data)))
 	ch := l.Write(p.Inode, p.Handle, offset, data, copies)
 	w.tied, w.cost, w.next = tied, w.cost+l.open.cost-cost, offset+uint64(len(data))
+	w.start, w.shift = min(w.start, offset), offset-p.Offset
 	w.caller, w.last, w.busy, w.queued = p.Caller, !p.More, false, false
 	// The pause that is running began before this piece.
 	w.patience, w.silence = patience, max(time.Until(w.due), 0)-w.pause
 	return ch
+}
+
+func (l *Log) beginSplitWrite(handle Handle, w *splitWrite) {
+	w.pause, w.due = defaultPatience, time.Now().Add(defaultPatience)
+	w.timer = l.host.After(w.pause, func() { l.review(handle, w) })
+	l.splitWrites[handle] = w
+}
+
+// WriteBack is Write for bytes from a mapping. If they may include some of a run's, they are committed only with that.
+// Until the run has a piece, its split write has the run itself for a handle.
+func (l *Log) WriteBack(p Piece, offset uint64, data []byte, copies [][]byte) *Change {
+	isNew := p.Call != nil
+	for _, w := range l.splitWrites {
+		isNew = isNew && w.call != p.Call
+	}
+	if isNew {
+		l.beginSplitWrite(p.Call, &splitWrite{inode: p.Inode, call: p.Call})
+	}
+	return l.Write(p.Inode, p.Handle, offset, data, copies)
 }
 
 // PieceAnswered ends the handle's split write, unless another piece may follow.
@@ -191,6 +250,17 @@ func (l *Log) review(handle Handle, w *splitWrite) {
 	}
 }
 
+// ReviewRun looks at a run again, without waiting for its timer.
+func (l *Log) ReviewRun(run Run) {
+	for handle, w := range l.splitWrites {
+		if w.call == run && w.progress() == Returned {
+			l.EndSplitWrite(handle)
+		} else if w.call == run && l.open.obstacle == w {
+			l.Cut()
+		}
+	}
+}
+
 // isOverdue reports whether others have waited too long for the write. As a rule only time in which
 // its caller was awaited counts. But the stores alone can make a long one outlast a recall.
 func (w *splitWrite) isOverdue() bool {
@@ -205,6 +275,7 @@ func (w *splitWrite) reviewAfter(pause time.Duration) {
 
 // hurry follows the beginning of a wait for the write.
 func (w *splitWrite) hurry() {
+	w.findEnd()
 	if rest := time.Until(w.due); rest > maxPause && w.call != nil {
 		w.silence += w.pause - rest
 		w.reviewAfter(minPause)
@@ -222,7 +293,10 @@ func (l *Log) settleSplitWrites() (ended []Inode, obstacle *splitWrite) {
 	for handle, w := range l.splitWrites {
 		if w.last {
 			return ended, w
-		} else if progress := w.progress(); progress == Returned {
+		}
+		// An msync keeps the run from ending, and the rest of its write-backs would wait for this cut.
+		holdsUpWriteBacks := handle == w.call && l.isCutDue()
+		if progress := w.progress(); progress == Returned || holdsUpWriteBacks {
 			l.forgetSplitWrite(handle)
 			ended = append(ended, w.inode)
 		} else if progress != UnderWay || !l.mayCarry(w) {
@@ -280,10 +354,12 @@ func (l *Log) SplitWrites() int { return len(l.splitWrites) }
 // InSplitWrite reports whether a handle's last write may continue.
 func (l *Log) InSplitWrite(handle Handle) bool { return l.splitWrites[handle] != nil }
 
-// HasSplitWrite reports whether a write to a file may continue.
-func (l *Log) HasSplitWrite(inode Inode) bool {
+// FindEnd reports whether a write to a file may continue. If that is a run, it is ended after its present
+// call, so that the next call is treated as a new write.
+func (l *Log) FindEnd(inode Inode) bool {
 	for _, w := range l.splitWrites {
 		if w.inode == inode {
+			w.findEnd()
 			return true
 		}
 	}
