@@ -802,3 +802,9 @@ but its calls shift what a seed does after its first tidy moment.
 
 `TestCallersCanBeKilledDuringAnOutageInAContainer`, its reproducer and `TestACallThatFailsAsItsMountDiesHasNoEffect` demanded what no file system on FUSE can give. `internal/lab/e2e/mounts/death_test.go` demands the safe behaviour instead:
 the killed caller ends once the servers are back, with its write saved, and the call happens wholly or not at all.
+
+## Stores are out after ten minutes
+
+- The simulation and `realmfs up`, and so the fault tests, pass the old limit of 60 s. Their constant `OutAfter` is now called `MinOutAfter`, and has the same value.
+- The body of the fault `loseStore` is now `keepAway`, with the same times and the same random draws.
+- `TestAbsences` is new. Only it draws the new faults, so every old seed draws what it did. The other tests of `maintenance_test.go` are new too.

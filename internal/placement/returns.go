@@ -27,8 +27,8 @@ func (p *planner) giveBack() {
 			if i < 0 {
 				break
 			}
-			if s, standIn := p.store(g.Displaced[i].Store), p.store(g.Displaced[i].StandIn); p.canReturn(g, s, standIn) {
-				p.swap(g, standIn.Id, s)
+			if s := p.store(g.Displaced[i].Store); s.canReturnTo(g) {
+				p.swap(g, p.yielder(g, s, g.Displaced[i].StandIn), s)
 			} else {
 				g.edit().Displaced = slices.Delete(slices.Clone(g.Displaced), i, i+1)
 			}
@@ -36,11 +36,19 @@ func (p *planner) giveBack() {
 	}
 }
 
-// canReturn is false of a store on an empty disk, which evening out fills at its own pace.
-func (p *planner) canReturn(g *group, s, standIn *store) bool {
-	rest := others(g.Group, standIn.Id)
-	return !s.leaving() && !s.Full && s.Status.GetStoredBytes() > 0 && s.coming+s.needs(g) <= s.freeBytes() &&
-		p.neighbours(s, rest) <= p.neighbours(standIn, rest)
+// canReturnTo is false of a store on an empty disk, which evening out fills at its own pace.
+func (s *store) canReturnTo(g *group) bool {
+	return !s.leaving() && !s.Full && s.Status.GetStoredBytes() > 0 && s.coming+s.needs(g) <= s.freeBytes()
+}
+
+// yielder returns the member that makes way for a returning store. That is its stand-in,
+// unless the group would then span fewer failure domains.
+func (p *planner) yielder(g *group, s *store, standIn uint32) uint32 {
+	rest := others(g.Group, standIn)
+	if p.neighbours(s, rest) <= p.neighbours(p.store(standIn), rest) {
+		return standIn
+	}
+	return rest[slices.IndexFunc(rest, func(id uint32) bool { return p.store(id).Domain == s.Domain })]
 }
 
 // displacedAfter returns a group's displaced stores once a newcomer has taken a member's place.
