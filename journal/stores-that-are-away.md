@@ -33,7 +33,7 @@ By its own figures, a store with 240 versions still caused about 10 more copies.
 and needs no timer. The swap back is an ordinary move, so the stand-in keeps its copies until the group is whole.
 
 Two things needed care. The stores of a rack return one by one, and evening out would hand the first the share of the others, so it waits.
-And we wrongly assumed that the stand-in is always the one to go. A test failed about once in ten runs, because evening out had meanwhile put
+And we wrongly assumed that the stand-in is always the one to go. A test failed now and then, because evening out had meanwhile put
 the returning store's neighbour into the group. That neighbour now gives up its place.
 
 ## Counts
@@ -44,6 +44,12 @@ In the simulation (`internal/lab/sim/maintenance_test.go`):
 |---|---|
 | One rack of three is away for five minutes under load, with the default limit | One for each frame saved meanwhile |
 | One rack of four is replaced, and its stores return 20 s apart | About 190 for the repair, and none for the return |
+| The same, if no group is given back | 226 for the return |
+| The same, if the stores do not keep their copies until then | 191 |
+| The same, if evening out does not wait | 31 |
+
+On real processes, one store of four held 149 versions. It was killed for five minutes of a maintenance, while a mount saved 1,286 files, which went to the other groups. One copy was made.
+It was then killed for 75 s without a maintenance, at the limit of 60 s. Repair made 149 copies, and the return none.
 
 ## Planning less often
 

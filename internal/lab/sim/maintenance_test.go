@@ -119,8 +119,10 @@ func TestAMaintenanceDoesNotLeaveDataWithOneCopy(t *testing.T) {
 				w.renderFor(10 * time.Second)
 				w.kill(w.Stores[2])
 				reader := w.Connect("reader").FS()
+				limited, cancel := context.WithTimeout(w.ctx, time.Minute)
+				defer cancel()
 				for i := range files {
-					w.must(holds(w.ctx, reader, fmt.Sprint("/", i), string([]byte{byte(i)})))
+					w.must(holds(limited, reader, fmt.Sprint("/", i), string([]byte{byte(i)})))
 				}
 			})
 		})
