@@ -781,6 +781,15 @@ A cover no longer keeps a mount from following a move, so the tests in `internal
 `TestAParentThatCannotBeReachedGivesAnError` leaves the recovery to `TestOnlyCallsThatClimbFailInADirectoryThatCannotBeFollowed`. The two tests that counted shells count threads in `openat2`,
 and the link in the second is there from the start. The marked `TestWorkGoesOnInAContainersDirectoryThatCannotBeFollowed` has become `TestAMoveIsFollowedOnAMountThatHasBeenCovered`, which also reads `..`.
 `TestALongWriteToSlowStoresGetsNobodyFenced` only follows a changed signature.
+
+## The marked tests of the kernel's pages
+
+- `TestSplicedBytesOutlastATruncation`, `TestALinkFindsASourceThatIsReplacedAllTheTime` and `TestAnAsynchronousReadWaitsForAMountThatIsPaused` demanded what ext4 or FUSE does not give.
+  Three ordinary tests in `kernel_limits_test.go` pin what is safe in their place. The last of them pauses a mount.
+- `TestANewOwnerCanChmodThroughAnOldDescriptorOfADirectory` is now a case of `TestANewOwnerCanChmodThroughAnOldDescriptor`, and waits as that does.
+- The steps of `TestAReadIntoAMappingStaysBesideAnotherMmap` are now an unmarked case of `TestRacesWithTheKernelsCache`. The marked test maps a descriptor that was opened earlier, which is what is left of its bug.
+- All cases of `TestCachedReadsOfShrinkingFiles` name the one race that is left. Its case "appends" allows ESTALE, and still no zeros.
+- The unit tests of `length.go` and `shortread.go` went with that code. `internal/mount/pagecache` tests the same cases against a toy kernel.
 ## Five marks of mapped and late writes
 
 - `TestStoresPrecedeAWriteWhileTheTopStaysLocked` is now `TestMappedWritesPrecedeAWriteWhileTheTopStaysLocked`, with the same steps and no mark.
@@ -798,6 +807,10 @@ but its calls shift what a seed does after its first tidy moment.
 
 `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot` is new, and is marked as expected to fail.
 
+## ECANCELED is no longer excused
+
+The judge counts ECANCELED from a rollback as a violation again, also during a forced recovery, since [that is fixed](bug-recovery-cancels-a-rollback.md).
+One story demands that. It replaces the two that allowed the error. The check that such a rollback had not happened went too, since the error alone now fails the run.
 ## Two limits of a mount are pinned
 
 `TestCallersCanBeKilledDuringAnOutageInAContainer`, its reproducer and `TestACallThatFailsAsItsMountDiesHasNoEffect` demanded what no file system on FUSE can give. `internal/lab/e2e/mounts/death_test.go` demands the safe behaviour instead:
@@ -808,3 +821,5 @@ the killed caller ends once the servers are back, with its write saved, and the 
 - The simulation and `realmfs up`, and so the fault tests, pass the old limit of 60 s. Their constant `OutAfter` is now called `MinOutAfter`, and has the same value.
 - The body of the fault `loseStore` is now `keepAway`, with the same times and the same random draws.
 - `TestAbsences` is new. Only it draws the new faults, so every old seed draws what it did. The other tests of `maintenance_test.go` are new too.
+`TestARecoveryBeforeTheUndoSnapshotLeavesAllOfARollbackOrNothing` demanded the cancellation, and so failed after the fix.
+As `TestARecoveryBeforeTheUndoSnapshotStillFinishesTheRollback` it has the same faults, and demands the snapshot's bytes in all four cases.

@@ -32,7 +32,7 @@ func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
 	ctx.mayLockDirs = header.Opcode == opLookup || header.Opcode == opFsyncDir || followsMappedWrites(header.Opcode) ||
 		header.Opcode == opSetAttr && r.node.ID.IsDir()
 	if locksItsNode(header.Opcode) {
-		r.node.runs.end()
+		r.node.noteLocked()
 	}
 	if followsMappedWrites(header.Opcode) {
 		_ = r.awaitMappedWrites() // It fails only once ctx has ended, and then so does the operation.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/saved"
 	"github.com/realmfs/realmfs/internal/placement"
@@ -24,7 +25,7 @@ func (u update) join(request *pb.JoinRequest) any {
 	if returning && u.cluster.Store(id).GetAddress() != request.Address {
 		id = 0 // It may have got its id in the history that was lost, and another store may have that now.
 	}
-	if id == 0 || u.hasJoinedAsAnother(request) {
+	if id == 0 || u.level() >= level.One && u.hasJoinedAsAnother(request) {
 		id = uint32(len(u.cluster.Stores) + 1)
 		for _, store := range u.cluster.Stores {
 			// The nonce tells a late repeat of a removed store's request from a new store.
@@ -47,7 +48,7 @@ func (u update) join(request *pb.JoinRequest) any {
 			MaintenanceUntil: old.GetMaintenanceUntil(), MaintenanceEnded: old.GetMaintenanceEnded(),
 		}
 		change := &pb.MapChange{Stores: []*pb.Store{store}}
-		if returning || id != request.Id {
+		if returning || id != request.Id && u.level() >= level.One {
 			change.Groups = u.cluster.WithFormer(id, request.Held)
 		}
 		if returning && request.Restores > 0 && request.Restores <= realm.MaxRestores {
@@ -172,7 +173,6 @@ func (l *leader) tendMap() {
 	defer l.countSpare() // With the groups that are made now.
 	cluster := l.clusterMap()
 	l.mu.Lock()
-	l.free, l.capacity = 0, 0
 	for _, store := range cluster.Stores {
 		health, known := l.health[store.Id]
 		if !known && store.Down {
@@ -180,11 +180,8 @@ func (l *leader) tendMap() {
 			health.Silent = min(max(time.Since(time.Unix(0, store.DownSince)), 0), l.config.OutAfter-inheritedGrace)
 		}
 		l.health[store.Id] = health.After(tick)
-		if !store.Out && !store.Draining {
-			l.free += health.Status.GetFreeBytes() / placement.Replicas
-			l.capacity += health.Status.GetCapacityBytes() / placement.Replicas
-		}
 	}
+	l.sumSpaceLocked(cluster)
 	// Stores that start together are placed together, so that nothing has to move.
 	wait := l.joined
 	l.joined = false

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -48,10 +49,11 @@ func (r Reader) HasLosses() bool { return r.Losses() > 0 }
 // Losses returns how many versions have been given up.
 func (r Reader) Losses() uint64 { return kv.GetUint(r.state, r.prefix.Byte(givenUpKey)) }
 
-// countGivenUp follows each mark that is made or goes. Marks that are older than the count are not in it.
+// countGivenUp follows each mark that is made or goes.
 func (w *Writer) countGivenUp(marked bool) {
 	key := w.prefix.Byte(givenUpKey)
 	switch count := kv.GetUint(w.state, key); {
+	case w.Level < level.One:
 	case marked:
 		kv.PutUint(w.batch, key, count+1)
 	case count > 1:
