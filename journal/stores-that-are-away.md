@@ -38,7 +38,7 @@ the returning store's neighbour into the group. That neighbour now gives up its 
 
 ## Counts
 
-In the simulation (`internal/lab/sim/maintenance_test.go`):
+In the simulation (`internal/lab/sim/maintenance_test.go` and `long_absence_test.go`):
 
 | Case | Copies |
 |---|---|

@@ -820,6 +820,6 @@ the killed caller ends once the servers are back, with its write saved, and the 
 
 - The simulation and `realmfs up`, and so the fault tests, pass the old limit of 60 s. Their constant `OutAfter` is now called `MinOutAfter`, and has the same value.
 - The body of the fault `loseStore` is now `keepAway`, with the same times and the same random draws.
-- `TestAbsences` is new. Only it draws the new faults, so every old seed draws what it did. The other tests of `maintenance_test.go` are new too.
+- `TestAbsences` is new. Only it draws the new faults, so every old seed draws what it did. The other tests of `maintenance_test.go` and `long_absence_test.go` are new too.
 `TestARecoveryBeforeTheUndoSnapshotLeavesAllOfARollbackOrNothing` demanded the cancellation, and so failed after the fix.
 As `TestARecoveryBeforeTheUndoSnapshotStillFinishesTheRollback` it has the same faults, and demands the snapshot's bytes in all four cases.
