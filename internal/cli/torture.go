@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	crowdsHelp = "also save small files in bursts, from many threads at once"
-	wideHelp   = "also read files that shrink, keep descriptors open, move working directories, and make large and scattered writes"
+	crowdsHelp    = "also save small files in bursts, from many threads at once"
+	scenariosHelp = "also play short scenarios across the mounts, and raise counters that a lock file guards"
+	wideHelp      = "also read files that shrink, keep descriptors open, move working directories, and make large and scattered writes"
 )
 
 func newTorture() *cobra.Command {
@@ -68,6 +69,9 @@ are kept. The subcommands are its parts, for a cluster that you run yourself.`,
 			if config.Wide {
 				run += ", wide"
 			}
+			if config.Scenarios {
+				run += ", with scenarios"
+			}
 			if config.DiskCache {
 				run += ", with a cache on disk"
 			}
@@ -85,14 +89,14 @@ are kept. The subcommands are its parts, for a cluster that you run yourself.`,
 	registerTorture(cmd, &config)
 	cmd.Flags().IntVar(&clusters, "clusters", 1, "how many to run side by side, with consecutive seeds")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
-	cmd.AddCommand(newTortureCluster(), newTortureLoad(), newTorturePart(), newTortureAudit(), newTortureClear(), newTortureJudge())
+	cmd.AddCommand(newTortureCheck(), newTortureCluster(), newTortureLoad(), newTorturePart(), newTortureAudit(), newTortureClear(), newTortureJudge())
 	return cmd
 }
 
 func registerTorture(cmd *cobra.Command, config *faults.Config) {
 	cmd.Flags().StringVar(&config.Dir, "dir", "", "where to keep the clusters and records (default: a new temporary directory)")
 	cmd.Flags().Uint64Var(&config.Seed, "seed", 1, "of the load and the faults")
-	cmd.Flags().DurationVar(&config.Duration, "duration", 2*time.Minute, "how long to inject faults")
+	cmd.Flags().DurationVar(&config.Duration, "duration", 2*time.Minute, "how long to inject faults; 0 plays each of --rounds once, in order")
 	cmd.Flags().StringSliceVar(&config.Rounds, "rounds", nil, "only these kinds of round: "+strings.Join(faults.Rounds(), ", "))
 	cmd.Flags().BoolVar(&config.NoReadLeases, "no-read-leases", false, "have the mounts take no read leases")
 	cmd.Flags().BoolVar(&config.TLS, "tls", false, "have the nodes use TLS")
@@ -101,6 +105,7 @@ func registerTorture(cmd *cobra.Command, config *faults.Config) {
 	cmd.Flags().BoolVar(&config.Harsh, "harsh", false, "also use locks, make disks and links slow or faulty, fence mounts, and drain metas if there is a spare")
 	cmd.Flags().BoolVar(&config.DiskCache, "disk-cache", false, "give all mounts but one a shared cache on disk, and flip bits in it")
 	cmd.Flags().BoolVar(&config.Wide, "wide", false, wideHelp)
+	cmd.Flags().BoolVar(&config.Scenarios, "scenarios", false, scenariosHelp)
 	cmd.Flags().IntVar(&config.StoreDisk, "store-disk", 0, "the size of each store's disk in `MIB` (default 4096)")
 	cmd.Flags().IntVar(&config.Metas, "metas", 3, "meta processes; four are a crew and a spare")
 }
@@ -199,6 +204,7 @@ same time. A mount may be killed and mounted again meanwhile, and so may the loa
 	cmd.Flags().BoolVar(&config.Quotas, "quotas", false, "also set and fill quotas, through the first mount")
 	cmd.Flags().BoolVar(&config.Crowds, "crowds", false, crowdsHelp)
 	cmd.Flags().BoolVar(&config.Wide, "wide", false, wideHelp)
+	cmd.Flags().BoolVar(&config.Scenarios, "scenarios", false, scenariosHelp)
 	cmd.Flags().BoolVar(&config.Locks, "locks", false, "also raise counters under advisory locks")
 	cmd.Flags().StringVar(&config.RenderNode, "render-node", "", "the `NAME` of a mount, not the first, that has a render node's role")
 	cmd.Flags().DurationVar(&duration, "duration", time.Minute, "0 means until interrupted")

@@ -13,6 +13,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/lab/history"
 	"github.com/realmfs/realmfs/internal/lab/history/load"
+	"github.com/realmfs/realmfs/internal/lab/supervisor"
 )
 
 // sharedRecord is the descriptor at which a part of a load finds the record.
@@ -41,7 +42,7 @@ func runLoad(ctx context.Context, config load.Config) error {
 }
 
 func newTorturePart() *cobra.Command {
-	var config load.Config
+	config := load.Config{Supervisor: supervisor.Requests{}}
 	var part load.Part
 	cmd := &cobra.Command{
 		Use: "part", Hidden: true, Args: cobra.MinimumNArgs(1),

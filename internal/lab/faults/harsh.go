@@ -144,7 +144,9 @@ func (r *rig) resetContainedMount(ctx context.Context) {
 		sessions, _ := admin.Clients(attempt, network, r.MetaAddresses()) // What fails is tried again.
 		for _, s := range sessions {
 			if s.Stuck && strings.HasSuffix(s.Name, r.MountPath(containedMount)) && !slices.ContainsFunc(s.HeldUpBy, isOpen) {
-				_, _ = admin.Reset(attempt, network, r.MetaAddresses(), s.Session)
+				if _, err := admin.Reset(attempt, network, r.MetaAddresses(), s.Session); err == nil {
+					r.resets++
+				}
 			}
 		}
 		cancel()

@@ -18,8 +18,8 @@ import (
 
 // The promises to an operator that only whoever runs the cluster can see broken.
 const (
-	draining = "drain"
-	booting  = "early mount"
+	draining = history.Drain
+	booting  = history.EarlyMount
 )
 
 // operatorRounds are in the deck only with Config.Operator, or when they are named.

@@ -16,7 +16,7 @@ import (
 
 // repairing is the promise that three copies come about whenever they can, and that
 // the cluster is not called healthy meanwhile.
-const repairing = "repair"
+const repairing = history.Repair
 
 // repairRounds are played only when Config.Rounds names them.
 func repairRounds() []round {

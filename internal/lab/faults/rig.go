@@ -31,6 +31,8 @@ type rig struct {
 	disks    *disks
 	early    atomic.Bool // A mount that starts now does not wait for the servers.
 	auditing atomic.Bool // The load has stopped.
+	played   []string    // The rounds so far. Only playRounds writes it.
+	resets   int         // Only resetContainedMount writes it.
 
 	mu     sync.Mutex
 	faults int

@@ -79,6 +79,9 @@ func (r *rig) playRounds(ctx context.Context) bool {
 	cards, err := deck(r.config)
 	r.must(err)
 	random, end := rand.New(rand.NewPCG(r.config.Seed, 0)), time.Now().Add(r.config.Duration)
+	if r.config.Duration == 0 && err == nil {
+		return r.playEach(ctx, cards, random)
+	}
 	for played := true; played; {
 		played = false
 		for _, card := range shuffled(random, cards) {
@@ -87,16 +90,36 @@ func (r *rig) playRounds(ctx context.Context) bool {
 				continue
 			}
 			played = true
-			began := time.Now()
-			card.play(p)
-			p.lanes.Wait()
-			ended := time.Now()
-			if r.failure() != nil || !r.heal(ctx) || !r.cleanse(ctx) {
+			if !r.playRound(card, p) {
 				return false
 			}
-			r.say("%s for %.0f s, healthy %.0f s later; %d faults so far", card.name, ended.Sub(began).Seconds(), time.Since(ended).Seconds(), r.faults)
 		}
 	}
+	return true
+}
+
+// playEach plays each of the named rounds once, in order.
+func (r *rig) playEach(ctx context.Context, cards []round, random *rand.Rand) bool {
+	for _, name := range r.config.Rounds {
+		card := cards[slices.IndexFunc(cards, func(card round) bool { return card.name == name })]
+		if !r.playRound(card, &play{rig: r, ctx: ctx, random: fork(random)}) {
+			return false
+		}
+	}
+	return true
+}
+
+// playRound reports whether the cluster has recovered from the round.
+func (r *rig) playRound(card round, p *play) bool {
+	began := time.Now()
+	card.play(p)
+	p.lanes.Wait()
+	ended := time.Now()
+	r.played = append(r.played, card.name)
+	if r.failure() != nil || !r.heal(p.ctx) || !r.cleanse(p.ctx) {
+		return false
+	}
+	r.say("%s for %.0f s, healthy %.0f s later; %d faults so far", card.name, ended.Sub(began).Seconds(), time.Since(ended).Seconds(), r.faults)
 	return true
 }
 

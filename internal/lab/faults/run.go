@@ -23,9 +23,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -40,8 +42,8 @@ import (
 type Config struct {
 	Dir      string
 	Seed     uint64
-	Duration time.Duration
-	Rounds   []string // Which of Rounds to draw from; all by default.
+	Duration time.Duration // 0 plays each of Rounds once.
+	Rounds   []string      // Which of Rounds to draw from; all by default.
 	TLS      bool
 	// NoReadLeases has the mounts work as they do by default on a virtual machine.
 	NoReadLeases bool
@@ -53,6 +55,8 @@ type Config struct {
 	Crowds bool // See load.Config.
 	// Wide adds the workloads of load.Config.Wide, and the rules of history.Options.Roamers.
 	Wide bool
+	// Scenarios adds the workloads of load.Config.Scenarios.
+	Scenarios bool
 	// StoreDisk is the size of each store's disk in MiB, or 0 for the default.
 	StoreDisk int
 	// DiskCache gives some mounts a cache on a local disk, and damages it all the time.
@@ -60,11 +64,25 @@ type Config struct {
 	Progress  io.Writer
 }
 
+// Flags returns the options of "realmfs torture" that ask for this run, but for its directory and seed.
+func (c Config) Flags() []string {
+	flags := []string{"--duration", c.Duration.String(), "--rounds=" + strings.Join(c.Rounds, ","), "--metas", strconv.Itoa(c.Metas)}
+	if c.StoreDisk != 0 {
+		flags = append(flags, "--store-disk", strconv.Itoa(c.StoreDisk))
+	}
+	switches := map[string]bool{
+		"--no-read-leases": c.NoReadLeases, "--tls": c.TLS, "--operator": c.Operator, "--crowds": c.Crowds,
+		"--wide": c.Wide, "--scenarios": c.Scenarios, "--harsh": c.Harsh, "--disk-cache": c.DiskCache,
+	}
+	maps.DeleteFunc(switches, func(_ string, on bool) bool { return !on })
+	return append(flags, slices.Sorted(maps.Keys(switches))...)
+}
+
 // The promises that only whoever runs the cluster can see broken.
 const (
-	crash    = "no crash"
-	recovery = "recovery"
-	space    = "space"
+	crash    = history.NoCrash
+	recovery = history.Recovery
+	space    = history.Space
 )
 
 const (
@@ -108,11 +126,7 @@ func Campaign(ctx context.Context, config Config, clusters int) (*history.Report
 		seed := strconv.FormatUint(config.Seed+uint64(i), 10)
 		dir := filepath.Join(config.Dir, "seed-"+seed)
 		running.Go(func() {
-			cmd := self(ctx, "cluster", "--dir", dir, "--seed", seed, "--duration", config.Duration.String(), "--rounds", strings.Join(config.Rounds, ","),
-				"--no-read-leases="+strconv.FormatBool(config.NoReadLeases),
-				"--tls="+strconv.FormatBool(config.TLS), "--operator="+strconv.FormatBool(config.Operator), "--crowds="+strconv.FormatBool(config.Crowds),
-				"--wide="+strconv.FormatBool(config.Wide), "--store-disk", strconv.Itoa(config.StoreDisk),
-				"--harsh="+strconv.FormatBool(config.Harsh), "--disk-cache="+strconv.FormatBool(config.DiskCache), "--metas", strconv.Itoa(config.Metas))
+			cmd := self(ctx, append([]string{"cluster", "--dir", dir, "--seed", seed}, config.Flags()...)...)
 			cmd.SysProcAttr.Cloneflags, cmd.SysProcAttr.Pdeathsig, cmd.Stderr = syscall.CLONE_NEWNET, syscall.SIGTERM, config.Progress
 			cmd.SysProcAttr.Unshareflags = syscall.CLONE_NEWNS
 			output, err := cmd.Output()
@@ -163,10 +177,18 @@ func Run(ctx context.Context, config Config) (*history.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	contained := local.Node{Kind: local.Mount, Index: containedMount}
-	report, err := history.Judge(events, history.Options{Roamers: config.Wide, Contained: contained.String()})
+	report, err := history.Judge(events, history.Options{Roamers: config.Wide})
 	if err != nil {
 		return nil, err
+	}
+	for _, name := range r.played {
+		report.Checked[history.CheckedRounds(name)]++
+	}
+	if config.DiskCache {
+		report.Checked[history.CheckedSpoiledCache]++
+	}
+	if r.resets > 0 {
+		report.Excused[history.ExcusedResets] = r.resets
 	}
 	text, err := json.MarshalIndent(report, "", "  ")
 	if len(report.Violations) == 0 {
@@ -180,7 +202,7 @@ func (r *rig) torture(ctx context.Context) error {
 	defer stopLoad()
 	load := r.onMounts(loading, "load", "--record", r.record("load"), "--seed", strconv.FormatUint(r.config.Seed, 10), "--duration", "0",
 		"--quotas="+strconv.FormatBool(r.config.Operator), "--crowds="+strconv.FormatBool(r.config.Crowds),
-		"--locks="+strconv.FormatBool(r.config.Harsh), "--wide="+strconv.FormatBool(r.config.Wide))
+		"--locks="+strconv.FormatBool(r.config.Harsh), "--wide="+strconv.FormatBool(r.config.Wide), "--scenarios="+strconv.FormatBool(r.config.Scenarios))
 	if err := load.Start(); err != nil {
 		return err
 	}

@@ -10,11 +10,12 @@ import (
 // events carry its name. Their paths start from the area. The name's extension says which
 // workload it is, and so which rules apply.
 const (
-	LibraryArea = ".library" // See library.go.
-	MappingArea = ".mapping" // See judge_mappings.go.
-	FrameArea   = ".frame"   // See judge_late_writers.go.
-	SoloArea    = ".solo"    // See judge_solo.go.
-	ProbeArea   = ".probe"   // Only its calls' errors and delays are judged.
+	LibraryArea  = ".library"  // See library.go.
+	MappingArea  = ".mapping"  // See judge_mappings.go.
+	FrameArea    = ".frame"    // See judge_late_writers.go.
+	SoloArea     = ".solo"     // See judge_solo.go.
+	ScenarioArea = ".scenario" // See judge_scenarios.go.
+	ProbeArea    = ".probe"    // Only its calls' errors and delays are judged.
 )
 
 // The ways in which a call can be made, other than as a plain system call by root.
@@ -54,6 +55,8 @@ func (j *judge) judgeAreas() error {
 			j.judgeMappings(events)
 		case FrameArea:
 			j.judgeLateWriter(events)
+		case ScenarioArea:
+			j.judgeScenario(events)
 		default:
 			for _, e := range events {
 				j.judgeOutcome(e)

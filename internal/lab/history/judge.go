@@ -19,8 +19,6 @@ type Options struct {
 	UnknownFaults bool
 	// Roamers holds the writers that go from mount to mount to the rules of each. See judge_roamers.go.
 	Roamers bool
-	// Contained names the mount, if any, that cannot see who calls it. See ContainedWrites.
-	Contained string
 }
 
 // The promises, beyond P1 to P5, that a violation can name.
@@ -33,9 +31,11 @@ const (
 
 // Violation is one broken promise.
 type Violation struct {
-	Promise string `json:"promise"`
-	At      Time   `json:"at"`
-	Text    string `json:"text"`
+	// Promise names the judge's rule, and Breaks has the ids in docs/promises.md that it counts against.
+	Promise string   `json:"promise"`
+	Breaks  []string `json:"breaks"`
+	At      Time     `json:"at"`
+	Text    string   `json:"text"`
 	// Faults tells of those that were in force or settling, the latest last.
 	Faults []string `json:"faults,omitempty"`
 }
@@ -214,8 +214,14 @@ func (j *judge) judgeEvent(e *Event) {
 }
 
 func (j *judge) violated(promise string, at Time, format string, args ...any) {
-	if j.found[promise]++; j.found[promise] <= maxPerPromise {
-		j.report.Violations = append(j.report.Violations, Violation{promise, at, fmt.Sprintf(format, args...), j.faultsAround(at)})
+	j.violatedOnly("", promise, at, format, args...)
+}
+
+// violatedOnly is violated, where it is known which of a rule's promises are broken.
+func (j *judge) violatedOnly(ids, promise string, at Time, format string, args ...any) {
+	if j.found[promise+ids]++; j.found[promise+ids] <= maxPerPromise {
+		breaks := strings.Fields(cmp.Or(ids, promisesOfRules()[promise], promise))
+		j.report.Violations = append(j.report.Violations, Violation{promise, breaks, at, fmt.Sprintf(format, args...), j.faultsAround(at)})
 	}
 }
 
@@ -259,17 +265,15 @@ func (r *Report) Add(other *Report) {
 // Print writes the report for people.
 func (r *Report) Print(to io.Writer) error {
 	var text strings.Builder
-	table := func(title string, counts map[string]int) (total int) {
+	table := func(title string, counts map[string]int) {
 		if len(counts) > 0 {
 			fmt.Fprintln(&text, title)
 		}
 		for _, key := range slices.Sorted(maps.Keys(counts)) {
 			fmt.Fprintf(&text, "  %9d  %s\n", counts[key], key)
-			total += counts[key]
 		}
-		return total
 	}
-	faults := table("Faults injected", r.Faults)
+	table("Faults injected", r.Faults)
 	table("Checked", r.Checked)
 	table("Errors that a fault explains", r.Excused)
 	if r.SlowestSnapshot > 0 {
@@ -278,7 +282,16 @@ func (r *Report) Print(to io.Writer) error {
 	for _, v := range r.Violations {
 		fmt.Fprintln(&text, v)
 	}
-	fmt.Fprintf(&text, "%d faults, %d snapshots checked, %d violations\n", faults, r.Checked[CheckedSnapshots], len(r.Violations))
+	fmt.Fprintln(&text, r.Summary())
 	_, err := io.WriteString(to, text.String())
 	return err
+}
+
+// Summary is the report in one line.
+func (r *Report) Summary() string {
+	faults := 0
+	for _, count := range r.Faults {
+		faults += count
+	}
+	return fmt.Sprintf("%d faults, %d snapshots checked, %d violations", faults, r.Checked[CheckedSnapshots], len(r.Violations))
 }

@@ -17,7 +17,7 @@ const (
 	LongMetaCut   = "cut mount from the metas over 30 s"
 	OperatorFence = "fence of a mount by an operator"
 	FullPrefix    = "full disk"
-	// ForcedRecovery may cancel a rollback, which must then have changed nothing.
+	// ForcedRecovery makes the cluster refuse the ids of earlier rollbacks.
 	ForcedRecovery = "forced recovery of a crew"
 	// RollingPrefix starts the name of a fault without Nodes, which so excuses
 	// no call. Detail has the server.
@@ -181,8 +181,6 @@ func (j *judge) judgeError(e *Event) {
 		excused = fenced && (e.Kind == Peek || e.Kind == Glance) || orphan && (j.UnknownFaults || f.fenced[e.Mount].touches(since, e.End))
 	case errnoNoSpace:
 		excused = full && !slices.Contains([]Kind{Unlink, Rmdir, Delete, Retire, Close, Fsync, Review, Peek, Watch, Measure, Glance, Stat, Lanes, List, Readdir, Tally, Shrink}, e.Kind)
-	case errnoCanceled:
-		excused = e.Kind == Rollback && f.recoveries.touches(e.Start, e.End)
 	case BusError:
 		excused = killed || fenced
 	case ShortWrite:
@@ -195,7 +193,11 @@ func (j *judge) judgeError(e *Event) {
 		j.report.Excused[e.Err]++
 		return
 	}
-	j.violated(promise, e.End, "%v failed with %s, which no fault explains. %s", e, e.Err, e.Detail)
+	ids := ""
+	if e.Err == errnoCanceled {
+		ids = "S36"
+	}
+	j.violatedOnly(ids, promise, e.End, "%v failed with %s, which no fault explains. %s", e, e.Err, e.Detail)
 }
 
 // troubles returns when calmLimit does not bind a mount, and when minorityLimit does not.
@@ -233,9 +235,15 @@ func (j *judge) judgeDelay(e *Event) {
 		if others {
 			promise = "P5"
 		}
-		j.violated(promise, e.Start, "%v waited %v while neither a server nor its mount was faulted", e, calm)
+		ids := "Y2"
+		if e.Kind == Snapshot && others {
+			ids = "B6 Y2"
+		} else if e.Kind == Snapshot {
+			ids = "B8 Y2"
+		}
+		j.violatedOnly(ids, promise, e.Start, "%v waited %v while neither a server nor its mount was faulted", e, calm)
 	} else if minor := notMinor.longestGap(e.Start, e.End); minor > minorityLimit {
-		j.violated(Progress, e.Start, "%v waited %v while at most one meta and one store were faulted", e, minor)
+		j.violatedOnly("Y1 O3", Progress, e.Start, "%v waited %v while at most one meta and one store were faulted", e, minor)
 	}
 }
 

@@ -1,5 +1,7 @@
 package history
 
+import "cmp"
+
 // Increment opens the counter Path, locks it, reads Offset from it, writes the next
 // number, unlocks it and closes it. One that fails may have written its number or not.
 const Increment Kind = "increment"
@@ -21,14 +23,16 @@ func (j *judge) judgeIncrements() {
 		if e.Kind != Increment || !e.succeeded() {
 			continue
 		}
-		j.report.Checked[checkedIncrements]++
+		if j.report.Checked[checkedIncrements]++; e.Promise != "" {
+			j.report.Checked[checkedAnswers(e.Promise)]++
+		}
 		if other := readBy[reading{e.Path, e.Offset}]; other != nil {
-			j.violated(Locks, e.Start, "%v and %v both read %d", e, other, e.Offset)
+			j.violated(cmp.Or(e.Promise, Locks), e.Start, "%v and %v both read %d", e, other, e.Offset)
 		}
 		readBy[reading{e.Path, e.Offset}] = e
 		for _, earlier := range all[e.Path] {
 			if earlier.Offset > e.Offset && j.before(earlier.End, e.Start) {
-				j.violated(Locks, e.Start, "%v read %d, after %v had read %d", e, e.Offset, earlier, earlier.Offset)
+				j.violated(cmp.Or(e.Promise, Locks), e.Start, "%v read %d, after %v had read %d", e, e.Offset, earlier, earlier.Offset)
 				break
 			}
 		}

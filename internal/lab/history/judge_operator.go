@@ -96,6 +96,9 @@ func (j *judge) judgeDeeds(audit *Event) {
 		if most[d]++; e.succeeded() && !idle && j.before(e.End, audit.Start) && shelves[e.Kind == Snapshot] < deedsKept {
 			least[d]++
 		}
+		if e.ID != "" {
+			least[d], most[d] = min(least[d], 1), 1
+		}
 	}
 	all := slices.Concat(slices.Collect(maps.Keys(listed)), slices.Collect(maps.Keys(least)))
 	slices.SortFunc(all, func(a, b deed) int { return cmp.Compare(fmt.Sprint(a), fmt.Sprint(b)) })

@@ -175,7 +175,7 @@ func (j *judge) explain(e *Event, s *snapshot, w *writer, v view) {
 		return
 	}
 	if found := w.matching(v, hi, min(w.last(), hi+reach)); len(found) > 0 {
-		j.violated("P1", at, "%v holds the later %v", s.request, w.steps[found[0]])
+		j.violatedOnly("B2", "P1", at, "%v holds the later %v", s.request, w.steps[found[0]])
 		return
 	}
 	nearest, closest := lo, differences(v.entries, v.expected(w, lo))

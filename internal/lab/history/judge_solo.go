@@ -1,7 +1,6 @@
 package history
 
 import (
-	"maps"
 	"path"
 	"slices"
 	"time"
@@ -23,9 +22,6 @@ const (
 	OpenDescriptors = "open descriptors" // A descriptor that stays open is at most descriptorLag behind.
 	Parents         = "parents"          // From a working directory, .. leads to its latest parent.
 	WholeWrites     = "whole writes"     // A snapshot holds a write whole or not at all.
-	// ContainedWrites is WholeWrites where it is known to be broken: a snapshot has the start of a write
-	// through Options.Contained, and is right otherwise. Its own name keeps that from drowning out another bug.
-	ContainedWrites = "whole writes in a container"
 )
 
 const descriptorLag = time.Second
@@ -166,36 +162,9 @@ func (j *judge) judgeWholeWrites(e, request *Event, w *writer) {
 	}
 	s := &snapshot{request: request, final: min(request.End, e.End)}
 	if lo, hi := w.windowOf(s, j.Skew); len(w.matching(v, 0, w.last())) == 0 {
-		promise := WholeWrites
-		if w.steps[0].Mount == j.Contained && w.stopsWithinAWrite(v, lo, hi) {
-			promise = ContainedWrites
-		}
-		j.violated(promise, request.Start, "%v is the state after none of the calls of the writer on %s:\n%s",
+		j.violated(WholeWrites, request.Start, "%v is the state after none of the calls of the writer on %s:\n%s",
 			request, w.steps[0].Mount, excerpt(differences(v.entries, v.expected(w, hi))))
 	} else if len(w.matching(v, lo, hi)) == 0 {
 		j.explain(e, s, w, v)
 	}
-}
-
-// stopsWithinAWrite reports whether a view is a state from step lo on, with the start of the next write up to step hi.
-func (w *writer) stopsWithinAWrite(v view, lo, hi int) bool {
-	for k := lo + 1; k <= hi; k++ {
-		write, want := w.steps[k], v.expected(w, k-1)
-		if write.Kind != Write {
-			continue
-		}
-		for name, after := range v.expected(w, k) {
-			entry := want[name]
-			for _, found := range parseRuns(v.entries[name].Data) {
-				if entry != after && found.call == write.N && found.end < write.Offset+write.Length {
-					entry.Data = parseRuns(entry.Data).written(write.N, write.Offset, found.end).String()
-					want[name] = entry
-				}
-			}
-		}
-		if maps.Equal(v.entries, want) {
-			return true
-		}
-	}
-	return false
 }

@@ -89,18 +89,17 @@ var soloStories = []tale{
 
 func TestJudgeSoloAreas(t *testing.T) { tellTwice(t, soloStories) }
 
-func TestOnlyTheStartOfAContainersWriteCountsAsTheKnownBug(t *testing.T) {
+func TestAnyPartOfAWriteIsAViolation(t *testing.T) {
 	for _, c := range []struct {
-		name, holds, promise string
-		elsewhere, confirmed bool
+		name, holds string
+		confirmed   bool
 	}{
-		{name: "its start", holds: "4<5 2<10", promise: ContainedWrites},
-		{name: "its start, beyond the old end", holds: "4<15", promise: ContainedWrites},
-		{name: "on another mount", holds: "4<15", promise: WholeWrites, elsewhere: true},
-		{name: "though it was confirmed", holds: "4<15", promise: WholeWrites, confirmed: true},
-		{name: "without what was there", holds: "4<5", promise: WholeWrites},
-		{name: "its end", holds: "2<5 4<20", promise: WholeWrites},
-		{name: "zeros", holds: "4<15 0<20", promise: WholeWrites},
+		{name: "its start", holds: "4<5 2<10"},
+		{name: "its start, beyond the old end", holds: "4<15"},
+		{name: "though it was confirmed", holds: "4<15", confirmed: true},
+		{name: "without what was there", holds: "4<5"},
+		{name: "its end", holds: "2<5 4<20"},
+		{name: "zeros", holds: "4<15 0<20"},
 	} {
 		s := &story{calls: map[string]int{}}
 		s.soloFile("a.f", 1)
@@ -111,9 +110,8 @@ func TestOnlyTheStartOfAContainersWriteCountsAsTheKnownBug(t *testing.T) {
 		s.onSolo(Event{Kind: Snapshot, Path: ".", Name: "s"})
 		write.End = min(write.End, s.now)
 		s.onSolo(Event{Kind: Review, Path: ".", Name: "s", Entries: map[string]Entry{"a.f": tree("f=" + c.holds)["f"]}})
-		options := Options{Contained: either(c.elsewhere, "mount.9", write.Mount)}
-		if got := broken(t, s.events, options); !slices.Equal(got, []string{c.promise}) {
-			t.Errorf("%s: broken: %v, want %v", c.name, got, c.promise)
+		if got := broken(t, s.events, Options{}); !slices.Equal(got, []string{WholeWrites}) {
+			t.Errorf("%s: broken: %v, want %v", c.name, got, WholeWrites)
 		}
 	}
 }

@@ -166,19 +166,13 @@ var stageStories = []struct {
 		s.rollBack("shot").Err = errnoNoSpace
 		s.survey("", either(bad, oldShot, newShot))
 	}},
-	{Errors, "a rollback is cancelled without a forced recovery", func(s *story, bad bool) {
-		s.fault(either(bad, "power cut of a crew", ForcedRecovery), 3, "meta.0")
-		s.rollBack("shot").Err = errnoCanceled
+	{Errors, "a forced recovery cancels a rollback", func(s *story, bad bool) {
+		s.fault(ForcedRecovery, 3, "meta.0")
+		s.rollBack("shot").Err = either(bad, errnoCanceled, "")
 	}},
 	{Errors, "a forced recovery cancels a clone", func(s *story, bad bool) {
 		s.fault(ForcedRecovery, 3, "meta.0")
 		s.step(Event{Kind: Clone, Path: "shot/f", Name: "old", To: "f"}).Err = either(bad, errnoCanceled, "")
-	}},
-	{Restores, "a rollback that a forced recovery cancelled happens", func(s *story, bad bool) {
-		s.fault(ForcedRecovery, 3, "meta.0")
-		s.fault(OperatorFence, 3, "mount.0", "mount.1", "mount.2")
-		s.rollBack("shot").Err = errnoCanceled
-		s.survey("", either(bad, oldShot, newShot))
 	}},
 	{"P5", "a rollback waits for a paused rival", func(s *story, bad bool) {
 		s.rival()

@@ -126,6 +126,12 @@ type Event struct {
 	Limit   Amount `json:"limit,omitzero"`
 	Since   Time   `json:"since,omitempty"`
 
+	// For scenarios; see judge_scenarios.go.
+	Promise string   `json:"promise,omitempty"` // The id of the one that demands an answer.
+	Want    []string `json:"want,omitempty"`    // The right answers, as Data or as Err.
+	Flushed string   `json:"flushed,omitempty"` // A mount that has to be reachable from Since on, or any answer is right.
+	ID      string   `json:"id,omitempty"`      // Of a rollback that may be repeated.
+
 	// For mappings; see Lanes.
 	Least []int `json:"least,omitempty"`
 	Most  []int `json:"most,omitempty"`

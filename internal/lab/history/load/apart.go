@@ -17,11 +17,15 @@ type Part struct {
 
 // apart has the jobs of each such workload. A page fault that waits for a silent mount stops
 // a whole Go process, and a child closes every descriptor of its parent, not only one writer's.
-func apart() map[string][]job {
-	return map[string][]job{
+func apart(scenarios bool) map[string][]job {
+	jobs := map[string][]job{
 		"mappings": {mapFile},
 		"children": {parentWriter, retire, clearAreas},
 	}
+	if scenarios {
+		jobs["scenarios"], jobs["counters"] = []job{playScenarios}, []job{incrementGuarded}
+	}
+	return jobs
 }
 
 // startParts starts a process for each workload and mount. The load must have no file open yet.
@@ -34,7 +38,7 @@ func (l *load) startParts(ctx context.Context) (wait func() error, err error) {
 		}
 		return err
 	}
-	for workload := range apart() {
+	for workload := range apart(l.Scenarios) {
 		for _, m := range l.mounts {
 			each, err := l.StartPart(ctx, Part{workload, m.Name})
 			if err != nil {
@@ -50,11 +54,11 @@ func (l *load) startParts(ctx context.Context) (wait func() error, err error) {
 func RunPart(ctx context.Context, config Config, part Part) error {
 	l := newLoad(config)
 	i := slices.IndexFunc(l.mounts, func(m *mount) bool { return m.Name == part.Mount })
-	if i < 0 || apart()[part.Workload] == nil {
+	if i < 0 || apart(true)[part.Workload] == nil {
 		return fmt.Errorf("the load has no %s on %s", part.Workload, part.Mount)
 	}
 	var workers sync.WaitGroup
-	for k, job := range apart()[part.Workload] {
+	for k, job := range apart(true)[part.Workload] {
 		random := rand.New(rand.NewPCG(config.Seed, uint64(i+1)<<32|uint64(k)))
 		workers.Go(func() { l.mounts[i].repeat(ctx, job, random) })
 	}

@@ -57,6 +57,9 @@ type Config struct {
 	Locks bool
 	// Wide adds the workloads of solo.go.
 	Wide bool
+	// Scenarios adds the workloads of scenarios.go and guarded.go, which need a Supervisor.
+	Scenarios  bool
+	Supervisor Supervisor
 	// RenderNode names a mount, not the first, whose role lets it delete no snapshot.
 	RenderNode string
 	// Readers is how many snapshots Audit reads at once, if more than one.

@@ -137,22 +137,30 @@ func (m *mapper) patch(lane int, value byte) error {
 	return nil
 }
 
-// store sets a lane once, and then again while repeat is set, for a moment at most.
-func (m *mapper) store(lane int, value byte, repeat *atomic.Bool) (err error) {
+// useMapping turns a SIGBUS into an error.
+func useMapping(use func()) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if recover() != nil {
 			err = errors.New(history.BusError)
 		}
 	}()
-	for end := time.Now().Add(pace / 2); ; {
-		for at := lane * laneGap; at < mappedBytes; at += lanes * laneGap {
-			m.memory[at] = value
+	use()
+	return nil
+}
+
+// store sets a lane once, and then again while repeat is set, for a moment at most.
+func (m *mapper) store(lane int, value byte, repeat *atomic.Bool) error {
+	return useMapping(func() {
+		for end := time.Now().Add(pace / 2); ; {
+			for at := lane * laneGap; at < mappedBytes; at += lanes * laneGap {
+				m.memory[at] = value
+			}
+			if !repeat.Load() || time.Now().After(end) {
+				return
+			}
 		}
-		if !repeat.Load() || time.Now().After(end) {
-			return nil
-		}
-	}
+	})
 }
 
 const unmapAndClose = "munmap and close"
