@@ -23,7 +23,9 @@ func apart(scenarios bool) map[string][]job {
 		"children": {parentWriter, retire, clearAreas},
 	}
 	if scenarios {
-		jobs["scenarios"], jobs["counters"] = []job{playScenarios}, []job{incrementGuarded}
+		jobs["scenarios"] = slices.Repeat([]job{playing(scenarios(), 2*pace)}, 2)
+		jobs["mapped-scenarios"] = []job{playing(mappedScenarios(), 10*pace)}
+		jobs["counters"] = []job{incrementGuarded}
 	}
 	return jobs
 }

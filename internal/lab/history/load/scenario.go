@@ -40,20 +40,21 @@ type scenario struct {
 	failed  atomic.Bool
 }
 
-// playScenarios plays each scenario once, in a random order.
-func playScenarios(ctx context.Context, c *client, random *rand.Rand) {
-	all := scenarios()
-	for _, i := range random.Perm(len(all)) {
-		for c.clearArea() {
+// playing returns a job that plays each scenario once, in a random order, with rests in between.
+func playing(all []func(*scenario), gap time.Duration) job {
+	return func(ctx context.Context, c *client, random *rand.Rand) {
+		for _, i := range random.Perm(len(all)) {
+			for c.clearArea() {
+			}
+			if ctx.Err() != nil || c.dead.Load() {
+				return
+			}
+			s := &scenario{ctx: ctx, load: c.load, home: c, area: newArea(history.ScenarioArea), random: random}
+			s.failed.Store(!c.makeArea(s.area))
+			all[i](s)
+			c.leave(ctx, s.area, s.failed.Load())
+			rest(ctx, about(random, gap))
 		}
-		if ctx.Err() != nil || c.dead.Load() {
-			return
-		}
-		s := &scenario{ctx: ctx, load: c.load, home: c, area: newArea(history.ScenarioArea), random: random}
-		s.failed.Store(!c.makeArea(s.area))
-		all[i](s)
-		c.leave(ctx, s.area, s.failed.Load())
-		rest(ctx, about(random, 2*pace))
 	}
 }
 

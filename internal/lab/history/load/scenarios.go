@@ -18,7 +18,7 @@ import (
 // scenarios lists the fixed series of calls. Each names the promises of docs/promises.md that it tests.
 func scenarios() []func(*scenario) {
 	all := []func(*scenario){
-		flushUnconfirmed, rollBackMapped, repeatRollback, rollBackAsShown, renderTwoTakes, keepCtime,
+		repeatRollback, rollBackAsShown, renderTwoTakes, keepCtime,
 		syncOnWrite, keepAttributes, hideSnapDir, diffSnapshots, readRemoved, restoreMtime,
 	}
 	if possibleWays()[history.ViaUser] {
@@ -26,6 +26,9 @@ func scenarios() []func(*scenario) {
 	}
 	return all
 }
+
+// mappedScenarios lists those that use a mapping, and so need a process to themselves.
+func mappedScenarios() []func(*scenario) { return []func(*scenario){flushUnconfirmed, rollBackMapped} }
 
 // overwrite writes "new" over a file's three bytes, and calls then before anything confirms that.
 func (p place) overwrite(name string, mapped bool, then func() bool) error {
@@ -178,6 +181,13 @@ func (s *scenario) chmod(name string, mode uint32) {
 	s.change(history.Chmod, name).call(func(path string) error { return unix.Chmod(path, mode) })
 }
 
+// publish saves a file that any user can read.
+func (s *scenario) publish(name string) {
+	s.save(name, "old")
+	s.chmod(name, 0o644)
+	s.chmod(".", 0o755)
+}
+
 // syncOnWrite takes a snapshot after a synchronous write, and before the close.
 func syncOnWrite(s *scenario) {
 	flag := pick(s.random, []int{unix.O_SYNC, unix.O_DSYNC})
@@ -307,7 +317,7 @@ func restoreMtime(s *scenario) {
 // closeDirectory takes a directory's mode away from a user who is inside it.
 func closeDirectory(s *scenario) {
 	const tooLate = "the chmod was held up"
-	s.save("f", "old")
+	s.publish("f")
 	rest(s.ctx, about(s.random, time.Second)) // After a second of quiet, a mount may take a read lease.
 	s.step(history.Peek, "f").want("S7", "EACCES", tooLate).holding(func(p place, meanwhile func() bool) (answer string, err error) {
 		err = p.withFile(p.dir, unix.O_RDONLY, func(dir int) error {
@@ -335,7 +345,7 @@ func refuseStranger(s *scenario) {
 	stranger := func(t step, call func(p place, name string) error) {
 		t.do(func(p place) error { return asUser(func() error { return call(p, s.area.path(t.e.Path)) }) })
 	}
-	s.save("f", "old")
+	s.publish("f")
 	s.chmod("f", 0o600)
 	s.snapshot("old")
 	s.chmod("f", 0o644)
@@ -351,7 +361,7 @@ func refuseStranger(s *scenario) {
 
 // clearSetuid has a user write to a setuid and setgid program.
 func clearSetuid(s *scenario) {
-	s.save("f", "old")
+	s.publish("f")
 	s.chmod("f", 0o6777)
 	s.change(history.Save, "f").do(func(p place) error {
 		return asUser(func() error {
