@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -43,8 +44,10 @@ type self struct {
 	name    string   // Of dir.
 	secrets sync.Map // Has a secret for each name that is being looked up.
 
-	top, pinned heldPath   // The copy's top, and dir.
-	pinning     sync.Mutex // So that one thread at most waits for the top's lock.
+	top, pinned heldPath        // The copy's top, and dir.
+	copyWanted  context.Context // It ends when the copy is given up, and is nil if there was none.
+	pinner      atomic.Uint32   // The thread that is opening dir, or 0.
+	pinning     sync.Mutex      // So that one thread at most waits for the top's lock.
 }
 
 // secret is what a lookup is to be answered with.
@@ -70,10 +73,13 @@ func (s *self) keepCopy(ctx context.Context, owner *sync.WaitGroup, log *slog.Lo
 		return
 	}
 	s.top.set(top)
+	var giveUp context.CancelFunc
+	s.copyWanted, giveUp = context.WithCancel(ctx)
 	go s.pin() // It ends with the connection at the latest.
 	owner.Go(func() {
 		s.kernel.AwaitUnmount(ctx)
 		s.awaitIdle(ctx)
+		giveUp()
 		s.top.close()
 		s.pinned.close()
 	})
@@ -93,7 +99,11 @@ func (s *self) pin() {
 	}
 	top, done := s.top.pathOr(s.mountPoint)
 	defer done()
-	fd, err := device.OpenApart(func() (int, error) { return openPath(unix.AT_FDCWD, top+"/"+s.name) })
+	fd, err := device.OpenApart(func() (int, error) {
+		s.pinner.Store(uint32(unix.Gettid()))
+		defer s.pinner.Store(0)
+		return openPath(top + "/" + s.name)
+	})
 	if err != nil {
 		return
 	}
@@ -104,6 +114,15 @@ func (s *self) pin() {
 			s.pinned.close()
 		}()
 	}
+}
+
+// contextOf returns what ends a request's waits. The request of pin may wait for
+// the servers, and must not keep the connection for that once the mount has been unmounted.
+func (f *fileSystem) contextOf(in *fuse.InHeader) context.Context {
+	if in.Pid != 0 && in.Pid == f.self.pinner.Load() && f.self.copyWanted != nil {
+		return f.self.copyWanted
+	}
+	return f.ctx
 }
 
 // open returns an O_PATH descriptor of a node. The kernel's attributes of the node stay as they are.
@@ -120,6 +139,13 @@ func (s *self) call(n *node, do func(path string) error) error {
 	return err
 }
 
+// callAtTop is call for the top directory.
+func (s *self) callAtTop(do func(path string)) {
+	top, done := s.top.pathOr(s.mountPoint)
+	defer done()
+	device.Apart(func() { do(top) })
+}
+
 func (s *self) lookUp(answer secret) (fd int, err error) {
 	s.kernel.Relieve()
 	top, closeTop := s.top.pathOr(s.mountPoint)
@@ -130,7 +156,7 @@ func (s *self) lookUp(answer secret) (fd int, err error) {
 	s.secrets.Store(name, answer)
 	fd, err = device.OpenApart(func() (int, error) {
 		defer func() { _ = unix.Access(dir+"/"+name, unix.F_OK) }() // It is refused, so the kernel forgets the name.
-		return openPath(unix.AT_FDCWD, dir+"/"+name)
+		return openPath(dir + "/" + name)
 	})
 	if _, unasked := s.secrets.LoadAndDelete(name); unasked && err == nil {
 		err = errors.Join(unix.EXDEV, unix.Close(fd)) // Another file system covers the mount, and has every name.
@@ -142,11 +168,8 @@ func (s *self) lookUp(answer secret) (fd int, err error) {
 }
 
 // openPath returns a descriptor that is only a path, for which the kernel sends no open and no release.
-func openPath(dir int, path string) (fd int, err error) {
-	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-		fd, err = unix.Openat(dir, path, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
-	}
-	return fd, err
+func openPath(path string) (fd int, err error) {
+	return unix.Open(path, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 }
 
 // heldPath is an O_PATH descriptor that can be closed while it is in use. The zero value is closed.

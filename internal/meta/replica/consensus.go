@@ -198,6 +198,7 @@ func (g *Group) balance() {
 		return
 	}
 	var heir uint64
+	leaving := h.leaving || r.ctx.Err() != nil // See resignWhereOutvoted.
 	streak := min(r.keptUp, 0)
 	r.abreast = 0
 	g.eachLiveFollower(func(m member, progress tracker.Progress) {
@@ -208,11 +209,11 @@ func (g *Group) balance() {
 			r.abreast |= m.bit()
 		}
 		l := h.linkTo(m)
-		if l.stalls {
+		if l.stalls || slices.Contains(l.outvoted, uint32(g.id)) {
 			return
 		}
 		if h.draining&m.bit() != 0 {
-			if (h.leaving || h.stalls()) && heir == 0 {
+			if (leaving || h.stalls()) && heir == 0 {
 				heir = m.raftID()
 			}
 			return
@@ -221,7 +222,7 @@ func (g *Group) balance() {
 			streak = r.keptUp + 1
 		}
 		wanted := h.stalls() || h.limps() && !l.limps || m == g.preferred && streak >= handBackTicks
-		if wanted || h.writer.overloaded() || h.draining&h.self.bit() != 0 || h.leaving {
+		if wanted || h.writer.overloaded() || h.draining&h.self.bit() != 0 || leaving {
 			heir = m.raftID()
 		}
 	})
@@ -402,7 +403,7 @@ func (g *Group) noteApplied(entries []*raftpb.Entry) {
 		if previous != nil {
 			<-previous
 		}
-		if r.ctx.Err() == nil {
+		if r.ctx.Err() == nil && !g.outvoted() {
 			g.onLead(r.ctx, r.term)
 		}
 	})

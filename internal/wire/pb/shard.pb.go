@@ -1324,6 +1324,7 @@ type AcquireRequest struct {
 	Claim         uint64                 `protobuf:"varint,4,opt,name=claim,proto3" json:"claim,omitempty"`                          // See Claims.
 	WriteBack     bool                   `protobuf:"varint,5,opt,name=write_back,json=writeBack,proto3" json:"write_back,omitempty"` // Stores to a mapping wait for it, so the session's limit is higher.
 	Announce      uint64                 `protobuf:"varint,6,opt,name=announce,proto3" json:"announce,omitempty"`                    // From a session that has the lease already: raises Inode.announced.
+	Tag           uint64                 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"`                           // It gets ESTALE if the inode has another.
 	Mark          uint64                 `protobuf:"varint,140,opt,name=mark,proto3" json:"mark,omitempty"`                          // If set, the session gets a mark with this number, and no lease.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1401,6 +1402,13 @@ func (x *AcquireRequest) GetAnnounce() uint64 {
 	return 0
 }
 
+func (x *AcquireRequest) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
 func (x *AcquireRequest) GetMark() uint64 {
 	if x != nil {
 		return x.Mark
@@ -1472,7 +1480,7 @@ type AcquireReply struct {
 	Wanted        bool                   `protobuf:"varint,5,opt,name=wanted,proto3" json:"wanted,omitempty"` // Another session waits: write, then release.
 	Quotas        []*Quota               `protobuf:"bytes,80,rep,name=quotas,proto3" json:"quotas,omitempty"` // Those that limit its bytes.
 	Point         *LogPoint              `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
-	Losses        bool                   `protobuf:"varint,480,opt,name=losses,proto3" json:"losses,omitempty"` // The shard names versions that have been given up, so a patch should ask about its base.
+	Losses        bool                   `protobuf:"varint,480,opt,name=losses,proto3" json:"losses,omitempty"` // The shard names versions that have been given up or have no copy, so a patch should ask about its base.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2074,6 +2082,7 @@ type Step struct {
 	//	*Step_SetXattr
 	//	*Step_SetLock
 	Op            isStep_Op `protobuf_oneof:"op"`
+	Tags          []uint64  `protobuf:"fixed64,120,rep,packed,name=tags,proto3" json:"tags,omitempty"`                          // Those that the client knows for wire.NamedInodes, in order, with 0 for any other.
 	OverQuota     bool      `protobuf:"varint,80,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`        // Set by the shard's leader: refuse it, if nothing else does.
 	MayPostpone   bool      `protobuf:"varint,195,opt,name=may_postpone,json=mayPostpone,proto3" json:"may_postpone,omitempty"` // Its caller waits, and offers it again after the outcome wire.Postponed.
 	Postponed     bool      `protobuf:"varint,196,opt,name=postponed,proto3" json:"postponed,omitempty"`                        // Set by the shard's leader: give it that outcome.
@@ -2193,6 +2202,13 @@ func (x *Step) GetSetLock() *SetLock {
 		if x, ok := x.Op.(*Step_SetLock); ok {
 			return x.SetLock
 		}
+	}
+	return nil
+}
+
+func (x *Step) GetTags() []uint64 {
+	if x != nil {
+		return x.Tags
 	}
 	return nil
 }
@@ -2646,6 +2662,7 @@ type Make struct {
 	Rdev          uint32                 `protobuf:"varint,5,opt,name=rdev,proto3" json:"rdev,omitempty"`
 	Target        []byte                 `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
 	Lease         bool                   `protobuf:"varint,7,opt,name=lease,proto3" json:"lease,omitempty"`
+	Tag           uint64                 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"` // For the new inode.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2727,6 +2744,13 @@ func (x *Make) GetLease() bool {
 		return x.Lease
 	}
 	return false
+}
+
+func (x *Make) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
 }
 
 type Link struct {
@@ -3305,7 +3329,8 @@ func (x *SetLock) GetTest() bool {
 type JudgeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Versions      []*Version             `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"` // At most wire.MaxVersionsPerPage.
+	Versions      []*Version             `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`        // At most wire.MaxVersionsPerPage.
+	Sourceless    bool                   `protobuf:"varint,120,opt,name=sourceless,proto3" json:"sourceless,omitempty"` // For wire.GoneAfter, the store has found no copy of one of them, though its group is up.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3354,11 +3379,20 @@ func (x *JudgeRequest) GetVersions() []*Version {
 	return nil
 }
 
+func (x *JudgeRequest) GetSourceless() bool {
+	if x != nil {
+		return x.Sourceless
+	}
+	return false
+}
+
 type JudgeReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Verdicts      []JudgeReply_Verdict   `protobuf:"varint,2,rep,packed,name=verdicts,proto3,enum=realmfs.JudgeReply_Verdict" json:"verdicts,omitempty"`
-	Point         *LogPoint              `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Verdicts []JudgeReply_Verdict   `protobuf:"varint,2,rep,packed,name=verdicts,proto3,enum=realmfs.JudgeReply_Verdict" json:"verdicts,omitempty"`
+	// The writers of RELEASED versions that the shard no longer knows. It infers those verdicts from a lack of records.
+	EndedSessions []uint64  `protobuf:"varint,120,rep,packed,name=ended_sessions,json=endedSessions,proto3" json:"ended_sessions,omitempty"`
+	Point         *LogPoint `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3403,6 +3437,13 @@ func (x *JudgeReply) GetPosition() uint64 {
 func (x *JudgeReply) GetVerdicts() []JudgeReply_Verdict {
 	if x != nil {
 		return x.Verdicts
+	}
+	return nil
+}
+
+func (x *JudgeReply) GetEndedSessions() []uint64 {
+	if x != nil {
+		return x.EndedSessions
 	}
 	return nil
 }
@@ -4089,7 +4130,8 @@ func (x *LossesRequest) GetFirstObject() uint64 {
 type LossesReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	GivenUp       bool                   `protobuf:"varint,1,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
-	Resume        uint64                 `protobuf:"varint,2,opt,name=resume,proto3" json:"resume,omitempty"` // The next page's first_object, or 0 at the end.
+	Sourceless    bool                   `protobuf:"varint,120,opt,name=sourceless,proto3" json:"sourceless,omitempty"` // Stores have lately found no copy of some version of the shard, which may be one of these.
+	Resume        uint64                 `protobuf:"varint,2,opt,name=resume,proto3" json:"resume,omitempty"`           // The next page's first_object, or 0 at the end.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4127,6 +4169,13 @@ func (*LossesReply) Descriptor() ([]byte, []int) {
 func (x *LossesReply) GetGivenUp() bool {
 	if x != nil {
 		return x.GivenUp
+	}
+	return false
+}
+
+func (x *LossesReply) GetSourceless() bool {
+	if x != nil {
+		return x.Sourceless
 	}
 	return false
 }
@@ -4919,7 +4968,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x0eSnapshotsReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12/\n" +
 	"\tsnapshots\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x12\x13\n" +
-	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\xcb\x01\n" +
+	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\xdd\x01\n" +
 	"\x0eAcquireRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x18\n" +
@@ -4927,7 +4976,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x05claim\x18\x04 \x01(\x04R\x05claim\x12\x1d\n" +
 	"\n" +
 	"write_back\x18\x05 \x01(\bR\twriteBack\x12\x1a\n" +
-	"\bannounce\x18\x06 \x01(\x04R\bannounce\x12\x13\n" +
+	"\bannounce\x18\x06 \x01(\x04R\bannounce\x12\x10\n" +
+	"\x03tag\x18x \x01(\x06R\x03tag\x12\x13\n" +
 	"\x04mark\x18\x8c\x01 \x01(\x04R\x04mark\"6\n" +
 	"\x06Claims\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x18\n" +
@@ -4988,7 +5038,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x1aB\n" +
 	"\x06Limits\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12&\n" +
-	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\xe0\x03\n" +
+	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\xf4\x03\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12,\n" +
 	"\achanges\x18\x02 \x01(\v2\x10.realmfs.ChangesH\x00R\achanges\x12#\n" +
@@ -4998,7 +5048,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x06rename\x18\x06 \x01(\v2\x0f.realmfs.RenameH\x00R\x06rename\x12-\n" +
 	"\bset_attr\x18\a \x01(\v2\x10.realmfs.SetAttrH\x00R\asetAttr\x120\n" +
 	"\tset_xattr\x18\b \x01(\v2\x11.realmfs.SetXattrH\x00R\bsetXattr\x12-\n" +
-	"\bset_lock\x18\t \x01(\v2\x10.realmfs.SetLockH\x00R\asetLock\x12\x1d\n" +
+	"\bset_lock\x18\t \x01(\v2\x10.realmfs.SetLockH\x00R\asetLock\x12\x12\n" +
+	"\x04tags\x18x \x03(\x06R\x04tags\x12\x1d\n" +
 	"\n" +
 	"over_quota\x18P \x01(\bR\toverQuota\x12\"\n" +
 	"\fmay_postpone\x18\xc3\x01 \x01(\bR\vmayPostpone\x12\x1d\n" +
@@ -5037,7 +5088,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x06Holder\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
-	"\areceipt\x18\x03 \x01(\fR\areceipt\"\xa6\x01\n" +
+	"\areceipt\x18\x03 \x01(\fR\areceipt\"\xb8\x01\n" +
 	"\x04Make\x12$\n" +
 	"\x05place\x18\x01 \x01(\v2\x0e.realmfs.PlaceR\x05place\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -5045,7 +5096,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x03gid\x18\x04 \x01(\rR\x03gid\x12\x12\n" +
 	"\x04rdev\x18\x05 \x01(\rR\x04rdev\x12\x16\n" +
 	"\x06target\x18\x06 \x01(\fR\x06target\x12\x14\n" +
-	"\x05lease\x18\a \x01(\bR\x05lease\">\n" +
+	"\x05lease\x18\a \x01(\bR\x05lease\x12\x10\n" +
+	"\x03tag\x18x \x01(\x06R\x03tag\">\n" +
 	"\x04Link\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12$\n" +
 	"\x05place\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x05place\"5\n" +
@@ -5101,14 +5153,18 @@ const file_shard_proto_rawDesc = "" +
 	"\aSetLock\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12!\n" +
 	"\x04lock\x18\x02 \x01(\v2\r.realmfs.LockR\x04lock\x12\x12\n" +
-	"\x04test\x18\x03 \x01(\bR\x04test\"e\n" +
+	"\x04test\x18\x03 \x01(\bR\x04test\"\x85\x01\n" +
 	"\fJudgeRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12,\n" +
-	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\"\xc9\x01\n" +
+	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\x12\x1e\n" +
+	"\n" +
+	"sourceless\x18x \x01(\bR\n" +
+	"sourceless\"\xf0\x01\n" +
 	"\n" +
 	"JudgeReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x127\n" +
-	"\bverdicts\x18\x02 \x03(\x0e2\x1b.realmfs.JudgeReply.VerdictR\bverdicts\x12(\n" +
+	"\bverdicts\x18\x02 \x03(\x0e2\x1b.realmfs.JudgeReply.VerdictR\bverdicts\x12%\n" +
+	"\x0eended_sessions\x18x \x03(\x04R\rendedSessions\x12(\n" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"<\n" +
 	"\aVerdict\x12\n" +
 	"\n" +
@@ -5170,9 +5226,12 @@ const file_shard_proto_rawDesc = "" +
 	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x10\n" +
 	"\x03ino\x18\x04 \x01(\x04R\x03ino\x12!\n" +
-	"\ffirst_object\x18\x05 \x01(\x04R\vfirstObject\"@\n" +
+	"\ffirst_object\x18\x05 \x01(\x04R\vfirstObject\"`\n" +
 	"\vLossesReply\x12\x19\n" +
-	"\bgiven_up\x18\x01 \x01(\bR\agivenUp\x12\x16\n" +
+	"\bgiven_up\x18\x01 \x01(\bR\agivenUp\x12\x1e\n" +
+	"\n" +
+	"sourceless\x18x \x01(\bR\n" +
+	"sourceless\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\x04R\x06resume\"|\n" +
 	"\rLocateRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12,\n" +
