@@ -17,12 +17,12 @@ type Part struct {
 
 // apart has the jobs of each such workload. A page fault that waits for a silent mount stops
 // a whole Go process, and a child closes every descriptor of its parent, not only one writer's.
-func apart(scenarios bool) map[string][]job {
+func apart(withScenarios bool) map[string][]job {
 	jobs := map[string][]job{
 		"mappings": {mapFile},
 		"children": {parentWriter, retire, clearAreas},
 	}
-	if scenarios {
+	if withScenarios {
 		jobs["scenarios"] = slices.Repeat([]job{playing(scenarios(), 2*pace)}, 2)
 		jobs["mapped-scenarios"] = []job{playing(mappedScenarios(), 10*pace)}
 		jobs["counters"] = []job{incrementGuarded}
