@@ -802,3 +802,12 @@ but its calls shift what a seed does after its first tidy moment.
 
 `TestCallersCanBeKilledDuringAnOutageInAContainer`, its reproducer and `TestACallThatFailsAsItsMountDiesHasNoEffect` demanded what no file system on FUSE can give. `internal/lab/e2e/mounts/death_test.go` demands the safe behaviour instead:
 the killed caller ends once the servers are back, with its write saved, and the call happens wholly or not at all.
+
+## Scenarios, verdicts and one command for the whole check
+
+No fault test's load, limit or seed has changed: the new workloads run only with `--scenarios`.
+
+- Each violation names the promises that it breaks. Slow calls and late writes have their own ten places in a report.
+- The rule `whole writes in a container` is gone. A torn write is `whole writes` on any mount, and `TestAnyPartOfAWriteIsAViolation` has the old cases.
+- The audit may list a rollback that has an id only once, however often it was sent.
+- `--duration 0` plays each named round once. It used to play none.

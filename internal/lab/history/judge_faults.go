@@ -194,8 +194,8 @@ func (j *judge) judgeError(e *Event) {
 		return
 	}
 	ids := ""
-	if e.Err == errnoCanceled {
-		ids = "S36"
+	if promise == Errors {
+		ids = map[string]string{errnoCanceled: "S36", errnoNoSpace: "S25", "ESTALE": "S17 S38"}[e.Err]
 	}
 	j.violatedOnly(ids, promise, e.End, "%v failed with %s, which no fault explains. %s", e, e.Err, e.Detail)
 }

@@ -39,7 +39,7 @@ func promisesOfRules() map[string]string {
 		Paths:           "B12 S7 S8 A1 A11",
 		Parents:         "S7",
 		Names:           "B12 S7 Y7",
-		Errors:          "S17 S18 S25 S38 O18 T5",
+		Errors:          "S18 O18 T5",
 		Progress:        "Y2",
 		OpenDescriptors: "S10",
 		WholeWrites:     "B3 S5 S46 S53",
