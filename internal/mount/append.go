@@ -18,7 +18,7 @@ var errMayAppend = fmt.Errorf("a write that may be an append would cover another
 func (r *request) appendCheck(in *fuse.WriteIn, mayBeginCall bool) func() (bool, error) {
 	size, resized := r.node.runs.sizeBefore(in.Offset + uint64(in.Size))
 	byDescriptor := in.Flags&syscall.O_APPEND != 0
-	mayBeAtEnd := resized || in.Offset == size || in.Offset > size && r.node.length.mayExceed(in.Offset-1)
+	mayBeAtEnd := resized || in.Offset == size || in.Offset > size && r.node.pages.MayExceed(in.Offset-1)
 	if !mayBeAtEnd && !byDescriptor {
 		return nil
 	}

@@ -102,7 +102,7 @@ func (r *request) lock(in *fuse.LkIn, signalled <-chan struct{}) error {
 	// Whoever takes a lock must see what the last holder wrote.
 	attr, err := file.Stat(r.ctx, client.Latest)
 	if err == nil {
-		r.refreshOwn(attr)
+		r.refresh(r.node, attr)
 		r.refreshOtherFiles()
 	}
 	return err
@@ -113,7 +113,7 @@ func (r *request) refreshOtherFiles() {
 	var all errgroup.Group
 	all.SetLimit(refreshesAtOnce)
 	for _, n := range r.table.AllOpen() {
-		if n == r.node || n.ID.IsDir() || n.ID.ReadOnly() || !n.pages.mayHaveAny() {
+		if n == r.node || n.ID.IsDir() || n.ID.ReadOnly() || !n.pages.MayHavePages() {
 			continue
 		}
 		r.kernel.Relieve()

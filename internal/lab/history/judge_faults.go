@@ -23,11 +23,10 @@ const (
 	// no call. Detail has the server.
 	RollingPrefix = "rolling restart of a "
 
-	metaPrefix    = "meta."
-	storePrefix   = "store."
-	errnoNoSpace  = "ENOSPC"
-	errnoCanceled = "ECANCELED"
-	excusedDying  = "EIO while its mount was dying"
+	metaPrefix   = "meta."
+	storePrefix  = "store."
+	errnoNoSpace = "ENOSPC"
+	excusedDying = "EIO while its mount was dying"
 )
 
 const (
@@ -51,7 +50,6 @@ type faults struct {
 	metas, servers spans // Some meta, or some server, is faulted or settling.
 	outages        spans // Two metas are, or two stores.
 	full           spans
-	recoveries     spans
 	rolled         map[string]spans // By server: it is restarting in its turn.
 	silences       []*Event         // The faults after which a mount has to be fenced.
 	// By node:
@@ -86,8 +84,6 @@ func newFaults(events []*Event, skew time.Duration) *faults {
 			f.full = append(f.full, during)
 		} else if strings.HasPrefix(e.Name, RollingPrefix) {
 			f.rolled[e.Detail] = append(f.rolled[e.Detail], during)
-		} else if e.Name == ForcedRecovery {
-			f.recoveries = append(f.recoveries, during).merged(0)
 		} else if e.Name == LongPause || e.Name == LongCut || e.Name == LongMetaCut {
 			f.silences = append(f.silences, e)
 		}
@@ -195,7 +191,7 @@ func (j *judge) judgeError(e *Event) {
 	}
 	ids := ""
 	if promise == Errors {
-		ids = map[string]string{errnoCanceled: "S36", errnoNoSpace: "S25", "ESTALE": "S17 S38"}[e.Err]
+		ids = map[string]string{"ECANCELED": "S36", errnoNoSpace: "S25", "ESTALE": "S17 S38"}[e.Err]
 	}
 	j.violatedOnly(ids, promise, e.End, "%v failed with %s, which no fault explains. %s", e, e.Err, e.Detail)
 }

@@ -29,12 +29,18 @@ func (j *judge) judgeScenario(events []*Event) {
 		switch {
 		case e.Err == "" || slices.Contains(e.Want, e.Err):
 			j.judgeAnswer(e)
-		case e.ID != "" && e.Err == errnoOldID && j.faults.recoveries.touches(events[0].Start, e.End):
+		case e.ID != "" && e.Err == errnoOldID && j.recoveredBetween(events[0].Start, e.End):
 			j.report.Excused[e.Err]++
 		default:
 			j.judgeError(e)
 		}
 	}
+}
+
+func (j *judge) recoveredBetween(from, to Time) bool {
+	return slices.ContainsFunc(j.events, func(e *Event) bool {
+		return e.Kind == Fault && e.Name == ForcedRecovery && e.Start <= to && e.End >= from
+	})
 }
 
 func (j *judge) judgeAnswer(e *Event) {

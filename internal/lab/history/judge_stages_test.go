@@ -168,11 +168,11 @@ var stageStories = []struct {
 	}},
 	{Errors, "a forced recovery cancels a rollback", func(s *story, bad bool) {
 		s.fault(ForcedRecovery, 3, "meta.0")
-		s.rollBack("shot").Err = either(bad, errnoCanceled, "")
+		s.rollBack("shot").Err = either(bad, "ECANCELED", "")
 	}},
 	{Errors, "a forced recovery cancels a clone", func(s *story, bad bool) {
 		s.fault(ForcedRecovery, 3, "meta.0")
-		s.step(Event{Kind: Clone, Path: "shot/f", Name: "old", To: "f"}).Err = either(bad, errnoCanceled, "")
+		s.step(Event{Kind: Clone, Path: "shot/f", Name: "old", To: "f"}).Err = either(bad, "ECANCELED", "")
 	}},
 	{"P5", "a rollback waits for a paused rival", func(s *story, bad bool) {
 		s.rival()
