@@ -19,7 +19,7 @@ import (
 func scenarios() []func(*scenario) {
 	all := []func(*scenario){
 		repeatRollback, rollBackAsShown, renderTwoTakes, keepCtime,
-		syncOnWrite, keepAttributes, hideSnapDir, diffSnapshots, readRemoved, restoreMtime,
+		syncOnWrite, keepAttributes, hideSnapDir, diffSnapshots, readRemoved, restoreMtime, reachLimits,
 	}
 	if possibleWays()[history.ViaUser] {
 		all = append(all, closeDirectory, refuseStranger, clearSetuid)
@@ -251,6 +251,24 @@ func hideSnapDir(s *scenario) {
 	past := s.step(history.Stat, inSnapshot("s", "f")).stat(number)
 	s.step(history.Stat, inSnapshot("s", "g")).want("S30", past).stat(number)
 	s.step(history.Stat, "f").want("S30", "false").stat(func(stat unix.Stat_t) any { return fmt.Sprint(stat.Ino) == past })
+}
+
+// reachLimits makes the longest name and the largest extended attribute, and tries a longer name.
+func reachLimits(s *scenario) {
+	const attribute, size = "user.large", 64 << 10
+	name := strings.Repeat("n", 255)
+	s.save(name, "old")
+	s.change(history.Chmod, name).call(func(path string) error { return unix.Setxattr(path, attribute, make([]byte, size), 0) })
+	s.step(history.Save, name+"n").want("S44", "ENAMETOOLONG").do(func(p place) error { return p.save(name+"n", "") })
+	s.snapshot("s")
+	s.step(history.Stat, inSnapshot("s", name)).want("S44", fmt.Sprint(size)).ask(func(p place) (string, error) {
+		var n int
+		err := again(func() (err error) {
+			n, err = unix.Getxattr(p.at(inSnapshot("s", name)), attribute, make([]byte, size))
+			return err
+		})
+		return fmt.Sprint(n), err
+	})
 }
 
 // diffSnapshots makes one change of each kind between two snapshots.
