@@ -826,3 +826,4 @@ No fault test's load, limit or seed has changed: the new workloads run only with
 - `--duration 0` plays each named round once. It used to play none.
 `TestARecoveryBeforeTheUndoSnapshotLeavesAllOfARollbackOrNothing` demanded the cancellation, and so failed after the fix.
 As `TestARecoveryBeforeTheUndoSnapshotStillFinishesTheRollback` it has the same faults, and demands the snapshot's bytes in all four cases.
+- The walk that checks a quota no longer takes a symbolic link for a directory. Only scenarios make any.

@@ -53,10 +53,13 @@ func (c *client) measure(dir string, seen map[uint64]bool, sum *history.Amount) 
 			continue
 		}
 		seen[stat.Ino] = true
-		if sum.Files++; stat.Mode&unix.S_IFMT == unix.S_IFREG {
+		switch sum.Files++; stat.Mode & unix.S_IFMT {
+		case unix.S_IFREG:
 			sum.Bytes += uint64(stat.Size)
-		} else if err := c.measure(path.Join(dir, name), seen, sum); err != nil {
-			return err
+		case unix.S_IFDIR:
+			if err := c.measure(path.Join(dir, name), seen, sum); err != nil {
+				return err
+			}
 		}
 	}
 	return err
