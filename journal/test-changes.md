@@ -820,10 +820,11 @@ the killed caller ends once the servers are back, with its write saved, and the 
 
 No fault test's load, limit or seed has changed: the new workloads run only with `--scenarios`.
 
-- Each violation names the promises that it breaks. Slow calls and late writes have their own ten places in a report.
+- Each violation names the promises that it breaks. Each kind of slow call has its own ten places in a report.
 - The rule `whole writes in a container` is gone. A torn write is `whole writes` on any mount, and `TestAnyPartOfAWriteIsAViolation` has the old cases.
 - The audit may list a rollback that has an id only once, however often it was sent.
 - `--duration 0` plays each named round once. It used to play none.
+- The walk that checks a quota no longer takes a symbolic link for a directory. Only scenarios make any.
+
 `TestARecoveryBeforeTheUndoSnapshotLeavesAllOfARollbackOrNothing` demanded the cancellation, and so failed after the fix.
 As `TestARecoveryBeforeTheUndoSnapshotStillFinishesTheRollback` it has the same faults, and demands the snapshot's bytes in all four cases.
-- The walk that checks a quota no longer takes a symbolic link for a directory. Only scenarios make any.

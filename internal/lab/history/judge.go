@@ -70,7 +70,7 @@ const maxPerPromise = 10
 type judge struct {
 	Options
 	report    Report
-	found     map[string]int
+	found     map[breach]int
 	events    []*Event // By start.
 	writers   []*writer
 	byName    map[string]*writer
@@ -84,7 +84,7 @@ type judge struct {
 // itself is unsound.
 func Judge(events []*Event, options Options) (*Report, error) {
 	j := &judge{
-		Options: options, found: map[string]int{}, byName: map[string]*writer{}, snapshots: map[string]*snapshot{},
+		Options: options, found: map[breach]int{}, byName: map[string]*writer{}, snapshots: map[string]*snapshot{},
 		report: Report{Checked: map[string]int{}, Faults: map[string]int{}, Excused: map[string]int{}},
 		events: slices.SortedStableFunc(slices.Values(events), func(a, b *Event) int { return cmp.Compare(a.Start, b.Start) }),
 	}
@@ -213,15 +213,21 @@ func (j *judge) judgeEvent(e *Event) {
 	j.judgeDelay(e)
 }
 
-func (j *judge) violated(promise string, at Time, format string, args ...any) {
-	j.violatedOnly("", promise, at, format, args...)
+// breach is a kind of violation. Each kind has its own places in a report.
+type breach struct {
+	rule string
+	ids  string // Which of the rule's promises are broken, if that is known.
+	call Kind   // Set for delays, so that slow readings of trees hide no other call.
 }
 
-// violatedOnly is violated, where it is known which of a rule's promises are broken.
-func (j *judge) violatedOnly(ids, promise string, at Time, format string, args ...any) {
-	if j.found[promise+ids]++; j.found[promise+ids] <= maxPerPromise {
-		breaks := strings.Fields(cmp.Or(ids, promisesOfRules()[promise], promise))
-		j.report.Violations = append(j.report.Violations, Violation{promise, breaks, at, fmt.Sprintf(format, args...), j.faultsAround(at)})
+func (j *judge) violated(rule string, at Time, format string, args ...any) {
+	j.breached(breach{rule: rule}, at, format, args...)
+}
+
+func (j *judge) breached(b breach, at Time, format string, args ...any) {
+	if j.found[b]++; j.found[b] <= maxPerPromise {
+		breaks := strings.Fields(cmp.Or(b.ids, promisesOfRules()[b.rule], b.rule))
+		j.report.Violations = append(j.report.Violations, Violation{b.rule, breaks, at, fmt.Sprintf(format, args...), j.faultsAround(at)})
 	}
 }
 

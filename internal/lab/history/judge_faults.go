@@ -193,7 +193,7 @@ func (j *judge) judgeError(e *Event) {
 	if promise == Errors {
 		ids = map[string]string{"ECANCELED": "S36", errnoNoSpace: "S25", "ESTALE": "S17 S38"}[e.Err]
 	}
-	j.violatedOnly(ids, promise, e.End, "%v failed with %s, which no fault explains. %s", e, e.Err, e.Detail)
+	j.breached(breach{rule: promise, ids: ids}, e.End, "%v failed with %s, which no fault explains. %s", e, e.Err, e.Detail)
 }
 
 // troubles returns when calmLimit does not bind a mount, and when minorityLimit does not.
@@ -237,9 +237,9 @@ func (j *judge) judgeDelay(e *Event) {
 		} else if e.Kind == Snapshot {
 			ids = "B8 Y2"
 		}
-		j.violatedOnly(ids, promise, e.Start, "%v waited %v while neither a server nor its mount was faulted", e, calm)
+		j.breached(breach{promise, ids, e.Kind}, e.Start, "%v waited %v while neither a server nor its mount was faulted", e, calm)
 	} else if minor := notMinor.longestGap(e.Start, e.End); minor > minorityLimit {
-		j.violatedOnly("Y1 O3", Progress, e.Start, "%v waited %v while at most one meta and one store were faulted", e, minor)
+		j.breached(breach{Progress, "Y1 O3", e.Kind}, e.Start, "%v waited %v while at most one meta and one store were faulted", e, minor)
 	}
 }
 

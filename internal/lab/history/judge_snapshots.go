@@ -164,7 +164,7 @@ func (j *judge) explain(e *Event, s *snapshot, w *writer, v view) {
 	if e.Kind == Audit {
 		early, torn = "P4", "P4"
 	}
-	if j.found[early] > maxPerPromise && j.found[torn] > maxPerPromise {
+	if j.found[breach{rule: early}] > maxPerPromise && j.found[breach{rule: torn}] > maxPerPromise {
 		return
 	}
 	at := s.request.Start
@@ -175,7 +175,7 @@ func (j *judge) explain(e *Event, s *snapshot, w *writer, v view) {
 		return
 	}
 	if found := w.matching(v, hi, min(w.last(), hi+reach)); len(found) > 0 {
-		j.violatedOnly("B2", "P1", at, "%v holds the later %v", s.request, w.steps[found[0]])
+		j.breached(breach{rule: "P1", ids: "B2"}, at, "%v holds the later %v", s.request, w.steps[found[0]])
 		return
 	}
 	nearest, closest := lo, differences(v.entries, v.expected(w, lo))
