@@ -330,7 +330,7 @@ The checker wrote none of the product's code. Fixes were still landing, so the r
 Of the 129 promises, 92 held, 34 were broken, and 3 were not checked.
 
 Every node was a process of its own. One or two runs at a time had eight cores of one busy machine, and shared its disk; runs 23, 24 and 39 and the scripts had crowded cores. Each was run once.
-A run's seed is 940000 plus its number. Lower numbers were trials: [of the new rules](../docs/reliability.md#showing-that-it-can-fail), and of the scripts.
+A run's seed is 940000 plus its number. Lower numbers were trials: [of the new rules](../docs/torture.md#showing-that-it-can-fail), and of the scripts.
 Nothing was run on separate machines, nor were the planted bugs or the POSIX suites. Nor were the rounds `stuck-drain`, `long-outage`, `full-newcomers` and `blackout` dealt.
 For half a minute of runs 27, 31, 34 and 35, a node that was restarted ran 1fdff40 by mistake.
 
@@ -445,3 +445,172 @@ In the other, two mounts keep 1,200 removed files open, leased or locked for a m
 
 Runs 51 (d5dc4c1) and 52 (4f121d2) sent the raw requests of 31 cases of `internal/lab/hostile` to real servers with TLS. Meanwhile metas were killed, stores were paused, and a mount saved and took snapshots, which were read at the end.
 Neither found a breach. Two more tests need the simulated network, and were skipped. Run 50 (afa6f75) was a first try, which stopped at once since its clusters had the wrong number of shards.
+
+## The check of 5028421 to ca0e63a
+
+The checker wrote none of the code that the first runs met, at **5028421**. Later runs have the checker's own fixes of the two bugs below, or other fixes, and each row names its commit.
+The runs marked F repeat the check after the fixes: most at **c30a865**. Two small fixes followed, so six runs were made at **44ed1c2**, and four at **ca0e63a**, which has the last fix.
+**No run lost a confirmed write, or had a snapshot that lacked one or changed.** These went wrong:
+
+- **An open descriptor read old bytes** in run 62, after a pause that its mount's clocks did not show. That is [a new bug](bug-paused-vm-reads-old-bytes.md), fixed for such reads and not for some attributes. The same seed then passed.
+- **On a nearly full cluster, writes waited up to 254 s** for ENOSPC in run 21, where 90 s are documented. The judge allows that, but it was [a bug](bug-queue-for-room-stretches-the-wait.md), which is fixed.
+- **Snapshots held part of a `writev`** in most runs with `--wide`, always one made through the mount in a container. [A marker](marker.md) now finds the end of such a write.
+- **Calls broke the limits on delay** in runs 25, 52, 62, 73, 75, 101 and 103, on crowded cores. They took 5 to 8 s, or up to 22 s to read a whole tree. The machine's load was 160 to 490.
+  On cores of their own, six of those seeds kept the limits. In run 101b two readings of a snapshot still took over 5 s, while all other calls were slower too. That points to the machine, and does not prove it.
+- **Without read leases, reading whole trees was too slow** in runs 92, 121 and 121b, though they had cores of their own. It took 5 to 8 s, or 23 s beside faults, and twice the final reading did not end in its two minutes.
+  Each step of a path [asks a server](bug-reads-paused-vm-mount.md) there. Run 121b lacks the fix for run 62, and was the slower one. Run F16 kept the limits without leases.
+- **One listing of a schedule's snapshots took 36 s** in run F8. It began while its mount was cut off for 5 s, and that mount's other calls went on afterwards. Its answer was right.
+  The mount's wall clock had been set back meanwhile. That is [a new bug](bug-clock-set-back-holds-a-call.md), which is fixed.
+- **One read beside a paused proxy took 1.01 s** in run F36, where the script allows 1 s; the others took 0.51 s. By the code, a proxy that is also a member of the group is waited for twice. That was not confirmed.
+
+Of the 129 [promises](../docs/promises.md), **99 held, 30 are broken, and 0 were not checked**. Of the 38 open or partly fixed bugs, 37 break a promise, whether or not a run showed it.
+"Held" says only that those runs found no breach. They were short, and reading the code has found far more bugs than runs have.
+The journal has [the check before this one](campaigns.md#the-check-of-afa6f75-to-80a2bac), and [larger ones](campaigns.md#the-check-of-c647eaf).
+
+### The runs
+
+Every node was a process of its own, on one very busy machine. Runs 1 to 5, 92 and 121, and those with a *b*, had eight cores to themselves, and shared the disk. The others had crowded cores.
+A run's seed is 970000 plus its number, and a *b* marks a seed's second run. Of the missing numbers, 81 and 82 were experiments that the journal describes, two were stopped on purpose, and the rest were never started.
+The F runs have the seed 980000 plus their number. They had eight cores each, shared with at most a script, and other work ran beside them. Four at c30a865 and one at 44ed1c2 were never started, for lack of time.
+At c30a865, pjdfstest passed 8,798 of 8,798, and fsx and fsstress had no error, also beside snapshots and kills. Nothing was run on separate machines, nor were the planted bugs. Every kind of round was dealt at least once.
+
+These are `realmfs torture`. *T* below stands for all of them that had no violation other than `writev`. `ALL` is `--crowds --tls --operator --harsh`, which puts three mounts under budgets, two of them with subtrees, and one as a render node.
+With *remounts*, the kernel was made to drop each mount's unused names every 2 s. A report has room for ten violations of each rule.
+
+| Run | Commit | Options | Faults | Snapshots | Violations |
+|--:|---|---|--:|--:|---|
+| 1 | 5028421 | `--duration 60s --wide ALL --metas 4 --rounds storm,grey`, which dealt no `grey`; remounts | 14 | 221 | 10: `writev` |
+| 2 | 5028421 | `--duration 55s --metas 6 ALL --wide --rounds forced-recovery,crew-outage` | 11 | 103 | 0 |
+| 3 | 5028421 | `--duration 57s ALL --rounds clients` | 9 | 247 | 0 |
+| 4 | 5028421 | `--duration 65s ALL --disk-cache --rounds blackout,hard-case,early-mount,new-shard` | 18 | 253 | 0 |
+| 5 | 5028421 | `--duration 35s ALL --wide --rounds full,flapping` | 3 | 149 | 3: `writev` |
+| 21 | 5028421 | `--duration 22s --crowds --tls --operator --rounds flood` | 1 | 1,788 | 0 |
+| 22 | 5028421 | `--duration 27s ALL --rounds drain` | 8 | 123 | 0 |
+| 23 | 5028421 | `--duration 22s ALL --metas 4 --rounds meta-drain` | 10 | 77 | 0 |
+| 24 | 5028421 | `--duration 92s --crowds --tls --operator --rounds hung-store` | 1 | 500 | 0 |
+| 25 | 5028421 | `--duration 27s ALL --rounds bad-sector` | 1 | 289 | 9: slow calls |
+| 25b | 3f5de49 | `--duration 27s ALL --rounds bad-sector` | 1 | 252 | 0 |
+| 26 | 5028421 | `--duration 77s --rounds long-outage` | 2 | 340 | 0 |
+| 71 | 2d22642 | `--duration 22s --crowds --tls --operator --rounds flood` | 1 | 988 | 0 |
+| 72 | 2d22642 | `--duration 22s --crowds --tls --operator --rounds flood` | 1 | 1,126 | 0 |
+| 73 | 2d22642 | `--duration 55s --wide --tls --operator --rounds rolling,stuck-drain`, which dealt no `stuck-drain`; remounts | 9 | 207 | 11: one `writev`, ten slow calls |
+| 73b | 3f5de49 | `--duration 55s --wide --tls --operator --rounds rolling,stuck-drain`, which dealt no `stuck-drain`; remounts | 9 | 197 | 4: `writev` |
+| 74 | 2d22642 | `--duration 50s --tls --operator --harsh --rounds wake,fences`; wrong clocks | 23 | 142 | 0 |
+| 75 | 2d22642 | `--duration 47s ALL --rounds long-storm` | 50 | 316 | 6: slow calls |
+| 75b | 3f5de49 | `--duration 47s ALL --rounds long-storm` | 50 | 334 | 0 |
+| 92 | 3f5de49 | `--duration 50s --wide --no-read-leases --rounds storm,blackout,hard-case,full`, which dealt no `hard-case` or `full` | 32 | 168 | 14: seven `writev`, six slow readings of trees, and the final reading |
+| 101 | 3f5de49 | `--duration 47s --metas 6 ALL --wide --rounds one-crew` | 1 | 97 | 13: three `writev`, ten slow calls |
+| 101b | 3f5de49 | `--duration 47s --metas 6 ALL --wide --rounds one-crew` | 1 | 128 | 5: three `writev`, two slow readings of trees |
+| 102 | 3f5de49 | `--duration 38s --crowds --tls --operator --rounds slow-links` | 1 | 162 | 0 |
+| 103 | 3f5de49 | `--duration 52s ALL --rounds hung-reads` | 1 | 291 | 10: slow calls |
+| 103b | 3f5de49 | `--duration 52s ALL --rounds hung-reads` | 1 | 393 | 0 |
+| 104 | 3f5de49 | `--duration 22s --crowds --tls --operator --rounds full-newcomers` | 1 | 162 | 0 |
+| 105 | 3f5de49 | `--duration 47s ALL --rounds sick` | 2 | 262 | 0 |
+| 106 | 3f5de49 | `--duration 45s --metas 6 --crowds --rounds forced-recovery,hard-case`, which dealt no `forced-recovery`; wrong clocks | 6 | 154 | 0 |
+| 107 | 3f5de49 | `--duration 50s ALL --metas 4 --rounds storm,grey,blackout`, which dealt no `grey` or `blackout` | 25 | 362 | 0 |
+| 111 | 3f5de49 | `--duration 22s --crowds --tls --operator --rounds flood` | 1 | 966 | 0 |
+| 121 | 3f5de49 | `--duration 40s --no-read-leases` | 5 | 86 | 2: slow readings of the final tree |
+| 121b | 2d22642 | `--duration 40s --no-read-leases` | 5 | 149 | 3: two such, and the final reading |
+| 131 | 3d41e69 | `--duration 40s ALL --rounds grey` | 40 | 195 | 0 |
+| 132 | 3d41e69 | `--duration 22s --tls --operator --rounds stuck-drain` | 1 | 118 | 0 |
+| 133 | 3d41e69 | `--duration 45s --metas 6 --crowds --rounds forced-recovery`; wrong clocks | 9 | 102 | 0 |
+| F1 | c30a865 | `--duration 22s --crowds --tls --operator --rounds flood` | 1 | 1,140 | 0 |
+| F2 | c30a865 | `--duration 60s --wide ALL --metas 4 --rounds storm`; remounts | 32 | 485 | 5: `writev` |
+| F3 | c30a865 | `--duration 55s --metas 6 ALL --wide --rounds forced-recovery,crew-outage` | 12 | 141 | 2: `writev` |
+| F5 | c30a865 | `--duration 65s ALL --disk-cache --rounds blackout,hard-case,early-mount,new-shard`, which dealt no `early-mount` | 22 | 317 | 0 |
+| F6 | c30a865 | `--duration 57s ALL --rounds clients` | 11 | 323 | 0 |
+| F8 | c30a865 | `--duration 50s --tls --operator --harsh --rounds wake,fences`; wrong clocks | 19 | 329 | 1: one slow listing |
+| F9 | c30a865 | `--duration 27s ALL --rounds drain` | 13 | 154 | 0 |
+| F10 | c30a865 | `--duration 35s ALL --wide --rounds full,flapping` | 3 | 287 | 4: `writev` |
+| F12 | c30a865 | `--duration 40s ALL --rounds grey` | 41 | 223 | 0 |
+| F13 | c30a865 | `--duration 22s ALL --metas 4 --rounds meta-drain` | 10 | 193 | 0 |
+| F14 | c30a865 | `--duration 27s --wide --tls --operator --rounds rolling`; remounts | 9 | 306 | 0 |
+| F16 | c30a865 | `--duration 50s --wide --no-read-leases --rounds storm,blackout,hard-case,full`, which dealt no `blackout` or `hard-case` | 27 | 221 | 3: `writev` |
+| F17 | c30a865 | `--duration 92s --crowds --tls --operator --rounds hung-store` | 1 | 630 | 0 |
+| F18 | c30a865 | `--duration 27s ALL --rounds bad-sector` | 1 | 282 | 0 |
+| F19 | c30a865 | `--duration 47s --metas 6 ALL --wide --rounds one-crew` | 1 | 206 | 2: `writev` |
+| F22 | c30a865 | `--duration 38s --crowds --tls --operator --rounds slow-links` | 1 | 302 | 0 |
+| F23 | c30a865 | `--duration 52s ALL --rounds hung-reads` | 1 | 368 | 0 |
+| F24 | c30a865 | `--duration 47s ALL --rounds long-storm` | 42 | 255 | 0 |
+| F25 | c30a865 | `--duration 77s --rounds long-outage` | 2 | 680 | 0 |
+| F28 | c30a865 | `--duration 22s --tls --operator --rounds stuck-drain` | 1 | 188 | 0 |
+| F101 | 44ed1c2 | `--duration 22s --crowds --tls --operator --rounds flood` | 1 | 807 | 0 |
+| F102 | 44ed1c2 | `--duration 35s ALL --wide --rounds full,flapping` | 3 | 181 | 5: `writev` |
+| F103 | 44ed1c2 | `--duration 50s --tls --operator --harsh --rounds wake,fences`; wrong clocks | 31 | 250 | 0 |
+| F104 | 44ed1c2 | `--duration 22s --crowds --tls --operator --rounds full-newcomers` | 1 | 222 | 0 |
+| F201 | ca0e63a | `--duration 50s --tls --operator --harsh --rounds wake,fences`; wrong clocks | 22 | 314 | 0 |
+
+These, *B* below, are of a second, black-box recorder that is not in this repository. It judges reads under leases, descriptors that stay open, large frames and writes, extended attributes and symbolic links.
+For 45 to 60 s, its faults pause, cut off, slow and kill nodes, and give servers old or empty disks.
+
+| Run | Commit | Load, and special faults | Faults | Snapshots | Violations |
+|--:|---|---|--:|--:|---|
+| 42 | 5028421 | Busy libraries and open descriptors, with leases and budgets; split leaders and handovers | 17 | 71 | 0 |
+| 43 | 5028421 | Frames of up to 100 MiB and writes of up to 32 MiB, with budgets; power cuts | 13 | 84 | 0 |
+| 48 | 5028421 | Hot files on 12 stores and 12 mounts | 14 | 15 | 0 |
+| 51 | 5028421 | Libraries on an ordinary user's mounts | 8 | 73 | 0 |
+| 52 | 5028421 | Frames on 12 mounts with one credential, eleven of them at one address | 8 | 16 | 3: slow readings of trees |
+| 52b | 3f5de49 | Frames on 12 mounts with one credential, eleven of them at one address | 19 | 84 | 0 |
+| 61 | 5028421 | Libraries with leases; servers' clocks stop in every pause, and wall clocks are wrong | 20 | 101 | 0 |
+| 62 | 5028421 | Libraries without leases; mounts' clocks stop too | 4 | 101 | 2: old bytes, and a slow reading of a tree |
+| 62b | 3f5de49 | Libraries without leases; mounts' clocks stop too | 4 | 175 | 0 |
+| 151 | 4501dfd | Busy libraries and open descriptors, with leases and budgets; split leaders and handovers | 21 | 90 | 0 |
+| F4 | c30a865 | Busy libraries and open descriptors, with leases and budgets; split leaders and handovers | 29 | 138 | 0 |
+| F7 | c30a865 | Frames of up to 100 MiB and writes of up to 32 MiB, with budgets; power cuts | 15 | 389 | 0 |
+| F11 | c30a865 | Libraries without leases; mounts' clocks stop too | 13 | 86 | 0 |
+| F15 | c30a865 | Libraries with leases; servers' clocks stop in every pause, and wall clocks are wrong | 19 | 142 | 0 |
+| F20 | c30a865 | Hot files on 12 stores and 12 mounts | 17 | 25 | 0 |
+| F21 | c30a865 | Libraries on an ordinary user's mounts | 5 | 93 | 0 |
+| F105 | 44ed1c2 | Busy libraries and open descriptors, with leases and budgets; split leaders and handovers | 22 | 114 | 0 |
+| F202 | ca0e63a | Libraries with leases; servers' clocks stop in every pause, and wall clocks are wrong | 18 | 128 | 0 |
+| F203 | ca0e63a | Busy libraries and open descriptors, with leases and budgets; split leaders and handovers | 25 | 120 | 0 |
+
+For faults of clocks, realmfs was built with a Go runtime whose clocks another process can set. A wrong wall clock was up to ten years ahead or behind. A stopped clock showed nothing of a pause, and neither did its timers.
+The kernel's clocks ran on. A mount with `--read-leases` kept a running clock, as [that option demands](../docs/semantics.md).
+
+The rest are of scripts that are not in this repository either. Each tries a few fixed cases of a promise on a small cluster, most of them while servers are killed or paused, and checks the answers at once.
+The hostile cases send the raw requests of `internal/lab/hostile` to real servers with TLS. Meanwhile metas are killed, stores are paused, and a mount saves and takes snapshots, which are read at the end.
+
+| Run | Commit | Promises tried | Faults | Violations |
+|--:|---|---|--:|---|
+| 41 | 5028421 | S4 S26 S30 S40 S45 S47 O1 T10 T14 V5 V6 V7 V8 Y8 | 94 | 0 |
+| 44 | 5028421 | B3 A2 A9 A13 O1 O19 O22 T7 T12 | 66 | 0 |
+| 45 | 5028421 | S12 S19 S23 S37 A10 O1 O5 O13 O14 T6 T9 Y10 | 43 | 0 |
+| 46 | 5028421 | S15 S17 O1 Y6 | 122 | 0 |
+| 47 | 5028421 | B11 O1 O10 O11 Y11 | 159 | 0 |
+| 49 | 5028421 | S44 O1 O7 | 60 | 0 |
+| 50 | 5028421 | O1 O6 O17 V3 Y9 | 42 | 0 |
+| 63 | 5028421 | A4 T1 T2 T3 T8, in 31 hostile cases | 350 | 0 |
+| 134 | 3d41e69 | B3 A2 A9 A13 O1 O19 O22 T7 T12 | 66 | 0 |
+| 152 | 4501dfd | B3 A2 A9 A13 O1 O19 O22 T7 T12 | 68 | 0 |
+| F31 | c30a865 | A4 T1 T2 T3 T8, in 32 hostile cases | 358 | 0 |
+| F32 | c30a865 | S4 S26 S30 S40 S45 S47 O1 T10 T14 V5 V6 V7 V8 Y8 | 102 | 0 |
+| F33 | c30a865 | B3 A2 A9 A13 O1 O19 O22 T7 T12 | 66 | 0 |
+| F34 | c30a865 | S12 S19 S23 S37 A10 O1 O5 O13 O14 T6 T9 Y10 | 41 | 0 |
+| F35 | c30a865 | S15 S17 O1 Y6 | 118 | 0 |
+| F36 | c30a865 | B11 O1 O10 Y11 | 47 | 1: a slow read beside a paused proxy |
+| F37 | c30a865 | S44 O1 O7 | 44 | 0 |
+| F38 | c30a865 | O1 O6 O17 V3 Y9 | 38 | 0 |
+| F106 | 44ed1c2 | B11 O1 O10 O11 Y11 | 87 | 0 |
+| F204 | ca0e63a | S15 S17 O1 Y6 | 112 | 0 |
+
+That count was too kind. A run with a violation counted for no promise, so O11 "held" although run F36 broke it. Y3 and S36 were broken too.
+
+### Planted and earlier bugs until then
+
+The check before the latest ran six, at d5dc4c1 or later, and each was caught: `audit-forgets-at-restart`, `p5-fence-after-55s`, `p1-close-does-not-wait`, `store-never-clones`, `p4-store-does-not-sync` and `r16-leases-survive`.
+All 26 were last caught three checks before that: eighteen at 5415fb6, a few commits before c647eaf, and eight at c647eaf. One of those eight, `p1-loss-is-silent`,
+had been reported under other promises than P1 at 5415fb6, and its patch [was then made anew](test-changes.md#changes-that-came-with-the-write-logs-own-package).
+[Earlier campaigns](campaigns.md#planted-bugs) show that a short run can miss one.
+
+The rules of `--wide` and the newest rounds were run against releases that had their bugs:
+
+| Commit | Seed | Options | Caught |
+|---|--:|---|---|
+| 34e1abb | 940009 | `torture load --wide` for 40 s, without faults | Zeros by path and through descriptors, parts of writes, and the old parent. A first run (940006), with readers that rested more, found no zeros. |
+| 719a76f | 940001 | `--wide --rounds bad-sector,flapping` | Parts of a `writev`, the old parent, and a meta that stopped at every start |
+| 719a76f | 940004 | `--rounds hung-reads` | Calls that waited for 32 s, and a fenced mount. In a first run (940002), before the round made old records, no read met the disk. |
+| 719a76f | 940005 | `--rounds flood --store-disk 160` | ENOSPC 10 s after the flood, and three readings of over 5 s. Not the accepted writes that it can lose. |
+
+That loss, a descriptor that lags, a size that never was and the four rules for roaming writers have been seen to fail only on hand-made histories, in the judge's tests.
+`slow-links` and `one-crew` bring no rule of their own.

@@ -815,6 +815,8 @@ One story demands that. It replaces the two that allowed the error. The check th
 
 `TestCallersCanBeKilledDuringAnOutageInAContainer`, its reproducer and `TestACallThatFailsAsItsMountDiesHasNoEffect` demanded what no file system on FUSE can give. `internal/lab/e2e/mounts/death_test.go` demands the safe behaviour instead:
 the killed caller ends once the servers are back, with its write saved, and the call happens wholly or not at all.
+`TestARecoveryBeforeTheUndoSnapshotLeavesAllOfARollbackOrNothing` demanded the cancellation, and so failed after the fix.
+As `TestARecoveryBeforeTheUndoSnapshotStillFinishesTheRollback` it has the same faults, and demands the snapshot's bytes in all four cases.
 
 ## Scenarios, verdicts and one command for the whole check
 
@@ -825,6 +827,3 @@ No fault test's load, limit or seed has changed: the new workloads run only with
 - The audit may list a rollback that has an id only once, however often it was sent.
 - `--duration 0` plays each named round once. It used to play none.
 - The walk that checks a quota no longer takes a symbolic link for a directory. Only scenarios make any.
-
-`TestARecoveryBeforeTheUndoSnapshotLeavesAllOfARollbackOrNothing` demanded the cancellation, and so failed after the fix.
-As `TestARecoveryBeforeTheUndoSnapshotStillFinishesTheRollback` it has the same faults, and demands the snapshot's bytes in all four cases.

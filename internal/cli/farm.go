@@ -214,7 +214,7 @@ func newFarmCheck() *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 		RunE:    func(cmd *cobra.Command, dirs []string) error { return checkFarm(cmd, dirs, faults, skew, asJSON) },
 	}
-	cmd.Flags().StringSliceVar(&faults, "faults", nil, "`RECORDS` of the faults that you injected (see docs/reliability.md)")
+	cmd.Flags().StringSliceVar(&faults, "faults", nil, "`RECORDS` of the faults that you injected (see docs/torture.md)")
 	cmd.Flags().DurationVar(&skew, "skew", time.Millisecond, "the most by which the machines' clocks differed")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd

@@ -32,7 +32,7 @@ func newTorture() *cobra.Command {
 		Short: "Check the promises on real processes, under load and seeded faults",
 		Long: `Start clusters of real processes, load them through FUSE mounts, and meanwhile kill,
 pause and cut off their nodes and damage their disks. Every call and its answer is
-recorded, and the record is judged against the promises in docs/reliability.md.
+recorded, and the record is judged against the promises in docs/promises.md.
 
 It needs root, nftables and loop devices, and about three cores and 1 GB of disk for
 each cluster. The exit code is 0 only if no promise was broken. The records and logs
@@ -248,7 +248,7 @@ func newTortureJudge() *cobra.Command {
 		Long: `Merge the records of all loads of one tree, and judge them against the promises.
 
 Calls that are closer in time than --skew count as simultaneous. Faults can be given
-as a record too (see docs/reliability.md); without one, use --unknown-faults.`,
+as a record too (see docs/torture.md); without one, use --unknown-faults.`,
 		Example: `  realmfs torture judge --skew 50ms --unknown-faults node*.jsonl audit.jsonl`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
