@@ -17,7 +17,7 @@ const (
 	LongMetaCut   = "cut mount from the metas over 30 s"
 	OperatorFence = "fence of a mount by an operator"
 	FullPrefix    = "full disk"
-	// ForcedRecovery excuses nothing but what the loss of its crew does.
+	// ForcedRecovery makes the cluster refuse the ids of earlier rollbacks.
 	ForcedRecovery = "forced recovery of a crew"
 	// RollingPrefix starts the name of a fault without Nodes, which so excuses
 	// no call. Detail has the server.
@@ -189,7 +189,11 @@ func (j *judge) judgeError(e *Event) {
 		j.report.Excused[e.Err]++
 		return
 	}
-	j.violated(promise, e.End, "%v failed with %s, which no fault explains. %s", e, e.Err, e.Detail)
+	ids := ""
+	if promise == Errors {
+		ids = map[string]string{"ECANCELED": "S36", errnoNoSpace: "S25", "ESTALE": "S17 S38"}[e.Err]
+	}
+	j.breached(breach{rule: promise, ids: ids}, e.End, "%v failed with %s, which no fault explains. %s", e, e.Err, e.Detail)
 }
 
 // troubles returns when calmLimit does not bind a mount, and when minorityLimit does not.
@@ -227,9 +231,15 @@ func (j *judge) judgeDelay(e *Event) {
 		if others {
 			promise = "P5"
 		}
-		j.violated(promise, e.Start, "%v waited %v while neither a server nor its mount was faulted", e, calm)
+		ids := "Y2"
+		if e.Kind == Snapshot && others {
+			ids = "B6 Y2"
+		} else if e.Kind == Snapshot {
+			ids = "B8 Y2"
+		}
+		j.breached(breach{promise, ids, e.Kind}, e.Start, "%v waited %v while neither a server nor its mount was faulted", e, calm)
 	} else if minor := notMinor.longestGap(e.Start, e.End); minor > minorityLimit {
-		j.violated(Progress, e.Start, "%v waited %v while at most one meta and one store were faulted", e, minor)
+		j.breached(breach{Progress, "Y1 O3", e.Kind}, e.Start, "%v waited %v while at most one meta and one store were faulted", e, minor)
 	}
 }
 
