@@ -44,6 +44,7 @@ Scenarios, which change the defaults shown below (--json shows what was used):
 ` + bench.Catalogue(),
 		Example: `  realmfs bench --dir /tmp/farm                 # the main job
   realmfs bench --fsync /mnt/a /mnt/b           # any file system with .snap
+  realmfs bench --scenario tar /mnt/a /mnt/b    # any file system at all
   realmfs bench --metas meta1:7000 --saturate   # the client library
   realmfs bench --dir /tmp/farm --scenario clone-storm --count 20000`,
 		RunE: func(cmd *cobra.Command, mounts []string) error {
@@ -69,6 +70,10 @@ Scenarios, which change the defaults shown below (--json shows what was used):
 	flags.AddFlagSet(load)
 	cmd.AddCommand(
 		newBenchFlood(),
+		newBenchTask(),
+		newBenchReport("runs", "List the time of every run", report.Runs),
+		newBenchReport("costs", "Compare the kernel's requests, the calls to servers and the servers' CPU", report.Costs),
+		newBenchReport("summary", "Compare median times, also over the better of the labels moosefs and cephfs", report.Summary),
 		newBenchReport("table", "Compare results in Markdown: a column for each label, with medians and ranges", report.Table),
 		newBenchReport("plot-time", "Draw p99 save over time as SVG, with the snapshots marked (needs --series)", report.PlotTime),
 		newBenchReport("plot-snapshots", "Draw cost against live snapshots as SVG (needs many-snapshots)", report.PlotSnapshots),
@@ -96,6 +101,14 @@ func newBenchFlood() *cobra.Command {
 	return cmd
 }
 
+// newBenchTask is the process that --wrapper runs.
+func newBenchTask() *cobra.Command {
+	return &cobra.Command{
+		Use: "task JSON", Short: "Do one render task, and print how it went", Args: cobra.ExactArgs(1), Hidden: true,
+		RunE: func(cmd *cobra.Command, args []string) error { return bench.RunWrapped(args[0], cmd.OutOrStdout()) },
+	}
+}
+
 func newBenchReport(name, summary string, write func(io.Writer, []*bench.Result) error) *cobra.Command {
 	return &cobra.Command{
 		Use: name + " RESULT.json...", Short: summary, Args: cobra.MinimumNArgs(1),
@@ -118,11 +131,14 @@ func benchLoadFlags(c *bench.Config) *pflag.FlagSet {
 	f.DurationVar(&c.Warmup, "warmup", c.Warmup, "load that is played first, and not reported")
 	f.Var((*byteCount)(&c.Limit), "limit", "end a phase once it has saved this much, to spare the disk")
 	f.Float64Var(&c.Rate, "rate", c.Rate, "saves a second, at random times")
+	f.Float64Var(&c.Burst, "burst", c.Burst, "multiply --rate by this for a tenth of each phase")
 	f.BoolVar(&c.Saturate, "saturate", c.Saturate, "ignore --rate, save as fast as the workers can, and check afterwards")
 	f.IntVar(&c.Workers, "workers", c.Workers, "most operations of one kind at once")
 	f.Var((*byteCount)(&c.Size), "size", "size of a frame, and of an asset")
 	f.Var((*byteCount)(&c.MaxSize), "max-size", "draw sizes between --size and this")
 	f.Var((*byteCount)(&c.Chunk), "chunk", "size of each write call")
+	f.BoolVar(&c.RealWrites, "real-writes", c.RealWrites, "ignore --chunk, and write as Blender, oiiotool and maketx do")
+	f.Var((*byteCount)(&c.AssetSize), "asset-size", "size of an asset, if not --size")
 	f.Var(&c.Mix, "mix", "weights of the ways to save: new, rename, rewrite, overwrite, patch")
 	f.BoolVar(&c.Fsync, "fsync", c.Fsync, "fsync before each close, to compare with systems whose close is not durable")
 	f.Float64Var(&c.Reads, "reads", c.Reads, "asset reads a second")
@@ -135,12 +151,14 @@ func benchLoadFlags(c *bench.Config) *pflag.FlagSet {
 	f.IntVar(&c.Held, "held", c.Held, "files held open for patches")
 	f.IntVar(&c.Assets, "assets", c.Assets, "shared assets, read with Zipf traffic")
 	f.IntVar(&c.Count, "count", c.Count, "the scenario's own scale")
-	f.IntVar(&c.Rounds, "rounds", c.Rounds, "how often the phases of churn, big-tree and paused-writer take turns")
+	f.Float64Var(&c.Scale, "scale", c.Scale, "multiply --count by this")
+	f.IntVar(&c.Rounds, "rounds", c.Rounds, "how often the phases of churn, big-tree and paused-writer take turns, or a client does a task")
 	f.Float64Var(&c.Library, "library", c.Library, "share of a clone storm that comes from the client library, beside the mounts' saves")
 	f.IntVar(&c.Group, "group", c.Group, "whose leader fails: 0 is the timeline, 1 and up are shards")
 	f.Uint64Var(&c.Seed, "seed", c.Seed, "fixes when operations fall due")
 	f.DurationVar(&c.Series, "series", c.Series, "add a time series with this step to the JSON")
 	f.BoolVar(&c.KeepFiles, "keep-files", c.KeepFiles, "leave the files and snapshots behind")
+	f.StringVar(&c.Wrapper, "wrapper", c.Wrapper, "run each task as the last arguments of this shell `COMMAND`, which finds the job's directory in $JOB")
 	registerJob(f, &c.Job)
 	return f
 }

@@ -48,6 +48,9 @@ func (r *reference) Open(name string, flag int) (File, error) {
 	defer r.moving()()
 	mount, name := r.resolve(name)
 	f, err := mount.Open(name, flag)
+	if flag == os.O_RDONLY {
+		return f, err
+	}
 	return referenceFile{f, r}, err
 }
 
@@ -118,6 +121,9 @@ func tiny(t *testing.T, scenario string) Config {
 	c.Rate, c.Workers, c.Shots, c.Count, c.Limit = 300, 4, min(c.Shots, 2), min(c.Count, 5), 4*mib
 	c.Frames, c.Held, c.Assets, c.Retain = min(c.Frames, 4), min(c.Held, 4), min(c.Assets, 4), 2
 	c.Job.Libraries, c.Job.SearchPath, c.Job.Textures, c.Job.Plates = 5, 3, 12, 4
+	if scenario == "saves" {
+		c.Count = 1
+	}
 	c.Rounds = min(c.Rounds, 2)
 	c.Snapshots, c.Publishes = min(c.Snapshots*20, 60), c.Publishes*20
 	return c

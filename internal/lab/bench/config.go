@@ -35,6 +35,11 @@ type Config struct {
 	Mix      Mix     `json:"mix"`
 	Fsync    bool    `json:"fsync"`
 
+	// RealWrites has saves make the calls of Blender, oiiotool and maketx, whatever Chunk is.
+	RealWrites bool `json:"real_writes"`
+	// Burst multiplies Rate for a tenth of each phase, from its middle on.
+	Burst float64 `json:"burst"`
+
 	Reads     float64 `json:"reads_per_second"`
 	Snapshots float64 `json:"snapshots_per_second"`
 	Publishes float64 `json:"publishes_per_second"`
@@ -53,7 +58,14 @@ type Config struct {
 	// cost less than mounts, so one machine can have a fiercer storm.
 	Library float64 `json:"library_share"`
 
-	Job Job `json:"job"` // For a launch.
+	// Scale multiplies Count, so that one flag shortens many scenarios.
+	Scale float64 `json:"scale"`
+
+	AssetSize int64 `json:"asset_size_bytes"` // 0: the same as Size.
+
+	Job Job `json:"job"` // What a task does.
+	// Wrapper is a shell command that runs its further arguments. Each task runs under it.
+	Wrapper string `json:"wrapper,omitempty"`
 
 	Series    time.Duration `json:"series_ns"` // The step of the time series. 0: none.
 	KeepFiles bool          `json:"keep_files"`
@@ -67,11 +79,11 @@ func mainJob() Config {
 		Rate: 70, Workers: 64, Size: 1 << 20, Chunk: 256 << 10,
 		Mix:   Mix{wayNew: 40, wayRename: 25, wayRewrite: 20, wayPatch: 15},
 		Reads: 200, Snapshots: 3, Publishes: 1, Retain: 12, Review: 2,
-		Shots: 8, Frames: 16, Held: 48, Assets: 64, Rounds: 1, Job: UsualJob(),
+		Shots: 8, Frames: 16, Held: 48, Assets: 64, Rounds: 1, Burst: 1, Scale: 1, Job: UsualJob(),
 	}
 }
 
-func (c Config) validate() error {
+func (c Config) validate(headline string) error {
 	switch {
 	case c.Duration <= 0 || c.Workers < 1 || c.Shots < 1 || c.Rounds < 1 || c.Size < 1 || c.Chunk < blockSize:
 		return errors.New("--duration, --workers, --shots, --rounds and --size must be positive, and --chunk at least 4KiB")
@@ -80,6 +92,10 @@ func (c Config) validate() error {
 		return errors.New("rates, counts and times cannot be negative")
 	case !(c.Library >= 0 && c.Library < 1):
 		return errors.New("--library must be at least 0, and under 1")
+	case !(c.Burst >= 1 && c.Burst <= 1000 && c.Scale > 0 && c.Scale <= 1000):
+		return errors.New("--burst must be from 1 to 1000, and --scale above 0 and at most 1000")
+	case c.Wrapper != "" && headline != opTask:
+		return errors.New("--wrapper is for the scenarios tasks and launch")
 	case c.Series > 0 && c.Series < 10*time.Millisecond:
 		return errors.New("--series must be at least 10ms")
 	case c.Reads > 0 && c.Assets == 0:

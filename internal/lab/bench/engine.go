@@ -51,6 +51,7 @@ type run struct {
 	retained shelf // What supervise has made.
 	stock    shelf // What a scenario has made for its own ends.
 
+	requests map[int]requestCounter // By client, where the kernel counts them.
 	recorder *recorder
 	result   *Result
 	ended    chan error
@@ -74,7 +75,7 @@ func (r *run) end(err error) {
 func Run(ctx context.Context, target Target, config Config) (*Result, error) {
 	s, err := find(config.Scenario)
 	if err == nil {
-		err = config.validate()
+		err = config.validate(s.headline)
 	}
 	if err != nil {
 		return nil, err
@@ -87,6 +88,8 @@ func Run(ctx context.Context, target Target, config Config) (*Result, error) {
 	if r.clients == 0 {
 		return nil, errors.New("there is no client to measure")
 	}
+	r.config.Count = int(math.Ceil(float64(config.Count) * config.Scale))
+	r.result.Sequential = s.traits&sequential != 0
 	if s.traits&oneSaver != 0 {
 		r.savers = 1
 	}
@@ -109,6 +112,9 @@ func (r *run) play(s scenario) error {
 	if rest := r.config.idle(); s.traits&idleFirst != 0 {
 		rest.Duration = min(rest.Duration, 2*time.Second)
 		r.measure("idle", rest)
+	}
+	if s.traits&sequential != 0 {
+		defer r.countRequests()()
 	}
 	if err := r.build(); err != nil {
 		return fmt.Errorf("making the shots: %w", err)
@@ -226,6 +232,9 @@ type schedule struct {
 	random *rand.Rand
 	due    time.Time
 	issued int
+
+	burst              float64 // Multiplies the rate between these times.
+	burstFrom, burstTo time.Time
 }
 
 // lookAhead is how long before its time an operation is prepared. It is short so
@@ -236,7 +245,11 @@ func (s *schedule) next() (i int, due time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.issued++
-	s.due = s.due.Add(time.Duration(min(s.random.ExpFloat64()/s.rate, 1e6) * float64(time.Second)))
+	rate := s.rate
+	if s.due.After(s.burstFrom) && s.due.Before(s.burstTo) {
+		rate *= s.burst
+	}
+	s.due = s.due.Add(time.Duration(min(s.random.ExpFloat64()/rate, 1e6) * float64(time.Second)))
 	return s.issued - 1, s.due
 }
 
@@ -305,6 +318,9 @@ func (r *run) measure(name string, c Config, others ...stream) *Phase {
 	}
 	for i, s := range streams {
 		plan := &schedule{stream: s, due: start, random: rand.New(rand.NewPCG(c.Seed, uint64(i)))}
+		if s.saves {
+			plan.burst, plan.burstFrom, plan.burstTo = c.Burst, start.Add(c.Duration/2), start.Add(c.Duration/2+c.Duration/10)
+		}
 		for k := 0; k < s.workers && s.rate > 0; k++ {
 			w, group := r.worker(k), &open
 			if s.saves {

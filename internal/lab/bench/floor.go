@@ -171,7 +171,7 @@ func (g *rig) nullSave(dir string, data []byte, c Config) func() error {
 		header = data[:blockSize]
 	}
 	return func() error {
-		return writeFile(Mount(dir), fmt.Sprint(rand.Uint64()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, data, header, c)
+		return inChunks(int(c.Chunk), c.Fsync).write(Mount(dir), fmt.Sprint(rand.Uint64()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, data, header)
 	}
 }
 

@@ -114,7 +114,7 @@ func makeAll(client FS, top string, dirs []string) error {
 func (j Job) save(client FS, name string, fsync bool) error {
 	data := make([]byte, j.FileSize)
 	generate(data, contentOf(name, j.FileSize).key, 0)
-	return writeFile(client, name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, data, nil, Config{Chunk: mib, Fsync: fsync})
+	return inChunks(mib, fsync).create(client, name, data)
 }
 
 // RunTask does one task of the job in a directory, and stops at the first wrong answer.

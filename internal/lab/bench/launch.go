@@ -1,63 +1,122 @@
 package bench
 
 import (
-	"math"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"time"
-
-	"github.com/realmfs/realmfs/internal/mount/control"
 )
 
-// callsFigure begins the names of the figures that count a client's calls to servers.
-const callsFigure = "calls"
-
-// A callCounter is an FS that may know its calls to servers, by method.
-type callCounter interface{ calls() map[string]uint64 }
-
-// calls returns nil unless the mount is one of realmfs. Opening its root may itself take a call.
-func (m Mount) calls() map[string]uint64 {
-	counters, _ := control.Counters(string(m))
-	return counters.Calls
-}
-
-func (l library) calls() map[string]uint64 { return l.client.Counters().Calls }
-
-func callsOf(client FS) map[string]uint64 {
-	if counter, ok := client.(callCounter); ok {
-		return counter.calls()
+func taskDefaults(rounds int, rest time.Duration) func(*Config) {
+	return func(c *Config) {
+		newFilesOnly(c)
+		c.Rate, c.Rounds, c.Duration = 0, rounds, rest
 	}
-	return nil
 }
 
-func launchDefaults(c *Config) {
-	newFilesOnly(c)
-	c.Rate, c.Duration = 0, 5*time.Second
-}
+func tasks(r *run, c Config) error { return r.runTasks(c, []int{r.reader()}) }
 
-// launch has the first client publish a job. Each of the others then runs a task, one client at
-// a time, and later a second. Before each round, all rest for --duration.
 func launch(r *run, c Config) error {
-	dir, nodes := r.root+"/job", r.Clients[min(1, r.clients-1):]
-	if err := c.Job.Publish(r.Clients[0], dir, 2*len(nodes)); err != nil {
+	var nodes []int
+	for node := r.reader(); node < r.clients; node++ {
+		nodes = append(nodes, node)
+	}
+	return r.runTasks(c, nodes)
+}
+
+// runTasks has the first client publish a job. In each round all rest for --duration,
+// and then each of nodes runs a task, one at a time.
+func (r *run) runTasks(c Config, nodes []int) error {
+	dir := r.root + "/job"
+	if err := c.Job.Publish(r.Clients[writer], dir, c.Rounds*len(nodes)); err != nil {
 		return err
 	}
-	for round, name := range []string{"first task", "second task"} {
+	for round := range c.Rounds {
 		sleep(r.ctx, c.Duration)
-		calls := map[string]float64{}
-		phase := r.measure(name, c, stream{rate: math.Inf(1), workers: 1, count: len(nodes), do: func(w *worker, i int) error {
-			task, before := round*len(nodes)+i, callsOf(nodes[i])
-			if err := w.timed(opTask, 0, func() error { return c.Job.RunTask(nodes[i], dir, task, c.Fsync) }); err != nil {
-				return err
+		first := round * len(nodes)
+		err := r.step(taskName(round), nodes, func(w *worker, i int) error {
+			t := task{Job: c.Job, Dir: dir, Number: first + i, Fsync: c.Fsync}
+			if c.Wrapper != "" {
+				return w.wrap(t)
 			}
-			for method, count := range callsOf(nodes[i]) {
-				if share := float64(count-before[method]) / float64(len(nodes)); share > 0 {
-					calls[callsFigure] += share
-					calls[callsFigure+"_"+method] += share
-				}
-			}
-			r.recorder.checked.Add(int64(c.Job.answers()) + 1)
-			return c.Job.CheckFrame(r.Clients[0], dir, task)
-		}})
-		phase.Figures = calls
+			return w.timed(opTask, 0, func() error { return t.run(w.own()) })
+		})
+		if err != nil {
+			return err
+		}
+		for i := range nodes {
+			r.recorder.checked.Add(int64(c.Job.answers()))
+			r.verdict(taskName(round), c.Job.CheckFrame(r.Clients[writer], dir, first+i))
+		}
 	}
 	return nil
+}
+
+func taskName(round int) string {
+	if ordinals := []string{"first", "second", "third"}; round < len(ordinals) {
+		return ordinals[round] + " task"
+	}
+	return fmt.Sprint("task ", round+1)
+}
+
+// A task is one frame of a job. A process under a wrapper is given it as JSON.
+type task struct {
+	Job        Job
+	Mount, Dir string
+	Number     int
+	Fsync      bool
+}
+
+func (t task) run(client FS) error { return t.Job.RunTask(client, t.Dir, t.Number, t.Fsync) }
+
+// tookLabel marks the task's time among whatever the wrapper prints.
+const tookLabel = "nanoseconds of the task:"
+
+// wrap runs a task in a new process under the wrapper. It records the task's own
+// time, which compares with that of an unwrapped one, and also the wrapper's.
+func (w *worker) wrap(t task) (err error) {
+	if t.Mount, err = pathOn(w.own(), "."); err != nil {
+		return err
+	}
+	if t.Mount, err = filepath.Abs(t.Mount); err != nil {
+		return err
+	}
+	self, err := os.Executable()
+	order, failure := json.Marshal(t)
+	if err = errors.Join(err, failure); err != nil {
+		return err
+	}
+	var printed bytes.Buffer
+	cmd := exec.CommandContext(w.ctx, "sh", "-c", w.config.Wrapper+` "$@"`, "sh", self, "bench", "task", string(order))
+	cmd.Env = append(os.Environ(), "JOB="+filepath.Join(t.Mount, t.Dir))
+	cmd.Stdout, cmd.Stderr = &printed, &printed
+	start := time.Now()
+	if err := w.timed(WrappedTask, 0, cmd.Run); err != nil {
+		return fmt.Errorf("the wrapper: %w: %s", err, &printed)
+	}
+	took := numberAfter(printed.Bytes(), tookLabel, 0)
+	if took == 0 {
+		return fmt.Errorf("the wrapper did not run its arguments: %s", &printed)
+	}
+	w.recorder.add(opTask, start, time.Duration(took), 0)
+	return nil
+}
+
+// RunWrapped does the task that a run has passed through its wrapper, and prints the time.
+func RunWrapped(order string, out io.Writer) error {
+	var t task
+	if err := errors.Join(json.Unmarshal([]byte(order), &t), t.Job.Validate()); err != nil {
+		return err
+	}
+	start := time.Now()
+	if err := t.run(Mount(t.Mount)); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintln(out, tookLabel, time.Since(start).Nanoseconds())
+	return err
 }

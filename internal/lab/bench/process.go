@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -24,6 +25,8 @@ func (u Usage) plus(other Usage) Usage {
 	return Usage{u.CPUSeconds + other.CPUSeconds, u.DiskBytes + other.DiskBytes, max(u.PeakBytes, other.PeakBytes)}
 }
 
+var fileSystemCommand = regexp.MustCompile("realmfs|^ceph|^mfs")
+
 // pidOf returns the process of a node such as "store.0". Process ids get reused,
 // and this one may be sent SIGKILL, so it must look like a file system's.
 func pidOf(dir, node string) (int, error) {
@@ -32,7 +35,7 @@ func pidOf(dir, node string) (int, error) {
 		return 0, fmt.Errorf("this scenario needs a local cluster's --dir: %w", err)
 	}
 	pid, _ := strconv.Atoi(strings.TrimSpace(string(text)))
-	if command := procFile(pid, "cmdline"); !bytes.Contains(command, []byte("realmfs")) && !bytes.HasPrefix(command, []byte("ceph")) {
+	if !fileSystemCommand.Match(procFile(pid, "cmdline")) {
 		return 0, fmt.Errorf("%s is not running", node)
 	}
 	return pid, nil

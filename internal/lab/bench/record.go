@@ -23,6 +23,7 @@ const (
 	opUnlink         = "unlink"
 	opCreate         = "create"
 	opTask           = "task"
+	opRun            = "run" // All that a program does.
 	opStream         = "stream"
 	opSnapshot       = "snapshot"
 	opSnapshotList   = "snapshot-list"
@@ -30,6 +31,9 @@ const (
 	opSnapshotDelete = "snapshot-delete"
 	opLag            = "generator-lag"
 )
+
+// WrappedTask is the operation that lasts from the start of a task's wrapper to its exit.
+const WrappedTask = "wrapped-task"
 
 const maxProblems = 10
 

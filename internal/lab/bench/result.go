@@ -29,6 +29,9 @@ type Result struct {
 	Wrong    int      `json:"wrong"`
 	Failed   int      `json:"failed"`
 	Problems []string `json:"problems,omitempty"` // The first few of both kinds.
+
+	// Sequential says that one operation ran at a time. Its median matters then, and not its p99.
+	Sequential bool `json:"sequential,omitempty"`
 }
 
 // Phase is a stretch of time under one set of conditions. Where a scenario has

@@ -24,14 +24,24 @@ type scenario struct {
 type trait int
 
 const (
-	oneSaver  trait = 1 << iota // Only the first client saves.
-	idleFirst                   // Measure an idle phase before any file is made.
+	oneSaver   trait = 1 << iota // Only the first client saves.
+	idleFirst                    // Measure an idle phase before any file is made.
+	sequential                   // One operation runs at a time: see run.step.
 )
 
 func scenarios() []scenario {
 	const save, snap = opSave, opSnapshot
 	return []scenario{
 		{"main", "the render farm: saves, asset reads, publishes, snapshots and reviews", save, 0, nil, steady},
+		{"burst", "the main job with frames of 0.4 MB, real programs' writes, and a burst", save, 0, burstDefaults, steady},
+		{"real-frames", "the main job with frames of 10 to 200 MB and real programs' writes", save, 0, realFrames, steady},
+		{"tasks", "three render tasks on one client, each after a rest of --duration", opTask, sequential, taskDefaults(3, 1500*time.Millisecond), tasks},
+		{"saves", "--count lone saves: 24 MiB as OpenEXR, 16 MiB in 4 KiB writes; ten times as many of 1 MiB by rename", save, sequential, quiet(10), loneSaves},
+		{"stream", "a file of --count MiB is written, and read on another client", opRun, sequential, quiet(600), oneStream},
+		{"texture", "--count tiles of a texture, cold and again; then all of it in small reads, and mapped", opRun, sequential, quiet(usualTiles), texture},
+		{"tar", "--count small files are unpacked, walked and read on another client, and removed", opRun, sequential, quiet(1500), untar},
+		{"rsync", "rsync -a of --count small files", opRun, sequential, quiet(1500), rsync},
+		{"listing", "ls -l of a directory of --count files, on another client", opRun, sequential, quiet(10_000), listing},
 		{"small-files", "new 64 KiB files, saturated; server CPU per file", save, 0, smallFiles(32), steady},
 		{"one-directory", "the same, all in one directory", save, 0, smallFiles(1), steady},
 		{"directories", "new empty files, then new directories, saturated: the timeline's ceiling", opMkdir, 0, namesOnly, directories},
@@ -40,7 +50,7 @@ func scenarios() []scenario {
 		{"snapshot-latency", "snapshot requests, idle and under load", snap, 0, frequentSnapshots, snapshotLatency},
 		{"hot-asset", "open and read one hot asset, beside the main job", opRead, 0, func(c *Config) { c.Assets, c.Reads = 1, 1000 }, steady},
 		{"cold-read", "another client reads --count frames from a snapshot, in order", opSnapshotRead, oneSaver, quiet(500), coldRead},
-		{"launch", "a render task on each client but the first, twice, each round after a rest of --duration", opTask, 0, launchDefaults, launch},
+		{"launch", "a render task on each client but the first, twice, each round after a rest of --duration", opTask, sequential, taskDefaults(2, 5*time.Second), launch},
 		{"churn", "saves with no snapshots, then with 30 made and deleted a second", save, 0, func(c *Config) { c.Snapshots = 30 }, churn},
 		{"clone-storm", "overwrites of small files, then a snapshot and the first overwrites of --count", save, 0, stormDefaults, cloneStorm},
 		{"many-snapshots", "1, a tenth of --count and --count live snapshots; a tenth on one directory", save, 0, counted(20000), manySnapshots},
@@ -103,6 +113,21 @@ func (c Config) idle() Config {
 func newFilesOnly(c *Config) {
 	*c = c.savesOnly()
 	c.Mix, c.Frames, c.Held, c.Assets, c.Warmup = Mix{wayNew: 1}, 0, 0, 0, 0
+}
+
+// realWrites leaves out the patches, since real programs call no fsync.
+func realWrites(c *Config) { c.RealWrites, c.Mix[wayPatch], c.Held = true, 0, 0 }
+
+func burstDefaults(c *Config) {
+	realWrites(c)
+	c.Size, c.Burst, c.Duration, c.Warmup = 400_000, 5, 10*time.Second, time.Second
+}
+
+func realFrames(c *Config) {
+	realWrites(c)
+	c.Size, c.MaxSize, c.AssetSize = 10e6, 200e6, mib
+	c.Rate, c.Snapshots, c.Publishes, c.Retain, c.Review = 1, 0.5, 0.1, 4, 1
+	c.Workers, c.Shots, c.Frames = 8, 4, 2
 }
 
 func smallFiles(shots int) func(*Config) {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -184,7 +185,7 @@ func (r *run) build() error {
 		}
 		r.held = append(r.held, f)
 	}
-	_, r.assets, err = r.newTree("assets", c.Assets, c.Size)
+	_, r.assets, err = r.newTree("assets", c.Assets, cmp.Or(c.AssetSize, c.Size))
 	return err
 }
 

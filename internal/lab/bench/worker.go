@@ -78,8 +78,12 @@ func (w *worker) change(f *file, next version, name string, size int, do func() 
 
 // save writes all of f anew.
 func (w *worker) save(c Config, f *file, how way, name string) error {
-	next := version{size: c.drawSize(w.random), key: rand.Uint64()}
-	target, flag := f.path(), os.O_WRONLY
+	return w.saveAs(c.program(how, w.random), c.drawSize(w.random), f, how, name)
+}
+
+func (w *worker) saveAs(by program, size int, f *file, how way, name string) error {
+	next := version{size: size, key: rand.Uint64()}
+	target, flag := f.path(), by.access
 	written := target
 	switch how {
 	case wayNew:
@@ -94,36 +98,18 @@ func (w *worker) save(c Config, f *file, how way, name string) error {
 	data := w.space(next.size + blockSize)
 	data, header := data[:next.size], data[next.size:]
 	generate(data, next.key, 0)
-	if len(data) > int(c.Chunk) && how != wayOverwrite {
+	if by.headerLast && len(data) > by.longest && how != wayOverwrite {
 		copy(header, data)
 		clear(data[:blockSize])
 	} else {
 		header = nil
 	}
 	return w.change(f, next, name, next.size, func() error {
-		if err := writeFile(w.own(), written, flag, data, header, c); err != nil || written == target {
+		if err := by.write(w.own(), written, flag, data, header); err != nil || written == target {
 			return err
 		}
 		return w.own().Rename(written, target)
 	})
-}
-
-// writeFile streams data, and then writes the header, if any, over its start.
-func writeFile(client FS, name string, flag int, data, header []byte, c Config) error {
-	out, err := client.Open(name, flag)
-	if err != nil {
-		return err
-	}
-	for offset := 0; offset < len(data) && err == nil; offset += int(c.Chunk) {
-		_, err = out.WriteAt(data[offset:min(offset+int(c.Chunk), len(data))], int64(offset))
-	}
-	if err == nil && header != nil {
-		_, err = out.WriteAt(header, 0)
-	}
-	if err == nil && c.Fsync {
-		err = out.Sync()
-	}
-	return errors.Join(err, out.Close())
 }
 
 // patch changes one block of a held file. Only fsync can confirm that.

@@ -24,6 +24,16 @@ func TestBenchRunsOnMountsAndOnTheLibrary(t *testing.T) {
 	}
 	play("--metas " + strings.Join(cluster.MetaAddresses(), ","))
 
+	var tasks bench.Result
+	task := strings.Fields("bench --scenario tasks --duration 1ms --rounds 1 --libraries 2 --search-path 2 --textures 2 --plates 2 --json --dir " + cluster.Dir)
+	check(t, json.Unmarshal([]byte(succeeds(t, append(task, "--wrapper", `test -d "$JOB/software" && env`)...)), &tasks))
+	first := tasks.Phases[0]
+	if own := first.Ops["task"].Max; own == 0 || own >= first.Ops[bench.WrappedTask].Max || first.Figures[bench.Calls] == 0 {
+		t.Errorf("a wrapped task lacks a time or its calls: %+v", first)
+	}
+	fails(t, "did not run its arguments", append(task, "--wrapper", "true")...)
+	fails(t, "wrong answer", append(task, "--wrapper", `rm "$JOB"/plates/000000.exr && env`)...)
+
 	var result bench.Result
 	check(t, json.Unmarshal([]byte(play("--scenario store-killed --json")), &result))
 	if c := result.Config; c.Rate != 30 || c.Workers != 256 {

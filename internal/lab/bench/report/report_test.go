@@ -36,3 +36,26 @@ func TestPlotsAreWellFormed(t *testing.T) {
 		}
 	}
 }
+
+func TestSummaryDividesByTheBetterPeerOfEachRow(t *testing.T) {
+	run := func(label string, wrong int, write, read float64) *bench.Result {
+		return &bench.Result{Label: label, Headline: "run", Sequential: true, Wrong: wrong, Phases: []*bench.Phase{
+			{Name: "write", Ops: map[string]bench.Stats{"run": {P50: write}}, Figures: map[string]float64{bench.Calls: 2 * write}},
+			{Name: "read", Ops: map[string]bench.Stats{"run": {P50: read}}},
+		}}
+	}
+	results := []*bench.Result{
+		run("disk", 0, 1, 1), run("moosefs", 3, 10, 80), run("cephfs", 0, 20, 40), run("new", 0, 9, 10), run("new", 0, 5, 10), run("new", 0, 4, 10),
+	}
+	var out strings.Builder
+	for _, write := range []func(io.Writer, []*bench.Result) error{Runs, Costs, Summary} {
+		if err := write(&out, results); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, want := range []string{"write 1 10 20 9/5/4", "write 2 20 40 10", "write 1 10 20 5 | 0.50 read 1 80 40 10 | 0.25", "moosefs 3+0."} {
+		if !strings.Contains(strings.Join(strings.Fields(out.String()), " "), want) {
+			t.Errorf("no %q in:\n%s", want, &out)
+		}
+	}
+}

@@ -65,23 +65,33 @@ func figures(result *bench.Result, phase *bench.Phase, emit func(name string, va
 	}
 }
 
+// A grid holds the value of every run, by row and label. Both keep the order in which they came.
+type grid[Row comparable] struct {
+	labels []string
+	rows   []Row
+	cells  map[Row]map[string][]float64
+}
+
+func (g *grid[Row]) add(at Row, label string, value float64) {
+	if g.cells == nil {
+		g.cells = map[Row]map[string][]float64{}
+	}
+	if g.cells[at] == nil {
+		g.rows, g.cells[at] = append(g.rows, at), map[string][]float64{}
+	}
+	if !slices.Contains(g.labels, label) {
+		g.labels = append(g.labels, label)
+	}
+	g.cells[at][label] = append(g.cells[at][label], value)
+}
+
 // Table writes Markdown with a column for each label. A cell is the median of
 // that label's runs, and their range. Ratios are of the first label to each other.
 func Table(out io.Writer, results []*bench.Result) error {
 	type row struct{ where, figure string }
-	var labels []string
-	var rows []row
-	cells := map[row]map[string][]float64{}
+	var g grid[row]
 	for _, result := range results {
-		if !slices.Contains(labels, result.Label) {
-			labels = append(labels, result.Label)
-		}
-		add := func(at row, value float64) {
-			if cells[at] == nil {
-				rows, cells[at] = append(rows, at), map[string][]float64{}
-			}
-			cells[at][result.Label] = append(cells[at][result.Label], value)
-		}
+		add := func(at row, value float64) { g.add(at, result.Label, value) }
 		for _, phase := range result.Phases {
 			where := result.Config.Scenario
 			if len(result.Phases) > 1 {
@@ -93,6 +103,7 @@ func Table(out io.Writer, results []*bench.Result) error {
 		add(row{result.Config.Scenario, "failed operations"}, float64(result.Failed))
 	}
 
+	labels, rows, cells := g.labels, g.rows, g.cells
 	heads := append([]string{"scenario", "figure"}, labels...)
 	for _, label := range labels[1:] {
 		heads = append(heads, labels[0]+" / "+label)
