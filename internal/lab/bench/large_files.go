@@ -89,7 +89,8 @@ func sameBytes(got, want []byte) error {
 // inOrder reads to the file's end, in calls of one size.
 func inOrder(chunk int) reading {
 	return func(from File, p []byte) (size int, err error) {
-		for n := 0; size < len(p) && err == nil; size += n {
+		var n int
+		for ; size < len(p) && err == nil; size += n {
 			n, err = from.ReadAt(p[size:min(size+chunk, len(p))], int64(size))
 		}
 		if errors.Is(err, io.EOF) {

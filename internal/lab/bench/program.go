@@ -48,9 +48,10 @@ func (p program) write(client FS, name string, flag int, data, header []byte) er
 	if err != nil {
 		return err
 	}
-	for offset, end := 0, 0; offset < len(data) && err == nil; offset = end {
-		end = min(offset+p.shortest+rand.IntN(p.longest-p.shortest+1), len(data))
+	for offset := 0; offset < len(data) && err == nil; {
+		end := min(offset+p.shortest+rand.IntN(p.longest-p.shortest+1), len(data))
 		_, err = out.WriteAt(data[offset:end], int64(offset))
+		offset = end
 	}
 	if err == nil && header != nil {
 		_, err = out.WriteAt(header, 0)

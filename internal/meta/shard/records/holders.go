@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -64,8 +65,17 @@ func (r Reader) Parents(dir realm.Ino, span realm.Span) iter.Seq2[realm.Ino, rea
 	}
 }
 
+// CountingClimbs returns a reader that adds one to a counter for each call of Parent.
+func (r Reader) CountingClimbs(counter *int) Reader {
+	r.climbs = counter
+	return r
+}
+
 // Parent returns a directory's parent, now or in a snapshot, or 0.
 func (r Reader) Parent(dir realm.Ino, at realm.Position) realm.Ino {
+	if r.climbs != nil {
+		*r.climbs++
+	}
 	if l := r.link(dir); at == realm.Live || l.TreeLink != nil && l.born < at {
 		return realm.Ino(l.GetParent())
 	}
@@ -283,7 +293,7 @@ func (r Reader) inodeEldest(inode *pb.Inode, span realm.Span) (eldest realm.Posi
 	if ino := realm.Ino(inode.Ino); ino.IsDir() {
 		return r.dirEldest(ino, span)
 	}
-	if len(inode.Parents) > fewLinks {
+	if len(inode.Parents) > fewLinks && r.Level > level.Disk5 {
 		return r.inodeHolder(inode, span) // Any holder is correct, and this one takes one search.
 	}
 	for _, parent := range inode.Parents {
