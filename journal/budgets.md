@@ -55,7 +55,7 @@ the phase before the floods. They are single runs of 4 s on a busy machine, so o
 
 Our wrong guess was that the average rate matters. For the slowest 1% of saves, it is the size of a burst that does.
 
-[docs/performance.md](../docs/performance.md#beside-a-hostile-client) has the figures from a quiet machine.
+[past-measurements.md](past-measurements.md#beside-a-hostile-client) has the figures from a quiet machine.
 
 ## The price
 

@@ -49,7 +49,7 @@ patches to a version that is still on its way.
 
 ## What it costs
 
-[docs/performance.md](../docs/performance.md#from-a-client-with-one-link) has the gains on a capped link. These are the costs on loopback,
+[past-measurements.md](past-measurements.md#from-a-client-with-one-link) has the gains on a capped link. These are the costs on loopback,
 where there is nothing to gain: three runs each, in turn, on a quiet machine with 32 cores and 8 mounts.
 
 | | Three copies from the client (`197ca94`) | Forwarded (`1ffb6ae`) |

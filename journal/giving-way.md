@@ -2,7 +2,7 @@
 
 Two ratios were [still missed](background-work.md#what-was-still-missed): the p99 of a save during trimming, and during
 repair. Every run here had a virtual machine with 8 cores to itself, for a whole cluster with 8 mounts. A figure is the p99 over
-that of the run's first phase. [docs/performance.md](../docs/performance.md#against-ourselves) has the final ones.
+that of the run's first phase. [past-measurements.md](past-measurements.md#against-ourselves) has the final ones.
 
 ## What the saves wait for
 

@@ -1,7 +1,7 @@
 # A job launch
 
 [Read leases](read-leases.md) made a node's second task cheap. This is about what was left when we measured
-[a render task](../docs/performance.md#a-render-task) on one mount and on 4,000.
+[a render task](past-measurements.md#a-render-task) on one mount and on 4,000.
 
 ## The first task
 

@@ -2,7 +2,7 @@
 
 In half an hour a mount went from 237 to 293 MiB, and the disks from 3.7 to 4.4 GB for the same data.
 We found three leaks, and one oddity. After the fixes a mount levelled off near 229 MiB, and the disks at 3.9 GB.
-[docs/performance.md](../docs/performance.md#the-soak) has the latest runs.
+[past-measurements.md](past-measurements.md#the-soak) has the latest runs.
 
 ## The kernel never forgot an inode
 
