@@ -37,4 +37,3 @@ So it may win, and then only passes on its log and hands over.
 
 - A difference that is overwritten between two comparisons is never seen. Nor is one in a machine's memory that has not reached its records.
 - A change of leader starts a pass from the first key.
-- A comparison reads the tables on every replica. Rot that the scrub has not yet found is then met as a leader meets it: the node sets its data aside at once.

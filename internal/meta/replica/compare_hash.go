@@ -6,12 +6,15 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
+	"github.com/realmfs/realmfs/internal/meta/replica/scrub"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -93,11 +96,20 @@ func (g *Group) startHashing(command *pb.HashCommand) {
 // stillHas reports whether no state transfer has begun to replace a state. The caller holds mu.
 func (g *Group) stillHas(state *kv.State) bool { return !g.installing && g.state == state }
 
+// isHashing reports whether it is called from within hashSlice. All replicas make those reads at once,
+// and none may stop for rot that it meets there. Pebble reports rot on the reader's goroutine,
+// but has no way to say who the reader is.
+func isHashing() bool { return bytes.Contains(debug.Stack(), []byte("(*Group).hashSlice(")) }
+
 func (g *Group) hashSlice(ctx context.Context, frozen *kv.State, command *pb.HashCommand) (_ *pb.SliceHash, err error) {
 	defer func() {
-		// Package kv panics on what it cannot read. No lock is held here, and the disk reports its own rot.
-		if cause := recover(); cause != nil {
+		// Package kv panics on what it cannot read. No lock is held here, so the member can carry on.
+		cause := recover()
+		if cause != nil {
 			err = fmt.Errorf("%v", cause)
+		}
+		if failure, _ := cause.(error); pebble.IsCorruptionError(failure) || errors.Is(failure, errUnreadable) {
+			g.host.noteRot(&scrub.Rot{Path: g.host.disk.path("state"), Reason: failure})
 		}
 	}()
 	result, hash := &pb.SliceHash{}, sha256.New()

@@ -173,3 +173,35 @@ func TestSoundMembersAgreeBesideCommandsAndStateTransfers(t *testing.T) {
 		}
 	})
 }
+
+func TestRotThatAComparisonMeetsWaitsUntilTheOthersAreSound(t *testing.T) {
+	for _, kind := range []string{"a wrong checksum", "a bad block"} {
+		t.Run(kind, func(t *testing.T) {
+			bubble(t, 3, 1, func(c *cluster) {
+				patterns := c.unreadable()
+				adjust := c.adjust // Without further flushes, no compaction meets the rot first.
+				c.adjust = func(m int, config *Config) { adjust(m, config); config.KeepLogBytes = 0 }
+				c.up()
+				c.crash(cc)
+				c.fillWithNoise(20, 1000)
+				c.verify(a, b)
+				for _, m := range []int{a, b} {
+					if err := c.node(m).flush(c.t.Context(), c.node(m).groups...); err != nil {
+						c.t.Fatal(err)
+					}
+					if kind == "a bad block" {
+						patterns[m].Store(new("state/*.sst"))
+					} else {
+						c.rot(m, "state/*.sst", 0.5)
+					}
+				}
+				_, _ = Compare.Call(c.t.Context(), c.client, c.names[c.commit(0, "who leads")], &pb.CompareRequest{})
+				time.Sleep(5 * makeWayAfter)
+				if c.status(a).Rot == "" || c.status(b).Rot == "" {
+					c.t.Error("the rot is not reported")
+				}
+				c.commit(0, "still possible")
+			})
+		})
+	}
+}

@@ -223,6 +223,9 @@ func (d *disk) damageMark() string {
 // meetRot is condemn for one who has read rot, and is about to panic with locks held
 // that nobody could release. Only a new process can follow that.
 func (d *disk) meetRot(reason string) {
+	if isHashing() {
+		return
+	}
 	err := d.recordDamage(d.damageMark(), reason)
 	if restart := d.restart.Load(); restart != nil && errors.Is(err, ErrDamaged) {
 		(*restart)(err)

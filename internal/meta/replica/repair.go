@@ -58,11 +58,17 @@ func (h *Host) scrubNow(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) {
 		if !found {
 			return &pb.Empty{}, err
 		}
-		h.log.Error("the scrub has found rot; this node will start afresh once the others are sound", "error", rot)
-		h.rot.Store(rot)
-		close(h.rotten)
+		h.noteRot(rot)
 	}
 	return nil, refusal("%v", h.rot.Load())
+}
+
+// noteRot is for rot that nobody had to read. The member carries on until it can make way.
+func (h *Host) noteRot(rot *scrub.Rot) {
+	if h.rot.CompareAndSwap(nil, rot) {
+		h.log.Error("a file has rotted; this node will start afresh once the others are sound", "error", rot)
+		close(h.rotten)
+	}
 }
 
 func (h *Host) scrubFiles(ctx context.Context) error {

@@ -1,0 +1,18 @@
+# A comparison that met rot made several metas give up their data at once
+
+**State** Fixed.
+
+**Seen** With one meta down and a flipped byte in a table of each of the others, a comparison had a member set its data aside without asking its peers.
+
+**Cause** Any read that meets rot condemns the disk, since the reader may hold locks. A comparison makes all replicas read everything at the same moment.
+
+**Fix** Rot that the hashing meets counts as the scrub's does: the member reports it, and makes way once the others can do without it.
+
+| How to spare the hashing | Verdict |
+|---|---|
+| Scrub first | It only narrows the window, and doubles the reads. |
+| Restart, and ask the peers before setting the data aside | A restart while another member is down stops the crew. |
+| **Look for `hashSlice` on the stack when Pebble reports rot** | Chosen. Pebble's callback names no reader, but runs on its goroutine. |
+
+**Test** `TestRotThatAComparisonMeetsWaitsUntilTheOthersAreSound` fails without the fix, for a wrong checksum and for a bad block.
+A compaction, a command or a state transfer that meets rot still condemns the disk at once.
