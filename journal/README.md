@@ -287,6 +287,8 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [80 snapshots by an ordinary user put fsck, list-all and the console out of action](bug-security-deep-snapshots-stop-fsck.md) | Fixed |
 | [One user's long paths make `schedule list`, `schedule remove` and `quota list` fail for everybody](bug-leads-long-paths-break-schedule-and-quota-lists.md) | Fixed |
 | [A forced recovery showed the contents of private directories to every user](bug-raft-lost-found-shows-private-files.md) | Fixed |
+| [After `force-recovery` at the surviving meta, its empty stand-in still waited](bug-raft-forced-survivor-leaves-stand-ins-waiting.md) | Fixed |
+| [A comparison that met rot made several metas give up their data at once](bug-raft-comparison-meets-rot.md) | Fixed |
 | [A limited credential learns names from outside its subtrees](bug-security-names-leak-from-outside-a-subtree.md) | Fixed |
 | [Whoever deletes a snapshot can make `realmfs audit` show another name in place of their credential](bug-tools-audit-hides-who-deleted.md) | Fixed |
 | [`realmfs up` takes a directory that another user may write to through an ACL](bug-security-up-trusts-a-directory-with-an-acl.md) | Fixed |

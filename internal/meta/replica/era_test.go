@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 func (c *cluster) mustForce(m int) {
@@ -148,4 +149,29 @@ func TestEmptyStandInsCannotBeForcedToAbandonTheOnlyData(t *testing.T) {
 		c.net.SetHook(nil)
 		c.verify(c.all()...)
 	})
+}
+
+func TestOneForceAtTheSurvivorFreesItsEmptyStandIns(t *testing.T) {
+	for _, standIns := range [][]int{{a}, {a, b}} {
+		bubble(t, 2*len(standIns)+1, 1, func(c *cluster) {
+			c.up()
+			c.commit(0, "x")
+			c.awaitEqualLogs()
+			c.crash(c.all()...)
+			for _, m := range standIns {
+				c.replaceDisk(m, nil)
+			}
+			c.start(cc)
+			if err := c.node(cc).disk.changeIdentity(func(id *pb.MetaIdentity) error { id.FirstFormat = 5; return nil }); err != nil {
+				c.t.Fatal(err)
+			}
+			c.mustForce(cc)
+			c.verify(append(standIns, cc)...)
+			for _, m := range standIns {
+				if format := c.node(m).identity().FirstFormat; format != 5 {
+					c.t.Errorf("%s takes the crew's first format to be %d", c.names[m], format)
+				}
+			}
+		})
+	}
 }

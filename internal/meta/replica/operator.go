@@ -144,6 +144,17 @@ func (h *Host) beginEra(p *poll) error {
 	})
 }
 
+// standIn has an empty member that offered its disk to an era join that era's cluster. It could not
+// join by its own poll, which finds too few members that have their data.
+func (h *Host) standIn(forced *pb.MetaIdentity) error {
+	return h.disk.changeIdentity(func(id *pb.MetaIdentity) error {
+		if id.Cluster == 0 && forced.Cluster != 0 && slices.Contains(forced.Era.Runs, id.OfferedBy) {
+			id.Cluster, id.Roster.Id, id.Era, id.FirstFormat = forced.Cluster, forced.Cluster, forced.Era, forced.FirstFormat
+		}
+		return nil
+	})
+}
+
 func sameEra(a, b *pb.Era) bool {
 	return a.GetNumber() == b.GetNumber() && a.GetKept() == b.GetKept() && slices.Equal(a.GetRuns(), b.GetRuns())
 }

@@ -394,6 +394,9 @@ func (h *Host) answerPoll(ctx context.Context, request *pb.PollRequest) (*pb.Pol
 		}
 	}
 	if request.Forced && asker.Era.GetKept()&h.self.bit() != 0 && asker.Era.GetNumber() >= h.identity().Era.GetNumber() {
+		if err := h.standIn(asker); err != nil {
+			return nil, err
+		}
 		h.trusted.Store(asker.Era.Kept)
 	}
 	var reply *pb.PollReply
