@@ -817,3 +817,8 @@ One story demands that. It replaces the two that allowed the error. The check th
 the killed caller ends once the servers are back, with its write saved, and the call happens wholly or not at all.
 `TestARecoveryBeforeTheUndoSnapshotLeavesAllOfARollbackOrNothing` demanded the cancellation, and so failed after the fix.
 As `TestARecoveryBeforeTheUndoSnapshotStillFinishesTheRollback` it has the same faults, and demands the snapshot's bytes in all four cases.
+
+## One force is enough
+
+`TestALoneMemberIsToldWhatWillWork` demanded that the empty member still waits after the survivor has been forced, which was [the bug](bug-raft-forced-survivor-leaves-stand-ins-waiting.md),
+and so failed after the fix. It has the same faults, still demands that both give the advice, and now demands the whole recovery from one force.

@@ -338,13 +338,10 @@ func TestALoneMemberIsToldWhatWillWork(t *testing.T) {
 		c.start(a)
 		c.expectWaiting(a, "start empty ones")
 		c.replaceDisk(b, nil)
-		// The empty one belongs to no cluster yet, so it must be told by itself.
 		for _, m := range []int{a, b} {
 			c.expectWaiting(m, "force-recovery")
-			if _, err := c.force(m, true); err != nil {
-				c.t.Fatal(err)
-			}
 		}
+		c.mustForce(a)
 		c.verify(a, b)
 	})
 }
