@@ -815,6 +815,12 @@ One story demands that. It replaces the two that allowed the error. The check th
 
 `TestCallersCanBeKilledDuringAnOutageInAContainer`, its reproducer and `TestACallThatFailsAsItsMountDiesHasNoEffect` demanded what no file system on FUSE can give. `internal/lab/e2e/mounts/death_test.go` demands the safe behaviour instead:
 the killed caller ends once the servers are back, with its write saved, and the call happens wholly or not at all.
+
+## Stores are out after ten minutes
+
+- The simulation and `realmfs up`, and so the fault tests, pass the old limit of 60 s. Their constant `OutAfter` is now called `MinOutAfter`, and has the same value.
+- The body of the fault `loseStore` is now `keepAway`, with the same times and the same random draws.
+- `TestAbsences` is new. Only it draws the new faults, so every old seed draws what it did. The other tests of `maintenance_test.go` and `long_absence_test.go` are new too.
 `TestARecoveryBeforeTheUndoSnapshotLeavesAllOfARollbackOrNothing` demanded the cancellation, and so failed after the fix.
 As `TestARecoveryBeforeTheUndoSnapshotStillFinishesTheRollback` it has the same faults, and demands the snapshot's bytes in all four cases.
 
@@ -822,3 +828,12 @@ As `TestARecoveryBeforeTheUndoSnapshotStillFinishesTheRollback` it has the same 
 
 `TestALoneMemberIsToldWhatWillWork` demanded that the empty member still waits after the survivor has been forced, which was [the bug](bug-raft-forced-survivor-leaves-stand-ins-waiting.md),
 and so failed after the fix. It has the same faults, still demands that both give the advice, and now demands the whole recovery from one force.
+## Scenarios, verdicts and one command for the whole check
+
+No fault test's load, limit or seed has changed: the new workloads run only with `--scenarios`.
+
+- Each violation names the promises that it breaks. Each kind of slow call has its own ten places in a report.
+- The rule `whole writes in a container` is gone. A torn write is `whole writes` on any mount, and `TestAnyPartOfAWriteIsAViolation` has the old cases.
+- The audit may list a rollback that has an id only once, however often it was sent.
+- `--duration 0` plays each named round once. It used to play none.
+- The walk that checks a quota no longer takes a symbolic link for a directory. Only scenarios make any.
