@@ -10,7 +10,7 @@ held rested on scripts outside the repository, so nobody could repeat their chec
 
 | Option | Judgement |
 |---|---|
-| Bring in the second, black-box recorder | 1,700 lines with a rig of their own, and a rule that excuses slow calls near two faults, which once hid 1,766 calls of over 20 s. No. |
+| Bring in the second, black-box recorder | 1,800 lines with a rig of their own, and a rule that excuses slow calls near two faults, which once hid 1,766 calls of over 20 s. No. |
 | A model and a judge for each new promise | That is how the older workloads go, at 100 to 400 lines each. Too much for promises whose answers are known beforehand. |
 | Scenarios: a fixed series of calls, each through a random mount and recorded with its right answers | Chosen. One takes 10 to 35 lines, and shares the faults and the rules for errors and delays. Its expectations are in the load, so an old record cannot be judged by new ones. |
 

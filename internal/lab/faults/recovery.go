@@ -70,12 +70,12 @@ func (p *play) forcedRecovery() {
 
 	defer p.begin(history.OperatorFence, "by a forced recovery", p.Nodes(local.Mount)...)()
 	defer p.begin("new era of the stores", "", p.Nodes(local.Store)...)()
-	if !p.await(p.ctx, recovery, healLimit, func(ctx context.Context) error { return p.force(ctx, kept[0]) }) ||
-		!p.await(p.ctx, recovery, healLimit, p.recoveredWithoutLoss) {
+	if !p.await(p.ctx, "O22", healLimit, func(ctx context.Context) error { return p.force(ctx, kept[0]) }) ||
+		!p.await(p.ctx, "O22", healLimit, p.recoveredWithoutLoss) {
 		return
 	}
 	p.each(abandoned, p.Start) // They set their data aside.
-	p.await(p.ctx, recovery, healLimit, func(ctx context.Context) error { return p.command(ctx, "accept-recovery") })
+	p.await(p.ctx, "O22", healLimit, func(ctx context.Context) error { return p.command(ctx, "accept-recovery") })
 }
 
 func (r *rig) force(ctx context.Context, node local.Node) error {

@@ -52,7 +52,7 @@ func promisesOfRules() map[string]string {
 		Auditing:        "T11",
 		Revocation:      "T13",
 		NoCrash:         "Y4",
-		Recovery:        "Y5 O22",
+		Recovery:        "Y5",
 		Space:           "Y6 A3",
 		Repair:          "O4 O15",
 		Drain:           "O12 O16 O20",
