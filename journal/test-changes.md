@@ -833,3 +833,6 @@ No fault test's load, limit or seed has changed: the new workloads run only with
 - The audit may list a rollback that has an id only once, however often it was sent.
 - `--duration 0` plays each named round once. It used to play none.
 - The walk that checks a quota no longer takes a symbolic link for a directory. Only scenarios make any.
+
+Second reader, on the two entries above, from their diffs: as strict. No rule or limit was loosened. `cutOffAfter` and every old test keep 60 s.
+The changed case `2 3 | 1 2' 3'` of `TestMixedTakes` is stricter, and rightly so, since half a second take leaves the same evidence.

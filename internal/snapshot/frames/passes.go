@@ -1,6 +1,7 @@
 package frames
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"path"
@@ -22,7 +23,7 @@ var (
 type passes struct {
 	declaring []string        // The directories below the top that have a range of their own.
 	framed    map[string]bool // The directories that have a sequence in or below them.
-	present   map[string]bool // The sequences, by their paths without versions.
+	present   versions        // Of the sequences.
 	inodes    map[uint64]bool // Those of all the files.
 	former    map[string]formerPass
 	vacated   []string // The directories that are empty, and have not always been.
@@ -35,13 +36,33 @@ type formerPass struct {
 }
 
 func newPasses() passes {
-	return passes{framed: map[string]bool{}, present: map[string]bool{}, inodes: map[uint64]bool{}, former: map[string]formerPass{}}
+	return passes{framed: map[string]bool{}, present: versions{}, inodes: map[uint64]bool{}, former: map[string]formerPass{}}
 }
 
 func withoutVersions(p string) string { return versionNumber.ReplaceAllString(p, "${1}v") }
 
+// versions has the latest of the paths that differ only in their versions.
+type versions map[string]string
+
+func (v versions) add(p string) {
+	if !v.reach(p) {
+		v[withoutVersions(p)] = p
+	}
+}
+
+// reach reports whether a path has been added, or a later version of it.
+func (v versions) reach(p string) bool {
+	latest := v[withoutVersions(p)]
+	return cmp.Or(cmp.Compare(len(latest), len(p)), cmp.Compare(latest, p)) >= 0
+}
+
+// isScratch looks only at the part of a path that has no frames, since a whole shot may lie under work.
+func (p *passes) isScratch(dir string) bool {
+	return dir != "." && !p.framed[dir] && (scratchDir.MatchString(path.Base(dir)) || p.isScratch(path.Dir(dir)))
+}
+
 func (p *passes) noteSequence(q sequence) {
-	p.present[withoutVersions(q.path)] = true
+	p.present.add(q.path)
 	for above := path.Dir(q.path); !p.framed[above]; above = path.Dir(above) {
 		p.framed[above] = true
 	}
@@ -117,16 +138,16 @@ func (p *passes) emptied() []string {
 	lines, explained := []string{}, map[string]bool{}
 	for _, q := range slices.Sorted(maps.Keys(p.former)) {
 		explained[path.Dir(q)] = true
-		if was := p.former[q]; !p.present[withoutVersions(q)] && !p.inodes[was.ino] && !scratchDir.MatchString(path.Dir(q)) {
+		if was := p.former[q]; !p.present.reach(q) && !p.inodes[was.ino] && !p.isScratch(path.Dir(q)) {
 			lines = append(lines, fmt.Sprintf("%s: has been emptied since snapshot %q", q, was.snapshot))
 		}
 	}
-	framed := map[string]bool{}
+	framed := versions{}
 	for dir := range p.framed {
-		framed[withoutVersions(dir)] = true
+		framed.add(dir)
 	}
 	for _, dir := range p.vacated {
-		if !explained[dir] && p.framed[path.Dir(dir)] && !framed[withoutVersions(dir)] && !scratchDir.MatchString(dir) {
+		if !explained[dir] && p.framed[path.Dir(dir)] && !framed.reach(dir) && !p.isScratch(dir) {
 			lines = append(lines, dir+": has been emptied")
 		}
 	}

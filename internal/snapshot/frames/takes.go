@@ -66,7 +66,7 @@ func (s *survey) rewrittenFrames(q sequence, wanted *Set, past history) (counted
 		}
 		base, baseRead, counted = take{}, false, Ranges{}
 		if t.seemsComplete(wanted) {
-			if counted, err = s.rewrittenByCounts(t, takes[:i]); err != nil {
+			if counted, err = s.rewrittenLast(t, takes[:i]); err != nil {
 				return nil, err
 			} else if len(counted) == 0 {
 				base = t
@@ -83,55 +83,6 @@ func (s *survey) rewrittenFrames(q sequence, wanted *Set, past history) (counted
 func (s *survey) wasWhole(t take, wanted *Set) (bool, error) {
 	err := s.excuse(t.snapshot, s.read(t.snapshot, t.frames))
 	return describe(sequence{files: t.frames}, wanted).Faults() == "", err
-}
-
-// rewrittenByCounts judges a take that has all its frames. If the newest replaced a whole frame,
-// the sequence was complete before. If the oldest has been rewritten less often, the second render has not reached it.
-func (s *survey) rewrittenByCounts(t take, earlier []take) (Ranges, error) {
-	byTime := func(a, b *member) int {
-		return cmp.Or(cmp.Compare(a.Mtime, b.Mtime), cmp.Compare(a.Rewrites, b.Rewrites))
-	}
-	oldest, newest := slices.MinFunc(t.frames, byTime), slices.MaxFunc(t.frames, byTime)
-	// What is smaller than the frames are was left by a task that crashed, and its second try is no take.
-	least := t.leastWholeSize(oldest.Rewrites)
-	retaken := func(m *member) bool { return m.Rewrites > oldest.Rewrites && m.ReplacedSize >= min(m.Size, least) }
-	if !retaken(newest) || slices.ContainsFunc(earlier, t.followsInFull) {
-		return Ranges{}, nil
-	}
-	// A snapshot that has the replaced frame tells better than its size whether it was whole.
-	if i := slices.IndexFunc(earlier, func(e take) bool { return e.holdsPredecessor(newest) }); i >= 0 {
-		e, was := earlier[i], earlier[i].frame(newest.number)
-		err := s.excuse(e.snapshot, s.read(e.snapshot, e.frames))
-		if err != nil || was.damaged || was.unwritten || was.differsFrom(usualShape(e.frames)) {
-			return Ranges{}, err
-		}
-	}
-	return numbers(t.frames, retaken), nil
-}
-
-// leastWholeSize goes a little below the sizes of the frames with so many rewrites, by as much as they vary.
-func (t take) leastWholeSize(rewrites uint32) uint64 {
-	least, most := ^uint64(0), uint64(0)
-	for _, other := range t.frames {
-		if other.Rewrites == rewrites {
-			least, most = min(least, other.Size), max(most, other.Size)
-		}
-	}
-	return least - min(2*(most-least), least/4)
-}
-
-// followsInFull reports whether every frame has been replaced exactly once since an earlier take. Unequal
-// counts then come from before that one. A frame that it lacks, or has unfinished, may be the rest of that same take.
-func (t take) followsInFull(earlier take) bool {
-	return !slices.ContainsFunc(t.frames, func(m *member) bool {
-		was := earlier.frame(m.number)
-		return was == nil || !was.seemsFinished() || was.sameContents(m.Stat) || m.Rewrites > was.Rewrites+1
-	})
-}
-
-func (t take) holdsPredecessor(m *member) bool {
-	was := t.frame(m.number)
-	return was != nil && was.Rewrites+1 == m.Rewrites && was.Size == m.ReplacedSize
 }
 
 // oldFrames returns those that are not newer than Options.Since.

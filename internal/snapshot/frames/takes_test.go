@@ -35,6 +35,14 @@ func TestMixedTakes(t *testing.T) {
 		{"half a second take, and a snapshot of half the first", `1 2 | 1' 2' 3`, "1-2"},
 		{"the same with a frame that was open then", `1 2 3+ | 1' 2' 3"`, "1-2"},
 		{"a whole take after an unfinished one looks the same", `2 3 | 1 2' 3'`, "2-3"},
+		{"half a third take, after the first was removed", `1 2 3 | 1"' 2" 3"`, "1"},
+		{"frames are removed, and a snapshot has half the first take", `1 2 | 1" 2" 3`, "1-2"},
+		{"frames are removed, and a snapshot has a cut one", `1 2 3< | 1"^ 2 3"`, "1, 3"},
+		{"a render that began again", `1' 2^ 3^`, ""},
+		{"half a second take after that", `1' 2^ 3'^`, "3"},
+		{"a whole take after one with a gap", `1 3 | 1' 2^ 3'^`, ""},
+		{"the same after removing the frames", `1 3 | 1" 2^ 3"^`, ""},
+		{"half a second take ends at a cut frame", `1 2< 3 | 1' 2'^ 3`, "1-2"},
 		{"a cut frame is mended", `1 2< 3 | 1 2' 3`, ""},
 		{"an odd frame is mended", `1 2> 3 | 1 2' 3`, ""},
 		{"a cut frame is mended last", `1 2< | 1 2' 3`, ""},
@@ -49,6 +57,33 @@ func TestMixedTakes(t *testing.T) {
 		}
 		if got := summary(story(test.states), Options{Mixed: true}); !strings.HasPrefix(got, "safe") {
 			t.Errorf("%s, if it may be mixed: %s", test.what, got)
+		}
+	}
+}
+
+func TestSizesExcuseOnlyAMendedFrame(t *testing.T) {
+	for _, test := range []struct {
+		what          string
+		first, second []uint64 // The sizes of each take, from frame 0.
+		rewritten     string
+	}{
+		{"a crash", []uint64{500, 1010, 1020, 1030}, []uint64{1000}, ""},
+		{"two crashes", []uint64{500, 900, 1020, 1030, 1040}, []uint64{1000, 1010}, ""},
+		{"all but the last of frames that grow", []uint64{1000, 1010, 1020, 1030}, []uint64{1030, 1040, 1050}, "0-2"},
+		{"a fade from black", []uint64{100, 1000, 1010, 1020}, []uint64{101}, "0"},
+		{"a final frame among previews", []uint64{500, 1000, 1010, 1020}, []uint64{5000}, "0"},
+		{"the newest alone was small", []uint64{1000, 500, 1000, 1010, 1020}, []uint64{1000, 1000}, "0-1"},
+	} {
+		var now take
+		for i, size := range test.first {
+			m := &member{reading: reading{number: int64(i)}}
+			if m.Size = size; i < len(test.second) {
+				m.Stat = Stat{Size: test.second[i], ReplacedSize: size, Rewrites: 1, Mtime: int64(1 + i)}
+			}
+			now.frames = append(now.frames, m)
+		}
+		if got, err := new(survey).rewrittenLast(now, nil); err != nil || got.String() != test.rewritten {
+			t.Errorf("%s: got %q, %v, want %q", test.what, got, err, test.rewritten)
 		}
 	}
 }
@@ -69,13 +104,15 @@ func TestSince(t *testing.T) {
 
 func TestEmptiedPasses(t *testing.T) {
 	for states, want := range map[string]string{
-		"1 2 3 z.1 z.2 z.3 | 1 2 3":                         `unfinished | z.#.exr: has been emptied since snapshot "1"`,
-		"1 2 3 | 1 2 3 a/z/1 a/z/2 a/z/3 | 1 2 3 log":       "safe", // Its frames have the inodes of those that are left, so it was moved.
-		"1 | 1 a/b/z.1 a/b/z.2 a/b/z.3 | 1 2 | 1 2 3":       `unfinished | a/b/z.#.exr: has been emptied since snapshot "2"`,
-		"1 2 3 z.1 z.2 z.3 | 1 2 3 %z.*":                    "safe",
-		"1 2 3 | 1 2 3 z.1 z.2 z.3 | 1 2 3":                 "safe", // The directory has its old mtime, as after a rollback.
-		"v1/a.1 v1/a.2 v1/a.3 | v2/a.1\" v2/a.2\" v2/a.3\"": "safe",
-		"tmp/z.1 tmp/z.2 tmp/z.3 | 1 2 3":                   "safe",
+		"1 2 3 z.1 z.2 z.3 | 1 2 3":                                          `unfinished | z.#.exr: has been emptied since snapshot "1"`,
+		"1 2 3 | 1 2 3 a/z/1 a/z/2 a/z/3 | 1 2 3 log":                        "safe", // Its frames have the inodes of those that are left, so it was moved.
+		"1 | 1 a/b/z.1 a/b/z.2 a/b/z.3 | 1 2 | 1 2 3":                        `unfinished | a/b/z.#.exr: has been emptied since snapshot "2"`,
+		"1 2 3 z.1 z.2 z.3 | 1 2 3 %z.*":                                     "safe",
+		"1 2 3 | 1 2 3 z.1 z.2 z.3 | 1 2 3":                                  "safe", // The directory has its old mtime, as after a rollback.
+		"v1/a.1 v1/a.2 v1/a.3 | v2/a.1\" v2/a.2\" v2/a.3\"":                  "safe",
+		"v1/a.1 v1/a.2 v1/a.3 v2/a.1\" v2/a.2 v2/a.3 | v1/a.1 v1/a.2 v1/a.3": `unfinished | v2/a.#.exr: has been emptied since snapshot "1"`,
+		"work/z.1 work/z.2 work/z.3 | work/1 work/2 work/3":                  `unfinished | work/z.#.exr: has been emptied since snapshot "1"`,
+		"tmp/z.1 tmp/z.2 tmp/z.3 | 1 2 3":                                    "safe",
 	} {
 		if got := summary(story(states), Options{Mixed: true}); got != want {
 			t.Errorf("%s:\n got %s\nwant %s", states, got, want)

@@ -1,0 +1,98 @@
+package frames
+
+import (
+	"cmp"
+	"slices"
+)
+
+// rewrittenLast judges a take that has all its frames, when no snapshot has the complete take before it.
+// If frames were replaced after all the others had been written, the sequence was complete before,
+// unless what they replaced was damaged.
+func (s *survey) rewrittenLast(t take, earlier []take) (Ranges, error) {
+	fewest := slices.MinFunc(t.frames, func(a, b *member) int { return cmp.Compare(a.Rewrites, b.Rewrites) }).Rewrites
+	removed := func(m *member) bool { return m.Rewrites == 0 && slices.ContainsFunc(earlier, m.hasPredecessorIn) }
+	// If all the frames were removed, that was a whole take, and only the counts tell of a later one.
+	inPart := slices.ContainsFunc(t.frames, func(m *member) bool { return m.Rewrites == 0 && !removed(m) })
+	replaced := func(m *member) bool { return m.Rewrites > fewest || inPart && removed(m) }
+	kept := slices.DeleteFunc(slices.Clone(t.frames), replaced)
+	if slices.ContainsFunc(earlier, t.followsInFull) {
+		return Ranges{}, nil
+	}
+	completed := slices.MaxFunc(kept, byAge)
+	late := slices.DeleteFunc(slices.Clone(t.frames), func(m *member) bool { return m.Mtime < completed.Mtime || !replaced(m) })
+	usual := sizesOf(kept)
+	for _, m := range late {
+		// Crashes cut few frames, and a few that are left say little about the sizes of the rest.
+		mended := m.Rewrites > 0 && m.ReplacedSize == 0 || len(late) <= len(kept) && usual.suggestMending(m)
+		// A snapshot that has the replaced frame tells better than its size whether it was whole.
+		if i := slices.IndexFunc(earlier, m.hasPredecessorIn); i >= 0 {
+			var err error
+			if mended, err = s.wasFaulty(earlier[i], m.number); err != nil {
+				return nil, err
+			}
+		}
+		if !mended {
+			return numbers(late, replaced), nil
+		}
+	}
+	return Ranges{}, nil
+}
+
+func byAge(a, b *member) int {
+	return cmp.Or(cmp.Compare(a.Mtime, b.Mtime), cmp.Compare(a.Rewrites, b.Rewrites))
+}
+
+// hasPredecessorIn reports whether a take has the frame that this one replaced. A file that was removed hands on no count.
+func (m *member) hasPredecessorIn(t take) bool {
+	was := t.frame(m.number)
+	if was == nil || m.Rewrites == 0 {
+		return was != nil && was.seemsFinished() && was.Mtime < m.Mtime && was.Ino != m.Ino
+	}
+	return was.Rewrites+1 == m.Rewrites && was.Size == m.ReplacedSize
+}
+
+// wasFaulty reads an earlier take, unless that has been done, and judges one of its frames.
+func (s *survey) wasFaulty(t take, number int64) (_ bool, err error) {
+	was := t.frame(number)
+	if was.contents == (contents{}) {
+		err = s.excuse(t.snapshot, s.read(t.snapshot, t.frames))
+	}
+	return was.damaged || was.unwritten || was.differsFrom(usualShape(t.frames)), err
+}
+
+// followsInFull reports whether every frame has been overwritten exactly once since an earlier take, or every one
+// removed and written anew. Unequal counts then come from before that one. A frame that it lacks may be the rest of that
+// same take, unless the next had begun before.
+func (t take) followsInFull(earlier take) bool {
+	first := slices.MinFunc(t.frames, byAge)
+	return !slices.ContainsFunc(t.frames, func(m *member) bool {
+		switch was := earlier.frame(m.number); {
+		case was == nil:
+			return m == first || m.Rewrites > 0
+		case !was.seemsFinished() || was.sameContents(m.Stat):
+			return true
+		case first.Rewrites == 0:
+			return m.Rewrites > 0
+		default:
+			return m.Rewrites != was.Rewrites+1
+		}
+	})
+}
+
+// sizes are the least and the greatest of some frames.
+type sizes struct{ least, most uint64 }
+
+func sizesOf(frames []*member) sizes {
+	all := sizes{frames[0].Size, frames[0].Size}
+	for _, m := range frames {
+		all = sizes{min(all.least, m.Size), max(all.most, m.Size)}
+	}
+	return all
+}
+
+// suggestMending reports whether a frame was too small for these sizes, as when a task crashes, and now fits them.
+// A frame of a fade is small both times, and a final frame among previews is too large.
+func (s sizes) suggestMending(m *member) bool {
+	whole := s.least - min(2*(s.most-s.least), s.least/4)
+	return m.ReplacedSize < whole && m.Size > (m.ReplacedSize+whole)/2 && m.Size <= s.most+s.most/4
+}
