@@ -12,4 +12,4 @@ With leases, the kernel may still keep the attributes of the mount's top for up 
 
 **Test** `TestAUserInsideADirectoryMeetsItsNewModeAtOnce`, with and without leases.
 
-**Cost** Without leases, each directory on a path costs a second round trip.
+**Cost** Without leases, each directory on a path costs a second round trip, [except in a `stat` or a read-only `open`](bug-paused-vm-reads-old-bytes.md).

@@ -16,7 +16,9 @@ Nothing cheaper is sound: what the servers sent during the pause arrives only af
 
 At first three things still went by the clocks: `fstat` of a directory, a file's attributes through `O_PATH`, and the attributes of the mount's top. Now every request for a live node's
 attributes asks (`withinMaxAge` in `internal/mount/attr.go`), and the kernel does not cache the top. That is the second variant below, widened to nodes that are not open, since
-`O_PATH` sends no open. It costs one more round trip for the top of each path, and one for each `stat` by name. One round trip for each system call would win that back.
+`O_PATH` sends no open. By itself that doubled the round trips of a path, and `TestPromisesHoldWithoutReadLeases` was still reading after 132 s of its 120.
+So the request that follows a lookup now takes that lookup's record, if procfs shows one and the same `stat` or read-only `open` at both (`same_call.go`). Such a call pays one more round trip than
+before, for the top. Other calls, and all callers in another pid namespace, pay two for each directory. Going by the order or the timing of requests would be wrong after `open(O_PATH)`.
 
 **Built, and at first not kept.** Each of these gave right answers where it says so below. Each adds requests to ordinary calls, and the fault tests' final reading has little time to spare without leases.
 The times are of `stat` five names deep, from one run each on an overloaded machine. Unchanged, it took 5.1 to 7.7 ms.

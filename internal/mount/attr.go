@@ -150,6 +150,8 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 func (r *request) stat() (client.Attr, error) {
 	if r.moves.hasClimbedAstray(r.caller.Pid, r.node) {
 		return client.Attr{}, errWalkAgain
+	} else if r.followsOwnLookup() { // That has also put a directory in its place.
+		return r.client.Stat(r.ctx, r.node.ID, client.Recent)
 	} else if r.node.canMove() {
 		return r.statInPlace()
 	} else if r.node.ID.SnapDir { // Its mode and owner are its directory's, and must be the latest too.

@@ -41,6 +41,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		err = r.found(at, attr, out)
 		r.noteTold(at, attr)
 	}
+	if err == nil {
+		r.notePathStep(attr)
+	}
 	if !isGone(err) {
 		return r.status(err)
 	}

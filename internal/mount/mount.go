@@ -84,8 +84,9 @@ type fileSystem struct {
 	dirs   handles[listing]
 	copies atomic.Int64 // The memory that originals of mapped pages take.
 
-	reopens retries[uint32] // By their threads (open.go).
-	relinks retries[linkCall]
+	pathSteps expectedCalls[pathStep] // See same_call.go.
+	reopens   expectedCalls[uint32]   // By their threads (open.go).
+	relinks   expectedCalls[linkCall]
 
 	mappings mapped.Set
 	ownOpens ownOpens

@@ -9,14 +9,14 @@ import (
 // walkPatience is how long a call counts as sent back, if its second walk leads to no request.
 const walkPatience = 10 * time.Second
 
-// retries has the calls that were answered ESTALE, and that the kernel is therefore starting
-// again. It does that only once for a call. K is whatever tells calls apart.
-type retries[K comparable] struct {
+// expectedCalls has the calls from which a further request is expected. One that was
+// answered ESTALE, say, is started again once. K is whatever tells calls apart.
+type expectedCalls[K comparable] struct {
 	mu    sync.Mutex
 	since map[K]time.Time
 }
 
-func (r *retries[K]) add(call K) {
+func (r *expectedCalls[K]) add(call K) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.since == nil {
@@ -26,14 +26,27 @@ func (r *retries[K]) add(call K) {
 	r.since[call] = time.Now()
 }
 
-func (r *retries[K]) has(call K) bool {
+func (r *expectedCalls[K]) has(call K) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	at, found := r.since[call]
 	return found && time.Since(at) <= walkPatience
 }
 
-func (r *retries[K]) remove(call K) (found bool) {
+// removeAny removes and returns a call that matches.
+func (r *expectedCalls[K]) removeAny(matches func(K) bool) (call K, found bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for call = range r.since {
+		if matches(call) {
+			delete(r.since, call)
+			return call, true
+		}
+	}
+	return call, false
+}
+
+func (r *expectedCalls[K]) remove(call K) (found bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	_, found = r.since[call]

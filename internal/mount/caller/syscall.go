@@ -18,6 +18,7 @@ import (
 type SystemCall struct {
 	Number     int
 	Descriptor uint64 // The first.
+	Address    uint64 // The second.
 	Count      uint64 // The third: of bytes or of buffers.
 	Offset     uint64 // The fourth.
 	Flags      uint64 // The sixth.
@@ -51,12 +52,26 @@ func ParseSystemCall(text string) SystemCall {
 	if err != nil {
 		return Unknown
 	}
-	return SystemCall{number, arguments[0], arguments[2], arguments[3], arguments[5]}
+	return SystemCall{number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[5]}
 }
 
 // Splices reports whether the call moves data between descriptors. After an error, the kernel may try the rest again and still return a count.
 func (c SystemCall) Splices() bool {
 	return c.Number == unix.SYS_SPLICE || c.Number == unix.SYS_SENDFILE || c.Number == unix.SYS_COPY_FILE_RANGE
+}
+
+// ChecksEveryStep reports whether the call asks for the attributes of all that it looks up,
+// symbolic links aside. That is so for a stat, and for an open for reading.
+func (c SystemCall) ChecksEveryStep() bool {
+	switch flags := c.Count; c.Number {
+	case unix.SYS_NEWFSTATAT:
+		return true
+	case unix.SYS_STATX:
+		return flags&unix.AT_STATX_DONT_SYNC == 0 && c.Offset&unix.STATX_BASIC_STATS != 0
+	case unix.SYS_OPENAT:
+		return flags&(unix.O_PATH|unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC) == 0
+	}
+	return false
 }
 
 // narrowPwritev2 is that call's number in a 32-bit program. No call of a 64-bit one has it.
