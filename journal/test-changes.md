@@ -847,3 +847,9 @@ No fault test's load, limit or seed has changed: the new workloads run only with
 - The audit may list a rollback that has an id only once, however often it was sent.
 - `--duration 0` plays each named round once. It used to play none.
 - The walk that checks a quota no longer takes a symbolic link for a directory. Only scenarios make any.
+
+## Two tests looked too early
+
+- `TestACallThatFailsAsItsMountDiesHappensWhollyOrNotAtAll` once listed the bare mount point, between the dead mount's removal and the new one. It now waits for the new mount, and demands the same.
+- `TestFsckFindsRotInASnapshotAndTheStoreRepairsIt` counted 15 copies for 12 before its fault, in 2 of 6 runs on a busy machine, with `fsck` clean. The likely fifth version is a part of an object that was committed when the snapshot's context came.
+  It now waits until nothing is left to free, and still demands exactly 12. A version that leaked would still fail it.

@@ -56,6 +56,13 @@ func TestFsckFindsRotInASnapshotAndTheStoreRepairsIt(t *testing.T) {
 		return report
 	}
 	awaitHealth(t, "--dir", cluster.Dir)
+	// The snapshot's context can make the mount commit a part of an object, and that version takes a moment to go.
+	labtest.Eventually(t, patience, func() error {
+		if backlog := status(t, "--dir", cluster.Dir).TrimBacklog; backlog > 0 {
+			return fmt.Errorf("%d versions wait to be freed", backlog)
+		}
+		return nil
+	})
 	if report := fsck(); !report.Clean || report.Versions != 4 || report.Copies != 12 {
 		t.Fatalf("two frames of two objects each, but fsck says %+v", report)
 	}

@@ -34,9 +34,9 @@ func TestACallThatFailsAsItsMountDiesHappensWhollyOrNotAtAll(t *testing.T) {
 	again := exec.Command(labtest.Binary(t), "mount", d.b, "--metas", cluster.MetaAddresses()[0])
 	check(t, again.Start())
 	defer func() { check(t, errors.Join(again.Process.Signal(syscall.SIGTERM), again.Wait())) }()
-	var names []os.DirEntry
-	labtest.Eventually(t, time.Minute, func() (err error) { names, err = os.ReadDir(d.b); return err })
-	if len(names) != 1 {
+	labtest.Eventually(t, time.Minute, func() error { _, err := os.Stat(d.b + "/.snap"); return err }) // The bare directory has none.
+	names, err := os.ReadDir(d.b)
+	if check(t, err); len(names) != 1 {
 		t.Fatalf("the frame has the names %v", names)
 	}
 	if _ = syscall.Rename(d.b+"/draft", d.b+"/final"); read(t, d.a+"/final") != "pixels" {
