@@ -15,7 +15,8 @@ We played about 25 histories on a real cluster, with 12 frames from ffmpeg and o
 | `work/depth` emptied beside `work/beauty` | All under `work` was scratch | Only if it has no frames |
 
 The lowest count has a price, which [the first design](mixed-takes.md) would not pay: a whole take after one with a gap is mixed, unless a snapshot has the gap.
-Both histories leave the same counts in the same order, and "not safe" is the better error.
+Both histories leave the same counts in the same order, and "not safe" is the better error. So it is with a retried task that rewrites whole frames and ends at its cut one:
+that is also how a second take looks when it reaches a cut frame, and `--when-complete` would fire just then.
 
 Two more are listed under "What cannot be known": frames copied in with older mtimes, and removed frames that each have a directory. The ctime would show the
 first, but `chmod -R` and rollbacks shuffle it. The second could be mended. We did not drop the excuse by size, since a retry after a crash is daily work.
