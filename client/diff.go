@@ -24,8 +24,11 @@ const (
 	Renamed = compare.Renamed
 )
 
-// DiffOptions say what a diff shows. Each may be nil.
+// DiffOptions say what a diff shows. Each may be left out.
 type DiffOptions struct {
+	// Exact lists all that a program needs to turn a copy of the old tree into the new, with
+	// a Detail for each change. It is for a directory, and from the older snapshot to the newer.
+	Exact bool
 	// MayList hides all that is below the directories that it refuses.
 	MayList func(dir Attr) bool
 	// Progress is told how many names have been looked at. Hidden ones do not count.
@@ -66,10 +69,13 @@ func (c *Client) Diff(ctx context.Context, at Place, from, to uint64, options Di
 		return nil, err
 	}
 	backwards := to != 0 && to < from
+	if options.Exact && (backwards || at.Name != "") {
+		return nil, syscall.EINVAL
+	}
 	if backwards {
 		from, to = to, from
 	}
-	shown := compare.Options{Progress: options.Progress}
+	shown := compare.Options{Exact: options.Exact, Progress: options.Progress}
 	if options.MayList != nil {
 		shown.MayList = func(dir *pb.Inode) bool {
 			return options.MayList(Attr{Node: Node{Ino: dir.Ino}, Mode: dir.Mode, UID: dir.Uid, GID: dir.Gid})

@@ -218,6 +218,8 @@ type AttrChange struct {
 	Mode, UID, GID *uint32
 	Size           *uint64
 	Atime, Mtime   *int64
+	// Abandoned makes a regular file count as unfinished until it is written again, as if its writer had been fenced.
+	Abandoned *bool
 }
 
 // SetAttr changes attributes, after all that was written before.
@@ -234,6 +236,7 @@ func (c *Client) SetAttr(ctx context.Context, node Node, change AttrChange) (Att
 		request := &pb.SetAttr{
 			Ino: node.Ino, Mode: own(change.Mode), Uid: own(change.UID), Gid: own(change.GID),
 			Atime: own(change.Atime), Mtime: own(change.Mtime), Drop: privilegesToDrop(ctx), Owner: requiredOwner(ctx),
+			Abandoned: own(change.Abandoned),
 		}
 		step := &pb.Step{Op: &pb.Step_SetAttr{SetAttr: request}}
 		if err := c.submit(ctx, c.operation(step, func() { c.tree.Doubt(c.inode(node)) }, nil)); err != nil {

@@ -28,6 +28,7 @@ type Snapshot struct {
 	Held      bool   // It cannot be deleted,
 	HeldBy    uint32 // by this user's wish, and perhaps by that of later ones.
 	Scheduled bool   // A schedule took it.
+	Origin    uint64 `json:",omitzero"` // See SnapshotOptions.
 }
 
 func describe(snapshot *pb.Snapshot, from uint64) Snapshot {
@@ -38,6 +39,7 @@ func describe(snapshot *pb.Snapshot, from uint64) Snapshot {
 	return Snapshot{
 		Name: name, Sequence: snapshot.GetSequence(), Dir: snapshot.GetDir(), Created: time.Unix(0, snapshot.GetCreated()), UID: snapshot.GetUid(),
 		Held: snapshot.GetHold() != nil, HeldBy: snapshot.GetHold().GetUid(), Scheduled: snapshot.GetSchedule() != 0,
+		Origin: snapshot.GetOrigin(),
 	}
 }
 
@@ -71,6 +73,8 @@ type SnapshotOptions struct {
 	UID uint32
 	// Flush is how long other clients get to commit what they have not confirmed.
 	Flush time.Duration
+	// Origin is kept with the snapshot. A program that copies snapshots notes there which one this is a copy of.
+	Origin uint64
 }
 
 // CreateSnapshot takes a snapshot of a directory, or of the one whose .snap is
@@ -80,7 +84,7 @@ func (c *Client) CreateSnapshot(ctx context.Context, dir Node, name string, opti
 		return Snapshot{}, errno
 	}
 	c.awaitFinished(ctx)
-	snapshot := &pb.Snapshot{Dir: dir.Ino, Name: []byte(name), Created: time.Now().UnixNano(), Uid: options.UID}
+	snapshot := &pb.Snapshot{Dir: dir.Ino, Name: []byte(name), Created: time.Now().UnixNano(), Uid: options.UID, Origin: options.Origin}
 	reply, err := c.withTicket(AsUser(ctx, options.UID), dir, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		// Each repeat asks for the whole time, since those before may have reached no writer. A leader keeps its first deadline.
 		return ask(ctx, c, wire.CreateSnapshot, realm.Timeline,

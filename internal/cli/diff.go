@@ -57,7 +57,7 @@ list is left out.`,
 			if *asJSON {
 				reports := []changeReport{}
 				for _, change := range changes {
-					reports = append(reports, changeReport(change))
+					reports = append(reports, changeReport{change.Kind, change.Path, change.From, change.Dir})
 				}
 				return printJSON(cmd, reports)
 			}

@@ -69,6 +69,7 @@ func newRoot() *cobra.Command {
 	}
 	add("A cluster on this machine:", newUp(), newDown())
 	add("Snapshots:", newSnapshot(), newConsole())
+	add("Moving data in and out:", newSync())
 	add("The processes of a cluster:", newInit(), newMeta(), newStore(), newMount())
 	add("Looking after a cluster:", newStatus(), newFsck(), newQuota(), newClients(), newAudit(), newCredential(),
 		newShards(), newMetas(), newStores(), newForceRecovery(), newAcceptRecovery())

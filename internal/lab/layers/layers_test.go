@@ -44,6 +44,8 @@ var mayImport = map[string][]string{
 
 	"internal/snapshot/frames":  {"client", "internal/snapshot/compare"},
 	"internal/snapshot/compare": nil,
+	"internal/snapshot/copier":  nil,
+	"internal/snapshot/send":    {"client", "internal/mount/control", "internal/snapshot/copier"},
 	"client":                    {"internal/process/cache", "internal/snapshot/compare", "internal/process/private", "internal/snapshot/schedule", "internal/wire/transport"},
 	"internal/mount/control":    {"client", "internal/snapshot/frames"},
 	"internal/mount":            {"client", "internal/mount/control", "internal/snapshot/frames"},
@@ -65,6 +67,7 @@ var mayImport = map[string][]string{
 		"client", "internal/admin", "internal/mount/control", "internal/lab", "internal/lab/history", "internal/local",
 		"internal/console", "internal/snapshot/frames", "internal/meta", "internal/cli/monitor", "internal/mount", "internal/store",
 		"internal/cli/fstab", "internal/snapshot/schedule", "internal/process/tuning", "internal/wire/transport",
+		"internal/snapshot/copier", "internal/snapshot/send",
 	},
 	"cmd":   {"internal/cli"},
 	"tools": nil,

@@ -55,6 +55,9 @@ func (u *update) setAttr(op *pb.SetAttr, time int64) (*pb.Outcome, error) {
 		assign(&inode.Gid, op.Gid)
 		assign(&inode.Atime, op.Atime)
 		assign(&inode.Mtime, op.Mtime)
+		if inode.Mode&syscall.S_IFMT == syscall.S_IFREG {
+			assign(&inode.Abandoned, op.Abandoned)
+		}
 	})
 }
 

@@ -78,7 +78,7 @@ func isFullFor[T interface{ GetAsker() uint64 }](asker uint64, table iter.Seq[T]
 // asked returns what a client may say of a new snapshot. A hold, or a schedule's
 // mark, which would make that schedule's own snapshots expire early, it may not.
 func asked(snapshot *pb.Snapshot) *pb.Snapshot {
-	return &pb.Snapshot{Dir: snapshot.Dir, Name: snapshot.Name, Created: snapshot.Created, Uid: snapshot.Uid}
+	return &pb.Snapshot{Dir: snapshot.Dir, Name: snapshot.Name, Created: snapshot.Created, Uid: snapshot.Uid, Origin: snapshot.Origin}
 }
 
 // inside reports whether a directory is in a holder's subtrees.

@@ -106,6 +106,11 @@ type message struct {
 	Fingerprint []byte   `json:",omitzero"`
 	Earlier     snapshot `json:",omitzero"` // The one that was restored under the id.
 
+	// For sync.
+	Origin    uint64 `json:",omitzero"`
+	Exact     bool   `json:",omitzero"`
+	Abandoned bool   `json:",omitzero"`
+
 	Numbers  []uint64        // Sequences, or their bytes.
 	Schedule client.Schedule `json:",omitzero"`
 	Path     []byte          // The schedule's, as is the pattern.
@@ -152,7 +157,7 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 	}
 	switch name := string(in.Name); in.Operation {
 	case opCreate:
-		out.Snapshot.Snapshot, err = dir.CreateSnapshot(name, client.SnapshotOptions{Flush: in.Flush})
+		out.Snapshot.Snapshot, err = dir.CreateSnapshot(name, client.SnapshotOptions{Flush: in.Flush, Origin: in.Origin})
 	case opFind:
 		err = serveFind(name, &out, dir)
 	case opRecall:
@@ -174,6 +179,8 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		if page, err = dir.List(name, maxEntries); err == nil {
 			err = out.setEntries(page)
 		}
+	case opSetAbandoned:
+		err = dir.SetAbandoned(name, in.Abandoned)
 	case opGivenUp:
 		out.GivenUp, err = dir.GivenUp(name)
 	case opFrameRule:

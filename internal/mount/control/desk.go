@@ -94,7 +94,7 @@ func (d *Desk) work(key folderKey, in message, out *message, dir Reviewer) (err 
 	switch name := string(in.Name); {
 	case in.Operation == opDiff:
 		var changes []client.Change
-		options := client.DiffOptions{Progress: f.names.Store, Reserve: reserve}
+		options := client.DiffOptions{Exact: in.Exact, Progress: f.names.Store, Reserve: reserve}
 		if in.Preview {
 			options.Fingerprint = &out.Fingerprint
 		}

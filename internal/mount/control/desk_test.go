@@ -40,6 +40,7 @@ func (visitor) Release(string, uint64) (client.Snapshot, error)      { return la
 func (visitor) AddSchedule(client.Schedule) (client.Schedule, error) { return client.Schedule{}, nil }
 func (visitor) RemoveSchedule(uint64) error                          { return nil }
 func (visitor) NextSchedule(uint64) (client.Schedule, error)         { return client.Schedule{}, nil }
+func (visitor) SetAbandoned(string, bool) error                      { return nil }
 func (visitor) GivenUp(string) (bool, error)                         { return false, nil }
 func (visitor) FrameRule(string, uint64) ([]byte, error)             { return nil, nil }
 func (visitor) Exclusive([]uint64) ([]uint64, error)                 { return nil, nil }

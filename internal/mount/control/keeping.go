@@ -51,6 +51,7 @@ type Keeper interface {
 	List(after string, limit int) (client.Page, error)
 	FrameRule(attribute string, sequence uint64) ([]byte, error)
 	GivenUp(name string) (bool, error)
+	SetAbandoned(name string, abandoned bool) error
 	SetQuota(bytes, files uint64) error
 	QuotasAbove(after uint64) (quotas []client.Quota, more bool, err error)
 	QuotasBelow(after uint64) (quotas []client.Quota, more bool, err error)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"path"
 	"slices"
+	"syscall"
 
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -26,11 +27,16 @@ type Change struct {
 	Path string // In the old tree if it was removed, and otherwise in the new. The top is ".".
 	From string // The old path of what was renamed.
 	Dir  bool
+	// Detail is set only in an exact diff.
+	Detail *Detail `json:",omitzero"`
 }
 
 // Options say what a diff may show.
 type Options struct {
-	// MayList, if set, hides all that is below the directories that it refuses.
+	// Exact asks for a diff for programs (see exact.go), of a directory and forwards in time.
+	Exact bool
+	// MayList, if set, hides all that is below the directories that it refuses. An exact
+	// diff fails with EACCES instead.
 	MayList func(dir *pb.Inode) bool
 	// Progress, if set, is told how many names have been looked at. Hidden ones do not count.
 	Progress func(names uint64)
@@ -64,6 +70,7 @@ func (d *differ) stayedPut(was, now Edge) bool { return d.placeOf(was) == place{
 // another has replaced counts as changed, unless they are alike in all but number.
 func (c *Comparison) Changes(ctx context.Context, options Options) ([]Change, error) {
 	d := &differ{Comparison: c, Options: options}
+	c.countFinishing = options.Exact
 	var gone, came, stayed []Edge
 	if err := c.Gone(ctx, d.collect(ctx, c.Old, &gone)); err != nil {
 		return nil, err
@@ -73,6 +80,9 @@ func (c *Comparison) Changes(ctx context.Context, options Options) ([]Change, er
 	}
 	if err := c.Stayed(ctx, d.collect(ctx, c.New, &stayed)); err != nil {
 		return nil, err
+	}
+	if options.Exact {
+		return d.exactChanges(ctx, gone, came, stayed)
 	}
 	for _, e := range stayed {
 		d.add(Changed, e)
@@ -138,6 +148,9 @@ func (d *differ) mayShow(ctx context.Context, tree *Tree, e Edge) (bool, error) 
 	for dir, rest := e.Dir, e.Path; d.MayList != nil && rest != "." && rest != ""; rest = path.Dir(rest) {
 		inode, err := tree.Inode(ctx, dir)
 		if inode == nil || !d.MayList(inode) {
+			if err == nil && d.Exact {
+				err = syscall.EACCES
+			}
 			return false, err
 		}
 		if len(inode.Parents) > 0 {
@@ -283,22 +296,28 @@ func (d *differ) compareDirs(ctx context.Context) error {
 		if pair.Now == nil || sameAccess(pair.Was, pair.Now) {
 			continue
 		}
-		e := Edge{Ino: dir}
-		var err error
-		if e.Path, _, err = d.New.Locate(ctx, dir); err != nil {
-			return err
-		}
-		if err := reserveEdge(ctx, e); err != nil {
-			return err
-		}
-		if len(pair.Now.Parents) > 0 {
-			e.Dir = pair.Now.Parents[0]
-		}
-		if shown, err := d.mayShow(ctx, d.New, e); err != nil {
+		if e, shown, err := d.edgeOfDir(ctx, dir); err != nil {
 			return err
 		} else if shown {
 			d.add(Changed, e)
 		}
 	}
 	return nil
+}
+
+// edgeOfDir is for a directory that both trees have and that was rewritten.
+func (d *differ) edgeOfDir(ctx context.Context, dir uint64) (e Edge, shown bool, err error) {
+	at, _, err := d.New.Locate(ctx, dir)
+	if err != nil {
+		return e, false, err
+	}
+	e = Edge{Ino: dir, Path: path.Clean(at)}
+	if err := reserveEdge(ctx, e); err != nil {
+		return e, false, err
+	}
+	if parents := d.Rewritten[dir].GetNow().GetParents(); len(parents) > 0 {
+		e.Dir = parents[0]
+	}
+	shown, err = d.mayShow(ctx, d.New, e)
+	return e, shown, err
 }

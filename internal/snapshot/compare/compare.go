@@ -35,6 +35,8 @@ type Comparison struct {
 	// CountWriters makes a file count as altered if it has a void lease or a mark in the new
 	// tree. A rollback must replace such a file, because it may still be written.
 	CountWriters bool
+	// countFinishing makes a file count as altered if it is unfinished in only one of the trees.
+	countFinishing bool
 
 	gone, came []Edge // In the directories that both have.
 	named      *Edge  // The one name that is compared, if it leads to the same file.
@@ -221,6 +223,9 @@ func walkAll(ctx context.Context, tree, other *Tree, edges []Edge, visit func(Ed
 func (c *Comparison) Altered(ino uint64) bool {
 	pair := c.Rewritten[ino]
 	if c.CountWriters && (pair.GetNow().GetLeaseVoid() || len(pair.GetNow().GetOpenIn()) > 0) {
+		return true
+	}
+	if c.countFinishing && isUnfinished(pair.GetWas()) != isUnfinished(pair.GetNow()) {
 		return true
 	}
 	return pair != nil && (pair.Was.GetGeneration() != pair.Now.GetGeneration() || !sameAttributes(pair.Was, pair.Now))

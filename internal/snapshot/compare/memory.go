@@ -12,7 +12,8 @@ import (
 const (
 	recordMemory = 400 // An inode or an entry, and its places in maps and lists.
 	// copies stands for decoding, for lists that grow, and for encoding the result.
-	copies = 4
+	copies      = 4
+	indexMemory = copies * 8 // An object's index in a list.
 )
 
 type reserveKey struct{}

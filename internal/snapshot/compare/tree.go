@@ -194,24 +194,26 @@ func (t *Tree) Walk(ctx context.Context, e Edge, other *Tree, visit func(Edge) e
 	return err
 }
 
+// objects returns one page of a file's object map.
+func (t *Tree) objects(ctx context.Context, ino, first uint64) ([]*pb.Object, error) {
+	shard, header := t.header(ino)
+	reply, err := wire.Stat.Ask(ctx, t.router, shard,
+		&pb.StatRequest{Header: header, Snapshot: t.snapshot, Ino: ino, FirstObject: first, Objects: wire.MaxObjectsPerPage})
+	return reply.GetObjects(), err
+}
+
 // sameObjects reports whether two files of one size name the same data.
 func (t *Tree) sameObjects(ctx context.Context, file *pb.Inode, other *Tree, otherFile *pb.Inode) (bool, error) {
-	page := func(t *Tree, ino, first uint64) ([]*pb.Object, error) {
-		shard, header := t.header(ino)
-		reply, err := wire.Stat.Ask(ctx, t.router, shard,
-			&pb.StatRequest{Header: header, Snapshot: t.snapshot, Ino: ino, FirstObject: first, Objects: wire.MaxObjectsPerPage})
-		return reply.GetObjects(), err
-	}
 	// Allocated is only an upper bound while a cut hides some objects.
 	if file.Allocated != otherFile.Allocated && len(file.Cuts)+len(otherFile.Cuts) == 0 {
 		return false, nil
 	}
 	for first, left := uint64(0), max(file.Allocated, otherFile.Allocated); left > 0 && first*realm.ObjectSize < file.Size; first += wire.MaxObjectsPerPage {
-		ours, err := page(t, file.Ino, first)
+		ours, err := t.objects(ctx, file.Ino, first)
 		if err != nil {
 			return false, err
 		}
-		theirs, err := page(other, otherFile.Ino, first)
+		theirs, err := other.objects(ctx, otherFile.Ino, first)
 		if err != nil || !slices.EqualFunc(ours, theirs, equal[*pb.Object]) {
 			return false, err
 		}
@@ -225,15 +227,7 @@ func (t *Tree) sameObjects(ctx context.Context, file *pb.Inode, other *Tree, oth
 // name visits the edges in a directory that lead to some files, and maybe others.
 func (t *Tree) name(ctx context.Context, dir uint64, at string, files []*pb.Inode, visit func(Edge) error) error {
 	if slices.ContainsFunc(files, func(file *pb.Inode) bool { return len(file.Parents) > 1 || len(file.Name) == 0 }) {
-		for entries := t.list(dir, at, false); ; {
-			e, found, err := entries.next(ctx)
-			if !found {
-				return err
-			}
-			if err := visit(e); err != nil {
-				return err
-			}
-		}
+		return t.visitAll(ctx, dir, at, visit)
 	}
 	for _, file := range files {
 		if err := visit(newEdge(dir, at, &pb.Entry{Name: file.Name, Ino: file.Ino, Type: file.Mode & syscall.S_IFMT})); err != nil {
@@ -241,4 +235,17 @@ func (t *Tree) name(ctx context.Context, dir uint64, at string, files []*pb.Inod
 		}
 	}
 	return nil
+}
+
+// visitAll visits the edges in one directory.
+func (t *Tree) visitAll(ctx context.Context, dir uint64, at string, visit func(Edge) error) error {
+	for entries := t.list(dir, at, false); ; {
+		e, found, err := entries.next(ctx)
+		if !found {
+			return err
+		}
+		if err := visit(e); err != nil {
+			return err
+		}
+	}
 }

@@ -3003,8 +3003,9 @@ type SetAttr struct {
 	Gid           *uint32                `protobuf:"varint,4,opt,name=gid,proto3,oneof" json:"gid,omitempty"`
 	Atime         *int64                 `protobuf:"varint,5,opt,name=atime,proto3,oneof" json:"atime,omitempty"`
 	Mtime         *int64                 `protobuf:"varint,6,opt,name=mtime,proto3,oneof" json:"mtime,omitempty"`
-	Drop          *DropPrivileges        `protobuf:"bytes,110,opt,name=drop,proto3" json:"drop,omitempty"`          // It comes before the rest.
-	Owner         *uint32                `protobuf:"varint,340,opt,name=owner,proto3,oneof" json:"owner,omitempty"` // The step gets EPERM if the inode is another user's.
+	Drop          *DropPrivileges        `protobuf:"bytes,110,opt,name=drop,proto3" json:"drop,omitempty"`                  // It comes before the rest.
+	Owner         *uint32                `protobuf:"varint,340,opt,name=owner,proto3,oneof" json:"owner,omitempty"`         // The step gets EPERM if the inode is another user's.
+	Abandoned     *bool                  `protobuf:"varint,220,opt,name=abandoned,proto3,oneof" json:"abandoned,omitempty"` // For a copy of a regular file that its writer had not finished.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3093,6 +3094,13 @@ func (x *SetAttr) GetOwner() uint32 {
 		return *x.Owner
 	}
 	return 0
+}
+
+func (x *SetAttr) GetAbandoned() bool {
+	if x != nil && x.Abandoned != nil {
+		return *x.Abandoned
+	}
+	return false
 }
 
 type SetXattr struct {
@@ -5114,7 +5122,7 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"no_replace\x18\x03 \x01(\bR\tnoReplace\x12\x1a\n" +
 	"\bexchange\x18\x04 \x01(\bR\bexchange\x12+\n" +
-	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\x98\x02\n" +
+	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\xca\x02\n" +
 	"\aSetAttr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x17\n" +
 	"\x04mode\x18\x02 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
@@ -5123,13 +5131,16 @@ const file_shard_proto_rawDesc = "" +
 	"\x05atime\x18\x05 \x01(\x03H\x03R\x05atime\x88\x01\x01\x12\x19\n" +
 	"\x05mtime\x18\x06 \x01(\x03H\x04R\x05mtime\x88\x01\x01\x12+\n" +
 	"\x04drop\x18n \x01(\v2\x17.realmfs.DropPrivilegesR\x04drop\x12\x1a\n" +
-	"\x05owner\x18\xd4\x02 \x01(\rH\x05R\x05owner\x88\x01\x01B\a\n" +
+	"\x05owner\x18\xd4\x02 \x01(\rH\x05R\x05owner\x88\x01\x01\x12\"\n" +
+	"\tabandoned\x18\xdc\x01 \x01(\bH\x06R\tabandoned\x88\x01\x01B\a\n" +
 	"\x05_modeB\x06\n" +
 	"\x04_uidB\x06\n" +
 	"\x04_gidB\b\n" +
 	"\x06_atimeB\b\n" +
 	"\x06_mtimeB\b\n" +
-	"\x06_owner\"\x99\x01\n" +
+	"\x06_ownerB\f\n" +
+	"\n" +
+	"_abandoned\"\x99\x01\n" +
 	"\bSetXattr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12$\n" +
 	"\x05xattr\x18\x02 \x01(\v2\x0e.realmfs.XattrR\x05xattr\x12\x16\n" +

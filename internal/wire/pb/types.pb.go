@@ -963,6 +963,7 @@ type Snapshot struct {
 	Rescue        bool                   `protobuf:"varint,147,opt,name=rescue,proto3" json:"rescue,omitempty"`                                 // A recovery has moved saves out of the live tree and into it, so no recovery deletes it.
 	RescueOf      uint64                 `protobuf:"varint,330,opt,name=rescue_of,json=rescueOf,proto3" json:"rescue_of,omitempty"`             // The number of the rollback that the recovery then repeated.
 	RemainsSince  uint64                 `protobuf:"varint,331,opt,name=remains_since,json=remainsSince,proto3" json:"remains_since,omitempty"` // The era in which a recovery last found a part of this rescue lost.
+	Origin        uint64                 `protobuf:"fixed64,220,opt,name=origin,proto3" json:"origin,omitempty"`                                // Names the snapshot of which it is a copy, or is 0. Only clients read it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1077,6 +1078,13 @@ func (x *Snapshot) GetRescueOf() uint64 {
 func (x *Snapshot) GetRemainsSince() uint64 {
 	if x != nil {
 		return x.RemainsSince
+	}
+	return 0
+}
+
+func (x *Snapshot) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
 	}
 	return 0
 }
@@ -2535,7 +2543,7 @@ const file_types_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\"-\n" +
 	"\x05Place\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\xde\x02\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\xf7\x02\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
@@ -2549,7 +2557,8 @@ const file_types_proto_rawDesc = "" +
 	"laterHolds\x12\x17\n" +
 	"\x06rescue\x18\x93\x01 \x01(\bR\x06rescue\x12\x1c\n" +
 	"\trescue_of\x18\xca\x02 \x01(\x04R\brescueOf\x12$\n" +
-	"\rremains_since\x18\xcb\x02 \x01(\x04R\fremainsSince\"\x18\n" +
+	"\rremains_since\x18\xcb\x02 \x01(\x04R\fremainsSince\x12\x17\n" +
+	"\x06origin\x18\xdc\x01 \x01(\x06R\x06origin\"\x18\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\"\x9d\x01\n" +
 	"\x06Holder\x12\x12\n" +

@@ -1,0 +1,45 @@
+package control
+
+import (
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+const opSetAbandoned operation = "set-abandoned"
+
+// Unfinished returns the names in a directory whose files are being written, or were left by a writer that never closed them.
+func Unfinished(dir string) (map[string]bool, error) {
+	names := map[string]bool{}
+	for after, more := "", true; more; {
+		page, err := mountedTree{live: unix.AT_FDCWD}.List(dir, after)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range page.Entries {
+			if after = entry.Name; entry.Writing {
+				names[entry.Name] = true
+			}
+		}
+		more = page.More
+	}
+	return names, nil
+}
+
+// SetAbandoned sets client.AttrChange.Abandoned, for root and the file's owner.
+func SetAbandoned(dir, name string, abandoned bool) error {
+	_, err := call(dir, message{Operation: opSetAbandoned, Name: []byte(name), Abandoned: abandoned})
+	return err
+}
+
+// CreateCopiedSnapshot takes a snapshot with a client.SnapshotOptions.Origin.
+func CreateCopiedSnapshot(dir, name string, origin uint64) error {
+	_, err := call(dir, message{Operation: opCreate, Name: []byte(name), Origin: origin})
+	return err
+}
+
+// ExactDiff is Diff with client.DiffOptions.Exact. It fails with EACCES rather than leave anything out.
+func (s Subject) ExactDiff(from, to uint64) ([]client.Change, error) {
+	changes, _, err := s.diff(message{From: from, To: to, Exact: true}, nil)
+	return changes, err
+}

@@ -1,0 +1,75 @@
+package copier
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+)
+
+// An ACL can deny what the mode grants, so dropping one could open a file to more users.
+// The functions here find a mode that does not.
+
+const (
+	accessACL  = "system.posix_acl_access"
+	defaultACL = "system.posix_acl_default"
+	nfsACL     = "system.nfs4_acl"
+
+	groupAndOthers = 0o077
+)
+
+// allowedWithout returns the most that a mode may grant to the group and to others if an extended attribute is lost.
+func allowedWithout(name string, value []byte) uint32 {
+	switch {
+	case name == accessACL:
+		return leastGranted(value)
+	case name == defaultACL || !strings.HasPrefix(name, "system.") && name != "security.NTACL":
+		return groupAndOthers
+	}
+	return 0 // Another kind of ACL, which may deny anything.
+}
+
+// leastGranted returns the rights that a POSIX ACL gives to every member of the file's
+// group, and those that it gives to everybody else. The numbers are little-endian:
+//
+//	| version: 4 | and for each entry: | tag: 2 | rights: 2 | id: 4 |
+func leastGranted(acl []byte) uint32 {
+	const header, entrySize = 4, 8
+	const namedUser, owningGroup, namedGroup, mask, others = 0x02, 0x04, 0x08, 0x10, 0x20
+	if len(acl) < header+entrySize || (len(acl)-header)%entrySize != 0 {
+		return 0
+	}
+	denied := map[uint16]uint32{} // By tag, what any of its entries lacks.
+	for entry := range slices.Chunk(acl[header:], entrySize) {
+		denied[binary.LittleEndian.Uint16(entry)] |= 0o7 &^ uint32(entry[2])
+	}
+	masked := func(tag uint16) uint32 {
+		if rights, present := denied[tag]; present {
+			return rights | denied[mask]
+		}
+		return 0
+	}
+	// A named user may be in either class. A named group takes nothing from a member of the file's group.
+	toGroup, toOthers := masked(owningGroup)|masked(namedUser), denied[others]|masked(namedUser)|masked(namedGroup)
+	return groupAndOthers &^ (toGroup<<3 | toOthers)
+}
+
+// repeatsMode reports whether an NFSv4 ACL names only the three classes of the mode, and passes
+// nothing on to new files. NFSv4 shows such an ACL for every file. The numbers are big-endian:
+//
+//	| count: 4 | and for each entry: | type: 4 | flags: 4 | rights: 4 | length: 4 | who, padded to 4 |
+func repeatsMode(acl []byte) bool {
+	const header, fixed, inherited = 4, 16, 0x3
+	if len(acl) < header {
+		return false
+	}
+	for acl = acl[header:]; len(acl) >= fixed; {
+		flags, length := binary.BigEndian.Uint32(acl[4:]), uint64(binary.BigEndian.Uint32(acl[12:]))
+		size := fixed + (length+3)&^3
+		if size > uint64(len(acl)) || flags&inherited != 0 ||
+			!slices.Contains([]string{"OWNER@", "GROUP@", "EVERYONE@"}, string(acl[fixed:fixed+length])) {
+			return false
+		}
+		acl = acl[size:]
+	}
+	return len(acl) == 0
+}

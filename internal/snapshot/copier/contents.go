@@ -1,0 +1,272 @@
+package copier
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"hash/maphash"
+	"io"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	bufferSize = 1 << 20
+	// largeAtOnce is how many files of more than one buffer are written at a time. A few fill
+	// a link. More would all end together, and then be read back while nothing is written.
+	largeAtOnce = 4
+)
+
+var (
+	buffers  = sync.Pool{New: func() any { return new([bufferSize]byte) }}
+	hashSeed = maphash.MakeSeed()
+
+	errChanged  = errors.New("it changed while it was being copied")
+	errReadBack = errors.New("what was read back differs from what was written")
+)
+
+// Extent is the bytes of a file in [Start, End).
+type Extent struct{ Start, End int64 }
+
+func (w *walk) copyFile(ctx context.Context, e *entry, name string) error {
+	// Nobody else can open it before it has its owner and its mode.
+	mode := uint32(0o600)
+	if e.private { // The directory keeps others out, so most files can do without a chmod.
+		mode |= e.source.stat.Mode & 0o777
+	}
+	file, err := e.dir.create(name, mode)
+	if err != nil {
+		return err
+	}
+	return w.fill(ctx, e, name, file, []Extent{{0, e.source.stat.Size}})
+}
+
+// patchFile copies some parts into the old file. It declines if that cannot be opened,
+// or has data where the source has a hole, since not every file system can punch one.
+func (w *walk) patchFile(ctx context.Context, e *entry, stale []Extent) (patched bool, _ error) {
+	if len(stale) == 0 && e.old.stat.Size == e.source.stat.Size {
+		return true, w.keepAttributes(e.path, e.source, e.old)
+	}
+	if fits, err := holesAgree(e, stale); err != nil || !fits {
+		return false, nil //nolint:nilerr // The caller replaces the file.
+	}
+	file, err := e.old.reopen(os.O_WRONLY)
+	if err != nil {
+		return false, nil //nolint:nilerr // The caller replaces the file.
+	}
+	if err := w.fill(ctx, e, e.name, &node{file, e.old.stat}, stale); err != nil {
+		return false, err
+	}
+	w.copied.Add(1)
+	return true, nil
+}
+
+// holesAgree reports whether the old file has every hole that the source has in some parts.
+func holesAgree(e *entry, parts []Extent) (bool, error) {
+	source, err := e.source.reopen(os.O_RDONLY)
+	if err != nil {
+		return false, err
+	}
+	defer source.Close()
+	old, err := e.old.reopen(os.O_RDONLY)
+	if err != nil {
+		return false, err
+	}
+	defer old.Close()
+	for _, part := range parts {
+		for part.End = min(part.End, e.source.stat.Size); part.Start < part.End; {
+			data, err := nextData(source, part)
+			if err != nil {
+				return false, err
+			}
+			if left, err := nextData(old, Extent{part.Start, data.Start}); err != nil || left.Start < left.End {
+				return false, err
+			}
+			part.Start = data.End
+		}
+	}
+	return true, nil
+}
+
+// fill copies some parts of the source into a file, gives it its attributes, closes it and verifies it.
+func (w *walk) fill(ctx context.Context, e *entry, name string, file *node, parts []Extent) error {
+	t := transfer{Copier: w.Copier, source: e.source, destination: file}
+	t.hash.SetSeed(hashSeed)
+	err := t.run(ctx, parts)
+	if err == nil && !w.Ordered {
+		err = file.file.Sync()
+	}
+	var written *os.File
+	if err == nil && w.readsBack(e.source.stat.Size) && len(t.data) > 0 {
+		// Its final mode may keep this user from opening it.
+		written, err = file.reopen(os.O_RDONLY)
+	}
+	if written != nil {
+		defer written.Close()
+	}
+	if err == nil {
+		err = w.keepAttributes(e.path, e.source, file)
+	}
+	err = cmp.Or(err, file.file.Close())
+	if err == nil && written != nil {
+		err = t.verify(ctx, written)
+	}
+	if err != nil && name == e.name && e.old != nil {
+		// A patched file may have its new time, so the next run would take it for sound.
+		_ = retry(func() error { return unix.Unlinkat(e.dir.fd(), name, 0) })
+	}
+	return err
+}
+
+// transfer moves the contents of one file.
+type transfer struct {
+	*Copier
+	source, destination *node
+
+	data []Extent     // What has been written,
+	hash maphash.Hash // and a hash of it.
+}
+
+func (t *transfer) run(ctx context.Context, parts []Extent) error {
+	before, oldSize := t.source.stat, t.destination.stat.Size
+	if before.Size > bufferSize {
+		t.large <- struct{}{}
+		defer func() { <-t.large }()
+	}
+	if before.Size > 0 {
+		reader, err := t.source.reopen(os.O_RDONLY)
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		for _, part := range parts {
+			if err := t.copyPart(ctx, reader, Extent{part.Start, min(part.End, before.Size)}); err != nil {
+				return err
+			}
+		}
+	}
+	size := oldSize
+	if len(t.data) > 0 {
+		size = max(size, t.data[len(t.data)-1].End)
+	}
+	if size != before.Size {
+		if err := t.destination.file.Truncate(before.Size); err != nil {
+			return err
+		}
+	}
+	if err := t.source.examine(); err != nil {
+		return err
+	}
+	if t.source.stat.Size != before.Size || t.source.stat.Mtim != before.Mtim {
+		return errChanged
+	}
+	return nil
+}
+
+// copyPart writes the data in a part, and skips its holes.
+func (t *transfer) copyPart(ctx context.Context, reader *os.File, part Extent) (err error) {
+	// Not looking for holes spares a small file two calls.
+	dense := t.source.stat.Size <= bufferSize && t.source.stat.Blocks*512 >= t.source.stat.Size
+	for part.Start < part.End {
+		data := part
+		if !dense {
+			if data, err = nextData(reader, part); err != nil {
+				return err
+			}
+		}
+		err = read(ctx, reader, data, func(chunk []byte, offset int64) error {
+			_, _ = t.hash.Write(chunk)
+			n, err := t.destination.file.WriteAt(chunk, offset)
+			t.bytes.Add(int64(n))
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if data.Start < data.End {
+			t.data = append(t.data, data)
+		}
+		part.Start = data.End
+	}
+	return nil
+}
+
+// nextData returns the first stretch of a part that is no hole, or an empty one at the part's end.
+func nextData(reader *os.File, part Extent) (Extent, error) {
+	start, err := reader.Seek(part.Start, unix.SEEK_DATA)
+	switch {
+	case errors.Is(err, unix.EINVAL): // The file system does not know its holes.
+		return part, nil
+	case errors.Is(err, unix.ENXIO) || err == nil && start >= part.End:
+		return Extent{part.End, part.End}, nil
+	case err != nil:
+		return Extent{}, err
+	}
+	end, err := reader.Seek(start, unix.SEEK_HOLE)
+	return Extent{start, min(end, part.End)}, err
+}
+
+func (t *transfer) verify(ctx context.Context, written *os.File) error {
+	// Otherwise the answer would come from the pages that were just written. It is only advice.
+	_ = unix.Fadvise(int(written.Fd()), 0, 0, unix.FADV_DONTNEED)
+	sum, err := hashOf(ctx, written, t.data...)
+	if errors.Is(err, errChanged) || err == nil && sum != t.hash.Sum64() {
+		return errReadBack
+	}
+	return err
+}
+
+// sameBytes compares two regular files of one size. One that cannot be read in the destination differs.
+func sameBytes(ctx context.Context, source, old *node) (bool, error) {
+	sum := func(n *node) (uint64, error) {
+		file, err := n.reopen(os.O_RDONLY)
+		if err != nil {
+			return 0, err
+		}
+		defer file.Close()
+		return hashOf(ctx, file, Extent{0, n.stat.Size})
+	}
+	wanted, err := sum(source)
+	if err != nil {
+		return false, err
+	}
+	present, err := sum(old)
+	return err == nil && present == wanted, ctx.Err()
+}
+
+func hashOf(ctx context.Context, file *os.File, parts ...Extent) (uint64, error) {
+	var hash maphash.Hash
+	hash.SetSeed(hashSeed)
+	for _, part := range parts {
+		err := read(ctx, file, part, func(chunk []byte, _ int64) error {
+			_, err := hash.Write(chunk)
+			return err
+		})
+		if err != nil {
+			return 0, err
+		}
+	}
+	return hash.Sum64(), nil
+}
+
+// read passes on a part of a file, chunk by chunk.
+func read(ctx context.Context, file *os.File, part Extent, use func(chunk []byte, offset int64) error) error {
+	buffer := buffers.Get().(*[bufferSize]byte)
+	defer buffers.Put(buffer)
+	for offset := part.Start; offset < part.End; offset += bufferSize {
+		chunk := buffer[:min(bufferSize, part.End-offset)]
+		_, err := file.ReadAt(chunk, offset)
+		if errors.Is(err, io.EOF) {
+			return errChanged
+		}
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		if err := use(chunk, offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,223 @@
+// Package copier makes one directory tree equal to another, on any two mounted file
+// systems, with many files in flight at once. It keeps contents, holes, owners, modes,
+// times, hard links and extended attributes, which include ACLs.
+//
+// It stores nothing of its own. A file gets its time of modification last, so one that a
+// crash has left unfinished differs from its source, and the next run copies it again.
+//
+// It reaches every name through its open directory and follows no symbolic link. So a user
+// who changes either tree during root's copy cannot lead it anywhere else.
+package copier
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxWorkers stays below the runtime's limit on threads. Each worker can block two in system calls.
+const maxWorkers = 4096
+
+// Options say how to copy. The functions may be called from several goroutines at once.
+type Options struct {
+	// Workers is how many files are copied at a time.
+	Workers int
+	// ReadBack says which files are read again once they have been written.
+	ReadBack ReadBack
+	// Checksummed means that the destination confirms a write only after it has checked it,
+	// where it is stored, against a checksum that was made on this machine.
+	Checksummed bool
+	// Ordered means that a crash of the destination never keeps a change without
+	// the earlier ones. Elsewhere each file is synced before it gets its time.
+	Ordered bool
+	// Suspect, if set, picks the files whose contents are compared even though
+	// their sizes and times agree.
+	Suspect func(path string) bool
+	// MayRemove, if set, picks what is removed of the names that only the destination has.
+	// A directory goes with all that is below it.
+	MayRemove func(path string) bool
+	// SourceMarks and DestinationMarks are nil for a file system that does not know which files are unfinished.
+	SourceMarks, DestinationMarks Marks
+	// Report is told of each problem. The copy goes on.
+	Report func(Problem)
+}
+
+// ReadBack is a rule for verifying contents.
+type ReadBack string
+
+// With Auto, a large file is not read back from a destination that is Checksummed. That would halve the speed.
+const (
+	Auto   ReadBack = "auto"
+	Always ReadBack = "always"
+	Never  ReadBack = "never"
+)
+
+func (o *Options) readsBack(size int64) bool {
+	return o.ReadBack == Always || o.ReadBack == Auto && (!o.Checksummed || size <= bufferSize)
+}
+
+func (o *Options) mayRemove(path string) bool {
+	return strings.HasPrefix(filepath.Base(path), temporaryPrefix) || o.MayRemove != nil && o.MayRemove(path)
+}
+
+// Problem is something that could not be copied or kept.
+type Problem struct {
+	Path string // From the top of the tree, which is ".".
+	// Lost names an attribute that was not kept, such as "owner". If it is empty, the
+	// name itself is missing from the destination, or is not what it should be.
+	Lost string
+	Err  error
+}
+
+// Counts say how far a copy has got.
+type Counts struct {
+	Checked int64 `json:"checked"` // Names that were compared.
+	Copied  int64 `json:"copied"`  // Names that were made, replaced or patched.
+	Renamed int64 `json:"renamed"`
+	Removed int64 `json:"removed"`
+	Extra   int64 `json:"extra"` // Names that only the destination has, and that were left.
+	Bytes   int64 `json:"bytes"`
+	Failed  int64 `json:"failed"`
+	NotKept int64 `json:"not_kept"` // Attributes.
+}
+
+// Copier copies from one directory to another.
+type Copier struct {
+	Options
+	source, destination *node
+
+	slots chan struct{} // Holds a token for each file that is being worked on.
+	large chan struct{} // And this for each large one that is being written.
+	links links
+
+	checked, copied, renamed, removed, extra, bytes, failed, notKept atomic.Int64
+}
+
+// Open checks the two directories, and makes the destination if it is missing.
+func Open(source, destination string, options Options) (*Copier, error) {
+	if options.Workers < 1 || options.Workers > maxWorkers {
+		return nil, fmt.Errorf("a copy needs at least one worker, and takes at most %d", maxWorkers)
+	}
+	if options.ReadBack != Auto && options.ReadBack != Always && options.ReadBack != Never {
+		return nil, fmt.Errorf("files are read back %q, %q or %q", Auto, Always, Never)
+	}
+	c := &Copier{Options: options, slots: make(chan struct{}, options.Workers), large: make(chan struct{}, largeAtOnce)}
+	var err error
+	if c.source, err = openTop(source); err != nil {
+		return nil, err
+	}
+	if c.destination, err = openDestination(source, destination); err != nil {
+		c.source.close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func openDestination(source, destination string) (*node, error) {
+	if err := checkApart(source, destination); err != nil {
+		return nil, err
+	}
+	if err := os.Mkdir(destination, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	top, err := openTop(destination)
+	if err != nil {
+		return nil, err
+	}
+	// Each of two copies would remove the other's temporary files.
+	if err := unix.Flock(top.fd(), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		top.close()
+		return nil, fmt.Errorf("another copy into %s is running", destination)
+	}
+	return top, nil
+}
+
+// checkApart refuses trees of which one contains the other. The copy would remove its
+// own source, or never end.
+func checkApart(source, destination string) error {
+	from, err := resolve(source)
+	if err != nil {
+		return err
+	}
+	to, err := resolve(destination)
+	if errors.Is(err, fs.ErrNotExist) {
+		to, err = resolve(filepath.Dir(filepath.Clean(destination)))
+		to = filepath.Join(to, filepath.Base(destination))
+	}
+	if err != nil {
+		return err
+	}
+	if contains(from, to) || contains(to, from) {
+		return fmt.Errorf("one of %s and %s is inside the other", source, destination)
+	}
+	return nil
+}
+
+func resolve(path string) (string, error) {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.Abs(path)
+}
+
+func contains(dir, path string) bool {
+	return strings.HasPrefix(path+"/", strings.TrimSuffix(dir, "/")+"/")
+}
+
+// Close releases the two directories.
+func (c *Copier) Close() {
+	c.source.close()
+	c.destination.close()
+}
+
+// Copy compares the two trees whole, and mends every difference. It fails only if it is
+// cancelled, or if the destination cannot be synced. All else is reported as a Problem.
+func (c *Copier) Copy(ctx context.Context) error {
+	(&walk{Copier: c}).run(ctx)
+	return c.finish(ctx)
+}
+
+func (c *Copier) finish(ctx context.Context) error {
+	if ctx.Err() != nil || c.Ordered {
+		return ctx.Err()
+	}
+	return os.NewSyscallError("syncfs", unix.Syncfs(c.destination.fd()))
+}
+
+// Counts may be called at any time.
+func (c *Copier) Counts() Counts {
+	return Counts{
+		Checked: c.checked.Load(), Copied: c.copied.Load(), Renamed: c.renamed.Load(), Removed: c.removed.Load(),
+		Extra: c.extra.Load(), Bytes: c.bytes.Load(), Failed: c.failed.Load(), NotKept: c.notKept.Load(),
+	}
+}
+
+// fail reports an error, unless it is nil or the copy's own cancellation.
+func (c *Copier) fail(path string, err error) {
+	if err != nil && !errors.Is(err, context.Canceled) {
+		c.failed.Add(1)
+		c.Report(Problem{Path: path, Err: plain(err)})
+	}
+}
+
+// lose reports that an attribute was not kept.
+func (c *Copier) lose(path, attribute string, err error) {
+	c.notKept.Add(1)
+	c.Report(Problem{Path: path, Lost: attribute, Err: plain(err)})
+}
+
+// plain drops the path from an error, since that is often the name of a descriptor.
+func plain(err error) error {
+	if failure, ok := errors.AsType[*fs.PathError](err); ok {
+		return failure.Err
+	}
+	return err
+}

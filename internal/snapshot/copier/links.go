@@ -1,0 +1,93 @@
+package copier
+
+import (
+	"context"
+	"path"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// links keeps track of the files that have several names.
+type links struct {
+	mu sync.Mutex
+	// first has the first name that was met of each such file of the source.
+	first map[identity]*firstName
+	// owners says which file of the source each such file of the destination stands for.
+	owners map[identity]identity
+}
+
+type firstName struct {
+	path string
+	done chan struct{} // Once it is closed, err says whether the name was copied.
+	err  error
+}
+
+func (l *links) meet(source *node, path string) (_ *firstName, isFirst bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if first := l.first[source.identity()]; first != nil {
+		return first, false
+	}
+	if l.first == nil {
+		l.first = map[identity]*firstName{}
+	}
+	first := &firstName{path: path, done: make(chan struct{})}
+	l.first[source.identity()] = first
+	return first, true
+}
+
+// claim reports whether a file of the destination may stand for one of the source. Two
+// names that are separate files in the source must not stay links of each other.
+func (l *links) claim(old, source *node) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	owner, claimed := l.owners[old.identity()]
+	if claimed || old.stat.Nlink == 1 {
+		return !claimed || owner == source.identity()
+	}
+	if l.owners == nil {
+		l.owners = map[identity]identity{}
+	}
+	l.owners[old.identity()] = source.identity()
+	return true
+}
+
+// mendLinked copies a file under the first of its names, and links the others to that.
+func (w *walk) mendLinked(ctx context.Context, e *entry) error {
+	first, isFirst := w.links.meet(e.source, e.path)
+	if isFirst {
+		defer close(first.done)
+		first.err = w.mendFile(ctx, e)
+		return first.err
+	}
+	<-first.done
+	if first.err != nil {
+		return w.mendFile(ctx, e)
+	}
+	err := w.link(e, first.path)
+	if err != nil && ctx.Err() == nil {
+		w.lose(e.path, "hard link", err)
+		return w.mendFile(ctx, e)
+	}
+	return err
+}
+
+func (w *walk) link(e *entry, to string) error {
+	dir, err := w.destination.find(path.Dir(to))
+	if err != nil {
+		return err
+	}
+	defer dir.close()
+	file, err := dir.child(path.Base(to))
+	if err != nil {
+		return err
+	}
+	defer file.close()
+	if e.old != nil && e.old.identity() == file.identity() {
+		return nil
+	}
+	return w.replace(e, func(name string) error {
+		return retry(func() error { return unix.Linkat(dir.fd(), path.Base(to), e.dir.fd(), name, 0) })
+	})
+}

@@ -1,0 +1,159 @@
+// Package send copies a tree, and adds to the copier what only realmfs allows. If the source
+// is a snapshot and the destination is in realmfs too, it sends only what has changed since
+// the last snapshot that was sent, and ends by taking the same snapshot there.
+//
+// The destination's snapshot records its origin, and that is all the state there is. A
+// send that was interrupted leaves the live tree different from the last such snapshot.
+// The next one notices that, and compares the trees whole.
+package send
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/snapshot/copier"
+)
+
+// Result says what a send has done beside copying.
+type Result struct {
+	// Since is the earlier snapshot, if only the changes since then were looked at.
+	Since string `json:"since,omitempty"`
+	// Snapshot is the one that the destination now has.
+	Snapshot string `json:"snapshot,omitempty"`
+	// NotTaken is the one that it would have got, had it become equal to the source.
+	NotTaken string `json:"not_taken,omitempty"`
+}
+
+// Send is one run.
+type Send struct {
+	*copier.Copier
+	source, destination string
+
+	// The rest is set only if a snapshot is being sent.
+	liveDir  string          // The directory whose snapshot it is.
+	snapshot client.Snapshot // As liveDir knows it.
+}
+
+// Open checks the two directories, and makes the destination if it is missing.
+func Open(source, destination string, options copier.Options) (s *Send, err error) {
+	s = &Send{source: source, destination: destination}
+	if s.Copier, err = copier.Open(source, destination, options); err != nil {
+		return nil, err
+	}
+	if err := s.examine(); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// examine finds out which sides are in realmfs.
+func (s *Send) examine() (err error) {
+	if s.SourceMarks, err = marksOf(s.source); err != nil {
+		return err
+	}
+	if s.DestinationMarks, err = marksOf(s.destination); s.DestinationMarks == nil {
+		return err
+	}
+	s.Ordered, s.Checksummed = true, true // The first is P2.
+	if s.SourceMarks == nil {
+		return nil
+	}
+	return s.findSnapshot()
+}
+
+// mountMarks is the copier.Marks of realmfs.
+type mountMarks struct{}
+
+// marksOf returns nil unless the directory is in realmfs.
+func marksOf(dir string) (copier.Marks, error) {
+	switch _, err := control.Counters(dir); {
+	case err == nil:
+		return mountMarks{}, nil
+	// Other file systems on FUSE differ in how they refuse an unknown ioctl.
+	case errors.Is(err, control.ErrNotMounted) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EOPNOTSUPP):
+		return nil, nil
+	default:
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
+}
+
+func (mountMarks) Unfinished(dir string) (map[string]bool, error) {
+	names, err := control.Unfinished(dir)
+	if errors.Is(err, control.ErrNotMounted) { // Another file system is mounted within the tree.
+		return nil, nil
+	}
+	return names, err
+}
+
+func (mountMarks) SetUnfinished(dir, name string, unfinished bool) error {
+	return control.SetAbandoned(dir, name, unfinished)
+}
+
+// findSnapshot leaves s.snapshot unset unless the source is the top of one.
+func (s *Send) findSnapshot() error {
+	source, err := filepath.Abs(s.source)
+	if err == nil {
+		source, err = filepath.EvalSymlinks(source)
+	}
+	snapDir, name := filepath.Dir(source), filepath.Base(source)
+	if err != nil || filepath.Base(snapDir) != realm.SnapDir {
+		return err
+	}
+	s.liveDir = filepath.Dir(snapDir)
+	if s.snapshot, err = control.FindSnapshot(s.liveDir, name); err != nil {
+		return fmt.Errorf("cannot look up snapshot %q: %w", name, err)
+	}
+	return nil
+}
+
+// Run takes no snapshot unless the destination has become equal to the source.
+func (s *Send) Run(ctx context.Context) (result Result, err error) {
+	if s.snapshot.Sequence == 0 {
+		return result, s.Copy(ctx)
+	}
+	history, err := s.readHistory()
+	if err != nil {
+		return result, err
+	}
+	name, origin := ownName(s.snapshot), history.originOf(s.snapshot)
+	same := slices.IndexFunc(history.received, func(taken client.Snapshot) bool { return taken.Name == name })
+	if same >= 0 && history.received[same].Origin != origin {
+		return result, fmt.Errorf("%s has another snapshot called %q; delete that one first", s.destination, name)
+	}
+
+	result.Since, err = s.copyChanges(ctx, history)
+	if errors.Is(err, errNoShortcut) {
+		err = s.Copy(ctx)
+	}
+	if err != nil {
+		return result, err
+	}
+	if counts := s.Counts(); counts.Failed+counts.NotKept+counts.Extra > 0 {
+		result.NotTaken = name
+		return result, nil
+	}
+	if same < 0 {
+		if err := control.CreateCopiedSnapshot(s.destination, name, origin); err != nil {
+			return result, fmt.Errorf("all was copied, but snapshot %q could not be taken: %w", name, err)
+		}
+	}
+	result.Snapshot = name
+	return result, nil
+}
+
+// ownName returns the name under which a snapshot was taken, also for an ancestor's _NAME_INODE.
+func ownName(snapshot client.Snapshot) string {
+	if !strings.HasPrefix(snapshot.Name, "_") {
+		return snapshot.Name
+	}
+	return snapshot.Name[1:strings.LastIndexByte(snapshot.Name, '_')]
+}
