@@ -16,7 +16,7 @@ import (
 
 // repairing is the promise that three copies come about whenever they can, and that
 // the cluster is not called healthy meanwhile.
-const repairing = "repair"
+const repairing = history.Repair
 
 // repairRounds are played only when Config.Rounds names them.
 func repairRounds() []round {
@@ -55,7 +55,7 @@ func (p *play) hungStore() {
 		if drain {
 			p.insist("stores", "drain", store.String())
 		}
-		p.awaitReplaced(store, placement.OutAfter+healLimit)
+		p.awaitReplaced(store, placement.MinOutAfter+healLimit)
 	}))
 	end()
 	if drain {

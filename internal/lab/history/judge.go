@@ -19,8 +19,6 @@ type Options struct {
 	UnknownFaults bool
 	// Roamers holds the writers that go from mount to mount to the rules of each. See judge_roamers.go.
 	Roamers bool
-	// Contained names the mount, if any, that cannot see who calls it. See ContainedWrites.
-	Contained string
 }
 
 // The promises, beyond P1 to P5, that a violation can name.
@@ -33,9 +31,11 @@ const (
 
 // Violation is one broken promise.
 type Violation struct {
-	Promise string `json:"promise"`
-	At      Time   `json:"at"`
-	Text    string `json:"text"`
+	// Promise names the judge's rule, and Breaks has the ids in docs/promises.md that it counts against.
+	Promise string   `json:"promise"`
+	Breaks  []string `json:"breaks"`
+	At      Time     `json:"at"`
+	Text    string   `json:"text"`
 	// Faults tells of those that were in force or settling, the latest last.
 	Faults []string `json:"faults,omitempty"`
 }
@@ -70,7 +70,7 @@ const maxPerPromise = 10
 type judge struct {
 	Options
 	report    Report
-	found     map[string]int
+	found     map[breach]int
 	events    []*Event // By start.
 	writers   []*writer
 	byName    map[string]*writer
@@ -84,7 +84,7 @@ type judge struct {
 // itself is unsound.
 func Judge(events []*Event, options Options) (*Report, error) {
 	j := &judge{
-		Options: options, found: map[string]int{}, byName: map[string]*writer{}, snapshots: map[string]*snapshot{},
+		Options: options, found: map[breach]int{}, byName: map[string]*writer{}, snapshots: map[string]*snapshot{},
 		report: Report{Checked: map[string]int{}, Faults: map[string]int{}, Excused: map[string]int{}},
 		events: slices.SortedStableFunc(slices.Values(events), func(a, b *Event) int { return cmp.Compare(a.Start, b.Start) }),
 	}
@@ -213,9 +213,21 @@ func (j *judge) judgeEvent(e *Event) {
 	j.judgeDelay(e)
 }
 
-func (j *judge) violated(promise string, at Time, format string, args ...any) {
-	if j.found[promise]++; j.found[promise] <= maxPerPromise {
-		j.report.Violations = append(j.report.Violations, Violation{promise, at, fmt.Sprintf(format, args...), j.faultsAround(at)})
+// breach is a kind of violation. Each kind has its own places in a report.
+type breach struct {
+	rule string
+	ids  string // Which of the rule's promises are broken, if that is known.
+	call Kind   // Set for delays, so that slow readings of trees hide no other call.
+}
+
+func (j *judge) violated(rule string, at Time, format string, args ...any) {
+	j.breached(breach{rule: rule}, at, format, args...)
+}
+
+func (j *judge) breached(b breach, at Time, format string, args ...any) {
+	if j.found[b]++; j.found[b] <= maxPerPromise {
+		breaks := strings.Fields(cmp.Or(b.ids, promisesOfRules()[b.rule], b.rule))
+		j.report.Violations = append(j.report.Violations, Violation{b.rule, breaks, at, fmt.Sprintf(format, args...), j.faultsAround(at)})
 	}
 }
 
@@ -259,17 +271,15 @@ func (r *Report) Add(other *Report) {
 // Print writes the report for people.
 func (r *Report) Print(to io.Writer) error {
 	var text strings.Builder
-	table := func(title string, counts map[string]int) (total int) {
+	table := func(title string, counts map[string]int) {
 		if len(counts) > 0 {
 			fmt.Fprintln(&text, title)
 		}
 		for _, key := range slices.Sorted(maps.Keys(counts)) {
 			fmt.Fprintf(&text, "  %9d  %s\n", counts[key], key)
-			total += counts[key]
 		}
-		return total
 	}
-	faults := table("Faults injected", r.Faults)
+	table("Faults injected", r.Faults)
 	table("Checked", r.Checked)
 	table("Errors that a fault explains", r.Excused)
 	if r.SlowestSnapshot > 0 {
@@ -278,7 +288,16 @@ func (r *Report) Print(to io.Writer) error {
 	for _, v := range r.Violations {
 		fmt.Fprintln(&text, v)
 	}
-	fmt.Fprintf(&text, "%d faults, %d snapshots checked, %d violations\n", faults, r.Checked[CheckedSnapshots], len(r.Violations))
+	fmt.Fprintln(&text, r.Summary())
 	_, err := io.WriteString(to, text.String())
 	return err
+}
+
+// Summary is the report in one line.
+func (r *Report) Summary() string {
+	faults := 0
+	for _, count := range r.Faults {
+		faults += count
+	}
+	return fmt.Sprintf("%d faults, %d snapshots checked, %d violations", faults, r.Checked[CheckedSnapshots], len(r.Violations))
 }

@@ -64,6 +64,7 @@ type leader struct {
 	sightings map[uint32]sighting // Guarded by mu.
 	told      map[uint32]uint64   // The last index of this reign that each store has got. Guarded by mu.
 
+	pacer         placement.Pacer // Only tendMap uses it.
 	drivers       drivers
 	credentials   expiringCredentials
 	snapshotTerms *snapshotTerms
@@ -152,7 +153,7 @@ func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, e
 	if awaits := l.recoveryAwaits.Load(); awaits != nil {
 		status.RecoveryAwaits = *awaits
 	}
-	status.Map = cluster.Since(0)
+	status.Map, status.OutAfterNanoseconds = cluster.Since(0), int64(l.config.OutAfter)
 	status.Settled = l.plan(cluster) == nil &&
 		!slices.ContainsFunc(cluster.Groups, func(group *pb.Group) bool { return len(group.Former) > 0 })
 	return status, nil
