@@ -28,6 +28,7 @@ A run now asks the destination for its own diff. If that is not empty, it compar
 **Unfinished frames.** The first version (6374c5b) held those files open at the destination while it took the snapshot. That missed a fenced node's frames, and left every half frame
 looking finished in the destination's live tree and its later snapshots. Now the owner may set a file's `abandoned` flag, and the copier carries it like any attribute.
 That also deleted the code that worked out the open files from two diffs. It costs one more listing of each visited directory in realmfs.
+A live listing shows a file as unfinished for a moment after its close: 8 of 12 exports right after `cp -p` complained. A source's directory with such files is now listed again for up to 2 s.
 
 **Removing needs `--delete`.** The first version always removed what the source lacks, so `sync /old/show /mnt/shows`, typed as for `cp`, emptied all shows.
 A send still removes what the destination's earlier snapshot holds, since that loses nothing.

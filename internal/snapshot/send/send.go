@@ -14,7 +14,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/control"
@@ -57,10 +56,10 @@ func Open(source, destination string, options copier.Options) (s *Send, err erro
 
 // examine finds out which sides are in realmfs.
 func (s *Send) examine() (err error) {
-	if s.SourceMarks, err = marksOf(s.source); err != nil {
+	if s.SourceMarks, err = marksOf(s.source, closePatience); err != nil {
 		return err
 	}
-	if s.DestinationMarks, err = marksOf(s.destination); s.DestinationMarks == nil {
+	if s.DestinationMarks, err = marksOf(s.destination, 0); s.DestinationMarks == nil {
 		return err
 	}
 	s.Ordered, s.Checksummed = true, true // The first is P2.
@@ -68,34 +67,6 @@ func (s *Send) examine() (err error) {
 		return nil
 	}
 	return s.findSnapshot()
-}
-
-// mountMarks is the copier.Marks of realmfs.
-type mountMarks struct{}
-
-// marksOf returns nil unless the directory is in realmfs.
-func marksOf(dir string) (copier.Marks, error) {
-	switch _, err := control.Counters(dir); {
-	case err == nil:
-		return mountMarks{}, nil
-	// Other file systems on FUSE differ in how they refuse an unknown ioctl.
-	case errors.Is(err, control.ErrNotMounted) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EOPNOTSUPP):
-		return nil, nil
-	default:
-		return nil, fmt.Errorf("%s: %w", dir, err)
-	}
-}
-
-func (mountMarks) Unfinished(dir string) (map[string]bool, error) {
-	names, err := control.Unfinished(dir)
-	if errors.Is(err, control.ErrNotMounted) { // Another file system is mounted within the tree.
-		return nil, nil
-	}
-	return names, err
-}
-
-func (mountMarks) SetUnfinished(dir, name string, unfinished bool) error {
-	return control.SetAbandoned(dir, name, unfinished)
 }
 
 // findSnapshot leaves s.snapshot unset unless the source is the top of one.

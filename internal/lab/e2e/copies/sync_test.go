@@ -32,6 +32,7 @@ func TestSync(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, sites){
 		"all attributes survive an import and an export":       testAttributes,
 		"an ACL is reported, and its loss lets nobody in":      testLostACL,
+		"a file that has just been closed is finished":         testJustClosed,
 		"only what changed is sent":                            testOnlyChanges,
 		"a destination that has drifted is put right":          testDrift,
 		"a copy that was killed goes on, and shows no half":    testKilled,
@@ -92,6 +93,15 @@ func testLostACL(t *testing.T, s sites) {
 	refused(t, "not kept: plate: system.posix_acl_access", s.disk+"/old", s.first)
 	refused(t, "not kept: shared: system.posix_acl_default", s.disk+"/old", s.first)
 	labtest.Shell(t, s.first, `[[ $(stat -c %a plate) == 600 && $(cat plate) == secret ]]`)
+}
+
+// cp -p sets the time before it closes, so the close comes after the file's last commit.
+func testJustClosed(t *testing.T, s sites) {
+	labtest.Shell(t, s.first, "echo pixels >"+s.disk+"/frame; cp -p "+s.disk+"/frame .")
+	began := time.Now()
+	if r := outcome(command(t, s.first, s.disk+"/exported")); r.err != nil && time.Since(began) < 2*time.Second {
+		t.Errorf("sync did not wait for the shard to note the close: %s", r.stderr)
+	}
 }
 
 func testOnlyChanges(t *testing.T, s sites) {
