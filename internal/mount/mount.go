@@ -84,8 +84,9 @@ type fileSystem struct {
 	dirs   handles[listing]
 	copies atomic.Int64 // The memory that originals of mapped pages take.
 
-	reopens retries[uint32] // By their threads (open.go).
-	relinks retries[linkCall]
+	pathSteps expectedCalls[pathStep] // See same_call.go.
+	reopens   expectedCalls[uint32]   // By their threads (open.go).
+	relinks   expectedCalls[linkCall]
 
 	mappings mapped.Set
 	ownOpens ownOpens
@@ -159,7 +160,7 @@ func Run(ctx context.Context, config Config) error {
 const subtype = "realmfs"
 
 // ClearDead removes a mount from a directory if its process has died, and frees its callers. It does the same
-// with one that answers nothing for 30 s, which has been fenced by then and has nothing left to save.
+// with one that answers nothing for 30 s, the longest pause that is promised to lose nothing. Its writers get errors.
 func ClearDead(dir string) error { return device.ClearDead(dir, subtype, 30*time.Second) }
 
 func options(config Config) fuse.MountOptions {
