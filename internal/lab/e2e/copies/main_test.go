@@ -11,6 +11,8 @@ import (
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 )
 
+const mib = 1 << 20
+
 func TestMain(m *testing.M) { labtest.Main(m) }
 
 func check(t *testing.T, errs ...error) {

@@ -1,3 +1,5 @@
+//go:build heavy
+
 package copies
 
 import (
@@ -14,8 +16,6 @@ import (
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 )
-
-const mib = 1 << 20
 
 // artist changes a tree at random. Its few names make renames form chains and cycles,
 // and make one name a file, a directory and a link in turn.
