@@ -257,3 +257,45 @@ func TestARecoveryBeforeTheUndoSnapshotStillFinishesTheRollback(t *testing.T) {
 		}
 	}
 }
+
+// The timeline goes back to before a clone has copied anything, and the other crew is ahead of it.
+func TestARecoveryBeginsACloneAgainOnlyIfItHadNotEnded(t *testing.T) {
+	for _, finished := range []bool{false, true} {
+		directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+			s := newRollbackScene(ctx, c, must)
+			fs := s.render.FS()
+			c.Net.SetHook(func(call simnet.Call) simnet.Fate {
+				return simnet.Fate{DropRequest: call.Request.Method == wire.Edits.ID}
+			})
+			limited, cancel := context.WithTimeout(ctx, time.Second)
+			defer cancel()
+			if s.render.Clone(limited, client.Place{Dir: s.shot}, s.snapshot, client.Place{Dir: s.shot, Name: "copy"}, client.RestoreOptions{}) == nil {
+				t.Fatal("the clone sent no edits")
+			}
+			saved := c.backUp(0)
+			if finished {
+				c.Net.SetHook(nil)
+				must(Await(ctx, c.NoRestores))
+				must(fs.WriteFile(ctx, "/shot/copy/0", []byte("later")))
+			}
+			must(fs.Mkdir(ctx, "/ahead", 0o755))
+			time.Sleep(time.Second) // All shards hear of it.
+			for _, server := range saved.crew {
+				server.Kill()
+			}
+			c.Net.SetHook(nil)
+			must(saved.restore(ctx))
+			recovery, err := c.awaitRecovery(ctx)
+			must(errors.Join(err, Await(ctx, c.NoRestores)))
+			if !finished {
+				must(errors.Join(holds(ctx, fs, "/shot/copy/0", "/shot/0"), holds(ctx, fs, "/shot/copy/take/0", "/shot/take/0")))
+			} else if holds(ctx, fs, "/shot/copy/0", "/shot/0") == nil {
+				t.Error("the clone was made a second time")
+			}
+			if (recovery.StoppedRestores == 1) != finished {
+				t.Errorf("the clone was finished: %t, and the recovery reports %+v", finished, recovery)
+			}
+			must(errors.Join(c.acceptRecovery(ctx), Await(ctx, c.Tidy)))
+		})
+	}
+}
