@@ -746,19 +746,26 @@ A second reader agrees, by reading: the wait takes no simulated time, and forces
 `TestAnInterruptedRollbackOrCloneIsSafeToRepeat` replaces it. It has the same lost replies and the same limit of a second, and also lost requests, a crash of the client and a restart of all metas.
 It demands an error that leaves the outcome open, and that a repeat keeps later saves and names the first undo.
 `internal/lab/supervisor` and two tests in `internal/lab/e2e/mounts` pass their progress function, or none, inside the new options, and make the same requests.
+A second reader agrees that no caller can know the outcome after a lost reply, and found the new test stricter in all else.
+
 ## Clusters are founded only on request
 
 The simulation, two reproducers that start bare metas, and `TestAMountThatIsToldItsClusterJoinsNoOther` now create `FOUND`. The rig of `internal/meta/replica` creates it at every start of the first member, so its tests meet the same danger as under automatic founding.
 The tests of empty metas in `internal/lab/sim/founding_test.go` still demand that no client is served. They demand the advice to found where they demanded an objection. The marked one and its twin with the flag are now one test.
 Three tests of how objections are counted and overruled went with the objections. `TestStoresOfAnotherClusterExitAndStopNothing` keeps what still applies. No limit, timing, workload or seed has changed.
+A second reader found them as strict. The advice must now be the only trouble in `status`.
 
 ## A removed meta's address is really one
 
 `TestANewMountJoinsNoOtherClusterThatAnswersFirst` demands that a mount starts from one live meta and the address "removed", which had never been a meta. That is the very case in which a stranger was believed.
 The test now adds and removes that meta first, and calls the addresses that must stay unknown by other names. Its demands are the same, with one more: an address that the cluster never had does not count.
+A second reader found it as strict for a meta that was removed. One live meta beside a silent alias no longer starts a mount, which the changelog says.
+
 ## The fault test's supervisor uses `Ranges.Has`
 
 `Requests.Frames` in `internal/lab/supervisor` had its own search for a number in a list of runs, and now calls `frames.Ranges.Has`. The load, the judge and what is recorded are unchanged.
+A second reader found the same results for runs that are in order.
+
 ## The unmount of a mount that has moved is an ordinary test
 
 `TestAnUnmountRightAfterACloseOnAMountThatHasMoved` has lost its mark, with the same steps. `TestAnotherFileSystemAtTheDirectoryIsLeftAlone` asks for a private copy where it asked for a reference, and still demands a refusal.
@@ -767,11 +774,13 @@ A second reader found both as strict.
 ## The test of disks that are a moment old has lost its mark
 
 `TestStoresDeleteNothingForDisksThatAreAMomentOld` has the same steps. It now also demands that `status` shows the trash, and that the data counts as stored again afterwards.
+A second reader found it stricter.
 
 ## A lost file's number is tested where it does harm
 
 `TestAShardVouchesForNoOldPointOfAnotherHistory` was marked, and demanded what [no group of bounded size can do](bug-raft-old-disks-write-lands-in-other-file.md). It is gone.
 `TestTheNumberOfALostFileReachesNoOtherThoughNobodyNoticesTheLoss` in `internal/lab/sim` takes that failure as given, and demands ESTALE and an untouched other file.
+A second reader found that it proves that the number was used again, and tries five uses of the lost file.
 
 ## The test of a patch on lost bytes has lost its mark
 
@@ -811,6 +820,8 @@ The fourth demands something else: a mapping that begins after the share is used
 
 Every seed of the simulation now also compares all replicas of each group, whenever the cluster has become tidy and at its end. That only adds a check,
 but its calls shift what a seed does after its first tidy moment.
+A second reader found it stricter: a replica that stays absent fails the seed too.
+
 ## A change that waits for the writer of a mapped file
 
 `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot` is new, and is marked as expected to fail.
@@ -820,19 +831,22 @@ A second reader found that it demands the 5 s of Y2.
 
 The judge counts ECANCELED from a rollback as a violation again, also during a forced recovery, since [that is fixed](bug-recovery-cancels-a-rollback.md).
 One story demands that. It replaces the two that allowed the error. The check that such a rollback had not happened went too, since the error alone now fails the run.
+`TestARecoveryBeforeTheUndoSnapshotLeavesAllOfARollbackOrNothing` demanded the cancellation, and so failed after the fix.
+As `TestARecoveryBeforeTheUndoSnapshotStillFinishesTheRollback` it has the same faults, and demands the snapshot's bytes in all four cases.
+A second reader found the judge and the test stricter. The test now compares the exact bytes.
+
 ## Two limits of a mount are pinned
 
 `TestCallersCanBeKilledDuringAnOutageInAContainer`, its reproducer and `TestACallThatFailsAsItsMountDiesHasNoEffect` demanded what no file system on FUSE can give. `internal/lab/e2e/mounts/death_test.go` demands the safe behaviour instead:
 the killed caller ends once the servers are back, with its write saved, and the call happens wholly or not at all.
+A second reader found that the two tests in `death_test.go` pin what is safe. As they say, a slow machine makes them show less, and never fail.
 
 ## Stores are out after ten minutes
 
 - The simulation and `realmfs up`, and so the fault tests, pass the old limit of 60 s. Their constant `OutAfter` is now called `MinOutAfter`, and has the same value.
 - The body of the fault `loseStore` is now `keepAway`, with the same times and the same random draws.
 - `TestAbsences` is new. Only it draws the new faults, so every old seed draws what it did. The other tests of `maintenance_test.go` and `long_absence_test.go` are new too.
-`TestARecoveryBeforeTheUndoSnapshotLeavesAllOfARollbackOrNothing` demanded the cancellation, and so failed after the fix.
-As `TestARecoveryBeforeTheUndoSnapshotStillFinishesTheRollback` it has the same faults, and demands the snapshot's bytes in all four cases.
-A second reader found that the two tests in `death_test.go` pin what is safe. As they say, a slow machine makes them show less, and never fail.
+A second reader found the same times and the same order of draws. Of the seeded tests, only `TestAbsences` runs with the new default.
 
 ## One force is enough
 
@@ -847,3 +861,4 @@ No fault test's load, limit or seed has changed: the new workloads run only with
 - The audit may list a rollback that has an id only once, however often it was sent.
 - `--duration 0` plays each named round once. It used to play none.
 - The walk that checks a quota no longer takes a symbolic link for a directory. Only scenarios make any.
+A second reader read every line that the judge and the load have lost or changed, and found no rule weakened. The new scenarios were not part of that reading.
