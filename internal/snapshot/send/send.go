@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/control"
@@ -95,7 +94,7 @@ func (s *Send) Run(ctx context.Context) (result Result, err error) {
 	if err != nil {
 		return result, err
 	}
-	name, origin := ownName(s.snapshot), history.originOf(s.snapshot)
+	name, origin := s.snapshot.OwnName(), history.originOf(s.snapshot)
 	same := slices.IndexFunc(history.received, func(taken client.Snapshot) bool { return taken.Name == name })
 	if same >= 0 && history.received[same].Origin != origin {
 		return result, fmt.Errorf("%s has another snapshot called %q; delete that one first", s.destination, name)
@@ -119,12 +118,4 @@ func (s *Send) Run(ctx context.Context) (result Result, err error) {
 	}
 	result.Snapshot = name
 	return result, nil
-}
-
-// ownName returns the name under which a snapshot was taken, also for an ancestor's _NAME_INODE.
-func ownName(snapshot client.Snapshot) string {
-	if !strings.HasPrefix(snapshot.Name, "_") {
-		return snapshot.Name
-	}
-	return snapshot.Name[1:strings.LastIndexByte(snapshot.Name, '_')]
 }
