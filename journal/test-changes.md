@@ -862,8 +862,9 @@ No fault test's load, limit or seed has changed: the new workloads run only with
 - `--duration 0` plays each named round once. It used to play none.
 - The walk that checks a quota no longer takes a symbolic link for a directory. Only scenarios make any.
 
-Second reader, on the two entries above, from their diffs: as strict. No rule or limit was loosened. `cutOffAfter` and every old test keep 60 s.
-The changed case `2 3 | 1 2' 3'` of `TestMixedTakes` is stricter, and rightly so, since half a second take leaves the same evidence.
+A second reader found this entry and "Stores are out after ten minutes" as strict, from their diffs. The changed case `2 3 | 1 2' 3'` of `TestMixedTakes` is stricter, and rightly so.
+
+
 ## Two tests looked too early
 
 - `TestACallThatFailsAsItsMountDiesHappensWhollyOrNotAtAll` once listed the bare mount point, between the dead mount's removal and the new one. It now waits for the new mount, and demands the same.
