@@ -84,6 +84,9 @@ func printOutcome(cmd *cobra.Command, outcome faults.Outcome) {
 		cmd.Println(violation)
 	}
 	summary := outcome.Report.Summary()
+	if outcome.CutShort {
+		summary += "; it was interrupted"
+	}
 	if broken := outcome.Report.Broken(); len(broken) > 0 {
 		summary += "; it breaks " + strings.Join(broken, " ")
 	}

@@ -45,9 +45,10 @@ func Plan(dir string, seed uint64, progress io.Writer) (runs []Config) {
 
 // Outcome is one run of a check. With Err set, the run itself failed and proves nothing.
 type Outcome struct {
-	Config Config
-	Report *history.Report
-	Err    error
+	Config   Config
+	Report   *history.Report
+	Err      error
+	CutShort bool
 }
 
 // RunAll makes the runs, some side by side, and sends each outcome. It begins none once ctx has ended.
@@ -61,7 +62,7 @@ func RunAll(ctx context.Context, runs []Config, atOnce int) <-chan Outcome {
 			running.Go(func() error {
 				if ctx.Err() == nil {
 					report, err := Campaign(ctx, config, 1)
-					outcomes <- Outcome{config, report, err}
+					outcomes <- Outcome{config, report, err, ctx.Err() != nil}
 				}
 				return nil
 			})

@@ -33,6 +33,7 @@ type rig struct {
 	auditing atomic.Bool // The load has stopped.
 	played   []string    // The rounds so far. Only playRounds writes it.
 	resets   int         // Only resetContainedMount writes it.
+	emptied  bool
 
 	mu     sync.Mutex
 	faults int

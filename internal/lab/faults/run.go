@@ -187,6 +187,9 @@ func Run(ctx context.Context, config Config) (*history.Report, error) {
 	if config.DiskCache {
 		report.Checked[history.CheckedSpoiledCache]++
 	}
+	if r.emptied {
+		report.Checked[history.CheckedEmptied]++
+	}
 	if r.resets > 0 {
 		report.Excused[history.ExcusedResets] = r.resets
 	}
@@ -275,9 +278,7 @@ func (r *rig) finish(ctx context.Context) {
 		!r.await(ctx, history.Auditing, 0, r.recordDeeds) || !audit("clear") {
 		return
 	}
-	if r.await(ctx, space, freeLimit, r.empty) {
-		r.await(ctx, space, 0, r.fsck)
-	}
+	r.emptied = r.await(ctx, space, freeLimit, r.empty) && r.await(ctx, space, 0, r.fsck)
 	r.noticeCrashes(ctx)
 }
 

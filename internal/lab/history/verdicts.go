@@ -68,7 +68,8 @@ func evidence() map[string]string {
 		checkedElsewhere:   "B4",
 		checkedDespite:     "B6 Y2",
 		checkedPeeks:       "S11 Y7",
-		checkedAudits:      "B14 A3 Y5 Y6",
+		checkedAudits:      "B14",
+		CheckedEmptied:     "A3 Y5 Y6",
 		CheckedLateWriters: "B7 S21",
 		CheckedLookups:     "S7 S8 A1 A11",
 		CheckedMappings:    "S6",
@@ -104,6 +105,9 @@ func evidence() map[string]string {
 
 // CheckedSpoiledCache counts the runs in which the mounts' cache on disk was damaged.
 const CheckedSpoiledCache = "runs with a damaged cache on disk"
+
+// CheckedEmptied counts the runs that came to their end, with all space freed and fsck clean.
+const CheckedEmptied = "clusters that were emptied"
 
 // Verdict is what some runs say of one promise.
 type Verdict struct {
