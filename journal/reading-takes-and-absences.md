@@ -30,3 +30,7 @@ We found no way to drop a needed copy, to keep space for ever, or to get a wrong
 - A replaced store returns, cut off from its peers, beside one in maintenance, and a third then dies. Saves went on, all was readable, and the verdict was no.
 - One store is dead, and another pauses for 45 s of every 47. For all four minutes, 16 of 32 groups had one member during each pause. Replacing at the first pause would
   move groups at every restart, so docs/maintenance.md lists it. A fix would count recent silences.
+
+The longer wait had also stretched R14's excuse for ignoring a recall, from about a minute to a whole maintenance. It now ends after a minute. It stays while the group is being
+repaired or moved, or if another member has restarted, since the absent store may then have the only copy of a write's base, and a fence would lose that write.
+A member that lost its disk just before the other left is not noticed.

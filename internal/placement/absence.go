@@ -80,6 +80,20 @@ func planFlags(m *Map, health map[uint32]Health, policy Policy) (changed []*pb.S
 	return changed
 }
 
+// MayWaitForStore reports whether a client may need a store that is down, since that may alone have some version of a group.
+// After AbsentAfter the other members have had time to catch up, unless one has restarted since, perhaps on an empty disk.
+func (m *Map) MayWaitForStore(group *pb.Group, now time.Time) bool {
+	return slices.ContainsFunc(Holders(group), func(id uint32) bool {
+		away := m.Store(id)
+		if !away.GetDown() {
+			return false
+		}
+		restarted := func(member uint32) bool { return m.Store(member).GetIncarnation() > away.Changed }
+		underRepair := away.Out || len(group.Former) > 0
+		return underRepair || now.Sub(time.Unix(0, away.DownSince)).Abs() < AbsentAfter || slices.ContainsFunc(group.Members, restarted)
+	})
+}
+
 func (s *store) absent() bool { return s.Out || s.Down && s.Silent >= AbsentAfter }
 
 // cannotWaitFor reports whether an absent member must be replaced before it is out, since the group is

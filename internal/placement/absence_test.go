@@ -104,6 +104,19 @@ func TestAStoreThatKeepsCrashingIsReplacedBesideOneInMaintenance(t *testing.T) {
 	}
 }
 
+func TestAnAbsentStoreExcusesAClientOnlyIfItMayHaveTheLastCopy(t *testing.T) {
+	f := newPatientRacks(t, 3, 1)
+	f.stopForMaintenance(1)
+	f.settle()
+	down := time.Unix(0, f.Store(1).DownSince)
+	if !f.MayWaitForStore(f.Groups[0], down.Add(AbsentAfter/2)) || f.MayWaitForStore(f.Groups[0], down.Add(AbsentAfter)) {
+		t.Error("the excuse does not end after a minute")
+	}
+	if f.rejoin(2); !f.MayWaitForStore(f.Groups[0], down.Add(time.Hour)) {
+		t.Error("there is no excuse, though another member may have lost its disk")
+	}
+}
+
 func TestAFullStoreThatIsAbsentHoldsUpNoWrite(t *testing.T) {
 	f := newPatientRacks(t, 3, 1)
 	health := f.health()

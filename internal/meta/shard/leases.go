@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -217,7 +218,7 @@ func (l *leader) tendGuests() {
 			return outage || slices.ContainsFunc(cluster.Groups, broken) || !slices.ContainsFunc(cluster.Groups, cluster.HasRoom)
 		}, func() bool {
 			// If another member has lost its disk, the one that is away may alone have that base.
-			return slices.ContainsFunc(cluster.Groups, cluster.Degraded)
+			return slices.ContainsFunc(cluster.Groups, func(group *pb.Group) bool { return cluster.MayWaitForStore(group, time.Now()) })
 		})
 	})
 	l.fence(overdue, "ignored a recall for "+wire.FenceAfter.String())

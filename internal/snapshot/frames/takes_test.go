@@ -72,6 +72,7 @@ func TestSizesExcuseOnlyAMendedFrame(t *testing.T) {
 		{"all but the last of frames that grow", []uint64{1000, 1010, 1020, 1030}, []uint64{1030, 1040, 1050}, "0-2"},
 		{"a fade from black", []uint64{100, 1000, 1010, 1020}, []uint64{101}, "0"},
 		{"a final frame among previews", []uint64{500, 1000, 1010, 1020}, []uint64{5000}, "0"},
+		{"the newest was abandoned", []uint64{1000, 1000, 0, 1000}, []uint64{1000, 1000, 1000}, "0-2"},
 		{"the newest alone was small", []uint64{1000, 500, 1000, 1010, 1020}, []uint64{1000, 1000}, "0-1"},
 	} {
 		var now take
