@@ -9,7 +9,9 @@ rsync and git ran to their end on root's. Not tried: a user's mount, since only 
 | Found | Result |
 |---|---|
 | A `chmod` or `setxattr` of a file with a dirty mapping and an `O_SYNC` descriptor held up all of the mount's commits for 3 s. Its write-back began a run, whose marker could not pass it. | Fixed: no run begins while a request has the inode locked (`testChangesOfAMappedFile`). |
-| On a mount that cannot reach itself, the last page of any file that had shrunk gave SIGBUS for good. A container's mount is such once the host has unmounted it. The old test had come to use the private copy. | Fixed: it trusts the latest size that it has told the kernel (`TestAFileThatHasShrunkCanBeMappedOnAMountThatCannotReachItself`). If the kernel has ignored that answer, zeros can show, as in 5a6ff27. After only a lock the page still fails: trusting there too gave a wrong `lseek`. |
+| On a mount that cannot reach itself, the last page of any file that had shrunk gave SIGBUS for good. A container's mount is such once the host has unmounted it. The old test had come to use the private copy. | Fixed: it trusts the latest size that it has told the kernel (`TestAFileThatHasShrunkCanBeMappedOnAMountThatCannotReachItself`). If the kernel has ignored that answer, zeros can show, as in 5a6ff27. After only a lock the page still fails; a try at trusting there too still met SIGBUS. |
+| On such a mount, `lseek` gave the old end after another mount's truncation and a write. | It now gives ESTALE once (`TestAMountThatCannotReachItselfSeeksToNoOldEnd`). |
+| One run of the mix on such a mount stood still once for 3 s. | Not explained. It did not show again. |
 | A release that ended in the background read its handle from a buffer that was in use again. | Fixed. It was found by reading, and has no test. |
 | [An append and a copy wait for each other.](bug-append-and-copy-wait-for-each-other.md) | Open. |
 

@@ -24,7 +24,8 @@ func (f *File) Follow(ctx context.Context, attr client.Attr, need Need) error {
 	f.seeLocked(attr)
 	isTooLong := func() bool { return (f.end > 0 || need.Size) && f.size.high > f.newest.Size }
 	isOld := !f.Mirror.Holds(attr) || f.refreshes > 0
-	if f.size.low < attr.Size || isOld && (need.Pages || isTooLong()) {
+	rises := f.size.low < attr.Size
+	if rises || isOld && (need.Pages || isTooLong()) {
 		f.refreshes++
 		done := begin(f.refresh)
 		f.mu.Unlock()
@@ -35,7 +36,7 @@ func (f *File) Follow(ctx context.Context, attr client.Attr, need Need) error {
 		return nil
 	}
 	err := f.awaitShorterLocked(ctx)
-	if !need.Size || f.unreachable { // In the second case, the caller's answer lowers the size.
+	if !need.Size || f.unreachable && !rises { // The caller's answer then lowers the size, unless a rise has discarded it.
 		return nil
 	}
 	return err

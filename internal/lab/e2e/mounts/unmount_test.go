@@ -120,3 +120,22 @@ func TestAFileThatHasShrunkCanBeMappedOnAMountThatCannotReachItself(t *testing.T
 	write(t, path, "new")
 	wantLoad(t, memory, 2, 'w')
 }
+
+func TestAMountThatCannotReachItselfSeeksToNoOldEnd(t *testing.T) {
+	t.Parallel()
+	cluster, d := startAsRoot(t, 2)
+	write(t, d.b+"/log", "")
+	path := from(open(t, d.b, unix.O_PATH), "/log")
+	detachSecondMount(t, cluster)
+	file := open(t, path, os.O_RDWR)
+	writeAt(t, file, 0, "first second")
+	check(t, errors.Join(file.Sync(), os.Truncate(d.a+"/log", 0)))
+	writeAt(t, file, 0, "third")
+	end, err := file.Seek(0, unix.SEEK_END)
+	if errors.Is(err, unix.ESTALE) {
+		end, err = file.Seek(0, unix.SEEK_END)
+	}
+	if end != 5 {
+		t.Errorf("the end is at %d (%v)", end, err)
+	}
+}
