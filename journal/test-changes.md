@@ -834,6 +834,10 @@ the killed caller ends once the servers are back, with its write saved, and the 
 As `TestARecoveryBeforeTheUndoSnapshotStillFinishesTheRollback` it has the same faults, and demands the snapshot's bytes in all four cases.
 A second reader found that the two tests in `death_test.go` pin what is safe. As they say, a slow machine makes them show less, and never fail.
 
+## One force is enough
+
+`TestALoneMemberIsToldWhatWillWork` demanded that the empty member still waits after the survivor has been forced, which was [the bug](bug-raft-forced-survivor-leaves-stand-ins-waiting.md),
+and so failed after the fix. It has the same faults, still demands that both give the advice, and now demands the whole recovery from one force.
 ## Scenarios, verdicts and one command for the whole check
 
 No fault test's load, limit or seed has changed: the new workloads run only with `--scenarios`.
