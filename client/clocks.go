@@ -9,14 +9,16 @@ import (
 	"strings"
 )
 
-// ReadLeasesVariable names the environment variable that, set to 1, stands for Config.ReadLeases.
+// ReadLeasesVariable names the environment variable that, set to 1, stands for Config.ReadLeases, and set to 0 for Config.NoReadLeases.
 const ReadLeasesVariable = "REALMFS_READ_LEASES"
 
 // takesReadLeases reports whether the client may rely on its clocks to end a lease. No clock in
 // a virtual machine is sure to show a pause, so there it needs the operator's word.
 func (config Config) takesReadLeases(root fs.FS) bool {
-	told, _ := strconv.ParseBool(os.Getenv(ReadLeasesVariable)) // Anything unclear is a no.
-	return !config.NoReadLeases && (config.ReadLeases || told || isOnNoHypervisor(root))
+	if told, err := strconv.ParseBool(os.Getenv(ReadLeasesVariable)); err == nil {
+		return told && !config.NoReadLeases
+	}
+	return !config.NoReadLeases && (config.ReadLeases || isOnNoHypervisor(root))
 }
 
 // OpenFileFreshness returns what keeps an open file's attributes within MaxAge. Clocks

@@ -25,6 +25,7 @@ func TestReadLeasesAreTakenOnlyWhereClocksRunThroughAPause(t *testing.T) {
 		{name: "a guest with the option", root: guest, config: Config{ReadLeases: true}, want: true},
 		{name: "a guest with the variable", root: guest, variable: "1", want: true},
 		{name: "a guest with the variable off", root: guest, variable: "0"},
+		{name: "no hypervisor with the variable off", root: metal, config: Config{ReadLeases: true}, variable: "0"},
 		{name: "refused", root: metal, config: Config{NoReadLeases: true, ReadLeases: true}, variable: "1"},
 	} {
 		t.Setenv(ReadLeasesVariable, c.variable)
