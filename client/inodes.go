@@ -35,6 +35,8 @@ type inode struct {
 	changes    writelog.Changes           // Uncommitted, oldest first. Only while the lease is ours.
 	locks      fileLocks
 	changed    signal // The lease or the changes have moved on.
+
+	contended bool // This client has waited for another's write lease, or another for ours.
 }
 
 // An inode is a tree.HostInode.

@@ -36,6 +36,7 @@ type lease struct {
 	failure  *error    // Where the latest request for it leaves its error.
 
 	// A lease on which a size has been announced lasts only until that write is over (see announceLocked).
+	// So does a contended one after an unlock.
 	brief      bool
 	announcing int    // How many announcements are under way.
 	announced  uint64 // The largest size that the shard is known to have.
@@ -59,6 +60,7 @@ func (c *Client) awaitLeaseLocked(ctx context.Context, s *session, n *inode) err
 
 func (c *Client) requestLeaseLocked(s *session, n *inode) {
 	failure := new(error)
+	n.contended = n.contended || c.hasOtherWriterLocked(n)
 	n.lease.state, n.lease.failure, n.lease.asked = acquiring, failure, time.Now()
 	c.track(n)
 	// It outlives an interrupted caller, who could not tell if it was granted.
@@ -181,6 +183,19 @@ func (c *Client) recallLocked(n *inode) {
 		c.releaseLocked(n)
 		return
 	}
-	n.lease.yield, n.lease.recalled = true, true
+	n.lease.yield, n.lease.recalled, n.contended = true, true, true
 	c.reviewLocked(n)
+}
+
+// yieldContendedLocked precedes an unlock. Clients that take turns at a file often do so under a lock, whose next
+// holder should not depend on this client any more. Other leases stay, since taking one again costs a commit.
+func (c *Client) yieldContendedLocked() {
+	for _, interest := range c.interests {
+		for _, n := range interest.inodes {
+			if n.contended && n.lease.state == held {
+				n.lease.brief = true
+				c.reviewLocked(n)
+			}
+		}
+	}
 }

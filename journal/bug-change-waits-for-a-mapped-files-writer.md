@@ -13,7 +13,9 @@
 **Cause** A change must [follow its user's mapped writes](bug-mount-mapped-store-missing-before-done.md), and root's must follow everybody's. The write-back needs the lease. Meanwhile the kernel keeps the
 change's directory locked, so every first lookup of a name there waits, also that of `.snap`. Other mounts are not held up.
 
-**Fix** None yet.
+**Fix** None yet. A fault test met it with correct locking (seed 52762905): the last holder was cut off with an idle lease, and the next one's whole mount stood still for 26 s.
+So an unlock now first gives up the leases of files for which clients have waited on each other (`TestAnUnlockGivesUpTheLeaseOfAFileThatClientsTakeTurnsAt`). Choosing by mapped writes would miss a holder that
+uses `write`, and would cost SQLite's WAL mode a new lease in each transaction. A first turn is still exposed, and so is the moment before a marker ends the holder's last write.
 
 | Weighed, and not built | Why not |
 |---|---|

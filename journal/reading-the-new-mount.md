@@ -1,6 +1,6 @@
 # A second reading of the marker, the private copy, mapped writes and the page cache
 
-**Read** Those parts of `internal/mount`, `client/mapped.go` and `writelog/split.go`.
+**Read** Those parts of `internal/mount`, `client/mapped.go` and `writelog/split.go`. Also `client/admit.go`, which does the same as the seven calls that it replaced.
 
 **Tried**, with 5a6ff27 as the control, on Linux 7.3. A checked mix of 15 operations (mappings, `O_SYNC`, truncation, appends, `sendfile`) ran on one mount, and on two that took turns under a lock.
 So did SQLite in both modes, `tail -F` beside a rotation, a program run from the mount and 40 writers: on root's mount, one in its own pid namespace, and one left only in another mount namespace.

@@ -157,3 +157,22 @@ func TestAnUnconfirmedWriteThatMissesARollbackIsRefused(t *testing.T) {
 		s.wantFile("x/.snap/"+undo.Name+"/f", "old")
 	})
 }
+
+// The lock's next holder would otherwise wait for the lease, and all of its changes with it.
+func TestAnUnlockGivesUpTheLeaseOfAFileThatClientsTakeTurnsAt(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.write("x/counter", "0")
+		first, second := s.mapFile(s.Connect("first"), "x/counter"), s.mapFile(s.Connect("second"), "x/counter")
+		s.must(s.writeBack(second, 0, "1"))
+		s.must(first.SetLock(s.ctx, client.Lock{Kind: client.Exclusive, End: 1, Owner: 1}))
+		_, err := first.Stat(s.ctx, client.Recent) // As a mount does after a lock.
+		s.must(err, s.writeBack(first, 0, "2"))
+		s.must(first.SetLock(s.ctx, client.Lock{Kind: client.Unlocked, End: 1, Owner: 1}))
+		s.Net.Isolate("first")
+		defer s.Net.Heal()
+		began := time.Now()
+		if s.must(s.writeBack(second, 0, "3")); time.Since(began) > time.Second {
+			s.t.Errorf("the write-back took %v", time.Since(began))
+		}
+	})
+}
