@@ -27,3 +27,6 @@ rsync and git ran to their end on root's. Not tried: a user's mount, since only 
 | A writable mapping makes its file unfinished | No. It errs towards "not safe". |
 | A mount that is silent for 30 s is aborted | No: S20 ends there, and the writers get errors. The comment that claimed a fence was wrong. |
 | The ctime is the writer's | No: that was documented. |
+
+**`same_call.go`**, by reading, can take one call for another. A call that ends in ENOTDIR, or crosses into another mount, leaves its step unused. The thread's next call must then have equal registers, and reach that node
+with no lookup, as through `/proc/self/fd`. It gets a record that is at most a second old by the clocks. That was left as it is.

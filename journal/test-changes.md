@@ -870,4 +870,6 @@ A second reader found this entry and "Stores are out after ten minutes" as stric
 - `TestACallThatFailsAsItsMountDiesHappensWhollyOrNotAtAll` once listed the bare mount point, between the dead mount's removal and the new one. It now waits for the new mount, and demands the same.
 - `TestFsckFindsRotInASnapshotAndTheStoreRepairsIt` counted 15 copies for 12 before its fault, in 2 of 6 runs on a busy machine, with `fsck` clean. The likely fifth version is a part of an object that was committed when the snapshot's context came.
   It now waits until nothing is left to free, and still demands exactly 12. A version that leaked would still fail it.
+
+A second reader found both as strict, by reading. Each only adds a wait before its demands.
 A second reader read every line that the judge and the load have lost or changed, and found no rule weakened. The new scenarios were not part of that reading.
