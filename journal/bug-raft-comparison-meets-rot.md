@@ -16,3 +16,6 @@
 
 **Test** `TestRotThatAComparisonMeetsWaitsUntilTheOthersAreSound` fails without the fix, for a wrong checksum and for a bad block.
 A compaction, a command or a state transfer that meets rot still condemns the disk at once.
+
+So a member that knows of rot now hands its groups to a sound one. Otherwise, when the first of two has made way, the second could be the one to send its state.
+`TestTheSoundMemberLeadsBeforeRottenOnesMakeWay` fails without that.

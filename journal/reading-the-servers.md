@@ -22,6 +22,3 @@ A reader who wrote none of it went through old disks, the comparison of replicas
 
 The metric of disagreements, the trash, tags, `Pool.IsGone`, ids and fingerprints, renewal and spreading showed no fault.
 `findPostponed` can begin a finished rollback again only if no surviving shard saw it switch, and then nothing that was saved after it has survived either.
-
-One doubt is older than these changes, and was not tried. A member that knows of rot may still lead. If two have rot and the first makes way,
-the second may meet its own while it sends its state, and then sets its data aside at once. The crew would wait for an operator.

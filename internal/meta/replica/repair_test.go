@@ -180,3 +180,21 @@ func TestNobodyPassesDamageBeforeItIsRecorded(t *testing.T) {
 		readers.Wait()
 	})
 }
+
+// A leader that sent its state to the first to make way would meet its own rot.
+func TestTheSoundMemberLeadsBeforeRottenOnesMakeWay(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		c.up()
+		c.fill(0, 10, 100)
+		time.Sleep(time.Minute)
+		for _, m := range []int{b, a} {
+			c.rot(m, "*/MANIFEST*", 0.5)
+			if _, err := Scrub.Call(c.t.Context(), c.client, c.names[m], &pb.Empty{}); err == nil {
+				c.t.Fatal("the scrub has found nothing")
+			}
+		}
+		if <-c.node(a).ended; !c.leads(cc) {
+			c.t.Error("A has made way, and C does not lead")
+		}
+	})
+}

@@ -41,9 +41,10 @@ func (h *Host) noteTick(late time.Duration) {
 }
 
 // limps takes one halting link for the peer's fault, and all of them for this member's.
+// Known rot counts too, since a leader reads its state for callers and for members that refill.
 func (h *Host) limps() bool {
 	now := time.Since(h.born)
-	return h.stalls() || h.lost > limpAfter || len(h.links) > 1 && !slices.ContainsFunc(h.links, func(l *link) bool { return !l.flow.halts(now) })
+	return h.stalls() || h.rot.Load() != nil || h.lost > limpAfter || len(h.links) > 1 && !slices.ContainsFunc(h.links, func(l *link) bool { return !l.flow.halts(now) })
 }
 
 // flow is how smoothly batches pass on a link, both ways. Its times count from the host's start.
