@@ -54,8 +54,20 @@ These figures are the first version's, from three server machines and one client
 | 512 workers, with joined writes | 1,670 |
 
 More workers did nothing, and the mount made one commit for each file. Writes must commit in order, each close cuts the log, and neighbouring closes were on different shards.
-So every file waited for a round trip of its own. That version joined writes that had piled up into one step across shards.
+So every file waited for a round trip of its own. The log now joins writes that have piled up into one step across shards (`client/internal/writelog/join.go`).
 That serves any program with many threads, and a Samba gateway too. A save that finds no pile is not affected.
+
+In the simulation, whose clock counts only waiting, each of some threads saved six files in a directory of its own, on four shards:
+
+| Threads | Apart | Joined |
+|--:|--:|--:|
+| 4 | 15.4 ms, 72 commits | 15.8 ms, 74 |
+| 8 | 25.0 ms, 100 | 18.0 ms, 88 |
+| 32 | 31.0 ms, 115 | 18.0 ms, 88 |
+| 256 | 86.8 ms, 258 | 26.4 ms, 112 |
+
+The price is that a joined step needs the timeline and all its shards, and [waits for every local commit](bug-lanes-bring-back-a-lease.md), as interleaved writes always did.
+So while one of those groups has no leader, a mount with a pile waits where it might have gone on.
 
 ## Reading back
 

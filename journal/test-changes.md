@@ -853,3 +853,8 @@ No fault test's load, limit or seed has changed: the new workloads run only with
 - `TestACallThatFailsAsItsMountDiesHappensWhollyOrNotAtAll` once listed the bare mount point, between the dead mount's removal and the new one. It now waits for the new mount, and demands the same.
 - `TestFsckFindsRotInASnapshotAndTheStoreRepairsIt` counted 15 copies for 12 before its fault, in 2 of 6 runs on a busy machine, with `fsck` clean. The likely fifth version is a part of an object that was committed when the snapshot's context came.
   It now waits until nothing is left to free, and still demands exactly 12. A version that leaked would still fail it.
+
+## Joined writes
+
+`client/joined_writes_test.go` is new. It repeats the late answer to a create and the exact quota with writes that the log has joined, and checks their marks.
+The planted bug `p2-split-interleaved-writes` follows the renaming of `maxRuns` to `MaxRuns`, and is otherwise the same.
