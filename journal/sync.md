@@ -67,3 +67,8 @@ behind the bytes that it is sending. We did not find it. The stores check each w
 
 - One directory takes 120 files a second. The kernel holds the directory's lock for a whole create, and that is a commit.
 - A large file that was interrupted starts again from its first byte.
+
+## Joined steps, built and not kept
+
+Commit 6d81dc98 joins writes that pile up on several shards into one step. In the simulation 256 threads took 26 ms in place of 87, and 4 threads 15.8 in place of 15.4. 124 seeds passed.
+But a joined step needs the timeline and all its shards, so a busy mount would wait through an election that it now rides out. That must first be measured on the main job.
