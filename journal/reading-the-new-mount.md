@@ -1,6 +1,6 @@
 # A second reading of the marker, the private copy, mapped writes and the page cache
 
-**Read** Those parts of `internal/mount`, `client/mapped.go` and `writelog/split.go`.
+**Read** Those parts of `internal/mount`, `client/mapped.go` and `writelog/split.go`. Also `client/admit.go`, which does the same as the seven calls that it replaced.
 
 **Tried**, with 5a6ff27 as the control, on Linux 7.3. A checked mix of 15 operations (mappings, `O_SYNC`, truncation, appends, `sendfile`) ran on one mount, and on two that took turns under a lock.
 So did SQLite in both modes, `tail -F` beside a rotation, a program run from the mount and 40 writers: on root's mount, one in its own pid namespace, and one left only in another mount namespace.
@@ -9,7 +9,9 @@ rsync and git ran to their end on root's. Not tried: a user's mount, since only 
 | Found | Result |
 |---|---|
 | A `chmod` or `setxattr` of a file with a dirty mapping and an `O_SYNC` descriptor held up all of the mount's commits for 3 s. Its write-back began a run, whose marker could not pass it. | Fixed: no run begins while a request has the inode locked (`testChangesOfAMappedFile`). |
-| On a mount that cannot reach itself, the last page of any file that had shrunk gave SIGBUS for good. A container's mount is such once the host has unmounted it. The old test had come to use the private copy. | Fixed: it trusts the latest size that it has told the kernel (`TestAFileThatHasShrunkCanBeMappedOnAMountThatCannotReachItself`). If the kernel has ignored that answer, zeros can show, as in 5a6ff27. After only a lock the page still fails: trusting there too gave a wrong `lseek`. |
+| On a mount that cannot reach itself, the last page of any file that had shrunk gave SIGBUS for good. A container's mount is such once the host has unmounted it. The old test had come to use the private copy. | Fixed: it trusts the latest size that it has told the kernel (`TestAFileThatHasShrunkCanBeMappedOnAMountThatCannotReachItself`). If the kernel has ignored that answer, zeros can show, as in 5a6ff27. After only a lock the page still fails; a try at trusting there too still met SIGBUS. |
+| On such a mount, `lseek` gave the old end after another mount's truncation and a write. | It now gives ESTALE once (`TestAMountThatCannotReachItselfSeeksToNoOldEnd`). |
+| One run of the mix on such a mount stood still once for 3 s. | Not explained. It did not show again. |
 | A release that ended in the background read its handle from a buffer that was in use again. | Fixed. It was found by reading, and has no test. |
 | [An append and a copy wait for each other.](bug-append-and-copy-wait-for-each-other.md) | Open. |
 
@@ -25,3 +27,6 @@ rsync and git ran to their end on root's. Not tried: a user's mount, since only 
 | A writable mapping makes its file unfinished | No. It errs towards "not safe". |
 | A mount that is silent for 30 s is aborted | No: S20 ends there, and the writers get errors. The comment that claimed a fence was wrong. |
 | The ctime is the writer's | No: that was documented. |
+
+**`same_call.go`**, by reading, can take one call for another. A call that ends in ENOTDIR, or crosses into another mount, leaves its step unused. The thread's next call must then have equal registers, and reach that node
+with no lookup, as through `/proc/self/fd`. It gets a record that is at most a second old by the clocks. That was left as it is.
