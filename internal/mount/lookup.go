@@ -33,7 +33,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		f.enterClaim(at, claim, in.Owner, out)
 		return fuse.OK
 	}
-	attr, err := f.client.Lookup(r.ctx, at.ByID())
+	attr, err := r.lookUp(at)
 	if err == nil {
 		err = r.checkInherited(name)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/caller"
+	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // The kernel follows each lookup with a request for the attributes of what was found. Without leases each
@@ -14,26 +15,49 @@ import (
 // Their order does not prove that: open(O_PATH) and a later fstat look just like one stat. So the
 // lookup must come from a call that always goes on to ask, and the request from the same thread in an equal call.
 
-// pathStep is a lookup whose call has yet to ask for the attributes.
+// pathStep is how far a thread's call has got along its path.
 type pathStep struct {
-	thread uint32
-	found  client.Node
-	call   caller.SystemCall
+	thread  uint32
+	call    caller.SystemCall
+	found   client.Node
+	checked bool // The request for the attributes has come too.
+}
+
+func (r *request) takePathStep() (step pathStep, isHere bool) {
+	step, found := r.pathSteps.removeAny(func(s pathStep) bool { return s.thread == r.caller.Pid })
+	return step, found && step.found == r.node.ID
+}
+
+// lookUp asks the client what a name leads to. A .snap has the attributes of its directory,
+// which the kernel has just checked for this very call, as it does before every lookup.
+func (r *request) lookUp(at place) (client.Attr, error) {
+	if at.Name == realm.SnapDir && !r.trustsClocks() && !r.node.ID.ReadOnly() {
+		return r.client.Stat(r.ctx, client.Node{Ino: r.node.ID.Ino, SnapDir: true}, client.Recent)
+	}
+	return r.client.Lookup(r.ctx, at.ByID())
 }
 
 // notePathStep precedes the answer to a lookup.
 func (r *request) notePathStep(found client.Attr) {
-	if r.trustsClocks() || found.Node.ReadOnly() || found.Mode&syscall.S_IFMT == syscall.S_IFLNK {
+	if r.trustsClocks() || found.Node.Snapshot != 0 || found.Mode&syscall.S_IFMT == syscall.S_IFLNK {
 		return
 	}
-	call := r.systemCall()
-	if call.ChecksEveryStep() {
-		r.pathSteps.add(pathStep{r.caller.Pid, found.Node, call})
+	step, isHere := r.takePathStep()
+	if !isHere || !step.checked {
+		step.call = r.systemCall()
+	}
+	if step.call.ChecksEveryStep() {
+		r.pathSteps.add(pathStep{thread: r.caller.Pid, call: step.call, found: found.Node})
 	}
 }
 
 // followsOwnLookup reports whether the request's node has just been looked up by the same system call.
 func (r *request) followsOwnLookup() bool {
-	step, found := r.pathSteps.removeAny(func(s pathStep) bool { return s.thread == r.caller.Pid })
-	return found && step.found == r.node.ID && step.call == r.systemCall()
+	step, isHere := r.takePathStep()
+	if !isHere || step.checked || step.call != r.systemCall() {
+		return false
+	}
+	step.checked = true
+	r.pathSteps.add(step)
+	return true
 }
