@@ -280,10 +280,11 @@ func (c *Client) SnapshotAt(ctx context.Context, at Place) (sequence, dir uint64
 		}
 	}
 	c.mu.Unlock()
+	position := c.position.Load()
 	snapshot, err := c.findSnapshot(ctx, at.Dir, at.Name)
 	c.mu.Lock()
 	if err == nil {
-		cache.NoteSnapshotName(at.Dir.Ino, at.Name, metacache.SnapshotName{Sequence: snapshot.Sequence, Dir: snapshot.Dir, Own: ownName(at.Name)})
+		cache.NoteSnapshotName(at.Dir.Ino, at.Name, metacache.SnapshotName{Sequence: snapshot.Sequence, Dir: snapshot.Dir, Own: ownName(at.Name), Position: position})
 	}
 	return snapshot.Sequence, snapshot.Dir, err
 }
@@ -306,7 +307,11 @@ func (c *Client) lookupSnapshot(ctx context.Context, at Place) (attr Attr, err e
 	if err != nil {
 		return Attr{}, err
 	}
-	err = c.inspect(ctx, Node{Snapshot: sequence, Ino: at.Dir.Ino}, Recent, func(n *inode) { attr = c.attr(n) })
+	return c.statSnapshot(ctx, Node{Snapshot: sequence, Ino: at.Dir.Ino})
+}
+
+func (c *Client) statSnapshot(ctx context.Context, top Node) (attr Attr, err error) {
+	err = c.inspect(ctx, top, Recent, func(n *inode) { attr = c.attr(n) })
 	if errors.Is(err, syscall.ESTALE) {
 		err = syscall.ENOENT // It has just been deleted.
 	}

@@ -33,7 +33,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		f.enterClaim(at, claim, in.Owner, out)
 		return fuse.OK
 	}
-	attr, err := r.lookUp(at)
+	attr, err := f.client.LookupAfterStat(r.ctx, at.ByID()) // The kernel checks a directory before every lookup in it.
 	if err == nil {
 		err = r.checkInherited(name)
 	}

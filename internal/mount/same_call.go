@@ -5,7 +5,6 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/caller"
-	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // The kernel follows each lookup with a request for the attributes of what was found. Without leases each
@@ -26,15 +25,6 @@ type pathStep struct {
 func (r *request) takePathStep() (step pathStep, isHere bool) {
 	step, found := r.pathSteps.removeAny(func(s pathStep) bool { return s.thread == r.caller.Pid })
 	return step, found && step.found == r.node.ID
-}
-
-// lookUp asks the client what a name leads to. A .snap has the attributes of its directory,
-// which the kernel has just checked for this very call, as it does before every lookup.
-func (r *request) lookUp(at place) (client.Attr, error) {
-	if at.Name == realm.SnapDir && !r.trustsClocks() && !r.node.ID.ReadOnly() {
-		return r.client.Stat(r.ctx, client.Node{Ino: r.node.ID.Ino, SnapDir: true}, client.Recent)
-	}
-	return r.client.Lookup(r.ctx, at.ByID())
 }
 
 // notePathStep precedes the answer to a lookup.

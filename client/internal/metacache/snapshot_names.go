@@ -22,6 +22,7 @@ type SnapshotName struct {
 	Sequence uint64
 	Dir      uint64 // On which it was taken,
 	Own      string // and its name there.
+	Position uint64 // The client's, when it last asked for the name.
 	Token    uint64 // Names this reader's promises. The cache draws it.
 
 	promised time.Time // When the latest request that the timeline granted was sent.
@@ -39,6 +40,7 @@ func (c *Cache) SnapshotName(dir uint64, name string) *SnapshotName {
 func (c *Cache) NoteSnapshotName(dir uint64, name string, found SnapshotName) {
 	known := c.SnapshotName(dir, name)
 	if known != nil && known.Sequence == found.Sequence {
+		known.Position = found.Position
 		return
 	}
 	if len(c.snapshotNames) >= maxSnapshotNames {

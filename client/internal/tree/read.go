@@ -99,12 +99,14 @@ func (t *Tree[I]) learn(ctx context.Context, near ID, record *pb.Inode, sent Sta
 // Lookup finds what a name in an ordinary directory leads to now. The intent must have a Use.
 func (t *Tree[I]) Lookup(ctx context.Context, at Name, want Intent[I]) error {
 	var backoff wire.Backoff
-	for {
+	guessed, endGuess := t.beginGuess(ctx, at, want)
+	defer endGuess()
+	for ; ; guessed = nil {
 		elsewhere, done, err := t.lookupCached(ctx, at, want)
 		if !done {
 			elsewhere, err = t.lookupAtShard(ctx, at, want)
 		}
-		if err != nil || elsewhere == 0 {
+		if err != nil || elsewhere == 0 || t.useGuess(ctx, guessed, elsewhere, want.Use) {
 			return err
 		}
 		// If the inode is gone by now, the name may well lead to its replacement.

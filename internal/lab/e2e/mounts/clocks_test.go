@@ -152,3 +152,28 @@ func TestAStatWithoutLeasesAsksOnceForEachStep(t *testing.T) {
 		t.Errorf("a stat of %d steps made %d calls", depth, calls)
 	}
 }
+
+func TestAKnownPathShowsEachChangeAtOnceWithoutLeases(t *testing.T) {
+	t.Parallel()
+	d := withoutLeases(t)
+	for take := range 6 { // Directories at the top go to each shard in turn.
+		content := strconv.Itoa(take)
+		check(t, os.Mkdir(d.a+"/shot", 0o755))
+		for _, again := range []string{content, content + " again"} {
+			write(t, d.a+"/shot/frame", again)
+			check(t, os.Mkdir(d.a+"/shot/.snap/review", 0o755))
+			for range 3 {
+				wantFile(t, d.b+"/shot/.snap/review/frame", again)
+			}
+			check(t, os.Remove(d.a+"/shot/.snap/review"))
+			if _, err := os.Stat(d.b + "/shot/.snap/review/frame"); !errors.Is(err, unix.ENOENT) {
+				t.Fatalf("a deleted snapshot gave %v", err)
+			}
+		}
+		check(t, os.Chmod(d.a+"/shot", 0o700))
+		if info, err := os.Stat(d.b + "/shot"); err != nil || info.Mode().Perm() != 0o700 {
+			t.Fatalf("after a chmod: %v, %v", info, err)
+		}
+		check(t, os.Rename(d.a+"/shot", d.a+"/old"+content))
+	}
+}
