@@ -84,6 +84,9 @@ func (c *Client) unchangedSnapshot(at Place) (sequence uint64) {
 	if !at.Dir.SnapDir || known == nil || known.Position != c.position.Load() {
 		return 0
 	}
+	if !c.tree.UseIfRecent(at.Dir.id(), func(*inode) {}) {
+		return 0 // The directory may be gone, and a refusal has no position.
+	}
 	return known.Sequence
 }
 

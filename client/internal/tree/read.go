@@ -35,6 +35,10 @@ func (t *Tree[I]) Stat(ctx context.Context, id ID, want Intent[I]) error {
 		return &pb.StatRequest{Header: h, Snapshot: id.Snapshot, Ino: id.Ino, FirstObject: want.start, Objects: want.Objects, Listings: listings}
 	})
 	if err != nil {
+		// The next step of a path would take a recent record for the answer to this request.
+		if n, known := t.inodes[id]; known && id.IsDir() && !t.config.ReadLeases && errors.Is(err, syscall.ESTALE) {
+			t.Doubt(n)
+		}
 		return err
 	}
 	defer t.host.Finish(q)
