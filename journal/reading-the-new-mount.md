@@ -30,3 +30,15 @@ rsync and git ran to their end on root's. Not tried: a user's mount, since only 
 
 **`same_call.go`**, by reading, can take one call for another. A call that ends in ENOTDIR, or crosses into another mount, leaves its step unused. The thread's next call must then have equal registers, and reach that node
 with no lookup, as through `/proc/self/fd`. It gets a record that is at most a second old by the clocks. That was left as it is.
+
+## A last reading
+
+It covered [paths without leases](paths-without-leases.md), `yieldContendedLocked`, `size.expected`, `MayWaitForStore`, `frames/rewrites.go`, the copier's attributes and `untouchedBy`.
+
+**Fixed.** A mount answers for a removed directory though its shard refuses, and a refusal has no record and no position. `LookupAfterStat` then found its `.snap`, and a deleted snapshot in that,
+for a second by the clocks. The refusal now ends the record's time, and `unchangedSnapshot` needs a recent one (`TestAStepFromARemovedDirectoryAsksTheShard`).
+
+**Left, and only read:**
+
+- `MayWaitForStore` takes `Store.Changed` for the moment at which a store went down. A later change of that record, such as a maintenance, hides a member's earlier restart. A client that waits for the store may then be fenced.
+- `withinMaxAge` cannot tell a path from an `O_PATH` descriptor. Through that, a file that is gone shows its old attributes for a second by the clocks.
