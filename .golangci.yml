@@ -1,7 +1,7 @@
 version: "2"
 
 run:
-  build-tags: [heavy, knownbugs]
+  build-tags: [heavy, knownbugs, recordings]
 
 linters:
   default: standard # errcheck, govet, ineffassign, staticcheck, unused

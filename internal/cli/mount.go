@@ -86,19 +86,16 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 	flags.BoolVar(&m.keepTrying, "keep-trying", false, "mount after that time all the same, and let calls wait for the cluster")
 	flags.StringVar(&config.Source, "source", "realmfs", "the `NAME` that df and the table of mounts show")
 	flags.BoolVar(&config.Trace, "trace", false, "log every request of the kernel")
-	flags.BoolFunc("background", "once mounted, leave the caller's session and working directory", func(string) error {
-		config.Mounted = leaveCaller
-		return nil
-	})
+	flags.BoolVar(&m.background, "background", false, "leave the caller's working directory, and once mounted its session")
 	flags.Lookup("background").Hidden = true // It is for mount.realmfs.
 	daemon.register(cmd)
 	return cmd
 }
 
-// leaveCaller must not precede the mount. An automounter lets only its own process group touch the mount point until then.
-func leaveCaller() error {
+// leaveSession must not precede the mount. An automounter lets only its own process group touch the mount point until then.
+func leaveSession() error {
 	_, err := syscall.Setsid()
-	return errors.Join(err, os.Chdir("/"))
+	return err
 }
 
 // makeAbsolute leaves empty paths as they are.
@@ -117,11 +114,18 @@ type mounter struct {
 	config     mount.Config
 	patience   time.Duration
 	keepTrying bool
+	background bool
 
 	connected atomic.Pointer[client.Client]
 }
 
 func (m *mounter) serve(ctx context.Context) error {
+	if m.background {
+		m.config.Mounted = leaveSession
+		if err := os.Chdir("/"); err != nil {
+			return err
+		}
+	}
 	if err := mount.ClearDead(m.config.Dir); err != nil {
 		return err
 	}

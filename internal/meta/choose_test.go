@@ -1,3 +1,5 @@
+//go:build recordings
+
 package meta
 
 import (
@@ -5,21 +7,12 @@ import (
 	"flag"
 	"fmt"
 	"maps"
-	"math/bits"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
-
-	"github.com/realmfs/realmfs/internal/meta/kv"
-	"github.com/realmfs/realmfs/internal/meta/replica"
-	"github.com/realmfs/realmfs/internal/realm"
-	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 var recordings = flag.String("recordings", "", "a directory, named like a release, in which scripts/record-logs has recorded that release's tests")
@@ -27,7 +20,7 @@ var recordings = flag.String("recordings", "", "a directory, named like a releas
 // A release's own tests make hundreds of megabytes of recordings. This replays them all, and chooses a few for testdata.
 func TestAllRecordings(t *testing.T) {
 	if *recordings == "" {
-		t.Skip("scripts/record-logs runs this")
+		t.Fatal("this needs -recordings: scripts/record-logs runs it")
 	}
 	files, _ := filepath.Glob(filepath.Join(*recordings, "trace*"))
 	empty, traits, commands := emptyDB(t), map[*run]map[string]bool{}, 0
@@ -71,56 +64,6 @@ func choose(traits map[*run]map[string]bool) (chosen []byte) {
 		}
 	}
 	return chosen
-}
-
-var kindOfCommand = regexp.MustCompile(`^realmfs\.(TimelineCommand|ShardCommand|Event|RecoveryStep)\.[a-z_]+$`)
-
-func (r *run) decode(command []byte) proto.Message {
-	if r.group == realm.Timeline {
-		return kv.Decode[pb.TimelineCommand](command)
-	}
-	return kv.Decode[pb.ShardCommand](command)
-}
-
-// traits lists the fields that a run's commands and records use, and about how many keys each kind of command has changed.
-func (r *run) traits() map[string]bool {
-	traits := map[string]bool{}
-	for _, s := range r.steps[1:] {
-		command, kind := r.decode(s.command).ProtoReflect(), ""
-		if what := command.WhichOneof(command.Descriptor().Oneofs().ByName("what")); what != nil {
-			kind = string(what.FullName())
-		}
-		addFields(traits, "", command)
-		traits[fmt.Sprintln(kind, bits.Len(uint(len(s.changes))))] = true
-		for _, c := range s.changes {
-			key := kv.Key(c.key[len(replica.Prefix(r.group)):])
-			letters := string(key[:1])
-			if letters == "r" && r.group != realm.Timeline {
-				letters = string(key[:2])
-			}
-			if traits[fmt.Sprintln(kind, letters, c.deleted)] = true; !c.deleted {
-				_, messages := schemaOf(r.group).Decode(key, c.value)
-				for _, message := range messages {
-					addFields(traits, "stored ", message.ProtoReflect())
-				}
-			}
-		}
-	}
-	return traits
-}
-
-func addFields(traits map[string]bool, prefix string, message protoreflect.Message) {
-	for field, value := range message.Range {
-		switch traits[prefix+string(field.FullName())] = true; {
-		case field.Message() == nil || field.IsMap():
-		case field.IsList():
-			for i := range value.List().Len() {
-				addFields(traits, prefix, value.List().Get(i).Message())
-			}
-		default:
-			addFields(traits, prefix, value.Message())
-		}
-	}
 }
 
 func (r *run) tryReplay(empty *pebble.DB) (err error) {

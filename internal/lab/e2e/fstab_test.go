@@ -103,13 +103,18 @@ func TestAMountLeavesItsCallerOnlyOnceMounted(t *testing.T) {
 	if group, err := syscall.Getpgid(pid); pid == 0 || group != syscall.Getpgrp() {
 		t.Errorf("before it mounts, process %d is in group %d, and its caller in %d: %v", pid, group, syscall.Getpgrp(), err)
 	}
+	labtest.Eventually(t, patience, func() error {
+		if dir, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", pid)); dir != "/" {
+			return fmt.Errorf("before it mounts, process %d is in the directory %q", pid, dir)
+		}
+		return nil
+	})
 	check(t, cluster.Up(t.Context()))
 	check(t, <-mounted)
 	labtest.Eventually(t, patience, func() error {
 		group, _ := syscall.Getpgid(pid)
-		dir, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", pid))
-		if group != pid || dir != "/" {
-			return fmt.Errorf("process %d is in group %d, and in the directory %q", pid, group, dir)
+		if group != pid {
+			return fmt.Errorf("process %d is in group %d", pid, group)
 		}
 		return nil
 	})

@@ -253,7 +253,7 @@ func TestALimitedSupervisorRollsBackToAnAncestorsSnapshot(t *testing.T) {
 		s.ok(s.fs.Rename(s.ctx, frame, far+"/left", 0), s.fs.Rename(s.ctx, hidden, shot+"/arrived", 0))
 		c, here := s.honest("desk", s.holder(credential.Supervisor, shot)), client.Place{Dir: s.ref(shot)}
 		changes, err := c.Diff(s.ctx, here, s.all.Sequence, 0, client.DiffOptions{})
-		if got := fmt.Sprint(changes); err != nil || got != "[{added arrived  true} {added arrived/secret  false} {removed frame  false}]" {
+		if got := fmt.Sprint(changes); err != nil || got != "[{added arrived  true <nil>} {added arrived/secret  false <nil>} {removed frame  false <nil>}]" {
 			t.Errorf("the diff is %s (%v)", got, err)
 		}
 		undo, err := c.Rollback(s.ctx, here, s.all, client.RestoreOptions{})

@@ -450,7 +450,7 @@ func TestDiffFindsWhatOtherRealmsHaveInherited(t *testing.T) {
 		s.write("y/d/travels", "two", "z/link", "two")
 		s.must(s.a.Rename(s.ctx, "y/d", "x/d", 0))
 		changes, err := s.boss.Diff(s.ctx, s.dir("x"), first.Sequence, 0, client.DiffOptions{})
-		if got := fmt.Sprint(changes); err != nil || got != "[{changed d/travels  false} {changed linked  false}]" {
+		if got := fmt.Sprint(changes); err != nil || got != "[{changed d/travels  false <nil>} {changed linked  false <nil>}]" {
 			t.Fatalf("the diff is %s, %v", got, err)
 		}
 	})
@@ -465,7 +465,7 @@ func TestDiffOfAReplacedDirectory(t *testing.T) {
 		s.write("x/d/f", "two")
 		for _, name := range []string{"", "d"} {
 			changes, err := s.boss.Diff(s.ctx, client.Place{Dir: s.dir("x").Dir, Name: name}, first.Sequence, 0, client.DiffOptions{})
-			if got := fmt.Sprint(changes); err != nil || got != "[{added d/a  false} {changed d/f  false}]" {
+			if got := fmt.Sprint(changes); err != nil || got != "[{added d/a  false <nil>} {changed d/f  false <nil>}]" {
 				t.Fatalf("the diff of %q is %s, %v", name, got, err)
 			}
 		}
@@ -479,7 +479,7 @@ func TestDiffOfADirectoryThatWasRenamedOverAnother(t *testing.T) {
 		first := s.snapshot("x", "first")
 		s.must(s.a.Unlink(s.ctx, "x/old/f"), s.a.Rename(s.ctx, "x/new/f", "x/kept", 0), s.a.Rename(s.ctx, "x/new", "x/old", 0))
 		s.write("x/old/f", "three")
-		const want = "[{renamed kept new/f false} {renamed old new true} {removed old  true} {removed old/f  false} {added old/f  false}]"
+		const want = "[{renamed kept new/f false <nil>} {renamed old new true <nil>} {removed old  true <nil>} {removed old/f  false <nil>} {added old/f  false <nil>}]"
 		changes, err := s.boss.Diff(s.ctx, s.dir("x"), first.Sequence, 0, client.DiffOptions{})
 		if got := fmt.Sprint(changes); err != nil || got != want {
 			t.Fatalf("the diff is %s, %v", got, err)
@@ -493,7 +493,7 @@ func TestDiffOfAFileThatWasMovedBackToItsPath(t *testing.T) {
 		s.write("x/shot/d/back", "one", "x/shot/d/left", "two")
 		first := s.snapshot("x", "first")
 		s.must(s.a.Rename(s.ctx, "x/shot/d", "x/shot/e", 0), s.a.Mkdir(s.ctx, "x/shot/d", 0o755), s.a.Rename(s.ctx, "x/shot/e/back", "x/shot/d/back", 0))
-		const want = "[{added shot/d  true} {renamed shot/d/back shot/d/back false} {renamed shot/e shot/d true}]"
+		const want = "[{added shot/d  true <nil>} {renamed shot/d/back shot/d/back false <nil>} {renamed shot/e shot/d true <nil>}]"
 		for _, name := range []string{"", "shot"} {
 			changes, err := s.boss.Diff(s.ctx, client.Place{Dir: s.dir("x").Dir, Name: name}, first.Sequence, 0, client.DiffOptions{})
 			if got := fmt.Sprint(changes); err != nil || got != want {
@@ -510,7 +510,7 @@ func TestDiffOfADirectoryThatWasReplacedInARenamedOne(t *testing.T) {
 		s.must(s.a.Rename(s.ctx, "x/shot/a", "x/shot/b", 0), s.a.Rename(s.ctx, "x/shot/b/d", "y/d", 0))
 		s.write("x/shot/b/d/f", "three")
 		s.must(s.a.Rename(s.ctx, "y/d/kept", "x/shot/b/d/kept", 0))
-		const want = "[{renamed shot/b shot/a true} {changed shot/b/d/f  false}]"
+		const want = "[{renamed shot/b shot/a true <nil>} {changed shot/b/d/f  false <nil>}]"
 		for _, name := range []string{"", "shot"} {
 			changes, err := s.boss.Diff(s.ctx, client.Place{Dir: s.dir("x").Dir, Name: name}, first.Sequence, 0, client.DiffOptions{})
 			if got := fmt.Sprint(changes); err != nil || got != want {
@@ -529,7 +529,7 @@ func TestDiffOfADirectoryThatWasMovedIntoAHiddenOne(t *testing.T) {
 		s.must(s.a.Rename(s.ctx, "x/d", "x/private/secret", 0), s.a.Mkdir(s.ctx, "x/d", 0o755))
 		public := client.DiffOptions{MayList: func(dir client.Attr) bool { return dir.Mode&0o004 != 0 }}
 		changes, err := s.boss.Diff(s.ctx, s.dir("x"), first.Sequence, 0, public)
-		if got := fmt.Sprint(changes); err != nil || got != "[{removed d  true} {added d  true}]" {
+		if got := fmt.Sprint(changes); err != nil || got != "[{removed d  true <nil>} {added d  true <nil>}]" {
 			t.Fatalf("the diff is %s, %v", got, err)
 		}
 	})

@@ -21,7 +21,7 @@ func (s *survey) rewrittenLast(t take, earlier []take) (Ranges, error) {
 	completed := slices.MaxFunc(kept, byAge)
 	late := slices.DeleteFunc(slices.Clone(t.frames), func(m *member) bool { return m.Mtime < completed.Mtime || !replaced(m) })
 	usual := sizesOf(kept)
-	for _, m := range late {
+	for _, m := range slices.SortedFunc(slices.Values(late), byAge) {
 		// Crashes cut few frames, and a few that are left say little about the sizes of the rest.
 		mended := m.Rewrites > 0 && m.ReplacedSize == 0 || len(late) <= len(kept) && usual.suggestMending(m)
 		// A snapshot that has the replaced frame tells better than its size whether it was whole.
@@ -31,8 +31,8 @@ func (s *survey) rewrittenLast(t take, earlier []take) (Ranges, error) {
 				return nil, err
 			}
 		}
-		if !mended {
-			return numbers(late, replaced), nil
+		if !mended { // The sequence was complete only after the frames that were mended before this one.
+			return numbers(late, func(other *member) bool { return other.Mtime >= m.Mtime }), nil
 		}
 	}
 	return Ranges{}, nil

@@ -37,7 +37,7 @@ func TestMixedTakes(t *testing.T) {
 		{"a whole take after an unfinished one looks the same", `2 3 | 1 2' 3'`, "2-3"},
 		{"half a third take, after the first was removed", `1 2 3 | 1"' 2" 3"`, "1"},
 		{"frames are removed, and a snapshot has half the first take", `1 2 | 1" 2" 3`, "1-2"},
-		{"frames are removed, and a snapshot has a cut one", `1 2 3< | 1"^ 2 3"`, "1, 3"},
+		{"frames are removed, and a snapshot has a cut one", `1 2 3< | 1"^ 2 3"`, "1"},
 		{"a render that began again", `1' 2^ 3^`, ""},
 		{"half a second take after that", `1' 2^ 3'^`, "3"},
 		{"a whole take after one with a gap", `1 3 | 1' 2^ 3'^`, ""},
