@@ -39,7 +39,7 @@ The last two digits of a seed give the run's place in the plan, and so its optio
 | dff05eb | 198602618 | storm, grey, blackout, hard-case, early-mount, new-shard | Yes | 35 | 247 | None | |
 | dff05eb | 198602619 | storm, grey, blackout, hard-case, early-mount, new-shard | No | 42 | 152 | Y2 | interrupted in the final reading; 4 slow walks of trees, up to 16 s |
 | d2f6e71 | 910325412 | drain, meta-drain, stuck-drain | Yes | 20 | 316 | None | |
-| d2f6e71 | 910325413 | drain, meta-drain, stuck-drain | No | 20 | 186 | Y2 | 1 slow walks of trees, up to 6 s |
+| d2f6e71 | 910325413 | drain, meta-drain, stuck-drain | No | 20 | 186 | Y2 | one slow walk of a tree, 6 s |
 | d2f6e71 | 173537914 | sick, rolling | Yes | 11 | 620 | Y2 | 2 slow walks of trees, up to 15 s |
 | d2f6e71 | 173537915 | sick, rolling | No | 11 | 221 | Y2 Y5 | 15 slow walks of trees, up to 16 s |
 | c79ef44 | 173213068 | storm, blackout, hard-case, fences | No | 27 | 161 | Y2 | 2 slow walks of trees, up to 6 s |
