@@ -873,3 +873,9 @@ A second reader found this entry and "Stores are out after ten minutes" as stric
 
 A second reader found both as strict, by reading. Each only adds a wait before its demands.
 A second reader read every line that the judge and the load have lost or changed, and found no rule weakened. The new scenarios were not part of that reading.
+
+## The bytes that a refilled store must hold
+
+`TestUpStartsWhatIsMissingWhileOthersArePaused` failed once under the race detector, with 6,365,526 of 7,405,910 bytes. The first figure is exactly two takes
+in three copies, so the repair was whole. The second was read as soon as the cluster was healthy, when it may still hold a version that awaits its trim.
+The test now demands the exact figure, both before the faults and at the first healthy answer after them. Its faults and limits are the same.

@@ -123,7 +123,14 @@ func TestUpStartsWhatIsMissingWhileOthersArePaused(t *testing.T) {
 	dir := newDir(t)
 	cluster := up(t, dir, "--stores", "3")
 	shot := saveShot(t, cluster.MountPath(0), "shot")
-	stored := awaitHealth(t, "--dir", dir).StoredBytes
+	const stored = 2 * 3 * frameSize // Both takes, in three copies.
+	labtest.Eventually(t, patience, func() error {
+		// A healthy cluster may still hold a version that awaits its trim.
+		if report := status(t, "--dir", dir); !report.Healthy || report.TrimBacklog != 0 || report.StoredBytes != stored {
+			return fmt.Errorf("not settled at %d bytes: %+v", stored, report)
+		}
+		return nil
+	})
 
 	check(t, cluster.Kill(store0))
 	if report := status(t, "--dir", dir); report.Healthy || report.TrimBacklog == 0 || !strings.Contains(fmt.Sprint(report.Problems), "store.0") {
