@@ -878,4 +878,9 @@ A second reader read every line that the judge and the load have lost or changed
 
 `TestUpStartsWhatIsMissingWhileOthersArePaused` failed once under the race detector, with 6,365,526 of 7,405,910 bytes. The first figure is exactly two takes
 in three copies, so the repair was whole. The second was read as soon as the cluster was healthy, when it may still hold a version that awaits its trim.
-The test now demands the exact figure, both before the faults and at the first healthy answer after them. Its faults and limits are the same.
+
+The surplus comes from `stageAhead`, which stages the first pieces of a write while a cut waits for its end, as when a forked child closes the file. In 248 such writes
+beside forks, it staged 226 parts of 520,192 or 1,040,384 bytes. Every write was sealed whole, and the surplus was gone with the backlog, within about 3 s.
+
+This test and `TestUpStatusDownAndUpAgain` now demand all the bytes at the first healthy answer, and exactly those at the first without a backlog.
+This one also looks at each store. Its faults, timing and limits are the same: a first version waited for the trim before the faults, and a second reader found that this lost coverage.

@@ -56,7 +56,7 @@ func TestFsckFindsRotInASnapshotAndTheStoreRepairsIt(t *testing.T) {
 		return report
 	}
 	awaitHealth(t, "--dir", cluster.Dir)
-	// The snapshot's context can make the mount commit a part of an object, and that version takes a moment to go.
+	// The mount may stage a part of an object ahead of a commit, and that version takes a moment to go.
 	labtest.Eventually(t, patience, func() error {
 		if backlog := status(t, "--dir", cluster.Dir).TrimBacklog; backlog > 0 {
 			return fmt.Errorf("%d versions wait to be freed", backlog)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 	"github.com/realmfs/realmfs/internal/meta/replica"
@@ -48,6 +49,26 @@ func wantAllGone(t *testing.T, dir string, processes map[local.Node]int) {
 	}
 }
 
+// checkHoldsOneShot begins with a healthy report. It allows more than the shot's bytes only while something awaits its trim.
+func checkHoldsOneShot(t *testing.T, dir string, report admin.Report) {
+	t.Helper()
+	const want = 3 * 2 * frameSize
+	if *report.Snapshots != 1 || report.StoredBytes < want {
+		t.Fatalf("one snapshot and two frames, but status says %d and %d bytes", *report.Snapshots, report.StoredBytes)
+	}
+	labtest.Eventually(t, patience, func() error {
+		if report.TrimBacklog == 0 {
+			return nil
+		}
+		err := fmt.Errorf("%d versions await their trim", report.TrimBacklog)
+		report = status(t, "--dir", dir)
+		return err
+	})
+	if report.StoredBytes != want {
+		t.Errorf("nothing awaits a trim, and %d bytes are stored, not %d", report.StoredBytes, want)
+	}
+}
+
 func TestUpStatusDownAndUpAgain(t *testing.T) {
 	dir := newDir(t)
 	began := time.Now()
@@ -67,9 +88,7 @@ func TestUpStatusDownAndUpAgain(t *testing.T) {
 	}
 	shot := saveShot(t, dir+"/mnt/0", "shot")
 	shot.verify(t, dir+"/mnt/1")
-	if report := awaitHealth(t, "--dir", dir); *report.Snapshots != 1 || report.StoredBytes != 3*2*frameSize {
-		t.Errorf("one snapshot and two frames, but status says %d and %d bytes", *report.Snapshots, report.StoredBytes)
-	}
+	checkHoldsOneShot(t, dir, awaitHealth(t, "--dir", dir))
 	if text := succeeds(t, "status", "--dir", dir); !strings.HasPrefix(text, "Healthy") {
 		t.Errorf("status says:\n%s", text)
 	}
@@ -123,14 +142,7 @@ func TestUpStartsWhatIsMissingWhileOthersArePaused(t *testing.T) {
 	dir := newDir(t)
 	cluster := up(t, dir, "--stores", "3")
 	shot := saveShot(t, cluster.MountPath(0), "shot")
-	const stored = 2 * 3 * frameSize // Both takes, in three copies.
-	labtest.Eventually(t, patience, func() error {
-		// A healthy cluster may still hold a version that awaits its trim.
-		if report := status(t, "--dir", dir); !report.Healthy || report.TrimBacklog != 0 || report.StoredBytes != stored {
-			return fmt.Errorf("not settled at %d bytes: %+v", stored, report)
-		}
-		return nil
-	})
+	awaitHealth(t, "--dir", dir)
 
 	check(t, cluster.Kill(store0))
 	if report := status(t, "--dir", dir); report.Healthy || report.TrimBacklog == 0 || !strings.Contains(fmt.Sprint(report.Problems), "store.0") {
@@ -156,9 +168,13 @@ func TestUpStartsWhatIsMissingWhileOthersArePaused(t *testing.T) {
 	for _, node := range paused {
 		check(t, cluster.Resume(node))
 	}
-	if report := awaitHealth(t, "--dir", dir); report.StoredBytes != stored {
-		t.Errorf("healthy with %d of %d bytes", report.StoredBytes, stored)
+	report := awaitHealth(t, "--dir", dir)
+	for _, store := range report.Stores {
+		if store.StoredBytes < 2*frameSize {
+			t.Errorf("healthy with %d of %d bytes on %s", store.StoredBytes, 2*frameSize, store.Name)
+		}
 	}
+	checkHoldsOneShot(t, dir, report)
 }
 
 func TestStatusSaysWhatAGroupWithoutALeaderAwaits(t *testing.T) {
