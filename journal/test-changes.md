@@ -882,5 +882,6 @@ in three copies, so the repair was whole. The second was read as soon as the clu
 The surplus comes from `stageAhead`, which stages the first pieces of a write while a cut waits for its end, as when a forked child closes the file. In 248 such writes
 beside forks, it staged 226 parts of 520,192 or 1,040,384 bytes. Every write was sealed whole, and the surplus was gone with the backlog, within about 3 s.
 
-This test and `TestUpStatusDownAndUpAgain` now demand all the bytes at the first healthy answer, and exactly those at the first without a backlog.
+This test and `TestUpStatusDownAndUpAgain` now demand at least those bytes at the first healthy answer, more only beside a backlog, and exactly those in the end.
+A surplus can therefore hide a copy that is missing for a moment. Reading this change also showed that a store could report no backlog while it still counted bytes that it was dropping, which is fixed.
 This one also looks at each store. Its faults, timing and limits are the same: a first version waited for the trim before the faults, and a second reader found that this lost coverage.

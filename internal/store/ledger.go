@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/placement"
@@ -37,6 +38,9 @@ const (
 // it. It is under one lock so that a map and the work that it brings appear
 // together: otherwise the store could call itself caught up in between.
 type ledger struct {
+	// leaving counts the versions that the engine is dropping. They are reported as staged, since they still take room.
+	leaving atomic.Int64
+
 	report, reconcile bell
 	repair            [lanes]bell
 	shardAway         chan uint32 // Gets each shard that is added to away.
@@ -206,11 +210,18 @@ func (l *ledger) reporting(status *pb.StoreStatus) {
 	l.tell()
 }
 
+// undecided counts the versions that are staged or leaving.
+func (l *ledger) undecided() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return uint64(len(l.staged)) + uint64(l.leaving.Load())
+}
+
 // describe adds the ledger's part to a status, given the sizes of the groups that are here.
 func (l *ledger) describe(status *pb.StoreStatus, sizes map[uint32]int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	status.MapPosition, status.Staged = uint64(l.cluster.Position), uint64(len(l.staged))
+	status.MapPosition = uint64(l.cluster.Position)
 	status.OutOfRoom = len(l.backlogs) > 0 && l.lastRefusal.Sub(l.firstRefusal) >= outOfRoomAfter && time.Since(l.lastRefusal) < outOfRoomAfter
 	behind := l.behind()
 	if len(behind) == 0 {

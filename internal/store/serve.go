@@ -332,6 +332,8 @@ func (s *store) letGo(ids []engine.ID, how func([]engine.ID) error) error {
 	if len(ids) == 0 {
 		return nil
 	}
+	s.ledger.leaving.Add(int64(len(ids)))
+	defer s.ledger.leaving.Add(-int64(len(ids)))
 	s.ledger.forget(ids)
 	if s.keeping.Load() {
 		return nil // Reconciling finds them again.

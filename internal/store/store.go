@@ -311,9 +311,10 @@ func (s *store) reportLoop(ctx context.Context, config Config, dir *directory) e
 const fullLingers = 3 * wire.HeartbeatEvery
 
 func (s *store) status() *pb.StoreStatus {
+	staged := s.ledger.undecided() // Before the bytes too, or a drop in between would leave them unexplained.
 	stats := s.engine.Stats()
 	status := &pb.StoreStatus{
-		Id: s.id, Incarnation: s.incarnation,
+		Id: s.id, Incarnation: s.incarnation, Staged: max(staged, s.ledger.undecided()),
 		StoredBytes: uint64(stats.StoredBytes), TrashBytes: uint64(stats.TrashBytes), Versions: stats.Versions,
 		Repaired: s.repaired.Load(), Damaged: s.damaged.Load(), Clones: s.clones.Load(),
 		DiskBytes: uint64(stats.DiskBytes), FreeBytes: uint64(stats.FreeBytes), CapacityBytes: uint64(stats.CapacityBytes),

@@ -49,24 +49,27 @@ func wantAllGone(t *testing.T, dir string, processes map[local.Node]int) {
 	}
 }
 
-// checkHoldsOneShot begins with a healthy report. It allows more than the shot's bytes only while something awaits its trim.
-func checkHoldsOneShot(t *testing.T, dir string, report admin.Report) {
+// shotBytes is what a shot takes: two frames in three copies.
+const shotBytes = 3 * 2 * frameSize
+
+// awaitHealthyShot allows more than one shot's bytes only while something awaits its trim.
+func awaitHealthyShot(t *testing.T, dir string) admin.Report {
 	t.Helper()
-	const want = 3 * 2 * frameSize
-	if *report.Snapshots != 1 || report.StoredBytes < want {
-		t.Fatalf("one snapshot and two frames, but status says %d and %d bytes", *report.Snapshots, report.StoredBytes)
+	report := awaitHealth(t, "--dir", dir)
+	if *report.Snapshots != 1 || report.StoredBytes < shotBytes || report.StoredBytes > shotBytes && report.TrimBacklog == 0 {
+		t.Fatalf("one snapshot and two frames, but status says %d, %d bytes and a backlog of %d", *report.Snapshots, report.StoredBytes, report.TrimBacklog)
 	}
+	return report
+}
+
+func awaitTrimmedShot(t *testing.T, dir string) {
+	t.Helper()
 	labtest.Eventually(t, patience, func() error {
-		if report.TrimBacklog == 0 {
-			return nil
+		if stored := awaitHealthyShot(t, dir).StoredBytes; stored != shotBytes {
+			return fmt.Errorf("%d bytes are stored, not %d", stored, shotBytes)
 		}
-		err := fmt.Errorf("%d versions await their trim", report.TrimBacklog)
-		report = status(t, "--dir", dir)
-		return err
+		return nil
 	})
-	if report.StoredBytes != want {
-		t.Errorf("nothing awaits a trim, and %d bytes are stored, not %d", report.StoredBytes, want)
-	}
 }
 
 func TestUpStatusDownAndUpAgain(t *testing.T) {
@@ -88,7 +91,7 @@ func TestUpStatusDownAndUpAgain(t *testing.T) {
 	}
 	shot := saveShot(t, dir+"/mnt/0", "shot")
 	shot.verify(t, dir+"/mnt/1")
-	checkHoldsOneShot(t, dir, awaitHealth(t, "--dir", dir))
+	awaitHealthyShot(t, dir)
 	if text := succeeds(t, "status", "--dir", dir); !strings.HasPrefix(text, "Healthy") {
 		t.Errorf("status says:\n%s", text)
 	}
@@ -118,6 +121,7 @@ func TestUpStatusDownAndUpAgain(t *testing.T) {
 	shot.verify(t, up(t, dir).MountPaths()...)
 	_, token, _ := strings.Cut(string(url), "#") // Another test may have taken the port meanwhile.
 	awaitText(t, dir+"/run/console.url", token)
+	awaitTrimmedShot(t, dir)
 }
 
 func TestEverythingSurvivesKillingEveryProcess(t *testing.T) {
@@ -142,7 +146,7 @@ func TestUpStartsWhatIsMissingWhileOthersArePaused(t *testing.T) {
 	dir := newDir(t)
 	cluster := up(t, dir, "--stores", "3")
 	shot := saveShot(t, cluster.MountPath(0), "shot")
-	awaitHealth(t, "--dir", dir)
+	awaitHealthyShot(t, dir)
 
 	check(t, cluster.Kill(store0))
 	if report := status(t, "--dir", dir); report.Healthy || report.TrimBacklog == 0 || !strings.Contains(fmt.Sprint(report.Problems), "store.0") {
@@ -168,13 +172,12 @@ func TestUpStartsWhatIsMissingWhileOthersArePaused(t *testing.T) {
 	for _, node := range paused {
 		check(t, cluster.Resume(node))
 	}
-	report := awaitHealth(t, "--dir", dir)
-	for _, store := range report.Stores {
+	for _, store := range awaitHealthyShot(t, dir).Stores {
 		if store.StoredBytes < 2*frameSize {
 			t.Errorf("healthy with %d of %d bytes on %s", store.StoredBytes, 2*frameSize, store.Name)
 		}
 	}
-	checkHoldsOneShot(t, dir, report)
+	awaitTrimmedShot(t, dir)
 }
 
 func TestStatusSaysWhatAGroupWithoutALeaderAwaits(t *testing.T) {
