@@ -18,8 +18,9 @@ The lowest count has a price, which [the first design](mixed-takes.md) would not
 Both histories leave the same counts in the same order, and "not safe" is the better error. So it is with a retried task that rewrites whole frames and ends at its cut one:
 that is also how a second take looks when it reaches a cut frame, and `--when-complete` would fire just then.
 
-Two more are listed under "What cannot be known": frames copied in with older mtimes, and removed frames that each have a directory. The ctime would show the
-first, but `chmod -R` and rollbacks shuffle it. The second could be mended. We did not drop the excuse by size, since a retry after a crash is daily work.
+Frames that each have a directory were not compared with snapshots at all. They are now, and every case of `TestMixedTakes` is played in both layouts.
+One more is listed under "What cannot be known": frames copied in with older mtimes. The ctime would show
+those, but `chmod -R` and rollbacks shuffle it. We did not drop the excuse by size, since a retry after a crash is daily work.
 A pass that is moved aside and replaced by a new, empty directory counts as renamed. Twelve typed ranges were read rightly or refused, except that
 `1,001-1,012` is the list 1, 1, 12, as the reply says.
 

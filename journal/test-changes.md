@@ -803,7 +803,7 @@ A second reader found them as strict, but for the test of the link, which no lon
 - All cases of `TestCachedReadsOfShrinkingFiles` name the one race that is left. Its case "appends" allows ESTALE, and still no zeros.
 - The unit tests of `length.go` and `shortread.go` went with that code. `internal/mount/pagecache` tests the same cases against a toy kernel.
 A second reader found the three pins right for their limits. The directory's case allows 20 s where it allowed 2 s. The case "appends" is weaker, so [its ESTALE](bug-append-and-copy-wait-for-each-other.md) now has a marked test of its own.
-`TestStoresCountInAPageThatIsReadAtASecondTry` has no successor, though `readPages` keeps its rule. The rest is as strict.
+`TestStoresCountInAPageThatIsReadAtASecondTry` had no successor at first. `TestMappedWritesCountInAPageThatIsReadAfterAWrite` now makes a real second try, and fails if `readPages` applies its rule only at the first. The rest is as strict.
 
 ## Five marks of mapped and late writes
 

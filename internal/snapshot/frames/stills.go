@@ -15,10 +15,11 @@ import (
 type still struct {
 	*member
 	wanted *Set
+	past   history // Of its directory.
 }
 
 // noteOthers accounts for the files of a directory that are in no sequence.
-func (s *survey) noteOthers(l *listing, r rules) error {
+func (s *survey) noteOthers(l *listing, r rules, past history) error {
 	if err := s.read(s.tree, l.others); err != nil {
 		return err
 	}
@@ -28,7 +29,7 @@ func (s *survey) noteOthers(l *listing, r rules) error {
 			return err
 		}
 		if m.kind == picture && r.wanted != nil && !r.ownRange && !stillWord.MatchString(m.Name) {
-			s.stills = append(s.stills, still{m, r.wanted})
+			s.stills = append(s.stills, still{m, r.wanted, past})
 		}
 	}
 	if i := slices.IndexFunc(l.others, func(m *member) bool { return areTiles([]*member{m}) }); i >= 0 {
@@ -87,8 +88,9 @@ func (s *survey) joinStills() error {
 		pattern
 		wanted *Set
 	}
-	alike := map[key][]*member{}
+	alike, pasts := map[key][]*member{}, map[*member]history{}
 	for _, m := range s.stills {
+		pasts[m.member] = m.past
 		above, name := path.Split(path.Dir(m.path))
 		for _, r := range readings(name, fileType{stemEnd: len(name), suffixAt: len(name)}) {
 			if r.final && r.guess == certain && !shotWord.MatchString(r.before) && m.wanted.isNear(r.number, 0) && !s.passes.framed[path.Dir(m.path)] {
@@ -100,10 +102,38 @@ func (s *survey) joinStills() error {
 	for k, files := range alike {
 		slices.SortFunc(files, func(a, b *member) int { return cmp.Compare(a.number, b.number) })
 		for _, q := range byPadding(".", files) {
-			if err := s.noteSequence(q, k.wanted, true, nil); err != nil {
+			if err := s.noteSequence(q, k.wanted, true, joinHistories(q, pasts)); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// joinHistories returns the history of a sequence with a directory for each frame, as if it had only one.
+func joinHistories(q sequence, pasts map[*member]history) (joined history) {
+	frames := map[uint64][]*member{} // By their snapshots' sequence numbers.
+	for _, m := range q.files {
+		for _, then := range pasts[m] {
+			i := slices.IndexFunc(then.others, func(was *member) bool { return was.Name == m.Name })
+			if i < 0 {
+				continue
+			}
+			at := then.snapshot.Sequence
+			if frames[at] == nil {
+				joined = append(joined, moment{snapshot: then.snapshot})
+			}
+			then.others[i].reading = m.reading
+			frames[at] = append(frames[at], then.others[i])
+		}
+	}
+	slices.SortFunc(joined, func(a, b moment) int { return cmp.Compare(a.snapshot.Sequence, b.snapshot.Sequence) })
+	latest := &listing{}
+	for i := range joined {
+		if files := frames[joined[i].snapshot.Sequence]; !slices.Equal(files, latest.sequence(q.path).files) {
+			latest = &listing{sequences: []sequence{{q.path, files}}}
+		}
+		joined[i].listing = latest
+	}
+	return joined
 }

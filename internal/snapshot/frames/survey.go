@@ -114,7 +114,7 @@ func (s *survey) visit(dir directory) error {
 	if err := s.notePasses(dir.path, r, now, past); err != nil {
 		return err
 	}
-	if err := s.noteOthers(now, r); err != nil {
+	if err := s.noteOthers(now, r, past); err != nil {
 		return err
 	}
 	return s.noteSequences(now.sequences, r.wanted, past)

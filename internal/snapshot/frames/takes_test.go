@@ -10,12 +10,19 @@ import (
 
 // story takes the states of a directory, between bars: its snapshots, and last the present.
 // A word that begins with a digit is that frame of #.exr.
-func story(states string) Tree {
+func story(states string) Tree { return storyOf(states, "$0.exr") }
+
+func storyOf(states, frame string) Tree {
 	var trees []Tree
 	for state := range strings.SplitSeq(states, "|") {
-		trees = append(trees, treeOf("1-3", strings.Fields(regexp.MustCompile(`(^|[ /.])\d`).ReplaceAllString(state, "$0.exr"))...))
+		trees = append(trees, treeOf("1-3", strings.Fields(regexp.MustCompile(`(^|[ /.])(\d)`).ReplaceAllString(state, frame))...))
 	}
 	return fakeHistory{trees[len(trees)-1], trees[:len(trees)-1]}
+}
+
+// storyWithADirectoryForEachFrame is story for ####/a.exr.
+func storyWithADirectoryForEachFrame(states string) Tree {
+	return storyOf(states, "${1}000$2/a.exr")
 }
 
 func TestMixedTakes(t *testing.T) {
@@ -54,6 +61,9 @@ func TestMixedTakes(t *testing.T) {
 		}
 		if got := summary(story(test.states), Options{}); got != want {
 			t.Errorf("%s:\n got %s\nwant %s", test.what, got, want)
+		}
+		if got := summary(storyWithADirectoryForEachFrame(test.states), Options{}); got != strings.ReplaceAll(want, "#", "####/a") {
+			t.Errorf("%s, with a directory for each frame: %s", test.what, got)
 		}
 		if got := summary(story(test.states), Options{Mixed: true}); !strings.HasPrefix(got, "safe") {
 			t.Errorf("%s, if it may be mixed: %s", test.what, got)
