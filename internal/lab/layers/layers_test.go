@@ -47,7 +47,7 @@ var mayImport = map[string][]string{
 	"internal/snapshot/copier":  nil,
 	"internal/snapshot/send":    {"client", "internal/mount/control", "internal/snapshot/copier"},
 	"client":                    {"internal/process/cache", "internal/snapshot/compare", "internal/process/private", "internal/snapshot/schedule", "internal/wire/transport"},
-	"internal/mount/control":    {"client", "internal/snapshot/frames"},
+	"internal/mount/control":    {"client", "internal/process/machine", "internal/snapshot/frames"},
 	"internal/mount":            {"client", "internal/mount/control", "internal/snapshot/frames"},
 	"internal/console":          {"client", "internal/admin", "internal/process/cache", "internal/snapshot/frames"},
 	"internal/admin":            {"internal/meta/timeline/mend", "internal/meta/replica"},
@@ -55,6 +55,7 @@ var mayImport = map[string][]string{
 	"internal/cli/fstab":        {"internal/local", "internal/mount"},
 	"internal/process/tuning":   nil,
 	"internal/process/private":  nil,
+	"internal/process/machine":  nil,
 	"internal/local":            {"internal/admin", "internal/process/private", "internal/wire/transport"},
 
 	"internal/lab": {

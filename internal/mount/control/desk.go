@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/process/machine"
 )
 
 // A diff, a rollback or a clone takes several messages: one that does the work and
@@ -35,11 +36,7 @@ const (
 )
 
 // diffMemory returns how much the diffs of all users may take: an eighth of the machine's memory.
-var diffMemory = sync.OnceValue(func() uint64 {
-	var machine syscall.Sysinfo_t
-	_ = syscall.Sysinfo(&machine) // It fails only for a bad address.
-	return machine.Totalram * uint64(machine.Unit) / 8
-})
+func diffMemory() uint64 { return uint64(machine.Memory()) / 8 }
 
 // Source is what a clone is made from.
 type Source struct {
