@@ -21,7 +21,7 @@ func TestSmallDirectoriesCostOneCallEachAtMost(t *testing.T) {
 	})
 }
 
-func TestSmallFilesAreReadAheadOnlyInTheOrderOfTheListing(t *testing.T) {
+func TestSmallFilesAreFetchedWithTheirNeighbours(t *testing.T) {
 	run(t, func(w *world) {
 		w.mkdir(w.b, "textures")
 		name := func(i int) string { return fmt.Sprintf("textures/%02d", i) }
@@ -36,8 +36,8 @@ func TestSmallFilesAreReadAheadOnlyInTheOrderOfTheListing(t *testing.T) {
 			}
 			return w.a.Counters().CacheMisses - before
 		}
-		w.equal("fetches for scattered files", fetches(25, 3, 20), 3)
-		w.equal("fetches for two neighbours", fetches(5, 6), 2+4)
+		w.equal("fetches for one file", fetches(25), 1)
+		w.equal("fetches for a second", fetches(5), 1+8)
 		w.save(w.b, name(7), []byte("newer"))
 		w.holds(w.a, name(7), []byte("newer"))
 	})

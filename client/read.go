@@ -73,7 +73,7 @@ func (f *File) plan(ctx context.Context, offset uint64, length int, retry bool) 
 			continue
 		}
 		if offset == 0 {
-			c.reader.AddSiblings(plan, c.tree.Cache().ReadAhead(n.node.id()))
+			c.reader.AddNeighbours(plan, c.tree.Cache().Neighbours(n.node.Snapshot, n.Record()))
 		}
 		return plan, nil
 	}

@@ -32,6 +32,10 @@ func (h treeHost) Lookup(ctx context.Context, dir tree.ID, pin bool, build func(
 	return inquireLocked(ctx, h.client, wire.Lookup, nodeOf(dir), pin, build)
 }
 
+func (h treeHost) Subtree(ctx context.Context, first tree.ID, build func(*pb.Header) *pb.SubtreeRequest) (*pb.SubtreeReply, tree.Query, error) {
+	return inquireLocked(ctx, h.client, wire.Subtree, nodeOf(first), false, build)
+}
+
 func (h treeHost) List(ctx context.Context, dir tree.ID, build func(*pb.Header) *pb.ListRequest) (*pb.ListReply, tree.Query, error) {
 	return inquireLocked(ctx, h.client, wire.List, nodeOf(dir), false, build)
 }

@@ -72,8 +72,6 @@ type holding struct {
 	misses   int      // Names learnt since the last page was added.
 	files    []uint64 // Their keys in Cache.files.
 
-	reading reading
-
 	placed *pb.Inode // Of a place lease: the directory, whose times may be old.
 }
 

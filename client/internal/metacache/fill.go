@@ -73,11 +73,16 @@ func (a Answer) Name(dir uint64, name string, entry *pb.Entry) {
 func (a Answer) Page(after string, page *pb.ListReply) {
 	a.File(File{Inode: page.Dir})
 	a.entries(page.Dir.GetIno(), after, page.Entries, page.More)
-	maps := make(map[uint64]*pb.ListReply_Map, len(page.Maps))
-	for _, m := range page.Maps {
+	a.Inodes(page)
+}
+
+// Inodes keeps the inodes of a page, with their maps.
+func (a Answer) Inodes(page *pb.ListReply) {
+	maps := make(map[uint64]*pb.ListReply_Map, len(page.GetMaps()))
+	for _, m := range page.GetMaps() {
 		maps[m.Ino] = m
 	}
-	for _, inode := range page.Inodes {
+	for _, inode := range page.GetInodes() {
 		m := maps[inode.Ino]
 		a.File(File{Inode: inode, Objects: m.GetObjects(), Mapped: m != nil})
 	}

@@ -54,8 +54,8 @@ type Plan struct {
 	stream bool
 	// ahead is the objects to fetch: those of the parts, and then some.
 	ahead []*pb.Object
-	// siblings is the objects of the small files that are likely to be read next.
-	siblings []*pb.Object
+	// neighbours is the objects of the small files that are likely to be read next.
+	neighbours []*pb.Object
 }
 
 // part is one object's share of a read.
@@ -77,17 +77,6 @@ func (r *Reader) Plan(file File, request Request) (plan *Plan, missing uint64) {
 		plan.lookAhead(file, min(2*request.run, r.maxAheadBytes())/realm.ObjectSize)
 	}
 	return plan, 0
-}
-
-// AddSiblings has a read also fetch the small ones among the objects of the files that are likely
-// to be read next.
-func (r *Reader) AddSiblings(plan *Plan, objects []*pb.Object) {
-	left := r.maxAheadBytes()
-	for _, object := range objects {
-		if object.Length <= streamAfter && uint64(object.Length) <= left {
-			plan.siblings, left = append(plan.siblings, object), left-uint64(object.Length)
-		}
-	}
 }
 
 // maxAheadBytes keeps what is read ahead from pushing everything else out of the cache.

@@ -36,6 +36,7 @@ type Reader struct {
 	config       Config
 	memory       *cache.Cache[rangeKey, []byte]
 	hits, misses atomic.Uint64
+	guesses      guesses
 
 	ctx     context.Context // Ends the fetches, which outlive the reads that start them.
 	cancel  context.CancelFunc
@@ -82,7 +83,7 @@ func (r *Reader) Read(ctx context.Context, plan *Plan, p []byte) error {
 	// The pieces are kept here as well, in case the cache is too small for them.
 	pieces := make([]*cachedRange, len(plan.ahead))
 	asked := 0
-	for _, object := range plan.siblings {
+	for _, object := range plan.neighbours {
 		r.fetch(object, 0, realm.ObjectSize)
 	}
 	for i, part := range plan.parts {
@@ -154,10 +155,15 @@ type rangeKey struct {
 
 type cachedRange = cache.Piece[rangeKey, []byte]
 
+// hasWhole reports whether all of an object is in memory, or on its way.
+func (r *Reader) hasWhole(object *pb.Object) bool {
+	return r.memory.Find(rangeKey{KeyOf(object.Version), 0, realm.ObjectSize}) != nil
+}
+
 // fetchBlock returns a piece that holds one byte of an object, and few others
 // unless they are cached already.
 func (r *Reader) fetchBlock(object *pb.Object, at int) *cachedRange {
-	if object.Length <= streamAfter || r.memory.Find(rangeKey{KeyOf(object.Version), 0, realm.ObjectSize}) != nil {
+	if object.Length <= smallFile || r.hasWhole(object) {
 		return r.fetch(object, 0, realm.ObjectSize)
 	}
 	return r.fetch(object, at-at%blockSize, blockSize)

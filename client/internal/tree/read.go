@@ -27,6 +27,7 @@ type Intent[I HostInode] struct {
 
 // Stat finds the latest state of an inode.
 func (t *Tree[I]) Stat(ctx context.Context, id ID, want Intent[I]) error {
+	t.awaitSubtree(ctx, id)
 	if done, err := t.statCached(ctx, id, want); done {
 		return err
 	}
@@ -102,6 +103,7 @@ func (t *Tree[I]) learn(ctx context.Context, near ID, record *pb.Inode, sent Sta
 
 // Lookup finds what a name in an ordinary directory leads to now. The intent must have a Use.
 func (t *Tree[I]) Lookup(ctx context.Context, at Name, want Intent[I]) error {
+	t.loadSubtree(ctx, at.Dir)
 	var backoff wire.Backoff
 	guessed, endGuess := t.beginGuess(ctx, at, want)
 	defer endGuess()
@@ -163,6 +165,7 @@ func (t *Tree[I]) noteName(at Name, ino uint64, sent Stamp) error {
 // List returns the latest page of a directory that follows a name, which the caller must not change.
 // It shows the directory to useDir. If useEntry is set, it shows that the entries' inodes that came along.
 func (t *Tree[I]) List(ctx context.Context, dir ID, after string, limit int, useDir, useEntry func(I)) (*pb.ListReply, error) {
+	t.loadSubtree(ctx, dir)
 	inodes := useEntry != nil
 	page, sent, err := t.listCached(ctx, dir, after, limit, inodes)
 	if page == nil && err == nil {

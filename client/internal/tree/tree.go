@@ -26,6 +26,7 @@ type Host interface {
 	Stat(ctx context.Context, id ID, pin bool, build func(*pb.Header) *pb.StatRequest) (*pb.StatReply, Query, error)
 	Lookup(ctx context.Context, dir ID, pin bool, build func(*pb.Header) *pb.LookupRequest) (*pb.LookupReply, Query, error)
 	List(ctx context.Context, dir ID, build func(*pb.Header) *pb.ListRequest) (*pb.ListReply, Query, error)
+	Subtree(ctx context.Context, first ID, build func(*pb.Header) *pb.SubtreeRequest) (*pb.SubtreeReply, Query, error)
 	Renew(ctx context.Context, shard realm.Shard) (*pb.Leases, Query, error)
 	Finish(Query)
 
@@ -49,6 +50,8 @@ type Config struct {
 // Tree reads the metadata of the live tree and of snapshots. I is the host's type of inode.
 type Tree[I HostInode] struct {
 	*Table[I]
+	subtrees subtrees
+
 	host   Host
 	config Config
 	cache  *metacache.Cache
@@ -60,6 +63,7 @@ type Tree[I HostInode] struct {
 func New[I HostInode](host Host, config Config, newInode func(ID) I) *Tree[I] {
 	t := &Tree[I]{Table: NewTable(newInode), host: host, config: config, renewals: map[realm.Shard]chan struct{}{}}
 	t.ResetCache()
+	t.subtrees = newSubtrees()
 	return t
 }
 

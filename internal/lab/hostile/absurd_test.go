@@ -175,6 +175,7 @@ func TestAbsurdRequestsTakeLittleTimeAndMemory(t *testing.T) {
 		exaggerate(b, wire.Glance, "")
 		exaggerate(b, wire.ConfirmSnapshot, "")
 		exaggerate(b, wire.List, "")
+		exaggerate(b, wire.Subtree, "")
 		exaggerate(b, wire.Snapshots, "")
 		exaggerate(b, wire.Attend, "")
 		exaggerate(b, wire.Finished, "")

@@ -24,7 +24,7 @@ const relay = 3
 
 // admitted returns the methods, at a meta node or a store, that get past the first gate.
 func (a *attacker) admitted(node string, relayed bool) (methods []uint16) {
-	for method := range uint16(2560) {
+	for method := range uint16(4096) {
 		for _, address := range []string{a.Metas[0].Name, a.cluster.Store(1).Address} {
 			// No request can be decoded from this, and the gate comes before that.
 			request := wire.Request{Method: method, Message: []byte{0xff}}
@@ -52,6 +52,7 @@ func TestEachRoleMayCallTheseMethodsOnly(t *testing.T) {
 		wire.OpenSession.ID, wire.EndSession.ID, wire.Heartbeat.ID, wire.Attend.ID, wire.Commit.ID,
 		wire.Lookup.ID, wire.Stat.ID, wire.List.ID, wire.Renew.ID, wire.Glance.ID, wire.ConfirmSnapshot.ID, wire.Read.ID, wire.Quotas.ID, wire.Losses.ID,
 		wire.Snapshots.ID, wire.Schedules.ID, wire.Exclusive.ID, wire.Spread.ID, wire.ChangedInodes.ID, wire.ChangedEntries.ID,
+		wire.Subtree.ID,
 	}
 	render := append(slices.Clone(reading), wire.Acquire.ID, wire.Write.ID, wire.Ping.ID, wire.Reserve.ID, wire.Prospect.ID, wire.Finished.ID, wire.CreateSnapshot.ID)
 	supervisor := append(slices.Clone(render),

@@ -281,3 +281,17 @@ func TestALimitedClientLearnsWhatGuardedAnInheritedSnapshot(t *testing.T) {
 		s.refused("a listing", second(askShard(a, wire.List, &pb.ListRequest{Header: a.header(show), Snapshot: taken.Sequence, Dir: show})), syscall.ESTALE)
 	})
 }
+
+func TestASubtreeOfASnapshotShowsNothingHidden(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		a := s.render()
+		for path, visible := range map[string]bool{shot: true, "show": false, hidden: false, far: false, secret: false} {
+			ino := s.ino(path)
+			reply, err := askShard(a, wire.Subtree,
+				&pb.SubtreeRequest{Header: a.header(ino), Snapshot: s.all.Sequence, Inos: []uint64{ino}, Entries: 100, Needed: true})
+			if s.ok(err); len(reply.Listings)+len(reply.Asked.GetInodes()) > 0 != visible {
+				t.Errorf("the subtree of %s is %v", path, reply)
+			}
+		}
+	})
+}

@@ -47,7 +47,7 @@ type leader struct {
 	spenders   turns[realm.Session] // See screen.
 	writers    turns[realm.Ino]
 	readers    *crowds
-	listers    turns[uint64] // By directory.
+	listers    turns[uint64] // By directory, or by snapshot for a subtree.
 	searchers  turns[uint64] // By credential.
 	briefMaps  *cache.Cache[mapKey, *pb.ListReply_Map]
 	guests     *guests

@@ -45,15 +45,18 @@ type listings struct {
 	machine *Machine
 	scope   scope
 	grants  grants
-	at      realm.Position
 
 	pages   []*pb.ListReply
 	entries int
 }
 
 // listingsFrom returns the listings for a read in a directory, which may have found a child there.
+// A read in a snapshot gets none, since its client asks for whole subtrees.
 func (l *leader) listingsFrom(s scope, g grants, at realm.Position, dir, child realm.Ino) []*pb.ListReply {
-	ls := listings{machine: l.machine, scope: s, grants: g, at: at}
+	if at != realm.Live {
+		return nil
+	}
+	ls := listings{machine: l.machine, scope: s, grants: g}
 	// A directory with one entry has been followed to its child already.
 	if !ls.follow(dir) || len(ls.pages[0].Entries) > 1 {
 		ls.follow(child)
@@ -84,15 +87,15 @@ func (ls *listings) follow(dir realm.Ino) bool {
 // add returns nil unless the caller may keep the directory's listing, and all of it fits.
 func (ls *listings) add(dir realm.Ino) *pb.ListReply {
 	m, s := ls.machine, ls.scope
-	if !dir.IsDir() || dir.Shard() != m.id || !s.hasDir(dir, ls.at) || m.checkSettled(s.Reader, uint64(dir), ls.at) != nil {
+	if !dir.IsDir() || dir.Shard() != m.id || !s.hasDir(dir, realm.Live) || m.checkSettled(s.Reader, uint64(dir), realm.Live) != nil {
 		return nil
 	}
-	inode, err := s.stat(0, dir, ls.at)
-	if err != nil || ls.at == realm.Live && !ls.grants.dir(s, inode) {
+	inode, err := s.stat(0, dir, realm.Live)
+	if err != nil || !ls.grants.dir(s, inode) {
 		return nil
 	}
 	page := &pb.ListReply{Dir: inode}
-	if s.List(dir, nil, ls.at, inodesAtATime-ls.entries, page) != nil || page.More {
+	if s.List(dir, nil, realm.Live, inodesAtATime-ls.entries, page) != nil || page.More {
 		return nil
 	}
 	ls.pages, ls.entries = append(ls.pages, page), ls.entries+len(page.Entries)

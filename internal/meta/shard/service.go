@@ -50,6 +50,7 @@ func Serve(router *wire.Router, outage func() bool, log *slog.Logger) *Dispatche
 	handle(d, wire.List, (*leader).list)
 	handle(d, wire.Renew, (*leader).renew)
 	handle(d, wire.Glance, (*leader).glance)
+	handle(d, wire.Subtree, (*leader).subtree)
 	handle(d, wire.Snapshots, (*leader).snapshots)
 	handle(d, wire.Acquire, (*leader).acquire)
 	handle(d, wire.Attend, (*leader).attend)

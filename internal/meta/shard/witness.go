@@ -66,6 +66,8 @@ func (l *leader) sign(reply any) {
 		reply.Point = l.sealedPoint()
 	case *pb.ListReply:
 		reply.Point = l.sealedPoint()
+	case *pb.SubtreeReply:
+		reply.Point = l.sealedPoint()
 	case *pb.AcquireReply:
 		reply.Point = l.sealedPoint()
 	case *pb.CommitReply:
