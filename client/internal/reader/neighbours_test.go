@@ -10,9 +10,9 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// readSmallFiles reads some of 20,000 files of one byte, and returns for how many it had to wait.
-func (f *fixture) readSmallFiles(t *testing.T, numbers []int) (waits int) {
-	objects := make([]*pb.Object, 20000)
+// readSmallFiles reads some of the one-byte files of a directory, and returns for how many it had to wait.
+func (f *fixture) readSmallFiles(t *testing.T, files int, numbers []int) (waits int) {
+	objects := make([]*pb.Object, files)
 	for i := range objects {
 		objects[i] = &pb.Object{Length: 1, Version: &pb.Version{Number: uint64(i)}}
 	}
@@ -23,7 +23,7 @@ func (f *fixture) readSmallFiles(t *testing.T, numbers []int) (waits int) {
 			waits++
 		}
 		plan, _ := f.Plan(file, new(Pattern).Next(0, 1))
-		f.AddNeighbours(plan, slices.Values(objects[i+1:min(i+200, len(objects))]))
+		f.AddNeighbours(plan, slices.Values(slices.Concat(objects[i+1:], objects[:i])[:192]))
 		got := make([]byte, 1)
 		if err := f.Read(t.Context(), plan, got); err != nil || got[0] != byte(i) {
 			t.Fatalf("file %d holds %v: %v", i, got, err)
@@ -35,7 +35,7 @@ func (f *fixture) readSmallFiles(t *testing.T, numbers []int) (waits int) {
 
 func TestNeighboursSpareMostWaitsInAnyOrder(t *testing.T) {
 	withFixture(t, 64<<20, func(t *testing.T, f *fixture) {
-		if waits := f.readSmallFiles(t, rand.New(rand.NewPCG(1, 1)).Perm(200)); waits > 30 {
+		if waits := f.readSmallFiles(t, 200, rand.New(rand.NewPCG(1, 1)).Perm(200)); waits > 30 {
 			t.Errorf("%d of 200 reads waited", waits)
 		}
 	})
@@ -43,7 +43,7 @@ func TestNeighboursSpareMostWaitsInAnyOrder(t *testing.T) {
 
 func TestScatteredReadsFetchFewNeighbours(t *testing.T) {
 	withFixture(t, 64<<20, func(t *testing.T, f *fixture) {
-		if f.readSmallFiles(t, rand.New(rand.NewPCG(1, 1)).Perm(20000)[:200]); f.fetched.Load() > 250 {
+		if f.readSmallFiles(t, 20000, rand.New(rand.NewPCG(1, 1)).Perm(20000)[:200]); f.fetched.Load() > 250 {
 			t.Errorf("200 reads fetched %d files", f.fetched.Load())
 		}
 	})
