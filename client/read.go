@@ -44,6 +44,12 @@ func (f *File) ReadAt(ctx context.Context, p []byte, offset int64) (int, error) 
 	}
 }
 
+// CachedBytes returns how much file data is in memory.
+func (c *Client) CachedBytes() int64 { return c.reader.Counters().MemoryBytes }
+
+// SetCacheBytes changes how much file data may be in memory, which is at first Config.CacheBytes.
+func (c *Client) SetCacheBytes(limit int64) { c.reader.SetMemoryBytes(max(limit, 0)) }
+
 // plan takes Client.mu.
 func (f *File) plan(ctx context.Context, offset uint64, length int, retry bool) (*reader.Plan, error) {
 	c, n := f.client, f.inode

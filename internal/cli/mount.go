@@ -74,7 +74,7 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 		return nil
 	})
 	registerCredential(cmd, &connect.Credential)
-	flags.Var((*byteCount)(&connect.CacheBytes), "cache", "memory for cached file data and inodes, besides the kernel's (default 128M)")
+	flags.Var((*byteCount)(&connect.CacheBytes), "cache", "memory for cached file data and inodes, besides the kernel's (default 128M, or up to a 16th of the memory while that is spare)")
 	flags.StringVar(&connect.CacheDir, "cache-dir", "", "also keep file data that was read in `DIR`, on a local disk, where it outlasts the mount")
 	flags.Var((*byteCount)(&connect.CacheDirBytes), "cache-dir-size", "the most that --cache-dir may hold (default 10G)")
 	flags.Var((*byteCount)(&connect.DirtyBytes), "dirty", "memory for writes that are not yet committed (default 64M)")
@@ -140,11 +140,12 @@ func (m *mounter) serve(ctx context.Context) error {
 	defer tuning.SteerProcessors(ctx, tuning.MountProcessors)()
 	host, _ := os.Hostname()
 	m.connect.Name = fmt.Sprintf("%s pid %d %s", host, os.Getpid(), m.config.Dir)
+	cacheMayGrow := m.connect.CacheBytes == 0
 	m.connect.CacheBytes, m.config.TableBytes = divideCache(cmp.Or(m.connect.CacheBytes, client.DefaultCacheBytes))
 	clients := make(chan *client.Client, 1)
 	m.config.Client = clients
 
-	var trying sync.WaitGroup
+	var tending sync.WaitGroup
 	mounted, unmounted := context.WithCancel(ctx)
 	defer unmounted()
 	// A refusal comes before the time is up, and waiting will not cure it.
@@ -155,13 +156,20 @@ func (m *mounter) serve(ctx context.Context) error {
 			return err
 		}
 		m.config.Log.Warn("the cluster does not answer yet; calls will wait until it does", "error", err)
-		trying.Go(func() { m.persist(mounted, clients) })
 	}
+	tending.Go(func() {
+		if m.connected.Load() == nil {
+			m.persist(mounted, clients)
+		}
+		if c := m.connected.Load(); c != nil && cacheMayGrow {
+			tuning.SteerCache(mounted, c, m.connect.CacheBytes)
+		}
+	})
 	stopSteering := tuning.SteerGarbage(ctx, tuning.MountGarbage)
 	err := mount.Run(ctx, m.config)
 	stopSteering()
 	unmounted()
-	trying.Wait()
+	tending.Wait()
 	if c := m.connected.Load(); c != nil {
 		closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastFlush)
 		defer cancel()

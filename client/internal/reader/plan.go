@@ -10,12 +10,12 @@ import (
 )
 
 const (
-	// A handle that has read streamAfter bytes in a row fetches whole objects, and
-	// reads ahead. Others fetch blocks, so that a random read moves little.
-	streamAfter = 128 << 10
-	blockSize   = wire.ChecksumBlock
-	// maxAhead is how many objects one read has on their way.
-	maxAhead = 8
+	// A handle that has read more than streamAfter bytes in a row fetches whole objects, and reads ahead. So does one that
+	// has read kernelRead bytes from the file's start. Others fetch blocks, so that a random read moves little.
+	streamAfter = 2 * kernelRead
+	// kernelRead is how much the kernel reads at a time, ahead of a stream or around a page fault.
+	kernelRead = 128 << 10
+	blockSize  = wire.ChecksumBlock
 )
 
 // Pattern tells a handle's streaming reads from its random ones. The handle's lock guards it.
@@ -30,12 +30,21 @@ type Request struct {
 // Next notes a read. The kernel's own read-ahead arrives a little out of order, so a large read
 // continues a run if it is merely near.
 func (p *Pattern) Next(offset, length uint64) Request {
-	near := length >= streamAfter && max(offset, p.next)-min(offset, p.next) <= 2*realm.ObjectSize
+	near := length >= kernelRead && max(offset, p.next)-min(offset, p.next) <= min(2*p.run, 2*realm.ObjectSize)
 	if offset != p.next && !near {
 		p.run = 0
 	}
 	p.next, p.run = offset+length, p.run+length
 	return Request{offset: offset, length: length, run: p.run}
+}
+
+func (q Request) streams() bool {
+	return q.run > streamAfter || q.run >= max(kernelRead, q.offset+q.length)
+}
+
+// looksAhead spares most of a stream's small reads the search for what to fetch next.
+func (q Request) looksAhead() bool {
+	return q.streams() && q.run/kernelRead != (q.run-q.length)/kernelRead
 }
 
 // File is the state of a file. It must not change during a call of Reader.Plan.
@@ -52,6 +61,7 @@ type Plan struct {
 
 	parts  []part
 	stream bool
+	window uint64 // How many objects may be on their way beyond the one that is being copied.
 	// ahead is the objects to fetch: those of the parts, and then some.
 	ahead []*pb.Object
 	// neighbours is the objects of the small files that are likely to be read next.
@@ -68,19 +78,21 @@ type part struct {
 // nil and an index in that page.
 func (r *Reader) Plan(file File, request Request) (plan *Plan, missing uint64) {
 	length := min(request.length, max(file.Size, request.offset)-request.offset)
-	plan = &Plan{Length: int(length), stream: request.run >= streamAfter}
+	plan = &Plan{Length: int(length), stream: request.streams()}
 	missing, known := plan.divide(file, request.offset)
 	if !known {
 		return nil, missing
 	}
-	if plan.stream && len(plan.parts) > 0 && len(file.Changes) == 0 {
-		plan.lookAhead(file, min(2*request.run, r.maxAheadBytes())/realm.ObjectSize)
+	if request.looksAhead() && len(plan.parts) > 0 {
+		if plan.window = r.link.window(); len(file.Changes) == 0 {
+			plan.lookAhead(file, min(2*request.run, r.maxAheadBytes())/realm.ObjectSize)
+		}
 	}
 	return plan, 0
 }
 
 // maxAheadBytes keeps what is read ahead from pushing everything else out of the cache.
-func (r *Reader) maxAheadBytes() uint64 { return uint64(r.config.MemoryBytes) / 4 }
+func (r *Reader) maxAheadBytes() uint64 { return uint64(r.memory.Limit()) / 4 }
 
 // divide finds the parts of a read, or else the index whose page it lacks.
 func (plan *Plan) divide(file File, offset uint64) (missing uint64, known bool) {
@@ -108,7 +120,7 @@ func (plan *Plan) divide(file File, offset uint64) (missing uint64, known bool) 
 
 func (plan *Plan) lookAhead(file File, objects uint64) {
 	last := plan.parts[len(plan.parts)-1].Index
-	for i := range min(objects, maxAhead) {
+	for i := range min(objects, plan.window) {
 		object, _ := file.Objects.Get(last + 1 + i)
 		if object != nil {
 			plan.ahead = append(plan.ahead, object)

@@ -37,6 +37,7 @@ type Reader struct {
 	memory       *cache.Cache[rangeKey, []byte]
 	hits, misses atomic.Uint64
 	guesses      guesses
+	link         link
 
 	ctx     context.Context // Ends the fetches, which outlive the reads that start them.
 	cancel  context.CancelFunc
@@ -78,6 +79,9 @@ func (r *Reader) Counters() Counters {
 	return counters
 }
 
+// SetMemoryBytes changes how much the cache in memory may hold.
+func (r *Reader) SetMemoryBytes(limit int64) { r.memory.SetLimit(limit) }
+
 // Read fills the first plan.Length bytes of p. If the context ends first, it returns that one's error.
 func (r *Reader) Read(ctx context.Context, plan *Plan, p []byte) error {
 	// The pieces are kept here as well, in case the cache is too small for them.
@@ -87,7 +91,7 @@ func (r *Reader) Read(ctx context.Context, plan *Plan, p []byte) error {
 		r.fetch(object, 0, realm.ObjectSize)
 	}
 	for i, part := range plan.parts {
-		for ; plan.stream && asked < min(len(plan.ahead), i+1+maxAhead); asked++ {
+		for ; plan.stream && asked < min(len(plan.ahead), i+1+int(plan.window)); asked++ {
 			if object := plan.ahead[asked]; object != nil {
 				pieces[asked] = r.fetch(object, 0, realm.ObjectSize)
 			}
@@ -101,21 +105,23 @@ func (r *Reader) Read(ctx context.Context, plan *Plan, p []byte) error {
 	return nil
 }
 
-// readPart takes the committed bytes from whole, or block by block if that is nil.
+// readPart takes the committed bytes from whole, or from blocks if that is nil.
 func (r *Reader) readPart(ctx context.Context, part part, whole *cachedRange, buffer []byte) error {
 	filled, committed := 0, min(part.To, part.Keep)-part.From
-	for part.base != nil && filled < committed {
-		at, piece := part.From+filled, whole
-		if piece == nil {
-			piece = r.fetchBlock(part.base, at)
-		}
+	var pieces []*cachedRange
+	if whole != nil {
+		pieces = []*cachedRange{whole}
+	} else if part.base != nil {
+		pieces = r.fetchBlocks(part.base, part.From, part.From+committed)
+	}
+	for _, piece := range pieces {
 		if err := await(ctx, piece); err != nil {
 			return err
 		}
-		if at-piece.Key.offset >= len(piece.Data) {
+		if len(piece.Data) < min(piece.Key.length, part.From+committed-piece.Key.offset) {
 			return fmt.Errorf("a version is shorter than its object: %w", stores.ErrGone)
 		}
-		filled += copy(buffer[filled:committed], piece.Data[at-piece.Key.offset:])
+		filled += copy(buffer[filled:committed], piece.Data[part.From+filled-piece.Key.offset:])
 	}
 	clear(buffer[filled:])
 	part.Dirty.CopyTo(buffer, part.From)
@@ -160,13 +166,31 @@ func (r *Reader) hasWhole(object *pb.Object) bool {
 	return r.memory.Find(rangeKey{KeyOf(object.Version), 0, realm.ObjectSize}) != nil
 }
 
-// fetchBlock returns a piece that holds one byte of an object, and few others
-// unless they are cached already.
-func (r *Reader) fetchBlock(object *pb.Object, at int) *cachedRange {
-	if object.Length <= smallFile || r.hasWhole(object) {
-		return r.fetch(object, 0, realm.ObjectSize)
+// fetchBlocks returns the pieces that hold a range of an object, in order. They are fetched side by side.
+// Once the blocks of an object have cost as much time as all of it would, it is fetched too, for later reads.
+func (r *Reader) fetchBlocks(object *pb.Object, from, to int) (pieces []*cachedRange) {
+	first := from - from%blockSize
+	cached := object.Length > smallFile && r.countBlocks(object, first, to) == (to-first+blockSize-1)/blockSize
+	if !cached && (object.Length <= smallFile || r.hasWhole(object)) {
+		return []*cachedRange{r.fetch(object, 0, realm.ObjectSize)}
 	}
-	return r.fetch(object, at-at%blockSize, blockSize)
+	if !cached && r.countBlocks(object, 0, int(object.Length)) >= r.link.blocksPerObject() {
+		r.fetch(object, 0, realm.ObjectSize)
+	}
+	for at := first; at < to; at += blockSize {
+		pieces = append(pieces, r.fetch(object, at, blockSize))
+	}
+	return pieces
+}
+
+// countBlocks returns how many blocks of a range are in memory, or on their way.
+func (r *Reader) countBlocks(object *pb.Object, first, to int) (count int) {
+	for at := first; at < to; at += blockSize {
+		if r.memory.Find(rangeKey{KeyOf(object.Version), at, blockSize}) != nil {
+			count++
+		}
+	}
+	return count
 }
 
 // fetch returns a range of a version, which may still be on its way. Others may
@@ -185,7 +209,9 @@ func (r *Reader) fetch(object *pb.Object, offset, length int) *cachedRange {
 		return piece
 	}
 	r.fetches.Go(func() {
+		end := r.link.begin(min(length, int(object.Length)-offset))
 		data, err := r.load(object, offset, length)
+		end(err == nil)
 		r.memory.Fill(piece, data, cap(data), err)
 	})
 	return piece

@@ -53,7 +53,7 @@ var mayImport = map[string][]string{
 	"internal/admin":            {"internal/meta/timeline/mend", "internal/meta/replica"},
 	"internal/cli/monitor":      {"client", "internal/meta/replica"},
 	"internal/cli/fstab":        {"internal/local", "internal/mount"},
-	"internal/process/tuning":   nil,
+	"internal/process/tuning":   {"internal/process/machine"},
 	"internal/process/private":  nil,
 	"internal/process/machine":  nil,
 	"internal/local":            {"internal/admin", "internal/process/private", "internal/wire/transport"},

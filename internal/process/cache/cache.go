@@ -24,9 +24,8 @@ type Piece[K comparable, V any] struct {
 
 // Cache is safe for concurrent use.
 type Cache[K comparable, V any] struct {
-	limit int64
-
 	mu     sync.Mutex
+	limit  int64
 	pieces map[K]*Piece[K, V]
 	recent list.List // Newest first.
 	bytes  int64
@@ -78,6 +77,21 @@ func (c *Cache[K, V]) Fill(piece *Piece[K, V], data V, size int, err error) {
 	piece.cost, piece.place = int64(size)+entryCost, c.recent.PushFront(piece)
 	c.bytes += piece.cost
 	c.shrinkTo(c.limit)
+}
+
+// Limit returns how much the cache may hold.
+func (c *Cache[K, V]) Limit() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.limit
+}
+
+// SetLimit changes that, and drops what no longer fits.
+func (c *Cache[K, V]) SetLimit(limit int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.limit = limit
+	c.shrinkTo(limit)
 }
 
 // Clear drops all pieces but those that are on their way.

@@ -1,5 +1,5 @@
 // Package tuning fits Go's runtime and the C allocator to a node's process: how many
-// processors it uses, how much garbage it gathers, and how many arenas malloc has.
+// processors it uses, how much garbage it gathers, how large its cache grows, and how many arenas malloc has.
 // A node is as correct without any of it, and nothing here is stored.
 package tuning
 

@@ -1,0 +1,46 @@
+package tuning
+
+import (
+	"context"
+	"runtime/debug"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/process/machine"
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+const (
+	// A cache may grow to one part in cacheShare of the memory, up to maxCache, while one part in reserveShare stays available.
+	cacheShare   = 16
+	maxCache     = 8 << 30
+	reserveShare = 4
+	// cacheReview is shorter than a program needs to fill the reserve.
+	cacheReview = 250 * time.Millisecond
+)
+
+// Cache is a cache in Go's heap whose size can be changed.
+type Cache interface {
+	CachedBytes() int64
+	SetCacheBytes(limit int64)
+}
+
+// SteerCache lets a cache use more than its least size while the machine has memory to spare, and takes
+// that back when other programs need it. It returns when the context ends.
+func SteerCache(ctx context.Context, cache Cache, least int64) {
+	steerCache(ctx, cache, least, machine.Memory(), machine.Available)
+}
+
+func steerCache(ctx context.Context, cache Cache, least, memory int64, available func() int64) {
+	most := min(memory/cacheShare, maxCache)
+	review := func(cached int64) {
+		limit := max(min(cached+available()-memory/reserveShare, most), least)
+		if cache.SetCacheBytes(limit); limit < cached-cached/16 { // Less is not worth a collection.
+			debug.FreeOSMemory()
+		}
+	}
+	for review(0); most > least && wire.Sleep(ctx, cacheReview) == nil; {
+		if cached := cache.CachedBytes(); cached > least/2 { // An idle process reads no files.
+			review(cached)
+		}
+	}
+}
