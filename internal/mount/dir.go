@@ -81,9 +81,12 @@ func (l *listing) failure(r *request, err error) fuse.Status {
 }
 
 // OpenDir fetches nothing. Many programs open a directory only to work in it, and a listing
-// must show the directory as it is when it is read.
+// must show the directory as it is when it is read. The kernel may keep the listings of a snapshot.
 func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	f.table.Open(f.table.Node(in.NodeId), false)
+	n := f.table.Node(in.NodeId)
+	if f.table.Open(n, false); n.ID.Snapshot != 0 {
+		out.OpenFlags = fuse.FOPEN_CACHE_DIR | fuse.FOPEN_KEEP_CACHE
+	}
 	out.Fh = f.dirs.add(&listing{more: true})
 	return fuse.OK
 }

@@ -41,6 +41,7 @@ func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) err
 	if r.node.ID.ReadOnly() {
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
+	r.preload(file, attr.Size)
 	return nil
 }
 

@@ -40,6 +40,8 @@ type node struct {
 	runs    runs
 	pushing atomic.Bool // Its owner (owner.go).
 
+	preloaded atomic.Bool // See snapshot_pages.go.
+
 	// The kernel holds no attributes that are older than floor, and will accept none.
 	floorMu sync.Mutex
 	floor   fuse.Attr

@@ -41,6 +41,11 @@ func (d *Device) Lengthen(node, size uint64) {
 	})
 }
 
+// StorePages gives the kernel all the bytes of a file that never changes. It waits for the requests that have its pages locked.
+func (d *Device) StorePages(node uint64, data []byte) {
+	d.notify(fuse.NOTIFY_STORE_CACHE, bytesOf(&fuse.NotifyStoreOut{Nodeid: node, Size: uint32(len(data))}), data...)
+}
+
 // EntryNotify takes a name away. It waits for the directory's lock.
 func (d *Device) EntryNotify(parent uint64, name string) fuse.Status {
 	entry := fuse.NotifyInvalEntryOut{Parent: parent, NameLen: uint32(len(name))}
@@ -56,8 +61,8 @@ func (d *Device) PruneNotify(nodes []uint64) fuse.Status {
 	return d.notify(fuse.NOTIFY_PRUNE, body)
 }
 
-func (d *Device) notify(code int32, body []byte) fuse.Status {
+func (d *Device) notify(code int32, body []byte, data ...byte) fuse.Status {
 	d.Relieve() // The kernel may wait for a request that has not been read yet.
-	header := fuse.OutHeader{Length: uint32(outHeaderSize + len(body)), Status: -code}
-	return fuse.Status(d.write(slices.Concat(bytesOf(&header), body), true))
+	header := fuse.OutHeader{Length: uint32(outHeaderSize + len(body) + len(data)), Status: -code}
+	return fuse.Status(d.write(slices.Concat(bytesOf(&header), body, data), true))
 }
