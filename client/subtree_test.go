@@ -135,3 +135,15 @@ func TestASilentShardDelaysOnlyItsOwnPartOfASnapshot(t *testing.T) {
 		w.within(100*time.Millisecond, func() { w.holds(w.a, ".snap/s/f", []byte("f")) })
 	})
 }
+
+func TestASubtreeThatIsCutForItsSizeHidesNothing(t *testing.T) {
+	run(t, func(w *world) {
+		files := w.publish(assetNames(1, 40)...)
+		for name := range files {
+			w.ok(w.b.SetXattr(w.ctx, w.stat(w.b, "show/"+name).Node, "user.notes", make([]byte, 32<<10), 0))
+		}
+		w.mkdir(w.b, "show/.snap/s")
+		w.holdsTree("show/.snap/s", files)
+		w.equal("further pages", w.a.Counters().Calls["list"], 1)
+	})
+}

@@ -22,6 +22,7 @@ var snapshotScenarios = []scenario{
 	{"mapped stores precede later changes", testStoresPrecedeChanges},
 	{"so do stores to pages that were never read", testStoresToWrittenPages},
 	{"many snapshots with odd names", testManySnapshots},
+	{"the next snapshot is warm, and has its own bytes", testNextSnapshotIsWarm},
 	{"a listing of a deleted snapshot is whole or fails", testListingOfDeletedSnapshot},
 	{"a listing shows no half of a rollback", testListingBesideRollback},
 }
