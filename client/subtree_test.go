@@ -105,9 +105,9 @@ func TestSubtreesOfAnySizeShowExactlyTheSnapshot(t *testing.T) {
 
 func TestASubtreeThatEndsAmongNamesOfOtherTimesHidesNothing(t *testing.T) {
 	runWith(t, sim.Options{CacheBytes: 200 << 10}, func(w *world) {
-		files := w.publish("a", "z")
+		files := w.publish("z")
 		w.mkdir(w.b, "show/.snap/early")
-		for i := range 1100 {
+		for i := range 520 {
 			w.ok(w.b.FS().Symlink(w.ctx, "a", fmt.Sprint("show/later", i)))
 		}
 		w.holdsTree("show/.snap/early", files)

@@ -113,7 +113,10 @@ func (w *subtreeWalk) addListing(dir *pb.Inode, needed bool) {
 	}
 	page := &pb.ListReply{Dir: dir}
 	resume := w.scope.List(realm.Ino(dir.Ino), nil, w.at, limit, page)
-	for ; resume != nil && w.room() > 0; w.skips++ {
+	for resume != nil {
+		if w.skips++; w.room() <= 0 {
+			break
+		}
 		resume = w.scope.List(realm.Ino(dir.Ino), resume, w.at, limit, page)
 	}
 	if page.More = page.More || resume != nil; page.More && !needed {
