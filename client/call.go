@@ -139,7 +139,7 @@ func inquireLocked[Q, R any](
 		c.counters.MetaReads++
 		s, q := c.session, c.tree.NewQuery(node.id())
 		header := c.header(q.Shard, s)
-		if node.Snapshot == 0 && !s.ended && (pin || !c.config.NoReadLeases) {
+		if node.Snapshot == 0 && !s.ended {
 			q.InSession, header.Leases = true, c.tree.Claim(q.Shard, q.Tick)
 			c.interest(q.Shard).pins[q.Tick] = true
 			if pin {

@@ -69,9 +69,9 @@ type Config struct {
 	// it on. A smaller one is sent to all three of its stores. It is 0 for 256 KiB.
 	ForwardAbove int
 	// ReadLeases is the operator's word that this machine's clocks run on while it is paused.
-	// Without it the client takes read leases only if it finds that it is on no hypervisor.
+	// Without it the client relies on its clocks only if it finds that it is on no hypervisor.
 	ReadLeases bool
-	// NoReadLeases makes every call by path ask the shards, whatever ReadLeases says.
+	// NoReadLeases makes the client rely on no clock, whatever ReadLeases says. Every call then asks a shard.
 	NoReadLeases bool
 	// ClockRate is for simulations, whose nodes all share one clock. The client times its
 	// read leases as if its own ran at this rate. 0 means 1.

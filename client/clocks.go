@@ -21,17 +21,12 @@ func (config Config) takesReadLeases(root fs.FS) bool {
 	return !config.NoReadLeases && (config.ReadLeases || isOnNoHypervisor(root))
 }
 
-// OpenFileFreshness returns what keeps an open file's attributes within MaxAge. Clocks
-// that cannot end a read lease cannot tell how old a record is either.
-func (c *Client) OpenFileFreshness() Freshness {
-	if c.config.NoReadLeases {
-		return Latest
-	}
-	return Recent
-}
+// TrustsClocks is false on a machine that may be paused without its clocks showing that. Such a
+// client cannot tell when a lease ends or how old a record is, so it hears from a shard in every call.
+func (c *Client) TrustsClocks() bool { return !c.config.NoReadLeases }
 
-// goesByNoClock reports whether each read of an open file must ask its shard, for the same
-// reason. Nobody changes a snapshot. A write lease is no proof, since a fence may have ended it.
+// goesByNoClock reports whether each read of an open file must ask its shard.
+// Nobody changes a snapshot. A write lease is no proof, since a fence may have ended it.
 func (c *Client) goesByNoClock(n *inode) bool {
 	return c.config.NoReadLeases && n.node.Snapshot == 0
 }

@@ -60,36 +60,6 @@ func (c *Client) Lookup(ctx context.Context, at Place) (attr Attr, err error) {
 	return attr, err
 }
 
-// LookupAfterStat is Lookup for a step of a path, whose caller has just had the directory's Latest
-// attributes, and takes an answer as of that moment. Without read leases that can spare a round trip.
-func (c *Client) LookupAfterStat(ctx context.Context, at Place) (Attr, error) {
-	if !c.config.NoReadLeases || checkLookup(at) != nil {
-		return c.Lookup(ctx, at)
-	}
-	if at.Name == realm.SnapDir {
-		return c.Stat(ctx, Node{Ino: at.Dir.Ino, SnapDir: true}, Recent)
-	}
-	if sequence := c.unchangedSnapshot(at); sequence != 0 {
-		return c.statSnapshot(ctx, Node{Snapshot: sequence, Ino: at.Dir.Ino})
-	}
-	return c.Lookup(ctx, at)
-}
-
-// unchangedSnapshot returns what a name in a .snap has last stood for, or 0 if any reply has since told of a
-// later event of the timeline. Only those change such a name, and every reply has its shard's position (R3).
-func (c *Client) unchangedSnapshot(at Place) (sequence uint64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	known := c.tree.Cache().SnapshotName(at.Dir.Ino, at.Name)
-	if !at.Dir.SnapDir || known == nil || known.Position != c.position.Load() {
-		return 0
-	}
-	if !c.tree.UseIfRecent(at.Dir.id(), func(*inode) {}) {
-		return 0 // The directory may be gone, and a refusal has no position.
-	}
-	return known.Sequence
-}
-
 // lookupSnapDir needs only the directory's mode and owner to be the latest.
 func (c *Client) lookupSnapDir(ctx context.Context, dir Node) (Attr, error) {
 	fresh, err := c.confirmPlace(ctx, dir)

@@ -269,7 +269,11 @@ func (c *Client) SnapshotAt(ctx context.Context, at Place) (sequence, dir uint64
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	cache := c.tree.Cache()
-	if known := cache.SnapshotName(at.Dir.Ino, at.Name); known != nil && !c.config.NoReadLeases {
+	if known := cache.SnapshotName(at.Dir.Ino, at.Name); known != nil && !c.TrustsClocks() {
+		if c.isUnchanged(ctx, at.Dir, known) {
+			return known.Sequence, known.Dir, nil
+		}
+	} else if known != nil {
 		now := time.Now()
 		promised, ask := cache.UseSnapshotName(known, now)
 		if ask {
@@ -287,6 +291,16 @@ func (c *Client) SnapshotAt(ctx context.Context, at Place) (sequence, dir uint64
 		cache.NoteSnapshotName(at.Dir.Ino, at.Name, metacache.SnapshotName{Sequence: snapshot.Sequence, Dir: snapshot.Dir, Own: ownName(at.Name), Position: position})
 	}
 	return snapshot.Sequence, snapshot.Dir, err
+}
+
+// isUnchanged reports whether a name in a .snap still stands for the same. Only events of the timeline
+// change such a name, and each answer of the directory's shard says which event it has reached (R3).
+func (c *Client) isUnchanged(ctx context.Context, dir Node, name *metacache.SnapshotName) bool {
+	if name.Position != c.position.Load() {
+		return false
+	}
+	isThere, _ := c.tree.ConfirmDir(ctx, dir.id()) // The caller asks the shard, and meets any error itself.
+	return isThere && name.Position == c.position.Load()
 }
 
 // confirmSnapshot takes Client.mu. If it fails, lookups go on asking the shard.

@@ -17,9 +17,9 @@ type treeHost struct{ client *Client }
 type intent = tree.Intent[*inode]
 
 func newTree(c *Client) *tree.Tree[*inode] {
-	config := tree.Config{
-		CacheBytes: c.config.CacheBytes / 2, ReadLeases: !c.config.NoReadLeases,
-		Term: time.Duration(float64(wire.ClientTerm) / cmp.Or(c.config.ClockRate, 1)),
+	config := tree.Config{CacheBytes: c.config.CacheBytes / 2}
+	if c.TrustsClocks() {
+		config.Term = time.Duration(float64(wire.ClientTerm) / cmp.Or(c.config.ClockRate, 1))
 	}
 	return tree.New(treeHost{c}, config, func(id tree.ID) *inode { return &inode{node: nodeOf(id)} })
 }

@@ -75,7 +75,7 @@ func (f *fileSystem) tell(n *node, attr client.Attr, out *fuse.Attr) time.Durati
 	switch {
 	case n.ID.Snapshot != 0:
 		return forever
-	case n.ID == client.Root && f.trustsClocks() && !f.moves.hasStrays():
+	case n.ID == client.Root && f.client.TrustsClocks() && !f.moves.hasStrays():
 		return max(tickSlack, time.Until(attr.Expires)) - tickSlack
 	case n.ID.IsDir():
 		return 0
@@ -148,26 +148,22 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 }
 
 func (r *request) stat() (client.Attr, error) {
+	ctx := r.attrContext()
 	if r.moves.hasClimbedAstray(r.caller.Pid, r.node) {
 		return client.Attr{}, errWalkAgain
-	} else if r.followsOwnLookup() { // That has also put a directory in its place.
-		return r.client.Stat(r.ctx, r.node.ID, client.Recent)
 	} else if r.node.canMove() {
-		return r.statInPlace()
+		return r.statInPlace(ctx)
 	} else if r.node.ID.SnapDir { // Its mode and owner are its directory's, and must be the latest too.
-		return r.client.Lookup(r.ctx, client.Place{Dir: client.Node{Ino: r.node.ID.Ino}, Name: realm.SnapDir})
+		return r.client.Lookup(ctx, client.Place{Dir: client.Node{Ino: r.node.ID.Ino}, Name: realm.SnapDir})
 	}
-	return withinMaxAge(r, func(fresh client.Freshness) (client.Attr, error) { return r.client.Stat(r.ctx, r.node.ID, fresh) })
+	return withinMaxAge(r, func(fresh client.Freshness) (client.Attr, error) { return r.client.Stat(ctx, r.node.ID, fresh) })
 }
-
-// trustsClocks is false on a machine that may be paused without its clocks showing that.
-func (f *fileSystem) trustsClocks() bool { return f.client.OpenFileFreshness() == client.Recent }
 
 // withinMaxAge reads attributes of the request's node that are at most client.MaxAge old. A mount
 // that cannot trust its clocks asks the shard each time, since the call may have come through a
 // descriptor, with no lookup.
 func withinMaxAge[T any](r *request, read func(client.Freshness) (T, error)) (T, error) {
-	if r.node.ID.Snapshot != 0 || r.trustsClocks() {
+	if !r.needsWalk() {
 		return read(client.Recent)
 	}
 	value, err := read(client.Latest)

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"path"
 	"slices"
 	"strings"
@@ -29,15 +30,17 @@ func (r *request) checkGuards(snapshot client.Snapshot) error {
 
 // checkInherited is checkGuards for a name in .snap. The kernel keeps no such name, so
 // every caller comes here.
-func (r *request) checkInherited(name string) error {
+func (r *request) checkInherited(ctx context.Context, name string) error {
 	if !r.node.ID.SnapDir || !strings.HasPrefix(name, "_") || r.caller.Uid == 0 {
 		return nil
 	}
-	sequence, dir, err := r.client.SnapshotAt(r.ctx, client.Place{Dir: r.node.ID, Name: name})
+	sequence, dir, err := r.client.SnapshotAt(ctx, client.Place{Dir: r.node.ID, Name: name})
 	if err != nil {
 		return err
 	}
-	return r.checkGuards(client.Snapshot{Sequence: sequence, Dir: dir})
+	inWalk := *r
+	inWalk.ctx = ctx
+	return inWalk.checkGuards(client.Snapshot{Sequence: sequence, Dir: dir})
 }
 
 // pathFinder tells which paths from the root a caller could walk, for listings of paths.

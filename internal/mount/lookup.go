@@ -33,16 +33,17 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		f.enterClaim(at, claim, in.Owner, out)
 		return fuse.OK
 	}
-	attr, err := f.client.LookupAfterStat(r.ctx, at.ByID()) // The kernel checks a directory before every lookup in it.
+	ctx := r.checkedContext()
+	attr, err := f.client.Lookup(ctx, at.ByID())
 	if err == nil {
-		err = r.checkInherited(name)
+		err = r.checkInherited(ctx, name)
 	}
 	if err == nil {
 		err = r.found(at, attr, out)
 		r.noteTold(at, attr)
 	}
 	if err == nil {
-		r.notePathStep(attr)
+		r.noteFound(attr)
 	}
 	if !isGone(err) {
 		return r.status(err)

@@ -16,7 +16,7 @@
 //  3. listing.mu, node.floorMu, and the lock of a refresh in pagecache.File, in that order.
 //  4. The kernel's locks of pages. A read holds them until its answer, and a drop waits for them and for write-backs.
 //  5. The locks that hold back write-backs (mapped.File), in the order of their nodes' numbers.
-//  6. audience.mu, and then the client's lock, under which the client asks about runs.
+//  6. audience.mu or walkers.hiddenMu, and then the client's lock, under which the client asks about runs.
 //  7. runs.mu, moves.mu and the lock of mapped.Set.
 //  8. The locks of the table, and of the fields of pagecache.File and mapped.File.
 //  9. All others, under which none is taken.
@@ -84,9 +84,9 @@ type fileSystem struct {
 	dirs   handles[listing]
 	copies atomic.Int64 // The memory that originals of mapped pages take.
 
-	pathSteps expectedCalls[pathStep] // See same_call.go.
-	reopens   expectedCalls[uint32]   // By their threads (open.go).
-	relinks   expectedCalls[linkCall]
+	walkers walkers
+	reopens expectedCalls[uint32] // By their threads (open.go).
+	relinks expectedCalls[linkCall]
 
 	mappings mapped.Set
 	ownOpens ownOpens

@@ -80,15 +80,16 @@ func (g *guide) alias() string { return fmt.Sprint(".realmfs-moved-", g.node.Num
 func (n *node) canMove() bool { return n.ID.IsDir() && !n.ID.ReadOnly() && n.ID != client.Root }
 
 // statInPlace returns the attributes of a directory that can move, once ".." leads to its parent.
-func (r *request) statInPlace() (client.Attr, error) {
+// Only its first read belongs to the caller's walk.
+func (r *request) statInPlace(ctx context.Context) (client.Attr, error) {
 	if g := r.moves.beginGuided(r.caller.Pid); g != nil {
 		defer r.moves.endGuided(g)
 		r.noteArrival(g, r.node)
 		return r.client.Stat(r.ctx, r.node.ID, client.Recent)
 	}
 	climbs := r.moves.climbs(r.caller.Pid, r.node)
-	for tries, isStuck := 0, false; ; {
-		attr, at, err := r.client.StatDir(r.ctx, r.node.ID, client.Latest)
+	for tries, isStuck := 0, false; ; ctx = r.ctx {
+		attr, at, err := r.client.StatDir(ctx, r.node.ID, client.Latest)
 		switch {
 		case isGone(err) && r.client.HasSubtrees() && r.table.Parent(r.node) != nil:
 			return attr, cmp.Or(r.letInAstray(), err) // It may have been moved out of the subtrees.

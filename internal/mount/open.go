@@ -53,7 +53,11 @@ func (r *request) open(in *fuse.OpenIn, out *fuse.OpenOut) error {
 		}
 	}
 	r.dropPrivilegesAtOpen(in.Mode)
-	file, err := r.client.OpenNode(r.ctx, r.node.ID, client.OpenOptions{Flags: int(in.Flags) & openFlags})
+	ctx := r.ctx
+	if in.Flags&syscall.O_TRUNC == 0 { // A truncation may wait for other writers, and must then see what they did.
+		ctx = r.checkedContext()
+	}
+	file, err := r.client.OpenNode(ctx, r.node.ID, client.OpenOptions{Flags: int(in.Flags) & openFlags})
 	if err != nil {
 		return err
 	}

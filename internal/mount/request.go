@@ -22,6 +22,7 @@ type request struct {
 	caller requester
 	node   *node
 	locked []*node // See holdsLockOf.
+	walker *walker // Set if the request has taken its thread's (walks.go).
 }
 
 func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
@@ -44,6 +45,9 @@ func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
 func (r *request) end() {
 	for _, n := range r.locked {
 		n.runs.addLockHolders(-1)
+	}
+	if r.walker != nil {
+		r.walkers.put(r.caller.Pid, r.walker)
 	}
 	r.life.end()
 }

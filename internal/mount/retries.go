@@ -33,19 +33,6 @@ func (r *expectedCalls[K]) has(call K) bool {
 	return found && time.Since(at) <= walkPatience
 }
 
-// removeAny removes and returns a call that matches.
-func (r *expectedCalls[K]) removeAny(matches func(K) bool) (call K, found bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for call = range r.since {
-		if matches(call) {
-			delete(r.since, call)
-			return call, true
-		}
-	}
-	return call, false
-}
-
 func (r *expectedCalls[K]) remove(call K) (found bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -11,6 +11,7 @@
 //     no answer that overlaps the change brings it back.
 //  4. A caller may use a record only if the term with its shard was running at some moment since
 //     its call began (RanSince). The record was true at that moment, or was read later.
+//     Without terms, the shard must have answered a read that was sent since then (AnsweredSince).
 package metacache
 
 import (

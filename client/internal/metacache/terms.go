@@ -17,7 +17,9 @@ type term struct {
 	// the cache holds of the shard was granted under that record.
 	raftTerm, serial uint64
 	heard            uint64    // The number of the latest recall.
-	began            time.Time // When the latest answered read was sent.
+	began            time.Time // When the latest answered read was sent,
+	answered         uint64    // and its tick.
+	filled           uint64    // A tick since the latest answer that may have brought records.
 }
 
 func (c *Cache) term(shard realm.Shard) *term {
@@ -39,8 +41,28 @@ func (c *Cache) RanSince(source Source, then time.Time) bool {
 	return source == Forever || wire.IsWithin(c.termLength, c.term(source).began, then)
 }
 
+// AnsweredSince reports whether a shard has answered a read that was sent after a tick. All that the
+// cache has of that shard was then true at some moment since that tick.
+func (c *Cache) AnsweredSince(shard realm.Shard, tick uint64) bool {
+	return c.term(shard).answered > tick
+}
+
+// NoteFilled follows an answer that has brought records. Filled returns its tick.
+func (c *Cache) NoteFilled(shard realm.Shard, tick uint64) { c.term(shard).filled = tick }
+
+// Filled returns a tick by which all that the cache has from a source had become true.
+func (c *Cache) Filled(source Source) uint64 {
+	if t := c.terms[source]; t != nil {
+		return t.filled
+	}
+	return 0
+}
+
 // EndTerm makes the next use of a shard's leases ask the shard first.
-func (c *Cache) EndTerm(shard realm.Shard) { c.term(shard).began = time.Time{} }
+func (c *Cache) EndTerm(shard realm.Shard) {
+	t := c.term(shard)
+	t.began, t.answered = time.Time{}, 0
+}
 
 // Hear takes in a shard's recalls, and returns the leases among them that are news.
 func (c *Cache) Hear(shard realm.Shard, news *pb.Leases) (recalled []wire.ReadLease) {
@@ -81,6 +103,7 @@ func (c *Cache) Accept(shard realm.Shard, sent Request, news *pb.Leases) Answer 
 	if sent.At.After(t.began) {
 		t.began = sent.At
 	}
+	t.answered = max(t.answered, sent.Tick)
 	if news.Latest < t.heard {
 		return Answer{}
 	}

@@ -2,7 +2,6 @@ package tree
 
 import (
 	"context"
-	"time"
 
 	"github.com/realmfs/realmfs/client/internal/metacache"
 	"github.com/realmfs/realmfs/client/internal/objectmap"
@@ -12,15 +11,17 @@ import (
 // These answer reads from the metadata cache. Each reports whether it is done. If it is not, the
 // caller asks a shard.
 
-// consult runs find until it fails, or what it has found may be used by a call that began at the
-// given time. It renews a term if that is what it takes.
-func (t *Tree[I]) consult(ctx context.Context, began time.Time, find func() (metacache.Source, bool)) (found bool, err error) {
+// consult runs find until it fails, or a read may use what it has found. It renews the leases if that is what it takes.
+func (t *Tree[I]) consult(ctx context.Context, r reading, find func() (metacache.Source, bool)) (found bool, err error) {
 	for t.host.Err() == nil {
 		source, found := find()
-		if !found || t.cache.RanSince(source, began) {
-			return found, nil
+		if !found {
+			return false, nil
+		} else if t.mayUse(r, source) {
+			t.noteUse(r, source)
+			return true, nil
 		}
-		if err := t.renew(ctx, source); err != nil {
+		if err := t.renew(ctx, source, r.walk); err != nil {
 			return false, err
 		}
 	}
@@ -37,16 +38,19 @@ func (t *Tree[I]) cachedFile(id ID, want Intent[I]) *metacache.File {
 }
 
 func (t *Tree[I]) statCached(ctx context.Context, id ID, want Intent[I]) (done bool, err error) {
-	began := t.Stamp()
+	began := t.beginReading(ctx)
+	if began.walk.hasFound(id) && !want.Pin && !want.Uncached && want.Objects == 0 && t.UseIfRecent(id, want.Use) {
+		return true, nil
+	}
 	var file *metacache.File
-	found, err := t.consult(ctx, began.At, func() (metacache.Source, bool) {
+	found, err := t.consult(ctx, began, func() (metacache.Source, bool) {
 		file = t.cachedFile(id, want)
 		return metacache.SourceOf(id), file != nil
 	})
 	if !found {
 		return err != nil, err
 	}
-	return true, t.deliver(ctx, id, file.Inode, file.Objects, began, want)
+	return true, t.deliver(ctx, id, file.Inode, file.Objects, began.Stamp, want)
 }
 
 // lookupCached returns what lookupAtShard would.
@@ -54,23 +58,24 @@ func (t *Tree[I]) lookupCached(ctx context.Context, at Name, want Intent[I]) (el
 	if want.Uncached {
 		return 0, false, nil
 	}
-	began := t.Stamp()
+	began := t.beginReading(ctx)
 	t.prefetch(ctx, at)
 	var ino uint64
-	found, err := t.consult(ctx, began.At, func() (source metacache.Source, known bool) {
+	found, err := t.consult(ctx, began, func() (source metacache.Source, known bool) {
 		ino, source, known = t.cache.Name(at.Dir, at.Name)
 		return source, known
 	})
 	if !found {
 		return 0, err != nil, err
 	}
-	if err := t.noteName(at, ino, began); err != nil {
+	if err := t.noteName(at, ino, began.Stamp); err != nil {
 		return 0, true, err
 	}
 	id := at.Dir.Beside(ino)
 	file := t.cachedFile(id, want)
-	if file != nil && t.cache.RanSince(metacache.SourceOf(id), began.At) {
-		return 0, true, t.deliver(ctx, id, file.Inode, file.Objects, began, want)
+	if file != nil && t.mayUse(began, metacache.SourceOf(id)) {
+		t.noteUse(began, metacache.SourceOf(id))
+		return 0, true, t.deliver(ctx, id, file.Inode, file.Objects, began.Stamp, want)
 	}
 	if id.IsDir() && id.Snapshot == 0 && !want.Pin {
 		leased, _ := t.confirmPlace(ctx, id, began) // The stat that follows meets any error itself.
@@ -96,12 +101,15 @@ func (t *Tree[I]) prefetch(ctx context.Context, at Name) {
 // ConfirmPlace reports whether a place lease covers a live directory. If so, the name, parent, mode
 // and owner in its record are now the latest. Its times and link count may be old.
 func (t *Tree[I]) ConfirmPlace(ctx context.Context, dir ID) (leased bool, err error) {
-	return t.confirmPlace(ctx, dir, t.Stamp())
+	return t.confirmPlace(ctx, dir, t.beginReading(ctx))
 }
 
-func (t *Tree[I]) confirmPlace(ctx context.Context, dir ID, began Stamp) (leased bool, err error) {
+func (t *Tree[I]) confirmPlace(ctx context.Context, dir ID, began reading) (leased bool, err error) {
+	if began.walk != nil && (!began.walk.SkipsTimes || began.walk.hasFound(dir)) {
+		return false, nil // The whole record is needed, or is at hand.
+	}
 	var record *pb.Inode
-	leased, err = t.consult(ctx, began.At, func() (metacache.Source, bool) {
+	leased, err = t.consult(ctx, began, func() (metacache.Source, bool) {
 		record = t.cache.Placed(dir)
 		return dir.Shard(), record != nil
 	})
@@ -111,10 +119,20 @@ func (t *Tree[I]) confirmPlace(ctx context.Context, dir ID, began Stamp) (leased
 	return leased, err
 }
 
+// ConfirmDir reports whether a live directory is still there, if the cache can tell. If so, the
+// host has had an answer of the directory's shard that is as fresh as a read must be.
+func (t *Tree[I]) ConfirmDir(ctx context.Context, dir ID) (isThere bool, err error) {
+	began := t.beginReading(ctx)
+	if n, known := t.inodes[dir]; known && began.walk.hasFound(dir) {
+		return n.committed().record.GetLinks() > 0, nil
+	}
+	return t.consult(ctx, began, func() (metacache.Source, bool) { return dir.Shard(), t.cache.Placed(dir) != nil })
+}
+
 // listCached returns no page unless it is done.
 func (t *Tree[I]) listCached(ctx context.Context, dir ID, after string, limit int, inodes bool) (*pb.ListReply, Stamp, error) {
-	began, page := t.Stamp(), &pb.ListReply{}
-	found, err := t.consult(ctx, began.At, func() (source metacache.Source, known bool) {
+	began, page := t.beginReading(ctx), &pb.ListReply{}
+	found, err := t.consult(ctx, began, func() (source metacache.Source, known bool) {
 		file := t.cache.File(dir)
 		if file == nil {
 			return 0, false
@@ -124,14 +142,14 @@ func (t *Tree[I]) listCached(ctx context.Context, dir ID, after string, limit in
 		return metacache.SourceOf(dir), known
 	})
 	if !found {
-		return nil, began, err
+		return nil, began.Stamp, err
 	}
 	for i := 0; inodes && i < len(page.Entries); i++ {
 		id := dir.Beside(page.Entries[i].Ino)
 		file := t.cache.File(id)
-		if file != nil && t.cache.RanSince(metacache.SourceOf(id), began.At) {
+		if file != nil && t.mayUse(began, metacache.SourceOf(id)) {
 			page.Inodes = append(page.Inodes, file.Inode)
 		}
 	}
-	return page, began, nil
+	return page, began.Stamp, nil
 }

@@ -11,36 +11,28 @@ import (
 
 // These keep the metadata cache in step with the shards' read leases (R17).
 
-// Claim returns what a request tells a shard about the cache, or nil if the client takes no leases.
+// Claim returns what a request tells a shard about the cache.
 func (t *Tree[I]) Claim(shard realm.Shard, tick uint64) *pb.LeaseClaim {
-	if !t.config.ReadLeases {
-		return nil
-	}
-	return t.cache.Claim(shard, tick)
+	claim := t.cache.Claim(shard, tick)
+	claim.Termless = t.config.Term == 0
+	return claim
 }
 
-// renew starts a new term with a shard, or else empties that shard's part of the cache.
-// All callers share one renewal, so it outlives any of them.
-func (t *Tree[I]) renew(ctx context.Context, shard realm.Shard) error {
-	if t.renewals[shard] == nil {
-		t.renewals[shard] = make(chan struct{})
-		t.host.Go(func(ctx context.Context) {
-			leases, q, err := t.host.Renew(ctx, shard)
-			if err == nil {
-				t.accept(q, leases)
-				t.host.Finish(q)
-			} else {
-				t.cache.Accept(shard, metacache.Request{}, nil)
-			}
-			close(t.renewals[shard])
-			delete(t.renewals, shard)
-		})
+// accept is acceptLeases for an answer that brings records.
+func (t *Tree[I]) accept(ctx context.Context, q Query, news *pb.Leases) metacache.Answer {
+	answer := t.acceptLeases(q, news)
+	if walk := t.walkOf(ctx); walk != nil && q.snapshot == 0 {
+		now := t.tick()
+		q.cache.NoteFilled(q.Shard, now)
+		if walk.noteStep(q.Shard, now); !q.InSession || q.cache != t.cache {
+			walk.shard = 0 // The present cache has heard no recalls from this answer.
+		}
 	}
-	return t.host.Await(ctx, t.renewals[shard])
+	return answer
 }
 
-// accept takes in the leases that came with the answer to a query.
-func (t *Tree[I]) accept(q Query, news *pb.Leases) metacache.Answer {
+// acceptLeases takes in the leases that came with the answer to a query.
+func (t *Tree[I]) acceptLeases(q Query, news *pb.Leases) metacache.Answer {
 	if q.snapshot != 0 {
 		return q.cache.InSnapshot(q.snapshot)
 	} else if !q.InSession {

@@ -35,10 +35,6 @@ func (t *Tree[I]) Stat(ctx context.Context, id ID, want Intent[I]) error {
 		return &pb.StatRequest{Header: h, Snapshot: id.Snapshot, Ino: id.Ino, FirstObject: want.start, Objects: want.Objects, Listings: listings}
 	})
 	if err != nil {
-		// The next step of a path would take a recent record for the answer to this request.
-		if n, known := t.inodes[id]; known && id.IsDir() && !t.config.ReadLeases && errors.Is(err, syscall.ESTALE) {
-			t.Doubt(n)
-		}
 		return err
 	}
 	defer t.host.Finish(q)
@@ -46,7 +42,7 @@ func (t *Tree[I]) Stat(ctx context.Context, id ID, want Intent[I]) error {
 	if want.Objects == objectmap.PageObjects && want.start == 0 {
 		file.Objects, file.Mapped = reply.Objects, true
 	}
-	answer := t.accept(q, reply.Leases)
+	answer := t.accept(ctx, q, reply.Leases)
 	answer.File(file)
 	answer.Listings(reply.Listings)
 	return t.deliver(ctx, id, reply.Inode, reply.Objects, q.Stamp, want)
@@ -72,6 +68,9 @@ func (t *Tree[I]) deliver(ctx context.Context, near ID, record *pb.Inode, object
 	n, err := t.learn(ctx, near, record, sent)
 	if err != nil {
 		return err
+	}
+	if walk := t.walkOf(ctx); walk != nil {
+		walk.found = near.Beside(record.Ino)
 	}
 	if want.Use != nil {
 		want.Use(n)
@@ -103,14 +102,12 @@ func (t *Tree[I]) learn(ctx context.Context, near ID, record *pb.Inode, sent Sta
 // Lookup finds what a name in an ordinary directory leads to now. The intent must have a Use.
 func (t *Tree[I]) Lookup(ctx context.Context, at Name, want Intent[I]) error {
 	var backoff wire.Backoff
-	guessed, endGuess := t.beginGuess(ctx, at, want)
-	defer endGuess()
-	for ; ; guessed = nil {
+	for {
 		elsewhere, done, err := t.lookupCached(ctx, at, want)
 		if !done {
 			elsewhere, err = t.lookupAtShard(ctx, at, want)
 		}
-		if err != nil || elsewhere == 0 || t.useGuess(ctx, guessed, elsewhere, want.Use) {
+		if err != nil || elsewhere == 0 {
 			return err
 		}
 		// If the inode is gone by now, the name may well lead to its replacement.
@@ -136,7 +133,7 @@ func (t *Tree[I]) lookupAtShard(ctx context.Context, at Name, want Intent[I]) (e
 		return 0, err
 	}
 	defer t.host.Finish(q)
-	answer := t.accept(q, reply.Leases)
+	answer := t.accept(ctx, q, reply.Leases)
 	answer.Listings(reply.Listings)
 	answer.Name(at.Dir.Ino, at.Name, reply.Entry)
 	answer.File(metacache.File{Inode: reply.Dir})
@@ -195,6 +192,6 @@ func (t *Tree[I]) fetchPage(ctx context.Context, dir ID, after string, limit int
 		return nil, q.Stamp, err
 	}
 	defer t.host.Finish(q)
-	t.accept(q, reply.Leases).Page(after, reply)
+	t.accept(ctx, q, reply.Leases).Page(after, reply)
 	return reply, q.Stamp, nil
 }

@@ -44,8 +44,12 @@ func NewTable[I HostInode](newInode func(ID) I) *Table[I] {
 
 // Stamp returns the present moment, with a new tick.
 func (t *Table[I]) Stamp() Stamp {
+	return Stamp{Tick: t.tick(), At: time.Now(), Era: t.era}
+}
+
+func (t *Table[I]) tick() uint64 {
 	t.ticks++
-	return Stamp{Tick: t.ticks, At: time.Now(), Era: t.era}
+	return t.ticks
 }
 
 // Known returns an inode, or nil if the table lacks it.

@@ -42,23 +42,21 @@ type Host interface {
 // Config says what a Tree may cache.
 type Config struct {
 	CacheBytes int64
-	ReadLeases bool
-	Term       time.Duration // How long leases may be used after a read at their shard.
+	Term       time.Duration // How long leases may be used after a read at their shard. For 0, see Walk.
 }
 
 // Tree reads the metadata of the live tree and of snapshots. I is the host's type of inode.
 type Tree[I HostInode] struct {
 	*Table[I]
-	host   Host
-	config Config
-	cache  *metacache.Cache
-	// renewals has a channel for each shard whose term is being renewed. It is closed at the end of that.
-	renewals map[realm.Shard]chan struct{}
+	host     Host
+	config   Config
+	cache    *metacache.Cache
+	renewals map[realm.Shard]*renewals
 }
 
 // New returns an empty Tree.
 func New[I HostInode](host Host, config Config, newInode func(ID) I) *Tree[I] {
-	t := &Tree[I]{Table: NewTable(newInode), host: host, config: config, renewals: map[realm.Shard]chan struct{}{}}
+	t := &Tree[I]{Table: NewTable(newInode), host: host, config: config, renewals: map[realm.Shard]*renewals{}}
 	t.ResetCache()
 	return t
 }

@@ -91,7 +91,7 @@ func TestWhatASecondLookupAsksOfItsShard(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := &emptyShard{}
-				s.tree = New(s, Config{CacheBytes: 1 << 20, ReadLeases: true, Term: wire.ClientTerm}, newInode)
+				s.tree = New(s, Config{CacheBytes: 1 << 20, Term: wire.ClientTerm}, newInode)
 				lookup := func() {
 					if err := s.tree.Lookup(t.Context(), Name{root, "absent"}, Intent[*inode]{}); !errors.Is(err, syscall.ENOENT) {
 						t.Fatalf("got %v", err)

@@ -196,8 +196,9 @@ func (l *leader) endRecallsAhead() {
 
 // grants hands out the leases that go with one read. Its methods need a View.
 type grants struct {
-	leader *leader
-	answer *readlease.Answer // Nil if the caller gets none.
+	leader   *leader
+	answer   *readlease.Answer // Nil if the caller gets none.
+	termless bool              // No change waits for the caller.
 }
 
 // beginGrants starts the caller's term, if it asks for leases. The leader is known to be current.
@@ -206,7 +207,7 @@ func (l *leader) beginGrants(header *pb.Header, at realm.Position) grants {
 	if header.Leases == nil || at != realm.Live || m.sessions[session] == nil {
 		return grants{}
 	}
-	return grants{l, l.readLeases.Begin(session, m.credentialOf(session), header.Leases, m.totals.Index)}
+	return grants{l, l.readLeases.Begin(session, m.credentialOf(session), header.Leases, m.totals.Index), header.Leases.Termless}
 }
 
 // grant must be called with the lease that covers each record in the answer. It refuses unless allowed.
@@ -233,7 +234,6 @@ func (m *Machine) willBreak(r records.Reader, lease wire.ReadLease) bool {
 }
 
 func always() bool { return true }
-func never() bool  { return false }
 
 // contents leaves out a caller for whom the directory is only on the way. That one sees a
 // filtered listing, which no lease covers.
@@ -258,7 +258,8 @@ func (g grants) child(s scope, inode *pb.Inode) bool {
 	}
 	if realm.Ino(inode.Ino).IsDir() {
 		g.grant(s, wire.PlaceLease(inode.Ino), always)
-		g.grant(s, cover, never) // A walk through a directory should not hold up the saves in it.
+		// A walk through a directory should not hold up the saves in it.
+		g.grant(s, cover, func() bool { return g.termless && s.hasDir(realm.Ino(inode.Ino), realm.Live) })
 		return false
 	}
 	return g.contents(s, cover.Dir())

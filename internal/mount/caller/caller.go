@@ -1,5 +1,5 @@
 // Package caller tells what the kernel's requests do not about the threads that make them. It is the only part of the
-// mount that reads other processes' files in procfs. It keeps no state, and reads no process's memory.
+// mount that reads other processes' files in procfs. It reads no process's memory.
 //
 // A thread outside the mount's pid namespace is hidden: its requests have the thread id 0, and nothing is known of it.
 package caller

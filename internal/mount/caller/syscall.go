@@ -60,19 +60,37 @@ func (c SystemCall) Splices() bool {
 	return c.Number == unix.SYS_SPLICE || c.Number == unix.SYS_SENDFILE || c.Number == unix.SYS_COPY_FILE_RANGE
 }
 
-// ChecksEveryStep reports whether the call asks for the attributes of all that it looks up,
-// symbolic links aside. That is so for a stat, and for an open for reading.
+// ChecksEveryStep reports whether the call asks for the attributes of all that it looks up, symbolic links aside.
+// A removal or a rename asks about the directory once more instead, after its last lookup.
 func (c SystemCall) ChecksEveryStep() bool {
 	switch flags := c.Count; c.Number {
 	case unix.SYS_NEWFSTATAT:
+		return c.Offset&unix.AT_STATX_DONT_SYNC == 0
+	case unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_CHDIR, unix.SYS_UNLINKAT, unix.SYS_RENAMEAT:
 		return true
 	case unix.SYS_STATX:
 		return flags&unix.AT_STATX_DONT_SYNC == 0 && c.Offset&unix.STATX_BASIC_STATS != 0
 	case unix.SYS_OPENAT:
 		return flags&(unix.O_PATH|unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC) == 0
+	case oldStat, oldLstat, oldAccess, oldRename, oldRmdir, oldUnlink:
+		return runtime.GOARCH == "amd64"
 	}
 	return false
 }
+
+// These are the numbers on amd64 of calls that newer processors lack. The C library still makes some of them.
+const oldStat, oldLstat, oldAccess, oldRename, oldRmdir, oldUnlink = 4, 6, 21, 82, 84, 87
+
+// IsStat reports whether a call for which ChecksEveryStep holds shows attributes to its program.
+func (c SystemCall) IsStat() bool {
+	return c.Number == unix.SYS_NEWFSTATAT || c.Number == unix.SYS_STATX || c.Number == oldStat || c.Number == oldLstat
+}
+
+// Opens reports whether the call is an openat that opens more than a path.
+func (c SystemCall) Opens() bool { return c.Number == unix.SYS_OPENAT && c.Count&unix.O_PATH == 0 }
+
+// MayCreate reports whether the call is an openat that makes its file if there is none.
+func (c SystemCall) MayCreate() bool { return c.Opens() && c.Count&unix.O_CREAT != 0 }
 
 // narrowPwritev2 is that call's number in a 32-bit program. No call of a 64-bit one has it.
 var narrowPwritev2 = map[string]int{"amd64": 379, "arm64": 393}

@@ -241,11 +241,13 @@ func (x *Header) GetSeen() *LogPoint {
 
 // LeaseClaim acknowledges recalls of read leases (see wire.ReadLease).
 type LeaseClaim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"` // With the serial, as in the newest Leases that the session has seen.
-	Serial        uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
-	Heard         uint64                 `protobuf:"varint,3,opt,name=heard,proto3" json:"heard,omitempty"` // It has dropped what the recalls up to this number cover.
-	Tick          uint64                 `protobuf:"varint,4,opt,name=tick,proto3" json:"tick,omitempty"`   // Rises through the session's requests.
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Term   uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"` // With the serial, as in the newest Leases that the session has seen.
+	Serial uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	Heard  uint64                 `protobuf:"varint,3,opt,name=heard,proto3" json:"heard,omitempty"` // It has dropped what the recalls up to this number cover.
+	Tick   uint64                 `protobuf:"varint,4,opt,name=tick,proto3" json:"tick,omitempty"`   // Rises through the session's requests.
+	// The session needs no term, since it asks anew whenever it uses its leases. No change waits for it.
+	Termless      bool `protobuf:"varint,310,opt,name=termless,proto3" json:"termless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,6 +308,13 @@ func (x *LeaseClaim) GetTick() uint64 {
 		return x.Tick
 	}
 	return 0
+}
+
+func (x *LeaseClaim) GetTermless() bool {
+	if x != nil {
+		return x.Termless
+	}
+	return false
 }
 
 // Leases is news of a session's read leases at one shard. With the answer to a read, it
@@ -4883,13 +4892,14 @@ const file_shard_proto_rawDesc = "" +
 	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12+\n" +
 	"\x06leases\x18\x06 \x01(\v2\x13.realmfs.LeaseClaimR\x06leases\x12 \n" +
 	"\vsurrendered\x18\a \x03(\x04R\vsurrendered\x12&\n" +
-	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"b\n" +
+	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\x7f\n" +
 	"\n" +
 	"LeaseClaim\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x14\n" +
 	"\x05heard\x18\x03 \x01(\x04R\x05heard\x12\x12\n" +
-	"\x04tick\x18\x04 \x01(\x04R\x04tick\"\x9c\x01\n" +
+	"\x04tick\x18\x04 \x01(\x04R\x04tick\x12\x1b\n" +
+	"\btermless\x18\xb6\x02 \x01(\bR\btermless\"\x9c\x01\n" +
 	"\x06Leases\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1a\n" +

@@ -5,6 +5,7 @@
 // Every answer also carries the recalls that the session has not acknowledged. So a change has
 // to wait only for the holders whose terms are running, and only until they acknowledge or
 // those terms end. An idle holder costs nothing, and may keep its cache for any time.
+// A session that cannot trust its clocks asks for no term, and so always counts as idle.
 //
 // The invariant: if a change to what a lease covers has been applied, then every session that
 // was granted the lease before has heard of its recall, or cannot start a term without hearing.
@@ -185,7 +186,11 @@ func (t *Table) Begin(session realm.Session, credential uint64, claim *pb.LeaseC
 	if slices.ContainsFunc(h.recalls, (*recall).isAwaited) {
 		return &Answer{table: t, holder: h, noTerm: true}
 	}
+	wasRunning := now.Before(h.termEnd)
 	h.termEnd, h.tick = now.Add(wire.LeaseTerm), max(h.tick, claim.Tick)
+	if claim.Termless && !wasRunning {
+		h.termEnd = now
+	}
 	if len(h.leases) >= maxPerHolder {
 		t.shedLocked(h, index, now)
 	}

@@ -1,0 +1,90 @@
+package tree
+
+import (
+	"context"
+
+	"github.com/realmfs/realmfs/client/internal/metacache"
+	"github.com/realmfs/realmfs/internal/realm"
+)
+
+// A client that cannot trust its clocks has leases without a term, and no writer waits for it. It may use
+// what a lease covers once the shard has answered a request that was sent after the read began, since
+// that answer carries all recalls.
+
+// Walk is a series of reads, one after another, that need only show what was confirmed before the
+// series began, like the steps of a path in one system call. They share their round trips.
+//
+// No read shows an older state than the one before it. Otherwise a walk could find a directory that
+// has just been published, and miss a file that was put into it before.
+type Walk struct {
+	since uint64      // The next read needs the answer to a request with a later tick,
+	shard realm.Shard // unless it is at this shard, where the previous read was.
+	found ID          // The inode whose whole record the previous read has delivered.
+
+	origin realm.Shard // Of the directory at which it began, or 0.
+
+	// SkipsTimes lets the next reads give old times and link counts of directories.
+	SkipsTimes bool
+}
+
+type walkKey struct{}
+
+// BeginWalk returns a Walk that begins now.
+func (t *Tree[I]) BeginWalk() Walk { return Walk{since: t.tick()} }
+
+// Context returns a context whose reads belong to the walk.
+func (w *Walk) Context(ctx context.Context) context.Context {
+	return context.WithValue(ctx, walkKey{}, w)
+}
+
+// reading says how fresh one read must be.
+type reading struct {
+	Stamp       // When it began.
+	walk  *Walk // Nil if leases have a term.
+}
+
+func (t *Tree[I]) beginReading(ctx context.Context) reading {
+	r := reading{t.Stamp(), t.walkOf(ctx)}
+	if r.walk != nil {
+		r.Tick = r.walk.since
+	}
+	return r
+}
+
+// walkOf returns nil if leases have a term. A read that is part of no walk gets one of its own.
+func (t *Tree[I]) walkOf(ctx context.Context) *Walk {
+	if t.config.Term > 0 {
+		return nil
+	}
+	if walk, found := ctx.Value(walkKey{}).(*Walk); found {
+		return walk
+	}
+	return new(t.BeginWalk())
+}
+
+// mayUse reports whether a read may use what the cache has from a source.
+func (t *Tree[I]) mayUse(r reading, source metacache.Source) bool {
+	switch {
+	case r.walk == nil || source == metacache.Forever:
+		return t.cache.RanSince(source, r.At)
+	case r.walk.shard == source:
+		return t.cache.AnsweredSince(source, 0)
+	}
+	return t.cache.AnsweredSince(source, r.walk.since)
+}
+
+// noteUse follows a read's use of what the cache has from a source.
+func (t *Tree[I]) noteUse(r reading, source metacache.Source) {
+	t.noteCrossing(r.walk, source)
+	r.walk.noteStep(source, t.cache.Filled(source))
+}
+
+// noteStep follows a walk's use of a record, which a source may have given as late as at a tick. The walk may be nil.
+func (w *Walk) noteStep(source metacache.Source, tick uint64) {
+	if w != nil && source != metacache.Forever {
+		w.since, w.shard, w.found = max(w.since, tick), source, ID{}
+	}
+}
+
+// hasFound accepts nil.
+func (w *Walk) hasFound(id ID) bool { return w != nil && w.found == id }

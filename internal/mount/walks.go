@@ -1,0 +1,153 @@
+package mount
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
+)
+
+// A mount that does not trust its clocks must hear from a shard during each system call. To ask only once, it makes
+// the requests of one call into one client.Walk. The kernel does not say where a call begins, so a request
+// continues its thread's walk only in these cases, and otherwise begins a new one:
+//
+//  1. A lookup in a directory, or an open, always follows a request for that node's attributes in the
+//     same call, since the kernel checks permissions first and may keep no attributes.
+//  2. A request for attributes follows the lookup that found the node, if procfs shows one and the same call at
+//     both, and that call never ends with a lookup. The order alone proves nothing: open(O_PATH) and a later fstat look like one stat.
+
+// maxWalkers bounds the threads that are remembered, each of which takes a descriptor.
+const maxWalkers = 256
+
+// walker is how far a thread's system call has got.
+type walker struct {
+	walk    client.Walk
+	checked *node // Whose attributes the thread has last asked for (rule 1).
+	found   client.Node
+	call    caller.SystemCall // In which it has found that (rule 2). It is read once for each walk.
+	hasCall bool
+	watch   caller.Watch
+	used    time.Time
+}
+
+// walkers has the threads that are between two requests.
+type walkers struct {
+	mu       sync.Mutex
+	byThread map[uint32]*walker
+	// All callers in another pid namespace are thread 0. The latest walk that any of
+	// them has begun is as new as each one's own, so it will do for rule 1.
+	hiddenMu sync.Mutex
+	hidden   client.Walk
+}
+
+func (all *walkers) take(thread uint32) *walker {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	w := all.byThread[thread]
+	if w == nil {
+		return &walker{}
+	}
+	delete(all.byThread, thread)
+	return w
+}
+
+// put must precede the answer to the thread's request.
+func (all *walkers) put(thread uint32, w *walker) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.byThread == nil {
+		all.byThread = map[uint32]*walker{}
+	}
+	w.used = time.Now()
+	for age := client.MaxAge; len(all.byThread) >= maxWalkers; age /= 8 {
+		maps.DeleteFunc(all.byThread, func(_ uint32, old *walker) bool {
+			isIdle := w.used.Sub(old.used) >= age
+			if isIdle {
+				old.watch.Close()
+			}
+			return isIdle
+		})
+	}
+	all.byThread[thread] = w
+}
+
+// needsWalk reports whether the request's answer depends on hearing from a shard.
+func (r *request) needsWalk() bool { return r.node.ID.Snapshot == 0 && !r.client.TrustsClocks() }
+
+// attrContext returns the context in which to read the attributes of the request's node.
+func (r *request) attrContext() context.Context {
+	if !r.needsWalk() {
+		return r.ctx
+	}
+	if r.caller.Pid == 0 {
+		r.walkers.hiddenMu.Lock()
+		defer r.walkers.hiddenMu.Unlock()
+		r.walkers.hidden = r.client.BeginWalk(r.node.ID)
+		return new(r.walkers.hidden).Context(r.ctx)
+	}
+	w := r.walkers.take(r.caller.Pid)
+	if w.continuesAt(r) {
+		w.walk.SkipsTimes = !w.call.IsStat()
+	} else {
+		w.begin(r)
+	}
+	if !w.call.MayCreate() || !r.node.ID.IsDir() { // That checks its last directory twice.
+		w.found = client.Node{}
+	}
+	r.walker, w.checked = w, r.node
+	return w.walk.Context(r.ctx)
+}
+
+func (w *walker) begin(r *request) {
+	w.walk, w.hasCall, w.found = r.client.BeginWalk(r.node.ID), false, client.Node{}
+}
+
+// continuesAt applies rule 2.
+func (w *walker) continuesAt(r *request) bool {
+	id, thread := r.node.ID, r.caller.Pid
+	if w.found != id || time.Since(w.used) > client.MaxAge || w.call != w.watch.SystemCall(thread) {
+		return false
+	}
+	// An open for writing does end with the lookup if it finds a directory, or under O_EXCL. The next
+	// one may have the same arguments and another path, and begin at that very directory.
+	return w.call.ChecksEveryStep() || !caller.MayStartAt(thread, w.call, inodeNumber(id))
+}
+
+// checkedContext returns the context for a lookup in the request's node, or for an open of it.
+func (r *request) checkedContext() context.Context {
+	if !r.needsWalk() {
+		return r.ctx
+	}
+	var walk *client.Walk
+	if r.caller.Pid == 0 {
+		r.walkers.hiddenMu.Lock()
+		defer r.walkers.hiddenMu.Unlock()
+		walk = new(r.walkers.hidden)
+	} else {
+		w := r.walkers.take(r.caller.Pid)
+		if w.checked != r.node {
+			w.begin(r)
+		}
+		r.walker, walk, w.found = w, &w.walk, client.Node{}
+	}
+	walk.SkipsTimes = true // The kernel asks again before it shows them.
+	return walk.Context(r.ctx)
+}
+
+// noteFound follows a lookup that has found something.
+func (r *request) noteFound(found client.Attr) {
+	w := r.walker
+	if w == nil || found.Node.Snapshot != 0 || found.Mode&syscall.S_IFMT == syscall.S_IFLNK {
+		return
+	}
+	if !w.hasCall {
+		w.call, w.hasCall = w.watch.SystemCall(r.caller.Pid), true
+	}
+	if w.call.ChecksEveryStep() || w.call.Opens() {
+		w.found = found.Node
+	}
+}
