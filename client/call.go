@@ -136,16 +136,8 @@ func inquireLocked[Q, R any](
 		return nil, tree.Query{}, err
 	}
 	for {
-		c.counters.MetaReads++
-		s, q := c.session, c.tree.NewQuery(node.id())
-		header := c.header(q.Shard, s)
-		if node.Snapshot == 0 && !s.ended {
-			q.InSession, header.Leases = true, c.tree.Claim(q.Shard, q.Tick)
-			c.interest(q.Shard).pins[q.Tick] = true
-			if pin {
-				header.Pin = q.Tick
-			}
-		}
+		s := c.session
+		q, header := c.beginQuery(node, pin)
 		c.mu.Unlock()
 		reply, err := ask(ctx, c, method, q.Shard, build(header))
 		c.mu.Lock()
@@ -167,6 +159,21 @@ func inquireLocked[Q, R any](
 			return nil, q, err
 		}
 	}
+}
+
+// beginQuery returns a read about a node and its header, just before it is sent. The caller must call finish.
+func (c *Client) beginQuery(node Node, pin bool) (tree.Query, *pb.Header) {
+	c.counters.MetaReads++
+	q := c.tree.NewQuery(node.id())
+	header := c.header(q.Shard, c.session)
+	if node.Snapshot == 0 && !c.session.ended {
+		q.InSession, header.Leases = true, c.tree.Claim(q.Shard, q.Tick)
+		c.interest(q.Shard).pins[q.Tick] = true
+		if pin {
+			header.Pin = q.Tick
+		}
+	}
+	return q, header
 }
 
 // finish says that whatever a query pinned is now open, or not wanted.

@@ -128,6 +128,7 @@ type Client struct {
 
 	tree      *tree.Tree[*inode]
 	interests map[realm.Shard]*interest
+	shortCut  shortCut
 }
 
 // Connect finds the cluster and opens a session. The context bounds only that.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client/internal/tree"
-	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -34,12 +33,6 @@ func (h treeHost) Lookup(ctx context.Context, dir tree.ID, pin bool, build func(
 
 func (h treeHost) List(ctx context.Context, dir tree.ID, build func(*pb.Header) *pb.ListRequest) (*pb.ListReply, tree.Query, error) {
 	return inquireLocked(ctx, h.client, wire.List, nodeOf(dir), false, build)
-}
-
-func (h treeHost) Renew(ctx context.Context, shard realm.Shard) (*pb.Leases, tree.Query, error) {
-	reply, q, err := inquireLocked(ctx, h.client, wire.Renew, Node{Ino: uint64(realm.FileIno(shard, 0))}, false,
-		func(header *pb.Header) *pb.RenewRequest { return &pb.RenewRequest{Header: header} })
-	return reply.GetLeases(), q, err
 }
 
 func (h treeHost) Finish(q tree.Query) { h.client.finish(q) }

@@ -14,8 +14,8 @@ var methodNames = map[uint16]string{
 	List.ID: "list", Renew.ID: "renew", Snapshots.ID: "snapshots", Acquire.ID: "acquire",
 	Attend.ID: "attend", Commit.ID: "commit", ShardStatus.ID: "shard_status", Finished.ID: "finished",
 	Quotas.ID: "quotas", ChangedInodes.ID: "changed_inodes", ChangedEntries.ID: "changed_entries", Exclusive.ID: "exclusive",
-	Glance.ID: "glance",
-	Write.ID:  "write", Read.ID: "read", Ping.ID: "ping", StoreStatus.ID: "store_status", Ping.ID: "ping",
+	Glance.ID: "glance", RenewAtOnce.ID: "renew_at_once",
+	Write.ID: "write", Read.ID: "read", Ping.ID: "ping", StoreStatus.ID: "store_status", Ping.ID: "ping",
 }
 
 // Tally counts calls by method. It is safe for concurrent use.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/realmfs/realmfs/client/internal/metacache"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 const (
@@ -23,8 +24,9 @@ type renewals struct {
 }
 
 type renewal struct {
-	tick uint64 // Its request has a later one.
-	done chan struct{}
+	shard realm.Shard
+	tick  uint64 // Its request has a later one.
+	done  chan struct{}
 }
 
 type companion struct {
@@ -46,43 +48,86 @@ func (t *Tree[I]) renew(ctx context.Context, shard realm.Shard, walk *Walk) erro
 	if walk != nil {
 		since = walk.since
 	}
-	return t.host.Await(ctx, t.beginRenewal(shard, since).done)
+	t.beginRenewals(since, shard)
+	r := t.renewalSince(shard, since)
+	if r == nil {
+		r = t.renewals[shard].underWay[0] // Its end makes room for another.
+	}
+	return t.host.Await(ctx, r.done)
 }
 
-// beginRenewal returns a renewal that has been sent since a tick, or else the next to make room for one.
-// Callers share renewals, so each outlives its callers.
-func (t *Tree[I]) beginRenewal(shard realm.Shard, since uint64) *renewal {
-	all := t.renewalsOf(shard)
-	if i := slices.IndexFunc(all.underWay, func(r *renewal) bool { return r.tick >= since }); i >= 0 {
-		return all.underWay[i]
-	} else if len(all.underWay) == maxRenewals {
-		return all.underWay[0]
+// renewalSince returns a renewal that is under way and was sent since a tick, or nil.
+func (t *Tree[I]) renewalSince(shard realm.Shard, since uint64) *renewal {
+	for _, r := range t.renewalsOf(shard).underWay {
+		if r.tick >= since {
+			return r
+		}
 	}
-	r := &renewal{tick: t.tick(), done: make(chan struct{})}
-	all.underWay = append(all.underWay, r)
-	t.host.Go(func(ctx context.Context) {
-		leases, q, err := t.host.Renew(ctx, shard)
-		if err == nil {
+	return nil
+}
+
+// beginRenewals sends a renewal to each shard that has none since a tick, and has room for one.
+// Callers share renewals, so each outlives its callers.
+func (t *Tree[I]) beginRenewals(since uint64, shards ...realm.Shard) {
+	var begun []*renewal
+	for _, shard := range shards {
+		if all := t.renewalsOf(shard); t.renewalSince(shard, since) == nil && len(all.underWay) < maxRenewals {
+			r := &renewal{shard: shard, tick: t.tick(), done: make(chan struct{})}
+			all.underWay, begun = append(all.underWay, r), append(begun, r)
+		}
+	}
+	if len(begun) > 0 {
+		t.host.Go(func(ctx context.Context) { t.sendRenewals(ctx, begun) })
+	}
+}
+
+func (t *Tree[I]) sendRenewals(ctx context.Context, left []*renewal) {
+	if t.config.Term == 0 {
+		var shards []realm.Shard
+		for _, r := range left {
+			shards, r.tick = append(shards, r.shard), t.tick()
+		}
+		t.host.RenewAtOnce(ctx, shards, func(leases *pb.Leases, q Query) {
+			t.acceptLeases(q, leases)
+			i := slices.IndexFunc(left, func(r *renewal) bool { return r.shard == q.Shard })
+			t.endRenewal(left[i])
+			left = slices.Delete(left, i, i+1)
+		})
+	}
+	for _, r := range left {
+		t.host.Go(func(ctx context.Context) {
+			defer t.endRenewal(r)
+			leases, q, err := t.host.Renew(ctx, r.shard)
+			if err != nil {
+				t.cache.Accept(r.shard, metacache.Request{}, nil)
+				return
+			}
 			t.acceptLeases(q, leases)
 			t.host.Finish(q)
-		} else {
-			t.cache.Accept(shard, metacache.Request{}, nil)
-		}
-		close(r.done)
-		all.underWay = slices.DeleteFunc(all.underWay, func(other *renewal) bool { return other == r })
-	})
-	return r
+		})
+	}
+}
+
+func (t *Tree[I]) endRenewal(r *renewal) {
+	all := t.renewals[r.shard]
+	all.underWay = slices.DeleteFunc(all.underWay, func(other *renewal) bool { return other == r })
+	close(r.done)
 }
 
 // RenewAhead is for a walk that is about to begin at a directory. It asks the shards that recent walks from that
 // directory's shard have crossed into, so that all round trips are side by side.
 func (t *Tree[I]) RenewAhead(walk *Walk, dir ID) {
 	walk.origin = dir.Shard()
+	var shards []realm.Shard
+	if t.cache.File(dir) != nil { // Otherwise the walk's first read goes to that shard anyway.
+		shards = append(shards, walk.origin)
+	}
 	from := t.renewalsOf(walk.origin)
 	for i, c := range from.companions {
-		t.beginRenewal(c.shard, walk.since)
+		shards = append(shards, c.shard)
 		from.companions[i].walks--
 	}
+	t.beginRenewals(walk.since, shards...)
 	from.companions = slices.DeleteFunc(from.companions, func(c companion) bool { return c.walks == 0 })
 }
 

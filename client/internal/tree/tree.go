@@ -28,6 +28,8 @@ type Host interface {
 	List(ctx context.Context, dir ID, build func(*pb.Header) *pb.ListRequest) (*pb.ListReply, Query, error)
 	Renew(ctx context.Context, shard realm.Shard) (*pb.Leases, Query, error)
 	Finish(Query)
+	// RenewAtOnce renews leases that have no term at those shards that answer promptly, and calls a function for each.
+	RenewAtOnce(ctx context.Context, shards []realm.Shard, renewed func(*pb.Leases, Query))
 
 	// Await waits until a channel is closed.
 	Await(ctx context.Context, event <-chan struct{}) error

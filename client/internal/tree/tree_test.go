@@ -60,7 +60,11 @@ func (s *emptyShard) Renew(context.Context, realm.Shard) (*pb.Leases, Query, err
 }
 
 func (s *emptyShard) Await(ctx context.Context, event <-chan struct{}) error {
-	s.task(ctx)
+	for s.task != nil {
+		task := s.task
+		s.task = nil
+		task(ctx)
+	}
 	<-event
 	return nil
 }

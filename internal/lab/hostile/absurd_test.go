@@ -172,6 +172,7 @@ func TestAbsurdRequestsTakeLittleTimeAndMemory(t *testing.T) {
 		exaggerate(b, wire.Lookup, "")
 		exaggerate(b, wire.Stat, "")
 		exaggerate(b, wire.Renew, "")
+		exaggerate(b, wire.RenewAtOnce, "")
 		exaggerate(b, wire.Glance, "")
 		exaggerate(b, wire.ConfirmSnapshot, "")
 		exaggerate(b, wire.List, "")

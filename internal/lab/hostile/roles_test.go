@@ -49,7 +49,7 @@ func TestEachRoleMayCallTheseMethodsOnly(t *testing.T) {
 	const metaStatus, forceRecovery, scrub, compareReplicas = 10, 11, 15, 1900
 	reading := []uint16{
 		wire.Hello.ID, wire.Leader.ID, wire.Roster.ID, metaStatus, wire.TimelineStatus.ID, wire.ShardStatus.ID, wire.StoreStatus.ID,
-		wire.OpenSession.ID, wire.EndSession.ID, wire.Heartbeat.ID, wire.Attend.ID, wire.Commit.ID,
+		wire.OpenSession.ID, wire.EndSession.ID, wire.Heartbeat.ID, wire.Attend.ID, wire.Commit.ID, wire.RenewAtOnce.ID,
 		wire.Lookup.ID, wire.Stat.ID, wire.List.ID, wire.Renew.ID, wire.Glance.ID, wire.ConfirmSnapshot.ID, wire.Read.ID, wire.Quotas.ID, wire.Losses.ID,
 		wire.Snapshots.ID, wire.Schedules.ID, wire.Exclusive.ID, wire.Spread.ID, wire.ChangedInodes.ID, wire.ChangedEntries.ID,
 	}

@@ -308,8 +308,12 @@ func (g *Group) noteRole() {
 	}
 	g.leader.Store(status.Lead)
 	if status.Lead != 0 {
+		g.leaderTerm.Store(status.GetTerm())
 		g.elections = 0
-	} else if status.GetTerm() != g.log.term {
+		return
+	}
+	g.leaderTerm.Store(0)
+	if status.GetTerm() != g.log.term {
 		g.elections++
 	}
 }

@@ -24,6 +24,8 @@ type Group struct {
 	onLead  func(ctx context.Context, term uint64)
 	leader  atomic.Uint64 // A Raft id, or 0.
 
+	leaderTerm atomic.Uint64 // The Raft term, or 0 while no leader is known.
+
 	mu         sync.RWMutex  // Guards the machine, and:
 	state      *kv.State     // Its part of the state. Replacing it takes writeTurn too.
 	applied    uint64        // Written by the applier alone.

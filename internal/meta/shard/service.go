@@ -49,6 +49,7 @@ func Serve(router *wire.Router, outage func() bool, log *slog.Logger) *Dispatche
 	handle(d, wire.Stat, (*leader).stat)
 	handle(d, wire.List, (*leader).list)
 	handle(d, wire.Renew, (*leader).renew)
+	wire.RenewAtOnce.Handle(router.Node, d.renewAtOnce)
 	handle(d, wire.Glance, (*leader).glance)
 	handle(d, wire.Snapshots, (*leader).snapshots)
 	handle(d, wire.Acquire, (*leader).acquire)
