@@ -140,7 +140,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	config.DirtyBytes = cmp.Or(config.DirtyBytes, defaultDirtyBytes)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	if config.NoReadLeases = !config.takesReadLeases(os.DirFS("/")); config.NoReadLeases {
-		config.Log.Info("taking no read leases, so every call by path asks a server; see --read-leases")
+		config.Log.Info("relying on no clock, so every call in the live tree asks a server; see --read-leases")
 	}
 	c := &Client{
 		config: config, poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),

@@ -80,7 +80,7 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 	flags.Var((*byteCount)(&connect.DirtyBytes), "dirty", "memory for writes that are not yet committed (default 64M)")
 	flags.BoolVar(&connect.ReadLeases, "read-leases", false,
 		"answer from the cache even on a virtual machine; only if its clocks run on while it is paused (or $"+client.ReadLeasesVariable+"=1)")
-	flags.BoolVar(&connect.NoReadLeases, "no-read-leases", false, "ask the servers at every step of a path, as is the default on a virtual machine")
+	flags.BoolVar(&connect.NoReadLeases, "no-read-leases", false, "rely on no clock, and ask the servers once in every call, as is the default on a virtual machine")
 	flags.StringSliceVarP(&config.Options, "options", "o", nil, "mount `OPTIONS`, such as suid and dev, which are off by default")
 	flags.DurationVar(&m.patience, "connect-timeout", time.Minute, "give up if the cluster has not answered after this long")
 	flags.BoolVar(&m.keepTrying, "keep-trying", false, "mount after that time all the same, and let calls wait for the cluster")

@@ -100,10 +100,10 @@ func (c *Cache) Accept(shard realm.Shard, sent Request, news *pb.Leases) Answer 
 	if t.compare(news) != 0 || news.NoTerm {
 		return Answer{}
 	}
+	t.answered = max(t.answered, sent.Tick)
 	if sent.At.After(t.began) {
 		t.began = sent.At
 	}
-	t.answered = max(t.answered, sent.Tick)
 	if news.Latest < t.heard {
 		return Answer{}
 	}

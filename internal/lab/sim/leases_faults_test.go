@@ -92,7 +92,7 @@ func (l *library) keepHindering(ctx context.Context, random *rand.Rand, kinds []
 
 // hinderReaders makes the network act on the readers' flags.
 func (l *library) hinderReaders() {
-	reads := []uint16{wire.Lookup.ID, wire.Stat.ID, wire.List.ID, wire.Renew.ID, wire.ConfirmSnapshot.ID}
+	reads := []uint16{wire.Lookup.ID, wire.Stat.ID, wire.List.ID, wire.Renew.ID, wire.RenewAtOnce.ID, wire.ConfirmSnapshot.ID}
 	random, trace := l.stream(), l.Net.Hook()
 	l.Net.SetHook(func(call simnet.Call) simnet.Fate {
 		fate := trace(call)

@@ -28,18 +28,19 @@ import (
 // A tree's changes come one at a time. After each, a client without leases records the whole
 // tree. The answers are judged against those records at the end (see leases_judge_test.go).
 func TestLeases(t *testing.T) {
-	forSeeds(t, 2, func(t *trial) error {
-		l := newLibrary(t)
-		ctx, cancel := context.WithTimeout(t.t.Context(), time.Hour)
-		defer cancel()
-		if err := l.build(ctx); err != nil {
-			return err
-		}
-		if err := l.work(ctx); err != nil {
-			return err
-		}
-		return l.judge()
-	})
+	forSeeds(t, 2, func(t *trial) error { return newLibrary(t).run() })
+}
+
+func (l *library) run() error {
+	ctx, cancel := context.WithTimeout(l.t.Context(), time.Hour)
+	defer cancel()
+	if err := l.build(ctx); err != nil {
+		return err
+	}
+	if err := l.work(ctx); err != nil {
+		return err
+	}
+	return l.judge()
 }
 
 const (
@@ -57,7 +58,7 @@ var shelfNames = []string{"a", "b", "c", "d"}
 type library struct {
 	*trial
 	calm    simnet.Conditions
-	witness *client.Client // It takes no leases.
+	witness *client.Client // It asks in every call, and has no room to keep an answer until the next.
 	readers []*patron
 	shelves []*shelf
 	// events orders the beginnings and ends of calls.
@@ -76,9 +77,10 @@ type patron struct {
 	// Only its own loop uses these.
 	random *rand.Rand
 	open   *client.File
+	series walk
 }
 
-func newLibrary(t *trial) *library {
+func newLibrary(t *trial, termless ...string) *library {
 	random := t.stream()
 	l := &library{trial: t, calm: simnet.Conditions{
 		Delay: 50 * time.Microsecond, Jitter: pick(random, 50*time.Microsecond, 2*time.Millisecond),
@@ -87,9 +89,12 @@ func newLibrary(t *trial) *library {
 	t.boot(Options{
 		Shards: pick(random, 1, 3, 3), Stores: 3, HandOverLimit: time.Second,
 		Configure: func(config *client.Config) {
-			config.NoReadLeases = config.Name == "witness"
+			config.NoReadLeases = config.Name == "witness" || slices.Contains(termless, config.Name)
 			config.ClockRate = pick(random, 0.9, 0.9, 1, 1.1)
 			config.CacheBytes = pick[int64](random, 0, 0, 0, 48<<10)
+			if config.Name == "witness" {
+				config.CacheBytes = 1
+			}
 		},
 	})
 	l.witness = t.Connect("witness")
@@ -296,7 +301,7 @@ func (r *patron) keepReading(ctx, busy context.Context) error {
 
 func (r *patron) walk(ctx context.Context, s *shelf, dir client.Node, depth int) {
 	if r.random.IntN(3) == 0 {
-		r.observe(s, func() (seen sighting, err error) {
+		r.observe(ctx, s, func(ctx context.Context) (seen sighting, err error) {
 			page, err := r.client.List(ctx, dir, "", 0, r.random.IntN(2) == 0)
 			seen = sighting{dir: dir, asked: shelfNames, names: map[string]uint64{}}
 			for _, entry := range page.Entries {
@@ -316,7 +321,7 @@ func (r *patron) walk(ctx context.Context, s *shelf, dir client.Node, depth int)
 
 func (r *patron) visit(ctx context.Context, s *shelf, at client.Place, depth int) {
 	var found client.Attr
-	r.observe(s, func() (seen sighting, err error) {
+	r.observe(ctx, s, func(ctx context.Context) (seen sighting, err error) {
 		found, err = r.client.Lookup(ctx, at)
 		return sightingAt(at, found), err
 	})
@@ -325,7 +330,7 @@ func (r *patron) visit(ctx context.Context, s *shelf, at client.Place, depth int
 	case found.IsDir() && depth < 6:
 		r.walk(ctx, s, found.Node, depth+1)
 	case !found.IsDir() && r.random.IntN(2) == 0:
-		r.observe(s, func() (sighting, error) { return r.read(ctx, at) })
+		r.observe(ctx, s, func(ctx context.Context) (sighting, error) { return r.read(ctx, at) })
 	}
 }
 
@@ -346,9 +351,10 @@ func (r *patron) read(ctx context.Context, at client.Place) (seen sighting, err 
 }
 
 // observe keeps the answer to one call. ENOENT is an answer too.
-func (r *patron) observe(s *shelf, call func() (sighting, error)) {
-	from, reads := r.events.Add(1), r.client.Counters().MetaReads
-	seen, err := call()
+func (r *patron) observe(ctx context.Context, s *shelf, call func(context.Context) (sighting, error)) {
+	ctx, from := r.continueWalk(ctx, s)
+	reads := r.client.Counters().MetaReads
+	seen, err := call(ctx)
 	seen.span, seen.by, seen.at = span{from, r.events.Add(1)}, r.name, time.Since(r.start)
 	if err != nil && !errors.Is(err, syscall.ENOENT) {
 		r.count("calls that failed with "+client.Errno(err).Error(), 1)

@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -15,7 +14,6 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
-	"github.com/realmfs/realmfs/internal/mount/control"
 )
 
 // To a mount whose clocks have stood still, a change of long ago looks like one of just now.
@@ -130,26 +128,6 @@ func TestAUserInsideADirectoryMeetsItsNewModeAtOnce(t *testing.T) {
 				}
 			}
 		}
-	}
-}
-
-func TestAStatWithoutLeasesAsksOnceForEachStep(t *testing.T) {
-	t.Parallel()
-	if os.Geteuid() != 0 {
-		labtest.Skip(t, "only root's mount sees its callers' system calls")
-	}
-	const depth, stats = 20, 10
-	d, path := withoutLeases(t), strings.Repeat("/d", depth)
-	check(t, os.MkdirAll(d.a+path, 0o755))
-	before, err := control.Counters(d.b)
-	check(t, err)
-	for range stats {
-		check(t, unix.Fstatat(unix.AT_FDCWD, d.b+path, new(unix.Stat_t), 0))
-	}
-	after, err := control.Counters(d.b)
-	check(t, err)
-	if calls := (after.MetaReads - before.MetaReads) / stats; calls < depth || calls > depth*3/2 {
-		t.Errorf("a stat of %d steps made %d calls", depth, calls)
 	}
 }
 

@@ -1,0 +1,85 @@
+package mounts
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/mount/control"
+)
+
+// shardReads returns how many reads of shards a mount makes during a function.
+func shardReads(t *testing.T, mount string, do func()) uint64 {
+	before, err := control.Counters(mount)
+	check(t, err)
+	do()
+	after, err := control.Counters(mount)
+	check(t, err)
+	return after.MetaReads - before.MetaReads
+}
+
+// awaitLeases repeats a call until it costs a mount no more than so many reads of shards.
+func awaitLeases(t *testing.T, mount string, reads uint64, call func()) {
+	labtest.Eventually(t, time.Minute, func() error {
+		if got := shardReads(t, mount, call); got > reads {
+			return fmt.Errorf("a call takes %d reads, want %d at most", got, reads)
+		}
+		return nil
+	})
+}
+
+func TestACallWithoutClocksAsksEachShardOnce(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root's mount sees its callers' system calls")
+	}
+	const depth, shards = 20, 4
+	d, path := withoutLeases(t), strings.Repeat("/d", depth)
+	check(t, os.MkdirAll(d.a+path, 0o755))
+	write(t, d.a+path+"/frame", "one")
+	awaitLeases(t, d.b, shards, func() { check(t, unix.Fstatat(unix.AT_FDCWD, d.b+path, new(unix.Stat_t), 0)) })
+	for _, flags := range []int{unix.O_RDONLY, unix.O_WRONLY | unix.O_CREAT} {
+		awaitLeases(t, d.b, shards+1, func() {
+			fd, err := unix.Open(d.b+path+"/frame", flags|unix.O_CLOEXEC, 0)
+			check(t, errors.Join(err, unix.Close(fd)))
+		})
+	}
+}
+
+// Each first call ends with its lookup of a directory, and the second begins there. They have the same arguments.
+func TestTwoCallsWithoutClocksAreNotTakenForOne(t *testing.T) {
+	t.Parallel()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	d, path := withoutLeases(t), make([]byte, 64<<10) // It is too large to move with the stack.
+	check(t, os.Mkdir(d.a+"/shot", 0o755))
+	top, shot := int(open(t, d.b, unix.O_PATH).Fd()), int(open(t, d.b+"/shot", unix.O_PATH).Fd())
+	start := int(open(t, d.b, unix.O_PATH).Fd())
+	openAt := func(dir int, name string, flags int) error {
+		check(t, unix.Dup3(dir, start, unix.O_CLOEXEC))
+		copy(path, name+"\x00")
+		fd, _, errno := unix.Syscall6(unix.SYS_OPENAT, uintptr(start), uintptr(unsafe.Pointer(&path[0])), uintptr(flags|unix.O_CLOEXEC), 0, 0, 0)
+		if errno != 0 {
+			return errno
+		}
+		return unix.Close(int(fd))
+	}
+	for name, flags := range map[string]int{"path": unix.O_PATH, "frame": unix.O_WRONLY} {
+		for range 10 { // A shard gives the lease to one who keeps asking.
+			_ = openAt(shot, name, flags)
+		}
+		_ = openAt(top, "shot", flags) // A writer gets EISDIR.
+		write(t, d.a+"/shot/"+name, "one")
+		if err := openAt(shot, name, flags); err != nil {
+			t.Errorf("%s has been made, but opening it gave %v", name, err)
+		}
+	}
+}
