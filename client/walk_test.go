@@ -56,6 +56,19 @@ func TestAWalkAcrossShardsTakesOneRoundTrip(t *testing.T) {
 	})
 }
 
+func TestAWalkHearsFromEachShardThatItUses(t *testing.T) {
+	runWithoutTerms(t, 3, func(w *world) {
+		path := w.dirOnAnotherShard("show") + "/new"
+		w.hideRecalls()
+		w.learnsThatItMisses(path)
+		for range 2 { // So it no longer asks the other shard in advance.
+			w.learnsThatItMisses("new")
+		}
+		w.ok(w.b.FS().Symlink(w.ctx, "target", path))
+		w.ok(second(w.a.FS().Stat(w.beginWalk(), path)))
+	})
+}
+
 func TestNoChangeWaitsForAHolderWithoutATerm(t *testing.T) {
 	runWithoutTerms(t, 3, func(w *world) {
 		w.mkdir(w.b, "assets")
@@ -80,7 +93,9 @@ func TestAWalkSharesNoRenewalThatWasSentBeforeIt(t *testing.T) {
 		w.beginWalk()
 		time.Sleep(10 * time.Millisecond)
 		w.ok(w.b.FS().Symlink(w.ctx, "target", "new"))
-		w.ok(second(w.a.FS().Stat(w.beginWalk(), "new")))
+		walk := w.beginWalk()
+		time.Sleep(95 * time.Millisecond) // The earlier renewal has now been answered, and its own has not.
+		w.ok(second(w.a.FS().Stat(walk, "new")))
 	})
 }
 

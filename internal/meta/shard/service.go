@@ -51,6 +51,7 @@ func Serve(router *wire.Router, outage func() bool, log *slog.Logger) *Dispatche
 	handle(d, wire.Renew, (*leader).renew)
 	wire.RenewAtOnce.Handle(router.Node, d.renewAtOnce)
 	handle(d, wire.Glance, (*leader).glance)
+	handle(d, wire.Subtree, (*leader).subtree)
 	handle(d, wire.Snapshots, (*leader).snapshots)
 	handle(d, wire.Acquire, (*leader).acquire)
 	handle(d, wire.Attend, (*leader).attend)
