@@ -54,6 +54,8 @@ func (c *change) writeBack() {
 	for id := range c.touched {
 		segment := c.e.segments[id]
 		segment.touch(time.Now())
+		c.e.catalog.update(id, segment)
+		c.saveSize(id, segment)
 		if segment.footprint() > 0 {
 			c.set(usageKey(id), segment.encode())
 		} else {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -168,6 +167,7 @@ type chores struct {
 	dead                     []segmentID
 	victim                   segmentID
 	changes, drops, versions uint64
+	surveyed                 int // How many segments were looked at.
 }
 
 func (e *Engine) survey(full bool) chores {
@@ -182,32 +182,43 @@ func (e *Engine) survey(full bool) chores {
 	e.mu.RLock()
 	defer e.mu.RUnlock()
 	plan := chores{changes: e.changes, drops: e.drops, versions: e.head.versions}
-	best, fewest, now := worth, math.MaxInt, time.Now()
-	for id, s := range e.segments {
-		// Room that the active segment has yet to use is no garbage, unless it is
-		// much, as in a large spare that was reused just before the writes stopped.
-		size := s.size
-		if !s.sealed && size <= 2*s.end+moveBytes {
-			size = s.end
-		}
-		live := float64(s.footprint()) / float64(max(size, 1))
-		ripe := size-s.footprint() >= minGarbage && (s.settled(now) || s.sealed && live < 0.1) || full && s.reclaimable() > 0
-		switch {
-		case s.unread || s.inherited && e.wary.Load():
-		case !s.sealed:
-			plan.seal = ripe && live < worth || s.footprint() == 0 && now.Sub(s.changed) >= settleFor
-		case s.footprint() == 0:
-			if s.readers.Load() == 0 {
-				plan.dead = append(plan.dead, id)
+	now := time.Now()
+	for _, s := range e.catalog.unsealed {
+		plan.seal = plan.seal || s.worthSealing(worth, now)
+	}
+	var best rank
+	for _, ranking := range e.rankings() {
+		for r, s := range ranking.below(worth) {
+			plan.surveyed++
+			if s.footprint() == 0 {
+				if s.readers.Load() == 0 {
+					plan.dead = append(plan.dead, r.id)
+				}
+				continue
 			}
-		case ripe && live < worth && s.needed <= s.end && !now.Before(s.changed):
-			// Failures count first, or a few rotten segments would take every turn.
-			if s.failures < fewest || s.failures == fewest && live < best {
-				plan.victim, best, fewest = id, live, s.failures
+			ripe := full || s.size-s.footprint() >= minGarbage && (s.settled(now) || r.live < 0.1)
+			if ripe && !now.Before(s.changed) {
+				if best.id == 0 || r.compare(best) < 0 {
+					best = r
+				}
+				break
 			}
 		}
 	}
+	plan.victim = best.id
 	return plan
+}
+
+// worthSealing reports whether the active segment should be ended, so that its garbage can be freed.
+func (s *segment) worthSealing(worth float64, now time.Time) bool {
+	// Room that it has yet to use is no garbage, unless it is much, as in
+	// a large spare that was reused just before the writes stopped.
+	size := s.size
+	if size <= 2*s.end+moveBytes {
+		size = s.end
+	}
+	wasteful := size-s.footprint() >= minGarbage && float64(s.footprint()) < worth*float64(size)
+	return (wasteful || s.footprint() == 0) && s.settled(now)
 }
 
 // remove gives up segments that the durable index does not need.
@@ -217,6 +228,7 @@ func (e *Engine) remove(ctx context.Context, dead []segmentID) error {
 	e.mu.Lock()
 	for _, id := range dead {
 		e.keeper.addSpare(spare{id, e.segments[id].size})
+		e.catalog.remove(id, e.segments[id])
 		delete(e.segments, id)
 	}
 	e.mu.Unlock()
@@ -311,6 +323,7 @@ func (e *Engine) compact(ctx context.Context, victim segmentID, hurry bool) erro
 		if !errors.Is(err, ErrNoSpace) {
 			s.failures++
 		}
+		e.catalog.update(victim, s)
 		e.mu.Unlock()
 	}
 	return err

@@ -110,6 +110,7 @@ type Engine struct {
 	mu         sync.RWMutex
 	head       head
 	segments   map[segmentID]*segment
+	catalog    catalog
 	groupSizes map[uint32]int64
 	trash      trash
 	changes    uint64 // Batches committed to the index since Open.
@@ -127,6 +128,9 @@ type segment struct {
 	failures  int   // Compactions of it that have failed, though there was room.
 	changed   time.Time
 	readers   atomic.Int32 // Rises only under Engine.mu, by way of a live blob.
+
+	entry       entry
+	indexedSize int64 // The size that the index has for it, or 0.
 
 	// When the footprint last moved by a sixteenth of the size, and to what.
 	shifted   time.Time
@@ -161,7 +165,7 @@ func Open(ctx context.Context, config Config) (*Engine, error) {
 }
 
 func open(ctx context.Context, config Config) (*Engine, error) {
-	e := &Engine{config: config, segments: map[segmentID]*segment{}, groupSizes: map[uint32]int64{}, trash: newTrash()}
+	e := &Engine{config: config, segments: map[segmentID]*segment{}, catalog: newCatalog(), groupSizes: map[uint32]int64{}, trash: newTrash()}
 	e.stopped, e.fail = context.WithCancelCause(context.Background())
 	defer context.AfterFunc(ctx, func() { e.fail(ctx.Err()) })()
 	rebuild, err := e.prepareRebuild()
@@ -232,11 +236,7 @@ func (e *Engine) Stats() Stats {
 	for _, bytes := range e.trash.groups {
 		stats.TrashBytes += bytes
 	}
-	stats.StoredBytes, stats.GarbageBytes = -stats.TrashBytes, stats.TrashBytes
-	for _, segment := range e.segments {
-		stats.StoredBytes += segment.data
-		stats.GarbageBytes += segment.reclaimable()
-	}
+	stats.StoredBytes, stats.GarbageBytes = e.catalog.stored-stats.TrashBytes, e.catalog.garbage+stats.TrashBytes
 	stats.RoomBytes = max(stats.RoomBytes+stats.GarbageBytes, 0)
 	return stats
 }
@@ -255,5 +255,7 @@ func (e *Engine) wroteWithin(d time.Duration) bool {
 func (e *Engine) path(name string) string { return e.config.FS.PathJoin(e.config.Dir, name) }
 
 func (e *Engine) segmentPath(id segmentID) string {
-	return e.config.FS.PathJoin(e.config.Dir, segmentsDir, fmt.Sprintf("%08x.seg", id))
+	return e.config.FS.PathJoin(e.config.Dir, segmentsDir, id.fileName())
 }
+
+func (id segmentID) fileName() string { return fmt.Sprintf("%08x.seg", id) }

@@ -157,6 +157,7 @@ func (r *rig) checkRange(id ID, x Range) error {
 
 func (r *rig) check() {
 	r.t.Helper()
+	r.checkCatalog()
 	if !r.groupSizesAddUp() {
 		r.t.Fatalf("the groups' sizes %v are not what the segments hold", r.GroupSizes())
 	}

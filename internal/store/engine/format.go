@@ -41,6 +41,7 @@ import (
 //	's' segment (4)           | live data bytes | live header bytes | end of the last blob |
 //	't' time (8) id (40)      empty: since when the version is in the trash. Earlier releases ignore this, and its mark
 //	'v' id (40)               layout
+//	'z' segment (4)           what the segment takes of the disk. Earlier releases ignore this
 const Format = 2
 
 const (
@@ -217,6 +218,8 @@ func blobKey(id blobID) []byte { return bigEndian.AppendUint64([]byte{'b'}, uint
 func usageKey(id segmentID) []byte {
 	return bigEndian.AppendUint32([]byte{'s'}, uint32(id))
 }
+
+func sizeKey(id segmentID) []byte { return bigEndian.AppendUint32([]byte{'z'}, uint32(id)) }
 
 func groupKey(id uint32) []byte { return bigEndian.AppendUint32([]byte{'g'}, id) }
 

@@ -286,6 +286,7 @@ func (e *Engine) startSegment(l *appender) (err error) {
 	l.file, l.id, l.end, l.size = file, id, 0, spare.size
 	e.mu.Lock()
 	e.segments[id] = &segment{size: spare.size, changed: time.Now()}
+	e.catalog.update(id, e.segments[id])
 	e.mu.Unlock()
 	if err := durable.SyncDir(fs, e.path(segmentsDir)); err != nil {
 		e.fail(fmt.Errorf("syncing %s: %w", e.path(segmentsDir), err))
@@ -313,4 +314,5 @@ func (e *Engine) seal(l *appender) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.segments[l.id].sealed = true
+	e.catalog.update(l.id, e.segments[l.id])
 }

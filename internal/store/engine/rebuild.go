@@ -84,6 +84,7 @@ func (e *Engine) rebuild() error {
 	unsound := map[blobID]bool{}
 	for _, id := range ids {
 		e.segments[id].unread = false
+		e.catalog.update(id, e.segments[id])
 		if err := e.walk(placeAt(id, 0), true, func(c *change, f found) { c.holdBlob(f, unsound) }); err != nil {
 			return err
 		}

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,7 +22,7 @@ func (e *Engine) recover(rebuild bool) (err error) {
 	if err := e.findSegments(); err != nil {
 		return err
 	}
-	if err := errors.Join(e.loadGroupSizes(), e.loadTrash()); err != nil {
+	if err := errors.Join(e.loadGroupSizes(), e.loadTrash(), e.saveSizes()); err != nil {
 		return err
 	}
 	// A process that was killed may have left entries that are not durable yet.
@@ -59,38 +58,6 @@ func (e *Engine) recover(rebuild bool) (err error) {
 		return e.markCutOff()
 	}
 	return nil
-}
-
-func (e *Engine) findSegments() error {
-	fs := e.config.FS
-	names, err := fs.List(e.path(segmentsDir))
-	if err != nil {
-		return err
-	}
-	slices.Sort(names)
-	for _, name := range names {
-		var id segmentID
-		if _, err := fmt.Sscanf(name, "%x.seg", &id); err != nil || id == 0 || name != fs.PathBase(e.segmentPath(id)) {
-			continue
-		}
-		info, err := fs.Stat(e.segmentPath(id))
-		if err != nil {
-			return err
-		}
-		end := min(info.Size(), math.MaxInt32)
-		_, unread := slices.BinarySearch(names, name+unreadSuffix)
-		e.segments[id] = &segment{size: max(end, allocated(info)), end: end, sealed: true, unread: unread, inherited: true, changed: time.Now()}
-	}
-	return e.scan([]byte{'s'}, []byte{'s' + 1}, func(key, value []byte) (bool, error) {
-		d := decoder{rest: key[1:]}
-		id := segmentID(bigEndian.Uint32(d.bytes(4)))
-		if e.segments[id] == nil {
-			e.segments[id] = &segment{sealed: true}
-		}
-		var err error
-		e.segments[id].usage, err = decodeUsage(value)
-		return true, errors.Join(err, d.finish())
-	})
 }
 
 // replay enters the sound records that came after the last checkpoint. What is not sound
@@ -189,6 +156,7 @@ func (e *Engine) markUnread(id segmentID) error {
 		return nil
 	}
 	e.segments[id].unread = true
+	e.catalog.update(id, e.segments[id])
 	if err := e.beWary(); err != nil {
 		return err
 	}

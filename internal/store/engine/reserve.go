@@ -198,17 +198,15 @@ func (e *Engine) Reclaiming() bool {
 	k.mu.Lock()
 	spares, failing := len(k.spares), time.Since(k.failedAt) < pressedFor
 	k.mu.Unlock()
-	for _, s := range e.segments {
-		switch {
-		case s.unread || s.inherited && e.wary.Load():
-		case s.footprint() == 0:
+	// While turns fail, only dead segments count: compaction needs room too.
+	for _, s := range e.catalog.unsealed {
+		wasteful := s.end-s.footprint() >= minGarbage && float64(s.footprint()) < worthWhenFull*float64(s.end)
+		if s.footprint() == 0 || wasteful && !failing {
 			return true
-		case failing: // Compaction needs room too.
-		case !s.sealed:
-			if garbage := s.end - s.footprint(); garbage >= minGarbage && float64(s.footprint()) < worthWhenFull*float64(s.end) {
-				return true
-			}
-		case s.reclaimable() > 0 && s.needed <= s.end && s.failures == 0:
+		}
+	}
+	for _, ranking := range e.rankings() {
+		if _, s := ranking.after(rank{}); s != nil && (s.footprint() == 0 || s.failures == 0 && !failing) {
 			return true
 		}
 	}
