@@ -66,7 +66,7 @@ func planFlags(m *Map, health map[uint32]Health, policy Policy) (changed []*pb.S
 		next := proto.CloneOf(store)
 		next.Down, next.Out, next.Full, next.Capacity = down, out, full, capacity
 		if down && !store.Down {
-			next.DownSince = policy.Now.UnixNano()
+			next.DownSince, next.DownPosition = policy.Now.UnixNano(), settledPosition(m, health)
 		}
 		if expired {
 			endMaintenance(next, policy.Now)
@@ -80,6 +80,17 @@ func planFlags(m *Map, health map[uint32]Health, policy Policy) (changed []*pb.S
 	return changed
 }
 
+// settledPosition returns the map's position, or the one before the start of a store that has yet to catch up.
+func settledPosition(m *Map, health map[uint32]Health) uint64 {
+	position := uint64(m.Position)
+	for _, store := range m.Stores {
+		if !store.Down && health[store.Id].starts > 0 {
+			position = min(position, store.Incarnation-1)
+		}
+	}
+	return position
+}
+
 // MayWaitForStore reports whether a client may need a store that is down, since that may alone have some version of a group.
 // After AbsentAfter the other members have had time to catch up, unless one has restarted since, perhaps on an empty disk.
 func (m *Map) MayWaitForStore(group *pb.Group, now time.Time) bool {
@@ -88,13 +99,17 @@ func (m *Map) MayWaitForStore(group *pb.Group, now time.Time) bool {
 		if !away.GetDown() {
 			return false
 		}
-		restarted := func(member uint32) bool { return m.Store(member).GetIncarnation() > away.Changed }
+		since := cmp.Or(away.DownPosition, away.Changed) // An earlier release has stored only the latter.
+		restarted := func(member uint32) bool { return m.Store(member).GetIncarnation() > since }
 		underRepair := away.Out || len(group.Former) > 0
 		return underRepair || now.Sub(time.Unix(0, away.DownSince)).Abs() < AbsentAfter || slices.ContainsFunc(group.Members, restarted)
 	})
 }
 
 func (s *store) absent() bool { return s.Out || s.Down && s.Silent >= AbsentAfter }
+
+// unreliable is true of a store that keeps crashing, or is down for the second time in a short while.
+func (s *store) unreliable() bool { return s.starts >= maxStarts || s.Down && s.silences > 1 }
 
 // cannotWaitFor reports whether an absent member must be replaced before it is out, since the group is
 // left with one sound copy and takes no writes. Of several, that is the one least likely to return.
@@ -107,7 +122,7 @@ func (p *planner) cannotWaitFor(g *group, member *store) bool {
 	for _, id := range g.Members {
 		if s := p.store(id); s.absent() {
 			absent = append(absent, s)
-		} else if s.starts < maxStarts && !s.with(g.Id).GetCutOff() {
+		} else if !s.unreliable() && !s.with(g.Id).GetCutOff() {
 			sound++
 		}
 	}

@@ -242,3 +242,49 @@ func TestRandomAbsencesLeaveSoundGroups(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartIsNotHiddenByALaterChangeToTheAbsentStore(t *testing.T) {
+	f := newPatientRacks(t, 3, 1)
+	f.silent[1] = true
+	f.settle()
+	f.rejoin(2)
+	f.stopForMaintenance(1)
+	if !f.MayWaitForStore(f.Groups[0], f.policy.Now.Add(time.Hour)) {
+		t.Error("there is no excuse, though another member may have lost its disk")
+	}
+}
+
+func TestARestartCountsIfTheStoreHadNotCaughtUpWhenAnotherWentDown(t *testing.T) {
+	f := newPatientRacks(t, 3, 1)
+	f.rejoin(2)
+	f.silent[1] = true
+	health := f.health()
+	health[2] = Health{}.Joined()
+	f.apply(Plan(f.Map, health, f.policy))
+	if !f.MayWaitForStore(f.Groups[0], f.policy.Now.Add(time.Hour)) {
+		t.Error("there is no excuse, though another member may have lost its disk")
+	}
+}
+
+func TestAnAbsentStoreIsReplacedBesideOneThatKeepsPausing(t *testing.T) {
+	for between, wantWritable := range map[time.Duration]bool{time.Minute: true, forgetSilencesAfter: false} {
+		f := newPatientRacks(t, 5, 1)
+		f.silent[1] = true
+		f.settle()
+		status := f.health()[2].Status
+		pausing := Health{}.After(DownAfter).After(time.Second)
+		for range between / time.Second {
+			pausing = pausing.Reported(status).After(time.Second)
+		}
+		for range 2 {
+			health := f.health()
+			health[2] = pausing.After(DownAfter)
+			if change := Plan(f.Map, health, f.policy); change != nil {
+				f.apply(change)
+			}
+		}
+		if writable := !slices.ContainsFunc(f.Groups, func(g *pb.Group) bool { return f.Up(g) < Quorum }); writable != wantWritable {
+			t.Errorf("in a second pause after %v, all groups take writes: %v", between, writable)
+		}
+	}
+}

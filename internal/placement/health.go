@@ -14,6 +14,8 @@ const (
 	// enough to be out, and yet its copies are never complete.
 	maxStarts   = 5
 	steadyAfter = time.Minute
+	// forgetSilencesAfter is how long a store must stay up for its earlier silences not to count.
+	forgetSilencesAfter = 10 * time.Minute
 )
 
 // Health is what the timeline's leader has lately heard from a store.
@@ -24,10 +26,15 @@ type Health struct {
 	joined  bool          // It has started under this leader.
 	starts  int           // Since it was last steady.
 	running time.Duration // Since the last start.
+
+	silences int           // How often it has lately been silent for DownAfter.
+	upFor    time.Duration // Since the last of those.
 }
 
 // Joined returns the health of a store that has just started.
-func (h Health) Joined() Health { return Health{joined: true, starts: h.starts + 1} }
+func (h Health) Joined() Health {
+	return Health{joined: true, starts: h.starts + 1, silences: h.silences}
+}
 
 // Reported returns the health of a store that has just reported.
 func (h Health) Reported(status *pb.StoreStatus) Health {
@@ -40,7 +47,15 @@ func (h Health) Reported(status *pb.StoreStatus) Health {
 
 // After returns the health of a store that has not been heard from for some more time.
 func (h Health) After(passed time.Duration) Health {
-	h.Silent, h.running = h.Silent+passed, h.running+passed
+	wasUp := h.Silent < DownAfter
+	h.Silent, h.running, h.upFor = h.Silent+passed, h.running+passed, h.upFor+passed
+	if h.Silent >= DownAfter {
+		if h.upFor = 0; wasUp {
+			h.silences++
+		}
+	} else if h.upFor >= forgetSilencesAfter {
+		h.silences = 0
+	}
 	return h
 }
 

@@ -12,7 +12,11 @@ import (
 // how long after a change to the map the stores' reports on that change are expected.
 const quietPlanEvery = 5 * time.Second
 
-// Pacer spares a quiet cluster most of the planning, which takes tens of milliseconds among a thousand stores.
+// restPerStore spaces the plans while groups move, as some nearly always do in a large cluster.
+// Planning then takes about 2% of a core at any size.
+const restPerStore = 2 * time.Millisecond
+
+// Pacer spares a quiet or large cluster most of the planning, which takes tens of milliseconds among a thousand stores.
 type Pacer struct {
 	position         realm.Position
 	changed, planned time.Time
@@ -24,7 +28,11 @@ func (p *Pacer) Plan(m *Map, health map[uint32]Health, policy Policy) *pb.MapCha
 		p.position, p.changed = m.Position, policy.Now
 	}
 	moving := slices.ContainsFunc(m.Groups, func(group *pb.Group) bool { return len(group.Former) > 0 })
-	if !moving && policy.Now.Sub(p.changed) >= quietPlanEvery && policy.Now.Sub(p.planned) < quietPlanEvery && planFlags(m, health, policy) == nil {
+	rest := quietPlanEvery
+	if moving || policy.Now.Sub(p.changed) < quietPlanEvery {
+		rest = min(rest, time.Duration(len(m.Stores))*restPerStore)
+	}
+	if policy.Now.Sub(p.planned) < rest && planFlags(m, health, policy) == nil {
 		return nil
 	}
 	p.planned = policy.Now

@@ -37,7 +37,7 @@ func (st store) measure(ctx context.Context, s sheet) {
 	s.gauge("store_capacity_bytes", "What the store may use in all.", status.CapacityBytes)
 	s.flag("store_full", "Whether the store takes no new objects.", status.Full)
 	s.gauge("store_versions", "Versions of objects.", status.Versions)
-	s.gauge("store_staged_versions", "Versions on which no shard has spoken yet.", status.Staged)
+	s.gauge("store_staged_versions", "Versions on which no shard has spoken yet, or being dropped.", status.Staged)
 	s.gauge("store_missing_copies", "Versions that the store should hold and does not.", status.Missing)
 	var sourceless uint64
 	for _, group := range status.Groups {

@@ -60,3 +60,11 @@ func TestOnePayerLeavesRoomAndPlacesForOthers(t *testing.T) {
 		t.Errorf("with no reservation left, %d bytes are reserved, for %v", r.space.reserved, r.space.holdings)
 	}
 }
+
+func TestTheMarginGrowsWithALargeDisk(t *testing.T) {
+	for capacity, want := range map[int64]int64{16 << 20: 4 << 20, 400 << 20: 64 << 20, 1 << 30: 128 << 20, 50 << 30: 1 << 30, 20e12: 200e9} {
+		if got := (&space{capacity: capacity, available: capacity}).stats().SpareBytes; got != want {
+			t.Errorf("an empty disk of %d bytes backs %d of allowances; want %d", capacity, got, want)
+		}
+	}
+}

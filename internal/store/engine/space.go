@@ -64,7 +64,10 @@ func (s *space) forIndex() int64 { return min(s.capacity/32, 4<<20) }
 func (s *space) reserve() int64  { return segmentSizeFor(s.capacity) + min(s.capacity/16, 8<<20) }
 
 // margin backs the clients' allowances, and takes what cannot be refused any more.
-func (s *space) margin() int64 { return min(max(s.capacity/8, min(s.capacity/4, 64<<20)), 1<<30) }
+// It is 1% of a large disk, and a larger part of a small one.
+func (s *space) margin() int64 {
+	return max(min(s.capacity/4, 64<<20), min(s.capacity/8, 1<<30), s.capacity/100)
+}
 
 func (s *space) segmentSize() int64 {
 	s.mu.Lock()

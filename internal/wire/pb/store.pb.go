@@ -1006,7 +1006,7 @@ type StoreStatus struct {
 	StoredBytes   uint64 `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"` // Of file data, each byte once however many versions share it.
 	TrashBytes    uint64 `protobuf:"varint,120,opt,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty"`  // Of file data that no shard knows, which is kept for a while. It is not in stored_bytes.
 	Versions      uint64 `protobuf:"varint,5,opt,name=versions,proto3" json:"versions,omitempty"`
-	Staged        uint64 `protobuf:"varint,6,opt,name=staged,proto3" json:"staged,omitempty"`                         // Versions on which no shard has spoken yet.
+	Staged        uint64 `protobuf:"varint,6,opt,name=staged,proto3" json:"staged,omitempty"`                         // Versions on which no shard has spoken yet, or being dropped.
 	Missing       uint64 `protobuf:"varint,7,opt,name=missing,proto3" json:"missing,omitempty"`                       // Versions that it should hold and does not.
 	Repaired      uint64 `protobuf:"varint,8,opt,name=repaired,proto3" json:"repaired,omitempty"`                     // Since it started.
 	Damaged       uint64 `protobuf:"varint,9,opt,name=damaged,proto3" json:"damaged,omitempty"`                       // Checksum failures since it started.

@@ -1359,9 +1359,11 @@ type Store struct {
 	Full        bool   `protobuf:"varint,7,opt,name=full,proto3" json:"full,omitempty"`
 	Changed     uint64 `protobuf:"varint,8,opt,name=changed,proto3" json:"changed,omitempty"`                      // The position of the last change to this record.
 	DownSince   int64  `protobuf:"varint,9,opt,name=down_since,json=downSince,proto3" json:"down_since,omitempty"` // While it is down: in nanoseconds since 1970, by some leader's clock.
-	Draining    bool   `protobuf:"varint,10,opt,name=draining,proto3" json:"draining,omitempty"`                   // To give up its groups, and take no others.
-	Removed     bool   `protobuf:"varint,11,opt,name=removed,proto3" json:"removed,omitempty"`                     // For good: it is down, out and in no group, and its id is never used again.
-	Capacity    uint64 `protobuf:"varint,12,opt,name=capacity,proto3" json:"capacity,omitempty"`                   // In bytes. Its share of the groups is in proportion.
+	// While it is down: a store with a later incarnation than this position may lack versions that only this one has.
+	DownPosition uint64 `protobuf:"varint,370,opt,name=down_position,json=downPosition,proto3" json:"down_position,omitempty"`
+	Draining     bool   `protobuf:"varint,10,opt,name=draining,proto3" json:"draining,omitempty"` // To give up its groups, and take no others.
+	Removed      bool   `protobuf:"varint,11,opt,name=removed,proto3" json:"removed,omitempty"`   // For good: it is down, out and in no group, and its id is never used again.
+	Capacity     uint64 `protobuf:"varint,12,opt,name=capacity,proto3" json:"capacity,omitempty"` // In bytes. Its share of the groups is in proportion.
 	// While it is in maintenance: when that ends, in nanoseconds since 1970, by some leader's clock.
 	MaintenanceUntil int64 `protobuf:"varint,200,opt,name=maintenance_until,json=maintenanceUntil,proto3" json:"maintenance_until,omitempty"`
 	MaintenanceEnded int64 `protobuf:"varint,201,opt,name=maintenance_ended,json=maintenanceEnded,proto3" json:"maintenance_ended,omitempty"` // When the last one ended, likewise.
@@ -1458,6 +1460,13 @@ func (x *Store) GetChanged() uint64 {
 func (x *Store) GetDownSince() int64 {
 	if x != nil {
 		return x.DownSince
+	}
+	return 0
+}
+
+func (x *Store) GetDownPosition() uint64 {
+	if x != nil {
+		return x.DownPosition
 	}
 	return 0
 }
@@ -2654,7 +2663,7 @@ const file_types_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x12\x16\n" +
 	"\x06opened\x18\x03 \x01(\x03R\x06opened\x12'\n" +
-	"\x06holder\x18\x04 \x01(\v2\x0f.realmfs.HolderR\x06holder\"\x8c\x03\n" +
+	"\x06holder\x18\x04 \x01(\v2\x0f.realmfs.HolderR\x06holder\"\xb2\x03\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -2665,7 +2674,8 @@ const file_types_proto_rawDesc = "" +
 	"\x04full\x18\a \x01(\bR\x04full\x12\x18\n" +
 	"\achanged\x18\b \x01(\x04R\achanged\x12\x1d\n" +
 	"\n" +
-	"down_since\x18\t \x01(\x03R\tdownSince\x12\x1a\n" +
+	"down_since\x18\t \x01(\x03R\tdownSince\x12$\n" +
+	"\rdown_position\x18\xf2\x02 \x01(\x04R\fdownPosition\x12\x1a\n" +
 	"\bdraining\x18\n" +
 	" \x01(\bR\bdraining\x12\x18\n" +
 	"\aremoved\x18\v \x01(\bR\aremoved\x12\x1a\n" +
