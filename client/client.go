@@ -69,9 +69,9 @@ type Config struct {
 	// it on. A smaller one is sent to all three of its stores. It is 0 for 256 KiB.
 	ForwardAbove int
 	// ReadLeases is the operator's word that this machine's clocks run on while it is paused.
-	// Without it the client takes read leases only if it finds that it is on no hypervisor.
+	// Without it the client relies on its clocks only if it finds that it is on no hypervisor.
 	ReadLeases bool
-	// NoReadLeases makes every call by path ask the shards, whatever ReadLeases says.
+	// NoReadLeases makes the client rely on no clock, whatever ReadLeases says. Every call then asks a shard.
 	NoReadLeases bool
 	// ClockRate is for simulations, whose nodes all share one clock. The client times its
 	// read leases as if its own ran at this rate. 0 means 1.
@@ -128,6 +128,7 @@ type Client struct {
 
 	tree      *tree.Tree[*inode]
 	interests map[realm.Shard]*interest
+	shortCut  shortCut
 }
 
 // Connect finds the cluster and opens a session. The context bounds only that.
@@ -139,7 +140,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	config.DirtyBytes = cmp.Or(config.DirtyBytes, defaultDirtyBytes)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	if config.NoReadLeases = !config.takesReadLeases(os.DirFS("/")); config.NoReadLeases {
-		config.Log.Info("taking no read leases, so every call by path asks a server; see --read-leases")
+		config.Log.Info("relying on no clock, so every call in the live tree asks a server; see --read-leases")
 	}
 	c := &Client{
 		config: config, poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
