@@ -3,8 +3,8 @@
 //
 // go-fuse's own loop keeps up to 17 threads blocked in read(2). Each holds one of Go's
 // processors until the runtime's monitor takes it back, and the monitor then polls
-// every 20 µs. Here one goroutine at a time waits, in the poller that also serves the
-// sockets, and the calls that cannot block are made without telling the scheduler.
+// every 20 µs. Here one goroutine at a time reads (turn.go). It polls briefly after an answer (reader.go), and
+// then leaves the waiting to the poller that also serves the sockets. Calls that cannot block are made without telling the scheduler.
 //
 // The process must not use package os to open a file in its own mount: that would add it to the
 // poller, which asks the file system and waits.
@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -71,9 +72,10 @@ type Device struct {
 
 	workers sync.WaitGroup
 	spare   atomic.Int32
-	turn    chan *buffer // Whoever has this buffer is the one reader.
+	start   chan *buffer // It gives the turn to a spare worker.
 	ended   chan error
-	aside   atomic.Pointer[buffer] // It lies here while nobody reads.
+	turn    turn
+	reader  reader
 }
 
 // Mount mounts a file system, whose requests wait until Serve is called. Of the
@@ -84,13 +86,15 @@ func Mount(dir string, fs fuse.RawFileSystem, options fuse.MountOptions, log *sl
 	if err != nil {
 		return nil, err
 	}
-	// Only now, since the poller would never hear from a device that had no mount.
-	if err := unix.SetNonblock(fd, true); err != nil {
-		return nil, errors.Join(err, unix.Close(fd), Detach(dir))
-	}
 	d := &Device{
-		file: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(fs, &options), log: log,
-		dir: dir, turn: make(chan *buffer), ended: make(chan error),
+		file:     os.NewFile(uintptr(fd), "/dev/fuse"), // It still blocks, which keeps it out of Go's poller.
+		protocol: fuse.NewProtocolServer(fs, &options), log: log,
+		dir: dir, start: make(chan *buffer), ended: make(chan error), reader: reader{mayPoll: runtime.GOMAXPROCS(0) > 1},
+	}
+	if err := errors.Join(unix.SetNonblock(fd, true), d.turn.waker.open(fd), d.reader.waker.open(fd)); err != nil {
+		d.turn.waker.close()
+		d.reader.waker.close()
+		return nil, errors.Join(err, d.file.Close(), Detach(dir))
 	}
 	d.number, _ = deviceNumber(unix.AT_FDCWD, dir)
 	d.conn, _ = d.file.SyscallConn() // Fails only on nil.
@@ -104,54 +108,53 @@ func Mount(dir string, fs fuse.RawFileSystem, options fuse.MountOptions, log *sl
 // Serve answers requests until the kernel ends the connection, calls abandon, and waits
 // for those under way. The kernel bounds them: one for each thread, and MaxBackground more.
 func (d *Device) Serve(abandon func()) error {
-	d.passTurn(take(MaxRequest))
+	var dispatcher sync.WaitGroup
+	d.startWorker(take(MaxRequest))
+	dispatcher.Go(func() { d.turn.dispatch(d.startWorker) })
 	err := <-d.ended
 	abandon()
-	close(d.turn)
+	d.turn.waker.close()
+	d.reader.waker.close()
+	dispatcher.Wait()
+	close(d.start)
 	d.workers.Wait()
 	d.dismiss()
-	// The poller knows of no other error here than the end of the connection.
-	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != unix.ENODEV {
+	if !errors.Is(err, unix.ENODEV) {
 		return errors.Join(fmt.Errorf("reading /dev/fuse: %w", err), d.file.Close())
 	}
 	return d.file.Close()
 }
 
-func (d *Device) passTurn(inbox *buffer) {
+func (d *Device) startWorker(inbox *buffer) {
 	select {
-	case d.turn <- inbox:
+	case d.start <- inbox:
 	default:
-		d.workers.Go(func() { d.work(inbox) })
+		d.workers.Go(func() {
+			for ; inbox != nil; inbox = d.awaitTurn() {
+				d.work(inbox)
+			}
+		})
 	}
 }
 
-// work reads requests and answers them, so they begin in the order in which they came.
-// Waking another thread costs more than an answer from the cache does. The worker therefore
-// stays the reader during a brief request, unless it is relieved. For any other request it
-// first lets another worker read on.
+// work reads requests and answers them, so they begin in the order in which they came. It returns when
+// another worker has the turn. Waking another thread costs more than an answer from the cache does.
+// So a second worker starts only if a request comes while this one is busy with one that is not brief, or has been relieved.
 func (d *Device) work(inbox *buffer) {
-	for inbox != nil {
-		size, err := d.readRequest(inbox.bytes)
-		if err != nil {
-			d.ended <- err
+	for ; inbox != nil; inbox = d.turn.take() {
+		size, errno := d.readRequest(inbox.bytes)
+		if errno != 0 {
+			d.ended <- errno
 			return
 		}
 		request, next := inbox.split(size)
-		brief, over := isBrief(request.bytes[:size]), d.noteWriteBack(request.bytes[:size])
-		if brief {
-			d.aside.Store(next)
-		} else {
-			d.passTurn(next)
+		over := d.noteWriteBack(request.bytes[:size])
+		if d.turn.leave(next); !isBrief(request.bytes[:size]) {
+			d.turn.offer()
 		}
 		d.answer(request.bytes[:size])
 		over()
 		request.free()
-		if inbox = nil; brief {
-			inbox = d.aside.Swap(nil)
-		}
-		if inbox == nil {
-			inbox = d.awaitTurn()
-		}
 	}
 }
 
@@ -171,11 +174,7 @@ func isBrief(request []byte) bool {
 
 // Relieve lets other requests be read while the present one is under way. The file system must
 // call it before a request waits for anything but a mutex whose holders never wait.
-func (d *Device) Relieve() {
-	if inbox := d.aside.Swap(nil); inbox != nil {
-		d.passTurn(inbox)
-	}
-}
+func (d *Device) Relieve() { d.turn.offer() }
 
 // awaitTurn returns nil if the worker is not needed.
 func (d *Device) awaitTurn() *buffer {
@@ -183,33 +182,18 @@ func (d *Device) awaitTurn() *buffer {
 	if d.spare.Add(1) > maxSpare {
 		return nil
 	}
-	return <-d.turn
+	return <-d.start
 }
 
 // readRequest deals with FORGETs itself. They have no answer and no bound, so they could pile up.
-func (d *Device) readRequest(p []byte) (size int, err error) {
+func (d *Device) readRequest(p []byte) (size int, errno syscall.Errno) {
 	for {
-		size, err = d.read(p)
-		if op := as[fuse.InHeader](p).Opcode; err != nil || op != opForget && op != opBatchForget {
-			return size, err
+		size, errno = d.reader.read(p)
+		if op := as[fuse.InHeader](p).Opcode; errno != 0 || op != opForget && op != opBatchForget {
+			return size, errno
 		}
 		d.protocol.HandleRequest([][]byte{p[:size]}, nil)
 	}
-}
-
-func (d *Device) read(p []byte) (size int, err error) {
-	var errno syscall.Errno
-	err = d.conn.Read(func(fd uintptr) bool {
-		// ENOENT is a request that was interrupted while it was being read.
-		for errno = unix.EINTR; errno == unix.EINTR || errno == unix.ENOENT; {
-			size, errno = briefCall(unix.SYS_READ, fd, p)
-		}
-		return errno != unix.EAGAIN
-	})
-	if err == nil && errno != 0 {
-		err = errno
-	}
-	return size, err
 }
 
 func (d *Device) answer(request []byte) {
