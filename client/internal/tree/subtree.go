@@ -89,7 +89,7 @@ func (t *Tree[I]) fetchSubtrees(ids []ID, entries int, needed bool) {
 			return
 		}
 		defer t.host.Finish(q)
-		answer := t.accept(q, nil)
+		answer := t.acceptLeases(q, nil)
 		answer.Inodes(reply.Asked)
 		answer.Listings(reply.Listings)
 		t.fetchFromOtherShards(ids[0], reply.Listings, entries-len(ids))
