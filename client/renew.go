@@ -54,8 +54,9 @@ func (h treeHost) RenewAtOnce(ctx context.Context, shards []realm.Shard, renewed
 	request := &pb.RenewAtOnceRequest{}
 	for _, shard := range shards[:min(len(shards), wire.MaxShardsAtOnce)] {
 		q, header := c.beginQuery(anyNodeOf(shard), false)
-		queries, request.Headers = append(queries, q), append(request.Headers, header)
+		queries, request.Shards, request.Header = append(queries, q), append(request.Shards, uint32(shard)), header
 	}
+	request.Header.Shard, request.Header.Seen, request.Header.Leases = 0, nil, &pb.LeaseClaim{Tick: queries[0].Tick, Termless: true}
 	ctx, cancel := context.WithTimeout(ctx, cut.patience)
 	defer cancel()
 	turn := cut.failures
@@ -66,13 +67,7 @@ func (h treeHost) RenewAtOnce(ctx context.Context, shards []realm.Shard, renewed
 		cut.failures, cut.restsUntil = turn+1, time.Now().Add(shortCutRest)
 	}
 	for i, q := range queries {
-		var parts []*pb.RenewAtOnceReply_Part
-		for _, reply := range replies {
-			if len(reply.GetParts()) == len(queries) {
-				parts = append(parts, reply.Parts[i])
-			}
-		}
-		if renewal := wire.ConfirmedRenewal(parts); renewal != nil {
+		if renewal := wire.ConfirmedRenewal(request, i, replies); renewal != nil {
 			c.heard(renewal.Position)
 			renewed(renewal.Leases, q)
 		}

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/realmfs/realmfs/internal/wire/pb"
+import (
+	"slices"
+
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
 
 // RenewAtOnce is served by every meta node, whether it leads a shard or follows.
 var RenewAtOnce = Method[pb.RenewAtOnceRequest, pb.RenewAtOnceReply]{ID: 3100, Who: Everyone}
@@ -8,22 +12,29 @@ var RenewAtOnce = Method[pb.RenewAtOnceRequest, pb.RenewAtOnceReply]{ID: 3100, W
 // MaxShardsAtOnce is the most shards in one such call.
 const MaxShardsAtOnce = 16
 
-// ConfirmedRenewal returns the leader's answer among those of one shard's members, or nil unless a majority
-// knows of no later leader. Every election needs one of that majority, so none had ended when the first was asked.
-func ConfirmedRenewal(parts []*pb.RenewAtOnceReply_Part) *pb.RenewReply {
-	for _, leading := range parts {
-		if leading.Renewal == nil || leading.Allegiance == nil {
-			continue
-		}
-		own, seats := leading.Allegiance, map[uint32]bool{}
-		for _, part := range parts {
-			if a := part.Allegiance; a != nil && a.Term == own.Term && a.RosterVersion == own.RosterVersion && a.Era == own.Era {
-				seats[a.Seat] = true
+// ConfirmedRenewal returns the renewal for a request's i-th shard, or nil unless a majority knows of no later leader than
+// the one that gave it. Every election needs one of that majority, so none had ended when the request was sent. Replies may be nil.
+func ConfirmedRenewal(request *pb.RenewAtOnceRequest, i int, replies []*pb.RenewAtOnceReply) *pb.RenewAtOnceReply_Renewal {
+	for _, leader := range replies {
+		for _, renewal := range leader.GetRenewals() {
+			if renewal.Shard == request.Shards[i] && hasMajority(leader.Allegiance, i, renewal.Leases.GetTerm(), replies) {
+				return renewal
 			}
-		}
-		if len(seats) >= int(own.Majority) {
-			return leading.Renewal
 		}
 	}
 	return nil
+}
+
+func hasMajority(leader *pb.Allegiance, i int, term uint64, replies []*pb.RenewAtOnceReply) bool {
+	if leader == nil || term == 0 {
+		return false
+	}
+	var seats []uint32
+	for _, reply := range replies {
+		a := reply.GetAllegiance()
+		if i < len(a.GetTerms()) && a.Terms[i] == term && a.RosterVersion == leader.RosterVersion && a.Era == leader.Era && !slices.Contains(seats, a.Seat) {
+			seats = append(seats, a.Seat)
+		}
+	}
+	return len(seats) >= int(leader.Majority)
 }

@@ -25,7 +25,8 @@ const (
 // followers whether it still leads. Instead the caller asks a majority of the crew side by side.
 type RenewAtOnceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Headers       []*Header              `protobuf:"bytes,1,rep,name=headers,proto3" json:"headers,omitempty"` // One for each shard.
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"` // For all the shards. It names none, and acknowledges no recall.
+	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -60,16 +61,24 @@ func (*RenewAtOnceRequest) Descriptor() ([]byte, []int) {
 	return file_renewals_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *RenewAtOnceRequest) GetHeaders() []*Header {
+func (x *RenewAtOnceRequest) GetHeader() *Header {
 	if x != nil {
-		return x.Headers
+		return x.Header
+	}
+	return nil
+}
+
+func (x *RenewAtOnceRequest) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
 	}
 	return nil
 }
 
 type RenewAtOnceReply struct {
-	state         protoimpl.MessageState   `protogen:"open.v1"`
-	Parts         []*RenewAtOnceReply_Part `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"` // One for each header.
+	state         protoimpl.MessageState      `protogen:"open.v1"`
+	Allegiance    *Allegiance                 `protobuf:"bytes,1,opt,name=allegiance,proto3" json:"allegiance,omitempty"`
+	Renewals      []*RenewAtOnceReply_Renewal `protobuf:"bytes,2,rep,name=renewals,proto3" json:"renewals,omitempty"` // For the shards that the node leads, unless it would have to wait.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,18 +113,25 @@ func (*RenewAtOnceReply) Descriptor() ([]byte, []int) {
 	return file_renewals_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *RenewAtOnceReply) GetParts() []*RenewAtOnceReply_Part {
+func (x *RenewAtOnceReply) GetAllegiance() *Allegiance {
 	if x != nil {
-		return x.Parts
+		return x.Allegiance
 	}
 	return nil
 }
 
-// Allegiance is a member's word that it knows of no later leader of a group than that of a Raft term.
+func (x *RenewAtOnceReply) GetRenewals() []*RenewAtOnceReply_Renewal {
+	if x != nil {
+		return x.Renewals
+	}
+	return nil
+}
+
+// Allegiance is a meta node's word that it knows of no later leaders of some groups.
 type Allegiance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	// Two members' words can be added up only if these are equal too.
+	Terms []uint64               `protobuf:"varint,1,rep,packed,name=terms,proto3" json:"terms,omitempty"` // For each group, its leader's Raft term, or 0 if it knows no leader.
+	// Two nodes' words can be added up only if these are equal too.
 	RosterVersion uint64 `protobuf:"varint,2,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	Era           uint64 `protobuf:"varint,3,opt,name=era,proto3" json:"era,omitempty"`
 	Seat          uint32 `protobuf:"varint,4,opt,name=seat,proto3" json:"seat,omitempty"`
@@ -154,11 +170,11 @@ func (*Allegiance) Descriptor() ([]byte, []int) {
 	return file_renewals_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Allegiance) GetTerm() uint64 {
+func (x *Allegiance) GetTerms() []uint64 {
 	if x != nil {
-		return x.Term
+		return x.Terms
 	}
-	return 0
+	return nil
 }
 
 func (x *Allegiance) GetRosterVersion() uint64 {
@@ -189,28 +205,29 @@ func (x *Allegiance) GetMajority() uint32 {
 	return 0
 }
 
-type RenewAtOnceReply_Part struct {
+type RenewAtOnceReply_Renewal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Allegiance    *Allegiance            `protobuf:"bytes,1,opt,name=allegiance,proto3" json:"allegiance,omitempty"`
-	Renewal       *RenewReply            `protobuf:"bytes,2,opt,name=renewal,proto3" json:"renewal,omitempty"` // Only from the leader, and only if it need not wait.
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Leases        *Leases                `protobuf:"bytes,3,opt,name=leases,proto3" json:"leases,omitempty"` // Its term is the leader's.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RenewAtOnceReply_Part) Reset() {
-	*x = RenewAtOnceReply_Part{}
+func (x *RenewAtOnceReply_Renewal) Reset() {
+	*x = RenewAtOnceReply_Renewal{}
 	mi := &file_renewals_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RenewAtOnceReply_Part) String() string {
+func (x *RenewAtOnceReply_Renewal) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RenewAtOnceReply_Part) ProtoMessage() {}
+func (*RenewAtOnceReply_Renewal) ProtoMessage() {}
 
-func (x *RenewAtOnceReply_Part) ProtoReflect() protoreflect.Message {
+func (x *RenewAtOnceReply_Renewal) ProtoReflect() protoreflect.Message {
 	mi := &file_renewals_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -222,21 +239,28 @@ func (x *RenewAtOnceReply_Part) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RenewAtOnceReply_Part.ProtoReflect.Descriptor instead.
-func (*RenewAtOnceReply_Part) Descriptor() ([]byte, []int) {
+// Deprecated: Use RenewAtOnceReply_Renewal.ProtoReflect.Descriptor instead.
+func (*RenewAtOnceReply_Renewal) Descriptor() ([]byte, []int) {
 	return file_renewals_proto_rawDescGZIP(), []int{1, 0}
 }
 
-func (x *RenewAtOnceReply_Part) GetAllegiance() *Allegiance {
+func (x *RenewAtOnceReply_Renewal) GetShard() uint32 {
 	if x != nil {
-		return x.Allegiance
+		return x.Shard
 	}
-	return nil
+	return 0
 }
 
-func (x *RenewAtOnceReply_Part) GetRenewal() *RenewReply {
+func (x *RenewAtOnceReply_Renewal) GetPosition() uint64 {
 	if x != nil {
-		return x.Renewal
+		return x.Position
+	}
+	return 0
+}
+
+func (x *RenewAtOnceReply_Renewal) GetLeases() *Leases {
+	if x != nil {
+		return x.Leases
 	}
 	return nil
 }
@@ -245,19 +269,22 @@ var File_renewals_proto protoreflect.FileDescriptor
 
 const file_renewals_proto_rawDesc = "" +
 	"\n" +
-	"\x0erenewals.proto\x12\arealmfs\x1a\vshard.proto\"?\n" +
-	"\x12RenewAtOnceRequest\x12)\n" +
-	"\aheaders\x18\x01 \x03(\v2\x0f.realmfs.HeaderR\aheaders\"\xb4\x01\n" +
-	"\x10RenewAtOnceReply\x124\n" +
-	"\x05parts\x18\x01 \x03(\v2\x1e.realmfs.RenewAtOnceReply.PartR\x05parts\x1aj\n" +
-	"\x04Part\x123\n" +
+	"\x0erenewals.proto\x12\arealmfs\x1a\vshard.proto\"U\n" +
+	"\x12RenewAtOnceRequest\x12'\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\"\xec\x01\n" +
+	"\x10RenewAtOnceReply\x123\n" +
 	"\n" +
 	"allegiance\x18\x01 \x01(\v2\x13.realmfs.AllegianceR\n" +
-	"allegiance\x12-\n" +
-	"\arenewal\x18\x02 \x01(\v2\x13.realmfs.RenewReplyR\arenewal\"\x89\x01\n" +
+	"allegiance\x12=\n" +
+	"\brenewals\x18\x02 \x03(\v2!.realmfs.RenewAtOnceReply.RenewalR\brenewals\x1ad\n" +
+	"\aRenewal\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12'\n" +
+	"\x06leases\x18\x03 \x01(\v2\x0f.realmfs.LeasesR\x06leases\"\x8b\x01\n" +
 	"\n" +
-	"Allegiance\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12%\n" +
+	"Allegiance\x12\x14\n" +
+	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x10\n" +
 	"\x03era\x18\x03 \x01(\x04R\x03era\x12\x12\n" +
 	"\x04seat\x18\x04 \x01(\rR\x04seat\x12\x1a\n" +
@@ -277,18 +304,18 @@ func file_renewals_proto_rawDescGZIP() []byte {
 
 var file_renewals_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_renewals_proto_goTypes = []any{
-	(*RenewAtOnceRequest)(nil),    // 0: realmfs.RenewAtOnceRequest
-	(*RenewAtOnceReply)(nil),      // 1: realmfs.RenewAtOnceReply
-	(*Allegiance)(nil),            // 2: realmfs.Allegiance
-	(*RenewAtOnceReply_Part)(nil), // 3: realmfs.RenewAtOnceReply.Part
-	(*Header)(nil),                // 4: realmfs.Header
-	(*RenewReply)(nil),            // 5: realmfs.RenewReply
+	(*RenewAtOnceRequest)(nil),       // 0: realmfs.RenewAtOnceRequest
+	(*RenewAtOnceReply)(nil),         // 1: realmfs.RenewAtOnceReply
+	(*Allegiance)(nil),               // 2: realmfs.Allegiance
+	(*RenewAtOnceReply_Renewal)(nil), // 3: realmfs.RenewAtOnceReply.Renewal
+	(*Header)(nil),                   // 4: realmfs.Header
+	(*Leases)(nil),                   // 5: realmfs.Leases
 }
 var file_renewals_proto_depIdxs = []int32{
-	4, // 0: realmfs.RenewAtOnceRequest.headers:type_name -> realmfs.Header
-	3, // 1: realmfs.RenewAtOnceReply.parts:type_name -> realmfs.RenewAtOnceReply.Part
-	2, // 2: realmfs.RenewAtOnceReply.Part.allegiance:type_name -> realmfs.Allegiance
-	5, // 3: realmfs.RenewAtOnceReply.Part.renewal:type_name -> realmfs.RenewReply
+	4, // 0: realmfs.RenewAtOnceRequest.header:type_name -> realmfs.Header
+	2, // 1: realmfs.RenewAtOnceReply.allegiance:type_name -> realmfs.Allegiance
+	3, // 2: realmfs.RenewAtOnceReply.renewals:type_name -> realmfs.RenewAtOnceReply.Renewal
+	5, // 3: realmfs.RenewAtOnceReply.Renewal.leases:type_name -> realmfs.Leases
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
