@@ -57,13 +57,13 @@ func (h treeHost) RenewAtOnce(ctx context.Context, shards []realm.Shard, renewed
 		queries, request.Shards, request.Header = append(queries, q), append(request.Shards, uint32(shard)), header
 	}
 	request.Header.Shard, request.Header.Seen, request.Header.Leases = 0, nil, &pb.LeaseClaim{Tick: queries[0].Tick, Termless: true}
-	ctx, cancel := context.WithTimeout(ctx, cut.patience)
+	brief, cancel := context.WithTimeout(ctx, cut.patience)
 	defer cancel()
 	turn := cut.failures
 	c.mu.Unlock()
-	replies := c.callAll(ctx, c.majoritiesOf(shards, turn), request)
+	replies := c.callAll(brief, c.majoritiesOf(shards, turn), request)
 	c.mu.Lock()
-	if slices.Contains(replies, nil) {
+	if slices.Contains(replies, nil) && ctx.Err() == nil {
 		cut.failures, cut.restsUntil = turn+1, time.Now().Add(shortCutRest)
 	}
 	for i, q := range queries {

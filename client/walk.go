@@ -11,9 +11,5 @@ type Walk = tree.Walk
 func (c *Client) BeginWalk(at Node) Walk {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	walk := c.tree.BeginWalk()
-	if at.IsDir() && at.Snapshot == 0 {
-		c.tree.RenewAhead(&walk, at.id())
-	}
-	return walk
+	return c.tree.BeginWalk(at.id())
 }

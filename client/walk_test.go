@@ -90,11 +90,11 @@ func TestAWalkSharesNoRenewalThatWasSentBeforeIt(t *testing.T) {
 			return simnet.Fate{DropReply: call.From == "a" && call.Request.Method == wire.Attend.ID}
 		})
 		time.Sleep(2 * time.Second)
-		w.beginWalk()
+		go func() { _, _ = w.a.FS().Stat(w.ctx, "new") }()
 		time.Sleep(10 * time.Millisecond)
 		w.ok(w.b.FS().Symlink(w.ctx, "target", "new"))
 		walk := w.beginWalk()
-		time.Sleep(95 * time.Millisecond) // The earlier renewal has now been answered, and its own has not.
+		time.Sleep(95 * time.Millisecond) // The earlier renewal has now been answered.
 		w.ok(second(w.a.FS().Stat(walk, "new")))
 	})
 }
@@ -106,7 +106,7 @@ func TestAWalkThatFindsAPublishedDirectoryFindsItsFiles(t *testing.T) {
 		w.learnsThatItMisses(draft + "/frame")
 		w.ok(w.b.FS().Symlink(w.ctx, "target", "other")) // So the walk has to ask for the name.
 		walk := w.beginWalk()
-		time.Sleep(50 * time.Millisecond) // Both shards have answered it.
+		w.fails(second(w.a.FS().Stat(walk, draft+"/frame")), syscall.ENOENT) // Both shards have now answered it.
 		w.ok(w.b.FS().Symlink(w.ctx, "target", draft+"/frame"))
 		w.ok(w.b.FS().Rename(w.ctx, draft, "published", 0))
 		w.ok(second(w.a.FS().Stat(walk, "published/frame")))

@@ -9,56 +9,41 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-const (
-	// maxRenewals is how many may be on their way to one shard. Further callers share the next one.
-	maxRenewals = 4
-	// companionFor is for how many more walks a shard is asked in advance, once a walk has crossed into it.
-	companionFor = 4
-)
+// maxRenewals is how many may be on their way to one shard. Further callers share the next one.
+const maxRenewals = 4
 
-// renewals are the calls that make one shard's leases usable.
-type renewals struct {
-	underWay []*renewal // Oldest first.
-	// companions are the shards into which walks that began here have lately crossed.
-	companions []companion
-}
-
+// renewal is a call that makes one shard's leases usable. Callers share it, so it outlives them.
 type renewal struct {
 	shard realm.Shard
 	tick  uint64 // Its request has a later one.
 	done  chan struct{}
 }
 
-type companion struct {
-	shard realm.Shard
-	walks int // How many more will ask it.
-}
-
-func (t *Tree[I]) renewalsOf(shard realm.Shard) *renewals {
-	if t.renewals[shard] == nil {
-		t.renewals[shard] = &renewals{}
-	}
-	return t.renewals[shard]
-}
-
 // renew waits for a renewal at a shard, which has then made the leases usable, or emptied that shard's
 // part of the cache. It may have been sent too early for the caller, who must then call again.
 func (t *Tree[I]) renew(ctx context.Context, shard realm.Shard, walk *Walk) error {
 	var since uint64
-	if walk != nil {
+	if walk == nil {
+		t.sendRenewals(t.newRenewals(0, shard))
+	} else {
 		since = walk.since
+		begun := t.newRenewals(since, append([]realm.Shard{shard}, walk.ahead...)...)
+		walk.ahead = nil
+		if t.sendRenewals(t.renewAtOnce(ctx, begun)); t.cache.AnsweredSince(shard, since) {
+			return nil
+		}
 	}
-	t.beginRenewals(since, shard)
-	r := t.renewalSince(shard, since)
-	if r == nil {
-		r = t.renewals[shard].underWay[0] // Its end makes room for another.
+	if r := t.renewalSince(shard, since); r != nil {
+		return t.host.Await(ctx, r.done)
+	} else if underWay := t.renewals[shard]; len(underWay) == maxRenewals {
+		return t.host.Await(ctx, underWay[0].done)
 	}
-	return t.host.Await(ctx, r.done)
+	return nil
 }
 
 // renewalSince returns a renewal that is under way and was sent since a tick, or nil.
 func (t *Tree[I]) renewalSince(shard realm.Shard, since uint64) *renewal {
-	for _, r := range t.renewalsOf(shard).underWay {
+	for _, r := range t.renewals[shard] {
 		if r.tick >= since {
 			return r
 		}
@@ -66,35 +51,37 @@ func (t *Tree[I]) renewalSince(shard realm.Shard, since uint64) *renewal {
 	return nil
 }
 
-// beginRenewals sends a renewal to each shard that has none since a tick, and has room for one.
-// Callers share renewals, so each outlives its callers.
-func (t *Tree[I]) beginRenewals(since uint64, shards ...realm.Shard) {
-	var begun []*renewal
+// newRenewals returns one for each shard that has none since a tick, and has room for one. The caller must send them.
+func (t *Tree[I]) newRenewals(since uint64, shards ...realm.Shard) (begun []*renewal) {
 	for _, shard := range shards {
-		if all := t.renewalsOf(shard); t.renewalSince(shard, since) == nil && len(all.underWay) < maxRenewals {
+		if t.renewalSince(shard, since) == nil && len(t.renewals[shard]) < maxRenewals {
 			r := &renewal{shard: shard, tick: t.tick(), done: make(chan struct{})}
-			all.underWay, begun = append(all.underWay, r), append(begun, r)
+			t.renewals[shard], begun = append(t.renewals[shard], r), append(begun, r)
 		}
 	}
-	if len(begun) > 0 {
-		t.host.Go(func(ctx context.Context) { t.sendRenewals(ctx, begun) })
-	}
+	return begun
 }
 
-func (t *Tree[I]) sendRenewals(ctx context.Context, left []*renewal) {
-	if t.config.Term == 0 {
-		var shards []realm.Shard
-		for _, r := range left {
-			shards, r.tick = append(shards, r.shard), t.tick()
-		}
-		t.host.RenewAtOnce(ctx, shards, func(leases *pb.Leases, q Query) {
-			t.acceptLeases(q, leases)
-			i := slices.IndexFunc(left, func(r *renewal) bool { return r.shard == q.Shard })
-			t.endRenewal(left[i])
-			left = slices.Delete(left, i, i+1)
-		})
+// renewAtOnce returns the renewals that it has not settled. It runs on its caller's goroutine, which spares the waking of a thread.
+func (t *Tree[I]) renewAtOnce(ctx context.Context, left []*renewal) []*renewal {
+	if len(left) == 0 {
+		return nil
 	}
+	var shards []realm.Shard
 	for _, r := range left {
+		shards = append(shards, r.shard)
+	}
+	t.host.RenewAtOnce(ctx, shards, func(leases *pb.Leases, q Query) {
+		t.acceptLeases(q, leases)
+		i := slices.IndexFunc(left, func(r *renewal) bool { return r.shard == q.Shard })
+		t.endRenewal(left[i])
+		left = slices.Delete(left, i, i+1)
+	})
+	return left
+}
+
+func (t *Tree[I]) sendRenewals(all []*renewal) {
+	for _, r := range all {
 		t.host.Go(func(ctx context.Context) {
 			defer t.endRenewal(r)
 			leases, q, err := t.host.Renew(ctx, r.shard)
@@ -109,34 +96,6 @@ func (t *Tree[I]) sendRenewals(ctx context.Context, left []*renewal) {
 }
 
 func (t *Tree[I]) endRenewal(r *renewal) {
-	all := t.renewals[r.shard]
-	all.underWay = slices.DeleteFunc(all.underWay, func(other *renewal) bool { return other == r })
+	t.renewals[r.shard] = slices.DeleteFunc(t.renewals[r.shard], func(other *renewal) bool { return other == r })
 	close(r.done)
-}
-
-// RenewAhead is for a walk that is about to begin at a directory. It asks the shards that recent walks from that
-// directory's shard have crossed into, so that all round trips are side by side.
-func (t *Tree[I]) RenewAhead(walk *Walk, dir ID) {
-	walk.origin = dir.Shard()
-	var shards []realm.Shard
-	if t.cache.File(dir) != nil { // Otherwise the walk's first read goes to that shard anyway.
-		shards = append(shards, walk.origin)
-	}
-	from := t.renewalsOf(walk.origin)
-	for i, c := range from.companions {
-		shards = append(shards, c.shard)
-		from.companions[i].walks--
-	}
-	t.beginRenewals(walk.since, shards...)
-	from.companions = slices.DeleteFunc(from.companions, func(c companion) bool { return c.walks == 0 })
-}
-
-// noteCrossing follows a walk's use of a shard's leases. The walk may be nil.
-func (t *Tree[I]) noteCrossing(walk *Walk, shard realm.Shard) {
-	if walk == nil || walk.origin == 0 || shard == metacache.Forever || shard == walk.origin || shard == walk.shard {
-		return
-	}
-	from := t.renewalsOf(walk.origin)
-	from.companions = slices.DeleteFunc(from.companions, func(c companion) bool { return c.shard == shard })
-	from.companions = append(from.companions, companion{shard, companionFor})
 }

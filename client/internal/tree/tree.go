@@ -53,15 +53,16 @@ type Tree[I HostInode] struct {
 	*Table[I]
 	subtrees subtrees
 
-	host   Host
-	config Config
-	cache  *metacache.Cache
-	renewals map[realm.Shard]*renewals
+	host      Host
+	config    Config
+	cache     *metacache.Cache
+	renewals  map[realm.Shard][]*renewal // Under way, oldest first.
+	crossings map[ID][]crossing
 }
 
 // New returns an empty Tree.
 func New[I HostInode](host Host, config Config, newInode func(ID) I) *Tree[I] {
-	t := &Tree[I]{Table: NewTable(newInode), host: host, config: config, renewals: map[realm.Shard]*renewals{}}
+	t := &Tree[I]{Table: NewTable(newInode), host: host, config: config, renewals: map[realm.Shard][]*renewal{}, crossings: map[ID][]crossing{}}
 	t.ResetCache()
 	t.subtrees = newSubtrees()
 	return t

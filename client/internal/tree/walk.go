@@ -21,16 +21,14 @@ type Walk struct {
 	shard realm.Shard // unless it is at this shard, where the previous read was.
 	found ID          // The inode whose whole record the previous read has delivered.
 
-	origin realm.Shard // Of the directory at which it began, or 0.
+	origin ID            // Where it began.
+	ahead  []realm.Shard // Its first renewal goes to these too (crossings.go).
 
 	// SkipsTimes lets the next reads give old times and link counts of directories.
 	SkipsTimes bool
 }
 
 type walkKey struct{}
-
-// BeginWalk returns a Walk that begins now.
-func (t *Tree[I]) BeginWalk() Walk { return Walk{since: t.tick()} }
 
 // Context returns a context whose reads belong to the walk.
 func (w *Walk) Context(ctx context.Context) context.Context {
@@ -59,7 +57,7 @@ func (t *Tree[I]) walkOf(ctx context.Context) *Walk {
 	if walk, found := ctx.Value(walkKey{}).(*Walk); found {
 		return walk
 	}
-	return new(t.BeginWalk())
+	return &Walk{since: t.tick()}
 }
 
 // mayUse reports whether a read may use what the cache has from a source.
