@@ -31,17 +31,17 @@ func (h logHost) Send(commit *writelog.Commit) {
 			c.interest(commit.Shard).pins[sent.Tick] = true
 		}
 	}
-	resume := c.tree.Surrender(request.Header, c.tree.LeasesBrokenBy(request.Steps))
+	resume := c.tree.BeginCommit(request.Header, request.Steps)
 	c.spawn(func() { c.runCommit(s, commit, request, sent, resume) })
 }
 
 // runCommit repeats a commit until it has a final answer, and gives that to the log.
 // It calls resume, under Client.mu, when the answer has come. It takes Client.mu.
-func (c *Client) runCommit(s *session, commit *writelog.Commit, request *pb.CommitRequest, sent tree.Stamp, resume func()) {
+func (c *Client) runCommit(s *session, commit *writelog.Commit, request *pb.CommitRequest, sent tree.Stamp, resume tree.EndChange) {
 	reply, err := ask(s.ctx, c, wire.Commit, commit.Shard, request)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	resume()
+	resume(reply.GetOutcomes(), err)
 	overlapped := c.noteAnswer(commit, sent)
 	if err == nil && !s.ended {
 		c.counters.Steps += uint64(len(reply.Outcomes))

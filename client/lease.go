@@ -116,14 +116,14 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 	sent, claim := c.tree.Stamp(), s.beginClaim()
 	shard := n.node.shard()
 	header := c.header(shard, s)
-	resume := c.tree.Surrender(header, wire.LeasesOn(n.Record()))
+	resume := c.tree.BeginWriting(header, n.Record())
 	request := &pb.AcquireRequest{Header: header, Ino: n.node.Ino, Tag: n.Record().GetTag(), Objects: objectmap.PageObjects, Claim: claim, WriteBack: n.writeBacks > 0}
 	c.mu.Unlock()
 	reply, err := ask(s.ctx, c, wire.Acquire, shard, request)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	resume()
+	resume(nil, err)
 	s.endClaim(claim)
 	switch {
 	case s.ended:

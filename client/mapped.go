@@ -89,11 +89,12 @@ func (c *Client) tryMarkLocked(n *inode) error {
 	header.Pin = c.tree.Stamp().Tick // By this the shard tells a repeat that comes after the answer.
 	c.interest(shard).pins[header.Pin] = true
 	defer c.unpin(shard, header.Pin)
-	defer c.tree.Surrender(header, wire.LeasesOn(n.Record()))()
+	resume := c.tree.BeginWriting(header, n.Record())
 	request := &pb.AcquireRequest{Header: header, Ino: n.node.Ino, Tag: n.Record().GetTag(), WriteBack: true, Mark: s.log.TakeNumber()}
 	c.mu.Unlock()
 	_, err := ask(s.ctx, c, wire.Acquire, shard, request)
 	c.mu.Lock()
+	resume(nil, err)
 	if wire.Is(err, pb.Failure_FENCED) {
 		c.loseLocked(s, err)
 	}

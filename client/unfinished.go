@@ -32,6 +32,15 @@ func markUnfinished(step *pb.Changes, releases []writelog.Inode, commit uint64) 
 	}
 }
 
+// isUnfinished disregards a mark that this client has taken back. The shard removes that without a recall, so a cached record keeps it.
+func (c *Client) isUnfinished(n *inode) bool {
+	r := n.Record()
+	if n.node.Snapshot == 0 && n.mark == 0 && wire.HasOnlyMarkOf(r, uint64(c.session.id)) {
+		return r.Abandoned
+	}
+	return wire.Unfinished(r)
+}
+
 // takeMarkBackLocked leaves a file that has a lease alone, since its release will say all.
 func (c *Client) takeMarkBackLocked(n *inode) {
 	if n.mark == 0 || n.standsByMark() || n.lease.state != unleased {

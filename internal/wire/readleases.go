@@ -71,6 +71,11 @@ func CoverOf(inode *pb.Inode) (lease ReadLease, ok bool) {
 // BeingWritten reports whether a file can change without a recall, so that no lease covers it.
 func BeingWritten(inode *pb.Inode) bool { return inode.Writer != 0 || len(inode.OpenIn) > 0 }
 
+// HasOnlyMarkOf reports whether a file counts as being written only because of one session's mark.
+func HasOnlyMarkOf(inode *pb.Inode, session uint64) bool {
+	return inode.Writer == 0 && len(inode.OpenIn) == 1 && inode.OpenIn[0] == session
+}
+
 // Unfinished reports whether a file is being written, or was left by a writer that never closed it.
 func Unfinished(inode *pb.Inode) bool { return BeingWritten(inode) || inode.Abandoned }
 
@@ -100,6 +105,9 @@ func PlacesOf(step *pb.Step) []*pb.Place {
 	}
 	return nil
 }
+
+// TakesNames reports whether a step changes inodes that it knows only by their names.
+func TakesNames(step *pb.Step) bool { return step.GetRemove() != nil || step.GetRename() != nil }
 
 // InodeOf returns the inode whose attributes or links a step changes, if it names one by number.
 func InodeOf(step *pb.Step) realm.Ino {

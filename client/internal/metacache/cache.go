@@ -7,8 +7,8 @@
 //  1. A record is kept only if the answer that brought it also granted its lease.
 //  2. A recall drops all that its lease covers. An answer from before a recall that has been
 //     heard adds nothing.
-//  3. A lease that this client's own change may break is dropped before the change is sent, and
-//     no answer that overlaps the change brings it back.
+//  3. What this client's own change may alter is out of use before the change is sent, and no read
+//     that overlaps the change brings it back. The rest of the lease may stay (see Kept).
 //  4. A caller may use a record only if the term with its shard was running at some moment since
 //     its call began (RanSince). The record was true at that moment, or was read later.
 package metacache
@@ -57,6 +57,7 @@ type File struct {
 	Mapped  bool         // if that is known.
 
 	holding *holding
+	bytes   int // What it is charged.
 }
 
 // holding is all that one lease covers. In a snapshot it only groups what is evicted together.
@@ -65,14 +66,16 @@ type holding struct {
 	bytes int64
 	use   *list.Element
 
-	names map[string]*pb.Entry // Learnt one by one. Nil stands for an absent name.
+	// names were learnt one by one, or changed by this client. They overrule listed. Nil stands for an absent name.
+	names map[string]*pb.Entry
 	// listed is a prefix of the directory's entries, in order, and all of them if complete.
 	listed   []*pb.Entry
 	complete bool
-	misses   int      // Names learnt since the last page was added.
-	files    []uint64 // Their keys in Cache.files.
+	misses   int                 // Names learnt since the last page was added.
+	files    map[uint64]struct{} // Their keys in Cache.files.
 
 	reading reading
+	edits   edits
 
 	placed *pb.Inode // Of a place lease: the directory, whose times may be old.
 }
@@ -141,7 +144,7 @@ func (c *Cache) contents(dir ID) *holding { return c.find(treeOf(dir), wire.Cont
 func (c *Cache) Name(dir ID, name string) (ino uint64, from Source, known bool) {
 	if h := c.contents(dir); h != nil {
 		entry, known := h.entry(name)
-		if known {
+		if known && !h.edits.hidden[name] {
 			return entry.GetIno(), h.key.tree.shard, true
 		}
 	}
@@ -154,14 +157,18 @@ func (c *Cache) Name(dir ID, name string) (ino uint64, from Source, known bool) 
 }
 
 func (h *holding) entry(name string) (entry *pb.Entry, known bool) {
+	if entry, known = h.names[name]; known {
+		return entry, true
+	}
+	return h.listedEntry(name)
+}
+
+func (h *holding) listedEntry(name string) (entry *pb.Entry, known bool) {
 	i, found := h.search(name)
 	if found {
 		return h.listed[i], true
-	} else if h.complete || i < len(h.listed) {
-		return nil, true
 	}
-	entry, known = h.names[name]
-	return entry, known
+	return nil, h.complete || i < len(h.listed)
 }
 
 func (h *holding) search(name string) (int, bool) {
@@ -192,9 +199,10 @@ func SourceOf(id ID) Source { return treeOf(id).shard }
 // Listing returns up to limit entries that follow a name. The caller must not change them.
 func (c *Cache) Listing(dir ID, after string, limit int) (entries []*pb.Entry, more, known bool) {
 	h := c.contents(dir)
-	if h == nil {
+	if h == nil || len(h.edits.hidden) > 0 {
 		return nil, false, false
 	}
+	c.mergeEdits(h)
 	first, found := h.search(after)
 	if found {
 		first++
@@ -204,15 +212,24 @@ func (c *Cache) Listing(dir ID, after string, limit int) (entries []*pb.Entry, m
 }
 
 // missesPerPage is how many names are asked for one by one before a page is worth its cost. A
-// save looks up two names, and must not pay for a listing.
-const missesPerPage = 2
+// save looks up two names, and must not pay for a listing. Nor must the next few in that directory.
+const (
+	missesPerPage       = 2
+	missesWhileChanging = 16
+)
 
 // NextPage reports whether a directory's next page, which follows the given name, is likely to
 // be worth more than asking for one more name.
 func (c *Cache) NextPage(dir ID) (after string, worthIt bool) {
 	h := c.contents(dir)
-	if h == nil || h.complete || h.misses < missesPerPage || dir.Snapshot == 0 && c.own.isRecent(h.key.lease) {
+	if h == nil || h.complete || h.misses < missesPerPage {
 		return "", false
+	}
+	if dir.Snapshot == 0 && c.own.isRecent(h.key.lease) {
+		if h.misses < missesWhileChanging {
+			return "", false
+		}
+		h.misses = missesPerPage // Another thread's change may overlap the page, and then it is wasted.
 	}
 	return h.lastListed(), true
 }
@@ -250,21 +267,38 @@ func (c *Cache) drop(h *holding) {
 	if h == nil {
 		return
 	}
-	for _, ino := range h.files {
+	for ino := range h.files {
 		id := ID{h.key.tree.snapshot, ino}
 		if file := c.files[id]; file != nil && file.holding == h {
 			delete(c.files, id)
 		}
 	}
-	if at, ok := placeOf(h.placed); ok && c.places[at] == h {
-		delete(c.places, at)
-	}
+	c.forgetPlace(h)
 	delete(c.holdings[h.key.tree], h.key.lease)
 	if len(c.holdings[h.key.tree]) == 0 {
 		delete(c.holdings, h.key.tree)
 	}
 	c.recent.Remove(h.use)
 	c.bytes -= h.bytes
+}
+
+func (c *Cache) forgetFile(id ID) {
+	if file := c.files[id]; file != nil {
+		delete(c.files, id)
+		delete(file.holding.files, id.Ino)
+		c.charge(file.holding, -file.bytes)
+	}
+}
+
+func (c *Cache) forgetPlace(h *holding) {
+	if h.placed == nil {
+		return
+	}
+	if at, ok := placeOf(h.placed); ok && c.places[at] == h {
+		delete(c.places, at)
+	}
+	c.charge(h, -sizeOf(h.placed))
+	h.placed = nil
 }
 
 // placeOf accepts nil. The root has no place.

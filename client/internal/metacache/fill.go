@@ -14,6 +14,7 @@ type Answer struct {
 	cache   *Cache
 	tree    tree
 	granted []uint64
+	changer uint64 // This client's session, in the answer to its own change.
 }
 
 // InSnapshot returns the Answer for a read in a snapshot.
@@ -61,12 +62,23 @@ func (a Answer) Name(dir uint64, name string, entry *pb.Entry) {
 	if _, known := h.entry(name); known {
 		return
 	}
+	a.cache.addName(h, name, entry)
+	h.misses++
+}
+
+func (c *Cache) addName(h *holding, name string, entry *pb.Entry) {
 	if h.names == nil {
 		h.names = map[string]*pb.Entry{}
 	}
 	h.names[name] = entry
-	h.misses++
-	a.cache.charge(h, entryBytes+2*len(name))
+	c.charge(h, entryBytes+2*len(name))
+}
+
+func (c *Cache) forgetName(h *holding, name string) {
+	if _, known := h.names[name]; known {
+		delete(h.names, name)
+		c.charge(h, -entryBytes-2*len(name))
+	}
 }
 
 // Page keeps a page of a listing that follows a name, with its directory and its inodes.
@@ -97,9 +109,14 @@ func (a Answer) entries(dir uint64, after string, entries []*pb.Entry, more bool
 		return
 	}
 	h.listed, h.complete, h.misses = append(h.listed, entries...), !more, 0
+	a.cache.charge(h, sizeOfListing(entries))
+}
+
+func sizeOfListing(entries []*pb.Entry) (size int) {
 	for _, entry := range entries {
-		a.cache.charge(h, entryBytes+len(entry.Name))
+		size += entryBytes + len(entry.Name)
 	}
+	return size
 }
 
 // File keeps an inode, which may be nil.
@@ -107,7 +124,7 @@ func (a Answer) File(file File) {
 	inode := file.Inode
 	cover, linked := wire.CoverOf(inode)
 	live := a.tree.snapshot == 0
-	if !linked || live && !wire.Coverable(inode) {
+	if !linked || live && !wire.Coverable(inode) && !a.isOnlyWriter(inode) {
 		return
 	}
 	if live && realm.Ino(inode.Ino).IsDir() {
@@ -122,9 +139,13 @@ func (a Answer) File(file File) {
 	if known != nil && known.holding == h && (known.Mapped || !file.Mapped) {
 		return
 	}
-	file.holding, h.files = h, append(h.files, inode.Ino)
-	a.cache.files[id] = &file
-	a.cache.charge(h, sizeOf(inode)+objectBytes*len(file.Objects))
+	a.cache.forgetFile(id)
+	if h.files == nil {
+		h.files = map[uint64]struct{}{}
+	}
+	file.holding, file.bytes = h, sizeOf(inode)+objectBytes*len(file.Objects)
+	a.cache.files[id], h.files[inode.Ino] = &file, struct{}{}
+	a.cache.charge(h, file.bytes)
 }
 
 func (a Answer) place(dir *pb.Inode) {

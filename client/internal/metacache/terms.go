@@ -118,11 +118,13 @@ func (o *ownChanges) isRecent(lease wire.ReadLease) bool {
 }
 
 // Surrender drops leases, at every shard, before this client sends a change. The shard
-// then need not wait for this client to acknowledge their recall.
-func (c *Cache) Surrender(leases []wire.ReadLease) {
+// then need not wait for this client to acknowledge their recall. It spares what is kept, which may be nil.
+func (c *Cache) Surrender(leases []wire.ReadLease, kept *Kept) {
 	for _, lease := range leases {
 		for shard := range c.terms {
-			c.drop(c.holdings[tree{shard: shard}][lease])
+			if h := c.holdings[tree{shard: shard}][lease]; !kept.has(h) {
+				c.drop(h)
+			}
 		}
 		if c.own.leases[lease] == nil {
 			c.own.leases[lease] = &ownChange{}

@@ -55,11 +55,11 @@ func TestWhatTheCacheMayUse(t *testing.T) {
 		}},
 		"an answer that starts no term": {false, func(c *Cache) { miss(c, 1, &pb.Leases{Term: 1, Serial: 1, NoTerm: true}) }},
 		"a grant during its own change": {false, func(c *Cache) {
-			c.Surrender([]wire.ReadLease{lease})
+			c.Surrender([]wire.ReadLease{lease}, nil)
 			miss(c, 2, first())
 		}},
 		"a late grant from before the end of its own change": {false, func(c *Cache) {
-			c.Surrender([]wire.ReadLease{lease})
+			c.Surrender([]wire.ReadLease{lease}, nil)
 			c.Resume([]wire.ReadLease{lease}, Request{Tick: 3})
 			miss(c, 2, first())
 		}},

@@ -5,7 +5,6 @@ import (
 
 	"github.com/realmfs/realmfs/client/internal/metacache"
 	"github.com/realmfs/realmfs/internal/realm"
-	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -63,35 +62,4 @@ func (t *Tree[I]) hearRecalls(cache *metacache.Cache, shard realm.Shard, news *p
 			t.Doubt(dir)
 		}
 	}
-}
-
-// Surrender gives up leases for the time of a change. The caller must call resume, with
-// the lock held, when that has been answered.
-func (t *Tree[I]) Surrender(header *pb.Header, leases []wire.ReadLease) (resume func()) {
-	cache := t.cache
-	cache.Surrender(leases)
-	if len(leases) > 0 {
-		header.Surrendered, header.Leases = wire.EncodeLeases(leases), &pb.LeaseClaim{Tick: t.Stamp().Tick}
-	}
-	return func() {
-		now := t.Stamp()
-		cache.Resume(leases, metacache.Request{Tick: now.Tick, At: now.At})
-	}
-}
-
-// LeasesBrokenBy is a guess. For a lease that it misses, the shard sends this client a recall.
-func (t *Tree[I]) LeasesBrokenBy(steps []*pb.Step) (leases []wire.ReadLease) {
-	add := func(id ID) {
-		if n, known := t.inodes[id]; known {
-			leases = append(leases, wire.LeasesOn(n.committed().record)...)
-		}
-	}
-	for _, step := range steps {
-		add(ID{Ino: uint64(wire.InodeOf(step))})
-		for _, place := range wire.PlacesOf(step) {
-			leases = append(leases, wire.ContentsLease(place.Dir))
-			add(t.hints[Name{ID{Ino: place.Dir}, string(place.Name)}])
-		}
-	}
-	return leases
 }

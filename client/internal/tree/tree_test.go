@@ -85,8 +85,11 @@ func TestWhatASecondLookupAsksOfItsShard(t *testing.T) {
 			s.recalled = []uint64{uint64(lease)}
 			time.Sleep(2 * wire.ClientTerm)
 		}, []string{"Renew", "Lookup"}},
-		"after its own change": {func(s *emptyShard) { s.tree.Surrender(&pb.Header{}, []wire.ReadLease{lease})() }, []string{"Lookup"}},
-		"in a new session":     {func(s *emptyShard) { s.tree.ResetCache() }, []string{"Lookup"}},
+		"after its own change has failed": {func(s *emptyShard) {
+			step := &pb.Step{Op: &pb.Step_Make{Make: &pb.Make{Place: &pb.Place{Dir: root.Ino, Name: []byte("other")}}}}
+			s.tree.BeginCommit(&pb.Header{Shard: uint32(root.Shard())}, []*pb.Step{step})([]*pb.Outcome{{Errno: uint32(syscall.EEXIST)}}, nil)
+		}, []string{"Lookup"}},
+		"in a new session": {func(s *emptyShard) { s.tree.ResetCache() }, []string{"Lookup"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

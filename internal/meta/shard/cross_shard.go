@@ -175,6 +175,9 @@ func (l *leader) prepareAll(ctx context.Context, plan *namespace.Plan, decision 
 			Prepared:    &pb.Prepared{Attempt: decision.Attempt, Part: plan.Parts[shard]},
 			MayPostpone: commit.Steps[0].MayPostpone,
 		}
+		if shard == l.machine.id {
+			request.Header.Kept = header.Kept
+		}
 		calls.Go(func() { replies[i], failures[i] = wire.Prepare.Ask(ctx, l.router, shard, request) })
 	}
 	calls.Wait()

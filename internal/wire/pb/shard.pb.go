@@ -140,7 +140,9 @@ type Header struct {
 	Era    uint64      `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`    // That the session's client knows of. In any other the answer is FENCED.
 	Leases *LeaseClaim `protobuf:"bytes,6,opt,name=leases,proto3" json:"leases,omitempty"` // Set in a read or a poll of a session that uses read leases. A change has only the tick.
 	// In a change: the read leases that the session has stopped using until it is answered.
-	Surrendered   []uint64  `protobuf:"varint,7,rep,packed,name=surrendered,proto3" json:"surrendered,omitempty"`
+	Surrendered []uint64 `protobuf:"varint,7,rep,packed,name=surrendered,proto3" json:"surrendered,omitempty"`
+	// Of these, it has stopped using only what the change alters. They stay granted at this shard.
+	Kept          []uint64  `protobuf:"varint,340,rep,packed,name=kept,proto3" json:"kept,omitempty"`
 	Seen          *LogPoint `protobuf:"bytes,147,opt,name=seen,proto3" json:"seen,omitempty"` // The latest in the shard's replies to this caller.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -228,6 +230,13 @@ func (x *Header) GetLeases() *LeaseClaim {
 func (x *Header) GetSurrendered() []uint64 {
 	if x != nil {
 		return x.Surrendered
+	}
+	return nil
+}
+
+func (x *Header) GetKept() []uint64 {
+	if x != nil {
+		return x.Kept
 	}
 	return nil
 }
@@ -4873,7 +4882,7 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\arealmfs\x1a\vtypes.proto\"\x84\x02\n" +
+	"\vshard.proto\x12\arealmfs\x1a\vtypes.proto\"\x99\x02\n" +
 	"\x06Header\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
@@ -4882,7 +4891,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x04pass\x18\x05 \x01(\fR\x04pass\x12\x11\n" +
 	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12+\n" +
 	"\x06leases\x18\x06 \x01(\v2\x13.realmfs.LeaseClaimR\x06leases\x12 \n" +
-	"\vsurrendered\x18\a \x03(\x04R\vsurrendered\x12&\n" +
+	"\vsurrendered\x18\a \x03(\x04R\vsurrendered\x12\x13\n" +
+	"\x04kept\x18\xd4\x02 \x03(\x04R\x04kept\x12&\n" +
 	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"b\n" +
 	"\n" +
 	"LeaseClaim\x12\x12\n" +

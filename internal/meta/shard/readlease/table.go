@@ -398,13 +398,15 @@ type Changer struct {
 	// change has been answered. So nobody waits to hear that from it.
 	Surrendered []uint64
 	Tick        uint64
+	// Kept are leases that the session keeps true by itself, so that they are not recalled from it.
+	Kept []uint64
 	// MayPostpone says that the session would rather offer the change again than have it wait for a late holder.
 	MayPostpone bool
 }
 
 // ChangerOf returns the Changer that a request's header describes.
 func ChangerOf(session uint64, header *pb.Header) Changer {
-	return Changer{Session: realm.Session(session), Surrendered: header.Surrendered, Tick: header.Leases.GetTick()}
+	return Changer{Session: realm.Session(session), Surrendered: header.Surrendered, Tick: header.Leases.GetTick(), Kept: header.Kept}
 }
 
 func (c Changer) surrenders(lease wire.ReadLease) bool {
@@ -418,6 +420,9 @@ func (t *Table) Recall(who Changer, leases []wire.ReadLease, index uint64) *Chan
 	change, now := &Change{table: t, session: who.Session, leases: leases}, time.Now()
 	for _, lease := range leases {
 		for _, h := range t.granted[lease].all() {
+			if h.session == who.Session && slices.Contains(who.Kept, uint64(lease)) {
+				continue
+			}
 			grantedAt := h.leases[lease]
 			r := t.recallLocked(h, lease, index, now)
 			// A late repeat of the request must not pass off a newer grant as surrendered.
