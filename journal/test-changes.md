@@ -885,3 +885,8 @@ beside forks, it staged 226 parts of 520,192 or 1,040,384 bytes. Every write was
 This test and `TestUpStatusDownAndUpAgain` now demand at least those bytes at the first healthy answer, more only beside a backlog, and exactly those in the end.
 A surplus can therefore hide a copy that is missing for a moment. Reading this change also showed that a store could report no backlog while it still counted bytes that it was dropping, which is fixed.
 This one also looks at each store. Its faults, timing and limits are the same: a first version waited for the trim before the faults, and a second reader found that this lost coverage.
+
+## Leases that a client keeps
+
+`TestOwnChanges` is a new simulation, and nine planted bugs are new (`kept-*.patch`). The planted bug `own-change-keeps-the-cache` was written anew, and now names that test,
+since the removal in its old test keeps the lease. In `TestWhatASecondLookupAsksOfItsShard`, the case of an own change is now that of one which fails: only that drops the lease.
