@@ -175,19 +175,3 @@ func TestR17ARecallOverrulesAKeptLease(t *testing.T) {
 		w.equal("mode", attr.Mode&0o777, 0o400)
 	})
 }
-
-func TestR17ARecordIsNotKeptWhileAnotherOwnChangeIsUnderWay(t *testing.T) {
-	runWith(t, sim.Options{Shards: 1}, func(w *world) {
-		w.ownDir("shot")
-		shot := w.stat(w.a, "shot").Node
-		intercept(w, wire.Commit, func(*pb.CommitRequest, simnet.Call) simnet.Fate {
-			return simnet.Fate{HoldReply: after(100 * time.Millisecond)}
-		})
-		made := background(func() error { return w.a.FS().Mkdir(w.ctx, "shot/a", 0o755) })
-		time.Sleep(30 * time.Millisecond)
-		w.ok(errors.Join(w.a.FS().Mkdir(w.ctx, "shot/b", 0o755), made()))
-		attr, err := w.a.Stat(w.ctx, shot, client.Latest)
-		w.ok(err)
-		w.equal("links", attr.Links, 4)
-	})
-}

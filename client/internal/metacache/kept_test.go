@@ -43,7 +43,8 @@ func (r *leasedRoot) begin(name string, makes bool) (end func()) {
 		step.Op = &pb.Step_Remove{Remove: &pb.Remove{Place: at}}
 		victim, _ = r.Occupant(at)
 	}
-	kept := r.Keep(r.dir.Shard(), r.leases, []*pb.Step{step}, []uint64{victim})
+	outcome.Inodes = append(outcome.Inodes, &pb.Inode{Ino: r.dir.Ino, Links: 2, Revision: r.made})
+	kept := r.Keep(r.dir.Shard(), r.leases, []*pb.Step{step}, []uint64{r.dir.Ino, victim})
 	return func() { kept.End(1, []*pb.Outcome{outcome}, nil) }
 }
 
@@ -81,6 +82,7 @@ func TestOwnChangesJoinAPartOfAListing(t *testing.T) {
 
 func TestNamesThatComeAndGoTakeNoRoom(t *testing.T) {
 	r := newLeasedRoot()
+	r.begin("a", true)()
 	before := r.Bytes()
 	for i := range 100 {
 		r.begin(fmt.Sprint(i), true)()
@@ -88,5 +90,17 @@ func TestNamesThatComeAndGoTakeNoRoom(t *testing.T) {
 	}
 	if r.Bytes() != before {
 		t.Errorf("the cache has grown from %d bytes to %d", before, r.Bytes())
+	}
+}
+
+func TestChangesThatOverlapLeaveNoOldRecord(t *testing.T) {
+	r := newLeasedRoot()
+	for _, end := range []func(){r.begin("x", true), r.begin("y", true)} {
+		if end(); r.File(r.dir) != nil && r.File(r.dir).Inode.Revision != 2 {
+			t.Errorf("the cache has %v", r.File(r.dir).Inode)
+		}
+	}
+	if r.begin("z", true)(); r.File(r.dir) == nil {
+		t.Error("a change that was alone has left no record")
 	}
 }
