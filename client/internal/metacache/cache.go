@@ -74,8 +74,7 @@ type holding struct {
 	misses   int                 // Names learnt since the last page was added.
 	files    map[uint64]struct{} // Their keys in Cache.files.
 
-	reading reading
-	edits   edits
+	edits edits
 
 	placed *pb.Inode // Of a place lease: the directory, whose times may be old.
 }

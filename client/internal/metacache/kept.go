@@ -238,5 +238,5 @@ func (c *Cache) mergeEdits(h *holding) {
 	}
 	slices.SortFunc(merged, func(a, b *pb.Entry) int { return bytes.Compare(a.Name, b.Name) })
 	c.charge(h, sizeOfListing(merged)-sizeOfListing(h.listed))
-	h.listed, h.reading, h.edits.unmerged = merged, reading{}, false
+	h.listed, h.edits.unmerged = merged, false
 }
