@@ -187,6 +187,18 @@ func (c *Client) recallLocked(n *inode) {
 	c.reviewLocked(n)
 }
 
+// yieldBeforeMtime precedes the setting of a file's mtime. Copiers such as tar and cp do that after their last write,
+// so that commit gives up the lease too, and the close needs none. A file whose writer has gone on after a release, and
+// which therefore has a mark, keeps its lease. It takes Client.mu.
+func (c *Client) yieldBeforeMtime(node Node) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n := c.tree.Known(node.id()); n != nil && n.lease.state == held && n.writers == 1 && n.mark == 0 && n.HasChanges() {
+		n.lease.yield = true
+		c.reviewLocked(n)
+	}
+}
+
 // yieldContendedLocked precedes an unlock. Clients that take turns at a file often do so under a lock, whose next
 // holder should not depend on this client any more. Other leases stay, since taking one again costs a commit.
 func (c *Client) yieldContendedLocked() {

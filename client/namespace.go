@@ -232,6 +232,9 @@ func (c *Client) SetAttr(ctx context.Context, node Node, change AttrChange) (Att
 			return Attr{}, err
 		}
 	}
+	if change.Mtime != nil {
+		c.yieldBeforeMtime(node)
+	}
 	if change != (AttrChange{Size: change.Size}) || change.Size == nil {
 		request := &pb.SetAttr{
 			Ino: node.Ino, Mode: own(change.Mode), Uid: own(change.UID), Gid: own(change.GID),
