@@ -7,9 +7,9 @@ import (
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
-// maxRuns is how many local commits in a row are cheaper than one across
+// MaxRuns is how many local commits in a row are cheaper than one across
 // shards, which takes a prepare, a timeline entry and an apply.
-const maxRuns = 3
+const MaxRuns = 3
 
 // Span places a delta in its stretch: the serial numbers of its first and last
 // writes, and the shard of its file.
@@ -27,7 +27,7 @@ func Split(spans []Span) []int {
 	var last uint64
 	for i, span := range spans {
 		if i == 0 || span.Shard != spans[i-1].Shard {
-			if (i > 0 && span.First < last) || len(steps) == maxRuns {
+			if (i > 0 && span.First < last) || len(steps) == MaxRuns {
 				return []int{len(spans)}
 			}
 			steps = append(steps, 0)

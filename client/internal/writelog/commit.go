@@ -37,6 +37,7 @@ func (l *Log) TakeNumber() uint64 {
 
 // Dispatch starts the commits that can start.
 func (l *Log) Dispatch() {
+	l.joinWrites()
 	for !l.ended {
 		batch := oplog.Pick(l.queue)
 		if len(batch) == 0 {
