@@ -73,6 +73,8 @@ type Config struct {
 	ReadLeases bool
 	// NoReadLeases makes every call by path ask the shards, whatever ReadLeases says.
 	NoReadLeases bool
+	// AlwaysKeepLeases is for simulations. The client keeps its read leases through all its changes, and not only through long runs of them.
+	AlwaysKeepLeases bool
 	// ClockRate is for simulations, whose nodes all share one clock. The client times its
 	// read leases as if its own ran at this rate. 0 means 1.
 	ClockRate float64

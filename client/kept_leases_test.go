@@ -16,6 +16,10 @@ import (
 
 // In these tests client a keeps its read leases through its own changes.
 
+func runKeeping(t *testing.T, test func(*world)) {
+	runWith(t, sim.Options{Shards: 1, Configure: func(config *client.Config) { config.AlwaysKeepLeases = true }}, test)
+}
+
 // ownDir has a make a directory with some files, and cache all of it.
 func (w *world) ownDir(dir string, files ...string) {
 	w.mkdir(w.a, dir)
@@ -49,6 +53,7 @@ func (w *world) holdFirstAnswer(delay time.Duration) {
 
 func TestR17ALoneClientLooksNothingUpBetweenItsChanges(t *testing.T) {
 	run(t, func(w *world) {
+		w.ownDir("earlier", "0", "1", "2", "3", "4", "5", "6", "7") // That makes a run.
 		w.ownDir("shot")
 		before := w.a.Counters().Calls
 		for i := range 20 {
@@ -87,7 +92,7 @@ func TestR17AClientSeesItsOwnChangeOnceAnotherHas(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			run(t, func(w *world) {
+			runKeeping(t, func(w *world) {
 				w.ownDir("shot", "a")
 				file := w.stat(w.a, "shot/a").Node
 				w.holdFirstAnswer(100 * time.Millisecond)
@@ -104,7 +109,7 @@ func TestR17AClientSeesItsOwnChangeOnceAnotherHas(t *testing.T) {
 func TestR17OwnChangesMayBeAnsweredInAnyOrder(t *testing.T) {
 	for _, second := range []string{"a", "b"} {
 		t.Run(second, func(t *testing.T) {
-			runWith(t, sim.Options{Shards: 1}, func(w *world) {
+			runKeeping(t, func(w *world) {
 				w.ownDir("shot")
 				w.mkdir(w.a, "shot/a")
 				w.holdFirstAnswer(100 * time.Millisecond)
@@ -120,7 +125,7 @@ func TestR17OwnChangesMayBeAnsweredInAnyOrder(t *testing.T) {
 }
 
 func TestR17AFileOpenedUnderALeaseOutlivesItsRemovalByTheSameClient(t *testing.T) {
-	run(t, func(w *world) {
+	runKeeping(t, func(w *world) {
 		w.ownDir("shot", "a")
 		w.holds(w.a, "shot/a", []byte("a"))
 		time.Sleep(3 * wire.LongPoll) // Its pins end.
@@ -138,7 +143,7 @@ func TestR17AFileOpenedUnderALeaseOutlivesItsRemovalByTheSameClient(t *testing.T
 
 // The cache takes the name for another file's, and so cannot tell which inode loses a link.
 func TestR17ARemovalByAnOutdatedNameKeepsNoOtherLease(t *testing.T) {
-	runWith(t, sim.Options{Shards: 1}, func(w *world) {
+	runKeeping(t, func(w *world) {
 		w.ownDir("x", "a")
 		w.ownDir("y", "b")
 		x, y := w.stat(w.a, "x").Node, w.stat(w.a, "y").Node
@@ -162,7 +167,7 @@ func TestR17ARemovalByAnOutdatedNameKeepsNoOtherLease(t *testing.T) {
 }
 
 func TestR17ARecallOverrulesAKeptLease(t *testing.T) {
-	run(t, func(w *world) {
+	runKeeping(t, func(w *world) {
 		w.ownDir("shot", "a")
 		file := w.stat(w.a, "shot/a").Node
 		w.holdFirstAnswer(100 * time.Millisecond)
@@ -173,5 +178,22 @@ func TestR17ARecallOverrulesAKeptLease(t *testing.T) {
 		attr, err := w.a.Stat(w.ctx, file, client.Latest)
 		w.ok(err)
 		w.equal("mode", attr.Mode&0o777, 0o400)
+	})
+}
+
+func TestR17AClientThatPausesAfterASaveDelaysNoOtherSave(t *testing.T) {
+	run(t, func(w *world) {
+		w.ownDir("shot")
+		for i := range 10 {
+			time.Sleep(200 * time.Millisecond)
+			w.misses(w.a, "shot/temporary")
+			w.save(w.a, "shot/temporary", []byte("frame"))
+			w.misses(w.a, fmt.Sprint("shot/", i))
+			w.stat(w.a, "shot/temporary")
+			w.ok(w.a.FS().Rename(w.ctx, "shot/temporary", fmt.Sprint("shot/", i), 0))
+		}
+		w.Net.Pause("a")
+		defer w.Net.Resume("a")
+		w.within(20*time.Millisecond, func() { w.save(w.b, "shot/next", []byte("frame")) })
 	})
 }

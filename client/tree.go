@@ -21,6 +21,7 @@ func newTree(c *Client) *tree.Tree[*inode] {
 		CacheBytes: c.config.CacheBytes / 2, ReadLeases: !c.config.NoReadLeases,
 		Term: time.Duration(float64(wire.ClientTerm) / cmp.Or(c.config.ClockRate, 1)),
 	}
+	config.AlwaysKeepLeases = c.config.AlwaysKeepLeases
 	return tree.New(treeHost{c}, config, func(id tree.ID) *inode { return &inode{node: nodeOf(id)} })
 }
 

@@ -99,12 +99,14 @@ const (
 // ownChanges remembers which leases this client's own changes have broken, at any shard.
 type ownChanges struct {
 	leases map[wire.ReadLease]*ownChange
-	floor  uint64 // Every change that has been forgotten had ended by this tick.
+	floor  uint64    // Every change that has been forgotten had ended by this tick.
+	inRun  time.Time // Of the latest change that was part of a run.
 }
 
 type ownChange struct {
 	underWay int
 	ended    Request
+	run      int // How many have followed each other closely.
 }
 
 func (o *ownChanges) overlaps(lease wire.ReadLease, tick uint64) bool {
@@ -129,6 +131,7 @@ func (c *Cache) Surrender(leases []wire.ReadLease, kept *Kept) {
 		if c.own.leases[lease] == nil {
 			c.own.leases[lease] = &ownChange{}
 		}
+		c.own.countInRun(c.own.leases[lease])
 		c.own.leases[lease].underWay++
 	}
 }

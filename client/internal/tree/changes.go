@@ -16,14 +16,21 @@ type EndChange func(outcomes []*pb.Outcome, err error)
 // BeginWriting precedes a request for a file's write lease, or for a mark on it.
 func (t *Tree[I]) BeginWriting(header *pb.Header, file *pb.Inode) EndChange {
 	broken := wire.LeasesOn(file)
-	return t.beginChange(header, broken, t.cache.Keep(realm.Shard(header.Shard), broken, nil, []uint64{file.GetIno()}))
+	return t.beginChange(header, broken, t.keep(header, broken, nil, []uint64{file.GetIno()}))
 }
 
 // BeginCommit precedes a commit.
 func (t *Tree[I]) BeginCommit(header *pb.Header, steps []*pb.Step) EndChange {
 	broken := t.leasesBrokenBy(steps)
 	keepable, changed := t.keepable(steps, append(t.coversOfReleases(steps), broken...))
-	return t.beginChange(header, broken, t.cache.Keep(realm.Shard(header.Shard), keepable, steps, changed))
+	return t.beginChange(header, broken, t.keep(header, keepable, steps, changed))
+}
+
+func (t *Tree[I]) keep(header *pb.Header, leases []wire.ReadLease, steps []*pb.Step, changed []uint64) *metacache.Kept {
+	if !t.cache.InRun() && !t.config.AlwaysKeepLeases {
+		leases = nil
+	}
+	return t.cache.Keep(realm.Shard(header.Shard), leases, steps, changed)
 }
 
 func (t *Tree[I]) beginChange(header *pb.Header, broken []wire.ReadLease, kept *metacache.Kept) EndChange {

@@ -42,6 +42,8 @@ type Host interface {
 
 // Config says what a Tree may cache.
 type Config struct {
+	AlwaysKeepLeases bool // Even through changes that are no run.
+
 	CacheBytes int64
 	ReadLeases bool
 	Term       time.Duration // How long leases may be used after a read at their shard.

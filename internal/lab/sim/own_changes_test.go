@@ -22,7 +22,9 @@ import (
 func TestOwnChanges(t *testing.T) {
 	forSeeds(t, 2, func(t *trial) error {
 		ctx, random := t.t.Context(), t.stream()
-		t.boot(Options{Shards: pick(random, 1, 3), Stores: 3, Configure: func(config *client.Config) { config.NoReadLeases = config.Name == "witness" }})
+		t.boot(Options{Shards: pick(random, 1, 3), Stores: 3, Configure: func(config *client.Config) {
+			config.NoReadLeases, config.AlwaysKeepLeases = config.Name == "witness", true
+		}})
 		owner, other, witness := t.Connect("owner"), t.Connect("other"), t.Connect("witness")
 		for _, dir := range ownDirs {
 			if err := owner.FS().Mkdir(ctx, dir, 0o755); err != nil {

@@ -95,13 +95,14 @@ func (t *trial) boot(options Options) {
 	if t.seed%4 == 3 { // And these have each inode checked, so any refusal is a bug.
 		options.Clients.Subtrees = []realm.Ino{realm.Root}
 	}
-	if t.seed%3 == 0 { // Large writes are rare here, so these have the stores forward small ones too.
-		configure := options.Configure
-		options.Configure = func(config *client.Config) {
+	configure := options.Configure
+	options.Configure = func(config *client.Config) {
+		if t.seed%3 == 0 { // Large writes are rare here, so these have the stores forward small ones too.
 			config.ForwardAbove = 1
-			if configure != nil {
-				configure(config)
-			}
+		}
+		config.AlwaysKeepLeases = t.seed%5 >= 2 // Long runs of changes are rare too.
+		if configure != nil {
+			configure(config)
 		}
 	}
 	t.Cluster = Start(t.t, options)
