@@ -54,7 +54,10 @@ func (t *Tree[I]) beginChange(header *pb.Header, broken []wire.ReadLease, kept *
 func (t *Tree[I]) keepable(steps []*pb.Step, leases []wire.ReadLease) (_ []wire.ReadLease, changed []uint64) {
 	var dir uint64
 	for _, step := range steps {
-		if changed = append(changed, wire.NamedInodes(step)...); !wire.TakesNames(step) {
+		if step.GetSetLock() == nil {
+			changed = append(changed, wire.NamedInodes(step)...)
+		}
+		if !wire.TakesNames(step) {
 			continue
 		}
 		for _, at := range wire.PlacesOf(step) {
