@@ -16,3 +16,6 @@ const (
 	// ErrChanged means that the tree no longer has the fingerprint that the rollback expects.
 	ErrChanged = syscall.EREMCHG
 )
+
+// SwitchEdits is how many edits of a restore's switch go into one command. It is part of the format (see package level).
+const SwitchEdits = 256

@@ -55,7 +55,7 @@ func brokenByPart(r records.Reader, part *pb.Part) (broken []wire.ReadLease) {
 // nextEdits returns the edits that one command can apply.
 func nextEdits(job *pb.Restore, request *pb.EditsRequest) []*pb.Edit {
 	edits := request.Edits[min(max(job.GetApplied(), request.First)-request.First, uint64(len(request.Edits))):]
-	return edits[:min(len(edits), editBudget)]
+	return edits[:min(len(edits), budgetOf(request))]
 }
 
 func brokenByEdits(r records.Reader, edits []*pb.Edit) (broken []wire.ReadLease) {

@@ -27,6 +27,13 @@ import (
 // editBudget is how many edits, or objects of a copy, one command deals with.
 const editBudget = 2 * trimBudget
 
+func budgetOf(request *pb.EditsRequest) int {
+	if request.Switching {
+		return wire.SwitchEdits
+	}
+	return editBudget
+}
+
 // maxEditRest keeps a wait for read leases from counting as work.
 const maxEditRest = 50 * time.Millisecond
 
@@ -137,7 +144,7 @@ func (m *Machine) checkSettled(r records.Reader, ino uint64, at realm.Position) 
 }
 
 // edits applies one command's worth, and then leaves the log to the clients for as
-// long as that took.
+// long as that took, unless readers and snapshots are waiting for the restore.
 func (l *leader) edits(ctx context.Context, request *pb.EditsRequest) (*pb.EditsReply, error) {
 	if slices.ContainsFunc(request.Edits, func(edit *pb.Edit) bool { return !soundEdit(edit, l.machine.id) }) {
 		return nil, wire.Malformed("an edit makes no sense at shard %d", l.machine.id)
@@ -147,8 +154,8 @@ func (l *leader) edits(ctx context.Context, request *pb.EditsRequest) (*pb.Edits
 	reply, err := proposeChange[pb.EditsReply](ctx, l, readlease.Changer{}, command, func(r records.Reader) []wire.ReadLease {
 		return brokenByEdits(r, nextEdits(l.machine.restores[request.Restore], request))
 	})
-	if err != nil {
-		return nil, err
+	if err != nil || request.Switching {
+		return reply, err
 	}
 	return reply, wire.Sleep(ctx, min(time.Since(start), maxEditRest))
 }
@@ -178,13 +185,17 @@ func (u *update) applyEdits(request *pb.EditsRequest) any {
 	if err := u.checkRecalled(brokenByEdits(u.Reader, nextEdits(job, request))); err != nil {
 		return err
 	}
-	relinked := map[uint64]*pb.Inode{}
-	for budget := editBudget; budget > 0 && !u.spent() && job.Applied-request.First < uint64(len(request.Edits)); budget-- {
+	relinked, rewritten := map[uint64]*pb.Inode{}, map[uint64]bool{}
+	for budget := budgetOf(request); budget > 0 && !u.spent() && job.Applied-request.First < uint64(len(request.Edits)); budget-- {
 		switch what := request.Edits[job.Applied-request.First].What.(type) {
 		case *pb.Edit_Copy_:
 			budget -= u.copyInode(job, what.Copy, budget)
 		case *pb.Edit_Name_:
-			u.restoreName(job, what.Name)
+			if dir := what.Name.Dir; rewritten[dir] && !what.Name.Touch { // Once for each command is enough for the directory's inode.
+				u.SetEntry(realm.Ino(dir), what.Name.Entry)
+			} else {
+				rewritten[dir] = u.restoreName(job, what.Name) && request.Switching && !what.Name.Touch
+			}
 		case *pb.Edit_Link_:
 			u.restoreLink(job, what.Link, relinked)
 		case *pb.Edit_Attributes:
@@ -246,11 +257,12 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (ste
 	return steps + wire.InodeWeight(original)/(maxCommandWeight/editBudget)
 }
 
-func (u *update) restoreName(job *pb.Restore, edit *pb.Edit_Name) {
+// restoreName reports whether the directory exists.
+func (u *update) restoreName(job *pb.Restore, edit *pb.Edit_Name) bool {
 	dir := realm.Ino(edit.Dir)
 	inode := u.Inode(dir, realm.Live)
 	if inode == nil {
-		return
+		return false
 	}
 	if !edit.Touch {
 		u.SetEntry(dir, edit.Entry)
@@ -261,10 +273,11 @@ func (u *update) restoreName(job *pb.Restore, edit *pb.Edit_Name) {
 		} else if u.DirHolder(dir, realm.Span{Died: u.Now}) != 0 {
 			u.Put(u.Edit(dir)) // A diff looks for entries only in the directories whose inodes were rewritten.
 		}
-		return
+		return true
 	}
 	was := u.Entry(dir, edit.Entry.Name, realm.Live).GetIno()
 	u.editEntry(&pb.Part_EntryEdit{Dir: edit.Dir, Was: was, Entry: edit.Entry}, nil, job.Time)
+	return true
 }
 
 // restoreLink leaves a file in `relinked`, to be stored once, at the end of the command. Its record

@@ -766,6 +766,7 @@ type EditsRequest struct {
 	Restore       uint64                 `protobuf:"varint,2,opt,name=restore,proto3" json:"restore,omitempty"`
 	First         uint64                 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"` // How many come before these.
 	Edits         []*Edit                `protobuf:"bytes,4,rep,name=edits,proto3" json:"edits,omitempty"`
+	Switching     bool                   `protobuf:"varint,340,opt,name=switching,proto3" json:"switching,omitempty"` // Readers and snapshots wait for these, so a command takes more of them, and no rest follows.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -826,6 +827,13 @@ func (x *EditsRequest) GetEdits() []*Edit {
 		return x.Edits
 	}
 	return nil
+}
+
+func (x *EditsRequest) GetSwitching() bool {
+	if x != nil {
+		return x.Switching
+	}
+	return false
 }
 
 type EditsReply struct {
@@ -1945,12 +1953,13 @@ const file_restore_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\fR\x04nameB\x06\n" +
-	"\x04what\"\x8c\x01\n" +
+	"\x04what\"\xab\x01\n" +
 	"\fEditsRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x18\n" +
 	"\arestore\x18\x02 \x01(\x04R\arestore\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12#\n" +
-	"\x05edits\x18\x04 \x03(\v2\r.realmfs.EditR\x05edits\"&\n" +
+	"\x05edits\x18\x04 \x03(\v2\r.realmfs.EditR\x05edits\x12\x1d\n" +
+	"\tswitching\x18\xd4\x02 \x01(\bR\tswitching\"&\n" +
 	"\n" +
 	"EditsReply\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\"\xbd\x01\n" +

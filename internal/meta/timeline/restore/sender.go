@@ -33,6 +33,8 @@ type sender struct {
 	depths int // The sum for the edits in tree.
 	lists  map[realm.Shard]*list
 	queued int
+
+	switching bool // Readers and snapshots of the target wait.
 }
 
 // list is the edits that a shard is not yet known to have applied.
@@ -94,7 +96,7 @@ func (s *sender) flush(ctx context.Context, stage pb.Restore_Stage) error {
 	if err := s.flushShards(ctx); err != nil {
 		return err
 	}
-	s.tree.Stage, s.tree.Levels = stage, uint32(s.levels)
+	s.tree.Stage, s.tree.Levels, s.switching = stage, uint32(s.levels), stage == pb.Restore_SWITCHING
 	if stage == pb.Restore_OVER {
 		s.tree.ShardEdits = s.counts()
 	}
@@ -155,8 +157,13 @@ func (s *sender) drain(ctx context.Context, shard realm.Shard, l *list) error {
 		if l.first, l.edits = l.first+done, l.edits[done:]; len(l.edits) == 0 {
 			return nil
 		}
-		reply, err := wire.Edits.Ask(ctx, s.router, shard,
-			&pb.EditsRequest{Header: s.header(shard), Restore: s.restore, First: l.first, Edits: l.edits[:min(len(l.edits), batchEdits)]})
+		count := batchEdits
+		if s.switching {
+			count = wire.SwitchEdits
+		}
+		reply, err := wire.Edits.Ask(ctx, s.router, shard, &pb.EditsRequest{
+			Header: s.header(shard), Restore: s.restore, First: l.first, Edits: l.edits[:min(len(l.edits), count)], Switching: s.switching,
+		})
 		if err != nil {
 			return err
 		}
