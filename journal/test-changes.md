@@ -891,3 +891,10 @@ This one also looks at each store. Its faults, timing and limits are the same: a
 `TestOwnChanges` is a new simulation, and ten planted bugs are new (`kept-*.patch`). The planted bug `own-change-keeps-the-cache` was written anew, and now names that test,
 since the removal in its old test keeps the lease. In `TestWhatASecondLookupAsksOfItsShard`, the case of an own change is now that of one which fails: only that drops the lease.
 Three seeds in five of every seeded simulation now set `AlwaysKeepLeases`. That draws no random number, and changes no load, fault or judge.
+## Leases without a term
+
+- A client that trusts no clock now has a cache, and the witness of `TestLeases` is such a client. It gets a cache of one byte, which the renewal before each use empties, so it still reads everything from the shards.
+  The test's readers, faults, judge and random draws are the same. Its body moved into `library.run`, which the new `TestLeasesWithoutTerms` shares. Slow answers now include `RenewAtOnce`.
+- `TestAStatWithoutLeasesAsksOnceForEachStep` demanded 20 to 30 reads for 20 steps. `TestACallWithoutClocksAsksEachShardOnce` replaces it, and allows 7 on four shards.
+- `TestAStepFromARemovedDirectoryAsksTheShard` makes the same reads in a walk, since `LookupAfterStat` is gone.
+- The hostile client's tests also send `RenewAtOnce`, and the test of roles tries methods up to 4,095.

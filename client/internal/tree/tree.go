@@ -29,6 +29,8 @@ type Host interface {
 	Subtree(ctx context.Context, first ID, build func(*pb.Header) *pb.SubtreeRequest) (*pb.SubtreeReply, Query, error)
 	Renew(ctx context.Context, shard realm.Shard) (*pb.Leases, Query, error)
 	Finish(Query)
+	// RenewAtOnce renews leases that have no term at those shards that answer promptly, and calls a function for each.
+	RenewAtOnce(ctx context.Context, shards []realm.Shard, renewed func(*pb.Leases, Query))
 
 	// Await waits until a channel is closed.
 	Await(ctx context.Context, event <-chan struct{}) error
@@ -45,8 +47,7 @@ type Config struct {
 	AlwaysKeepLeases bool // Even through changes that are no run.
 
 	CacheBytes int64
-	ReadLeases bool
-	Term       time.Duration // How long leases may be used after a read at their shard.
+	Term       time.Duration // How long leases may be used after a read at their shard. For 0, see Walk.
 }
 
 // Tree reads the metadata of the live tree and of snapshots. I is the host's type of inode.
@@ -57,13 +58,12 @@ type Tree[I HostInode] struct {
 	host   Host
 	config Config
 	cache  *metacache.Cache
-	// renewals has a channel for each shard whose term is being renewed. It is closed at the end of that.
-	renewals map[realm.Shard]chan struct{}
+	renewals map[realm.Shard]*renewals
 }
 
 // New returns an empty Tree.
 func New[I HostInode](host Host, config Config, newInode func(ID) I) *Tree[I] {
-	t := &Tree[I]{Table: NewTable(newInode), host: host, config: config, renewals: map[realm.Shard]chan struct{}{}}
+	t := &Tree[I]{Table: NewTable(newInode), host: host, config: config, renewals: map[realm.Shard]*renewals{}}
 	t.ResetCache()
 	t.subtrees = newSubtrees()
 	return t
