@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -65,6 +66,7 @@ func TestR17ALoneClientLooksNothingUpBetweenItsChanges(t *testing.T) {
 			w.equal("unfinished before the last close", w.stat(w.a, temporary).Writing, true)
 			w.ok(f.Close(w.ctx))
 			w.equal("unfinished after it", w.stat(w.a, temporary).Writing, false)
+			w.ok(w.open(w.a, temporary, os.O_RDONLY).Close(w.ctx))
 			w.ok(w.a.FS().SetAttr(w.ctx, temporary, client.AttrChange{Mode: new(uint32(0o600))}))
 			w.ok(w.a.FS().Rename(w.ctx, temporary, frame, 0))
 			w.misses(w.a, temporary)
@@ -75,6 +77,7 @@ func TestR17ALoneClientLooksNothingUpBetweenItsChanges(t *testing.T) {
 		for _, method := range []string{"lookup", "stat", "list"} {
 			w.equal(method, w.a.Counters().Calls[method], before[method])
 		}
+		w.holds(w.a, "shot/3", noise(1, 20))
 		w.ok(w.b.FS().Unlink(w.ctx, "shot/1"))
 		w.misses(w.a, "shot/1")
 	})
@@ -195,5 +198,30 @@ func TestR17AClientThatPausesAfterASaveDelaysNoOtherSave(t *testing.T) {
 		w.Net.Pause("a")
 		defer w.Net.Resume("a")
 		w.within(20*time.Millisecond, func() { w.save(w.b, "shot/next", []byte("frame")) })
+	})
+}
+
+func TestR17AWalkThatSeesAnOwnChangeSeesWhatCameBeforeIt(t *testing.T) {
+	runWith(t, sim.Options{Shards: 1, Configure: func(config *client.Config) { config.NoReadLeases = true }}, func(w *world) {
+		w.ownDir("x")
+		w.ownDir("y")
+		x, y := w.stat(w.a, "x").Node, w.stat(w.a, "y").Node
+		frame, done := client.Place{Dir: x, Name: "frame"}, client.Place{Dir: y, Name: "done"}
+		walk := new(w.a.BeginWalk(x)).Context(w.ctx)
+		w.fails(second(w.a.Lookup(walk, frame)), syscall.ENOENT)
+		w.ok(second(w.b.Make(w.ctx, frame, client.Spec{})))
+		w.ok(second(w.a.Make(w.ctx, done, client.Spec{})))
+		w.ok(second(w.a.Lookup(walk, done)))
+		w.ok(second(w.a.Lookup(walk, frame)))
+	})
+}
+
+func TestR17AKeptLeaseIsRecalledFromItsOtherHolders(t *testing.T) {
+	runKeeping(t, func(w *world) {
+		w.ownDir("shot", "a")
+		time.Sleep(quiet)
+		w.equal("the listing", w.listed(w.b, "shot"), "a")
+		w.ok(w.a.FS().Unlink(w.ctx, "shot/a"))
+		w.misses(w.b, "shot/a")
 	})
 }

@@ -56,6 +56,7 @@ type File struct {
 	Inode   *pb.Inode
 	Objects []*pb.Object // The first page of its object map,
 	Mapped  bool         // if that is known.
+	Own     bool         // It came with the answer to this client's own change, which brings no map.
 
 	holding *holding
 	bytes   int // What it is charged.

@@ -121,8 +121,8 @@ func (k *Kept) forget(inodes []uint64) {
 }
 
 // End takes in the outcomes that a session has got for the first of its steps. The others have had no effect.
-// After any failure the leases go, since that may be the first sign of another client's change.
-func (k *Kept) End(session uint64, outcomes []*pb.Outcome, err error) {
+// After any failure the leases go, since that may be the first sign of another client's change. It reports whether any lease was kept.
+func (k *Kept) End(session uint64, outcomes []*pb.Outcome, err error) bool {
 	c := k.cache
 	failed := err != nil || len(outcomes) > len(k.steps) || slices.ContainsFunc(outcomes, func(o *pb.Outcome) bool { return o.Errno != 0 })
 	answer := Answer{cache: c, tree: k.in, changer: session}
@@ -140,6 +140,7 @@ func (k *Kept) End(session uint64, outcomes []*pb.Outcome, err error) {
 		k.takeRecords(answer, outcomes)
 	}
 	c.evict()
+	return len(k.holdings) > 0 && !failed
 }
 
 // takeRecords keeps the last record of each inode. An outcome may lack some of its records, so
@@ -149,7 +150,7 @@ func (k *Kept) takeRecords(answer Answer, outcomes []*pb.Outcome) {
 	for i, outcome := range slices.Backward(outcomes) {
 		for _, record := range outcome.Inodes {
 			if !changedLater[record.Ino] {
-				answer.File(File{Inode: record})
+				answer.File(File{Inode: record, Own: true})
 			}
 		}
 		if wire.TakesNames(k.steps[i]) {

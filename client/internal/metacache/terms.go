@@ -20,6 +20,7 @@ type term struct {
 	began            time.Time // When the latest answered read was sent,
 	answered         uint64    // and its tick.
 	filled           uint64    // A tick since the latest answer that may have brought records.
+	edited           uint64    // A tick since the latest of this client's changes that has kept leases.
 }
 
 func (c *Cache) term(shard realm.Shard) *term {
@@ -56,6 +57,18 @@ func (c *Cache) Filled(source Source) uint64 {
 		return t.filled
 	}
 	return 0
+}
+
+// NoteEdited follows the answer to a change that has kept leases at a shard. Such an answer carries no recalls.
+func (c *Cache) NoteEdited(shard realm.Shard, tick uint64) {
+	t := c.term(shard)
+	t.filled, t.edited = tick, tick
+}
+
+// IsUneven reports whether the cache may show one of this client's changes, and lack an earlier one of another's.
+func (c *Cache) IsUneven(source Source) bool {
+	t := c.terms[source]
+	return t != nil && t.answered < t.edited
 }
 
 // EndTerm makes the next use of a shard's leases ask the shard first.

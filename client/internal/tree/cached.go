@@ -31,10 +31,18 @@ func (t *Tree[I]) consult(ctx context.Context, r reading, find func() (metacache
 // cachedFile returns nil unless the cache has all that a caller wants of an inode.
 func (t *Tree[I]) cachedFile(id ID, want Intent[I]) *metacache.File {
 	file := t.cache.File(id)
-	if file == nil || want.Uncached || want.Objects > 0 && (!file.Mapped || want.start >= objectmap.PageObjects) {
+	if file == nil || want.Uncached || want.of(file).Objects > 0 && (!file.Mapped || want.start >= objectmap.PageObjects) {
 		return nil
 	}
 	return file
+}
+
+// of leaves the map of a file that this client has just changed to the first read. rsync opens each file only to set its mode.
+func (want Intent[I]) of(file *metacache.File) Intent[I] {
+	if want.Pin && file.Own {
+		want.Objects = 0
+	}
+	return want
 }
 
 func (t *Tree[I]) statCached(ctx context.Context, id ID, want Intent[I]) (done bool, err error) {
@@ -50,7 +58,7 @@ func (t *Tree[I]) statCached(ctx context.Context, id ID, want Intent[I]) (done b
 	if !found {
 		return err != nil, err
 	}
-	return true, t.deliver(ctx, id, file.Inode, file.Objects, began.Stamp, want)
+	return true, t.deliver(ctx, id, file.Inode, file.Objects, began.Stamp, want.of(file))
 }
 
 // lookupCached returns what lookupAtShard would.
@@ -75,7 +83,7 @@ func (t *Tree[I]) lookupCached(ctx context.Context, at Name, want Intent[I]) (el
 	file := t.cachedFile(id, want)
 	if file != nil && t.mayUse(began, metacache.SourceOf(id)) {
 		t.noteUse(began, metacache.SourceOf(id))
-		return 0, true, t.deliver(ctx, id, file.Inode, file.Objects, began.Stamp, want)
+		return 0, true, t.deliver(ctx, id, file.Inode, file.Objects, began.Stamp, want.of(file))
 	}
 	if id.IsDir() && id.Snapshot == 0 && !want.Pin {
 		leased, _ := t.confirmPlace(ctx, id, began) // The stat that follows meets any error itself.

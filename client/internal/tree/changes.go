@@ -27,7 +27,7 @@ func (t *Tree[I]) BeginCommit(header *pb.Header, steps []*pb.Step) EndChange {
 }
 
 func (t *Tree[I]) keep(header *pb.Header, leases []wire.ReadLease, steps []*pb.Step, changed []uint64) *metacache.Kept {
-	if !t.cache.InRun() && !t.config.AlwaysKeepLeases {
+	if t.config.Term > 0 && !t.cache.InRun() && !t.config.AlwaysKeepLeases { // Nobody waits for a lease without a term.
 		leases = nil
 	}
 	return t.cache.Keep(realm.Shard(header.Shard), leases, steps, changed)
@@ -41,7 +41,9 @@ func (t *Tree[I]) beginChange(header *pb.Header, broken []wire.ReadLease, kept *
 	}
 	return func(outcomes []*pb.Outcome, err error) {
 		now := t.Stamp()
-		kept.End(header.Session, outcomes, err)
+		if kept.End(header.Session, outcomes, err) {
+			cache.NoteEdited(realm.Shard(header.Shard), now.Tick)
+		}
 		cache.Resume(broken, metacache.Request{Tick: now.Tick, At: now.At})
 	}
 }

@@ -77,6 +77,9 @@ func (t *Tree[I]) mayUse(r reading, source metacache.Source) bool {
 func (t *Tree[I]) noteUse(r reading, source metacache.Source) {
 	t.noteCrossing(r.walk, source)
 	r.walk.noteStep(source, t.cache.Filled(source))
+	if r.walk != nil && t.cache.IsUneven(source) {
+		r.walk.shard = 0 // The next read needs a later answer, even at this shard.
+	}
 }
 
 // noteStep follows a walk's use of a record, which a source may have given as late as at a tick. The walk may be nil.

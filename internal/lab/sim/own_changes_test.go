@@ -18,12 +18,12 @@ import (
 
 // TestOwnChanges is the seeded simulation of leases that a client keeps through its own changes (R17).
 // In each round several of its threads change and read a few names at once, and now and then another
-// client joins in. After the round the client must see just what a client without leases sees.
+// client joins in. After the round the client must see just what a client that changes nothing sees.
 func TestOwnChanges(t *testing.T) {
 	forSeeds(t, 2, func(t *trial) error {
 		ctx, random := t.t.Context(), t.stream()
 		t.boot(Options{Shards: pick(random, 1, 3), Stores: 3, Configure: func(config *client.Config) {
-			config.NoReadLeases, config.AlwaysKeepLeases = config.Name == "witness", true
+			config.NoReadLeases, config.AlwaysKeepLeases = config.Name == "witness" || t.seed%3 == 2, true
 		}})
 		owner, other, witness := t.Connect("owner"), t.Connect("other"), t.Connect("witness")
 		for _, dir := range ownDirs {
