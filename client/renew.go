@@ -54,25 +54,20 @@ func (h treeHost) RenewAtOnce(ctx context.Context, shards []realm.Shard, renewed
 	request := &pb.RenewAtOnceRequest{}
 	for _, shard := range shards[:min(len(shards), wire.MaxShardsAtOnce)] {
 		q, header := c.beginQuery(anyNodeOf(shard), false)
-		queries, request.Headers = append(queries, q), append(request.Headers, header)
+		queries, request.Shards, request.Header = append(queries, q), append(request.Shards, uint32(shard)), header
 	}
-	ctx, cancel := context.WithTimeout(ctx, cut.patience)
+	request.Header.Shard, request.Header.Seen, request.Header.Leases = 0, nil, &pb.LeaseClaim{Tick: queries[0].Tick, Termless: true}
+	brief, cancel := context.WithTimeout(ctx, cut.patience)
 	defer cancel()
 	turn := cut.failures
 	c.mu.Unlock()
-	replies := c.callAll(ctx, c.majoritiesOf(shards, turn), request)
+	replies := c.callAll(brief, c.majoritiesOf(shards, turn), request)
 	c.mu.Lock()
-	if slices.Contains(replies, nil) {
+	if slices.Contains(replies, nil) && ctx.Err() == nil {
 		cut.failures, cut.restsUntil = turn+1, time.Now().Add(shortCutRest)
 	}
 	for i, q := range queries {
-		var parts []*pb.RenewAtOnceReply_Part
-		for _, reply := range replies {
-			if len(reply.GetParts()) == len(queries) {
-				parts = append(parts, reply.Parts[i])
-			}
-		}
-		if renewal := wire.ConfirmedRenewal(parts); renewal != nil {
+		if renewal := wire.ConfirmedRenewal(request, i, replies); renewal != nil {
 			c.heard(renewal.Position)
 			renewed(renewal.Leases, q)
 		}
