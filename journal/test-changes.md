@@ -898,3 +898,8 @@ Three seeds in five of every seeded simulation now set `AlwaysKeepLeases`. That 
 - `TestAStatWithoutLeasesAsksOnceForEachStep` demanded 20 to 30 reads for 20 steps. `TestACallWithoutClocksAsksEachShardOnce` replaces it, and allows 7 on four shards.
 - `TestAStepFromARemovedDirectoryAsksTheShard` makes the same reads in a walk, since `LookupAfterStat` is gone.
 - The hostile client's tests also send `RenewAtOnce`, and the test of roles tries methods up to 4,095.
+
+## Joined writes
+
+`client/joined_writes_test.go` is new. It repeats the late answer to a create and the exact quota with writes that the log has joined, and checks their marks.
+The planted bug `p2-split-interleaved-writes` follows the renaming of `maxRuns` to `MaxRuns`, and is otherwise the same.
