@@ -62,11 +62,11 @@ func (c *Client) Lookup(ctx context.Context, at Place) (attr Attr, err error) {
 
 // lookupSnapDir needs only the directory's mode and owner to be the latest.
 func (c *Client) lookupSnapDir(ctx context.Context, dir Node) (Attr, error) {
-	fresh, err := c.confirmPlace(ctx, dir)
-	if err != nil {
-		return Attr{}, err
+	attr, _, err := c.StatDir(ctx, dir, Latest)
+	if err == nil {
+		attr.Node.SnapDir, attr.Size = true, 0
 	}
-	return c.Stat(ctx, Node{Ino: dir.Ino, SnapDir: true}, fresh)
+	return attr, err
 }
 
 // inspect shows an inode to a function, under Client.mu.
@@ -77,18 +77,6 @@ func (c *Client) inspect(ctx context.Context, node Node, fresh Freshness, use fu
 		return nil
 	}
 	return c.tree.Stat(ctx, node.id(), intent{Use: use})
-}
-
-// confirmPlace returns how fresh a directory's record must be for its mode and owner to be the
-// latest. Under a place lease only its times can be old. It takes Client.mu.
-func (c *Client) confirmPlace(ctx context.Context, dir Node) (Freshness, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	leased, err := c.tree.ConfirmPlace(ctx, dir.id())
-	if leased {
-		return Recent, nil
-	}
-	return Latest, err
 }
 
 // Stat returns a node's attributes. A .snap has those of its directory.
@@ -103,16 +91,16 @@ func (c *Client) Stat(ctx context.Context, node Node, fresh Freshness) (attr Att
 // StatDir is Stat for a live directory, and says where that is. Its times and link count may
 // always be old. The root, and a directory that has been removed, have the zero Place.
 func (c *Client) StatDir(ctx context.Context, dir Node, fresh Freshness) (attr Attr, at Place, err error) {
-	if fresh == Latest {
-		if fresh, err = c.confirmPlace(ctx, dir); err != nil {
-			return attr, at, err
-		}
-	}
-	err = c.inspect(ctx, dir, fresh, func(n *inode) {
+	use := func(n *inode) {
 		if attr = c.attr(n); len(n.Record().Parents) > 0 {
 			at = Place{Node{Ino: n.Record().Parents[0]}, string(n.Record().Name)}
 		}
-	})
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if fresh == Latest || !c.tree.UseIfRecent(dir.id(), use) {
+		err = c.tree.StatPlace(ctx, dir.id(), use)
+	}
 	return attr, at, err
 }
 

@@ -90,11 +90,10 @@ func (r *request) attrContext() context.Context {
 		return new(r.walkers.hidden).Context(r.ctx)
 	}
 	w := r.walkers.take(r.caller.Pid)
-	if w.continuesAt(r) {
-		w.walk.SkipsTimes = !w.call.IsStat()
-	} else {
+	if !w.continuesAt(r) {
 		w.begin(r)
 	}
+	w.walk.SkipsTimes = r.node.ID.IsDir() && w.systemCall(r).ShowsNoAttributes()
 	if !w.call.MayCreate() || !r.node.ID.IsDir() { // That checks its last directory twice.
 		w.found = client.Node{}
 	}
@@ -104,6 +103,13 @@ func (r *request) attrContext() context.Context {
 
 func (w *walker) begin(r *request) {
 	w.walk, w.hasCall, w.found = r.client.BeginWalk(r.node.ID), false, client.Node{}
+}
+
+func (w *walker) systemCall(r *request) caller.SystemCall {
+	if !w.hasCall {
+		w.call, w.hasCall = w.watch.SystemCall(r.caller.Pid), true
+	}
+	return w.call
 }
 
 // continuesAt applies rule 2.
@@ -144,10 +150,7 @@ func (r *request) noteFound(found client.Attr) {
 	if w == nil || found.Node.Snapshot != 0 || found.Mode&syscall.S_IFMT == syscall.S_IFLNK {
 		return
 	}
-	if !w.hasCall {
-		w.call, w.hasCall = w.watch.SystemCall(r.caller.Pid), true
-	}
-	if w.call.ChecksEveryStep() || w.call.Opens() {
+	if call := w.systemCall(r); call.ChecksEveryStep() || call.Opens() {
 		w.found = found.Node
 	}
 }

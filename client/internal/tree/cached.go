@@ -86,8 +86,7 @@ func (t *Tree[I]) lookupCached(ctx context.Context, at Name, want Intent[I]) (el
 		return 0, true, t.deliver(ctx, id, file.Inode, file.Objects, began.Stamp, want.of(file))
 	}
 	if id.IsDir() && id.Snapshot == 0 && !want.Pin {
-		leased, _ := t.confirmPlace(ctx, id, began) // The stat that follows meets any error itself.
-		if leased && t.UseIfRecent(id, want.Use) {
+		if t.usePlaced(ctx, id, began, want.Use) {
 			return 0, true, nil
 		}
 	}
@@ -106,25 +105,35 @@ func (t *Tree[I]) prefetch(ctx context.Context, at Name) {
 	}
 }
 
-// ConfirmPlace reports whether a place lease covers a live directory. If so, the name, parent, mode
-// and owner in its record are now the latest. Its times and link count may be old.
-func (t *Tree[I]) ConfirmPlace(ctx context.Context, dir ID) (leased bool, err error) {
-	return t.confirmPlace(ctx, dir, t.beginReading(ctx))
+// StatPlace shows a live directory to a function, with its latest name, parent, mode and owner.
+// Under a place lease, its times and link count may be old.
+func (t *Tree[I]) StatPlace(ctx context.Context, dir ID, use func(I)) error {
+	if t.usePlaced(ctx, dir, t.beginReading(ctx), use) {
+		return nil
+	}
+	return t.Stat(ctx, dir, Intent[I]{Use: use})
 }
 
-func (t *Tree[I]) confirmPlace(ctx context.Context, dir ID, began reading) (leased bool, err error) {
+// usePlaced is StatPlace for a directory under a place lease. If it fails, the stat that follows meets any error itself.
+func (t *Tree[I]) usePlaced(ctx context.Context, dir ID, began reading, use func(I)) bool {
 	if began.walk != nil && (!began.walk.SkipsTimes || began.walk.hasFound(dir)) {
-		return false, nil // The whole record is needed, or is at hand.
+		return false // The whole record is needed, or is at hand.
 	}
 	var record *pb.Inode
-	leased, err = t.consult(ctx, began, func() (metacache.Source, bool) {
+	leased, _ := t.consult(ctx, began, func() (metacache.Source, bool) {
 		record = t.cache.Placed(dir)
 		return dir.Shard(), record != nil
 	})
-	if leased {
-		t.Absorb(t.Inode(dir), record, Stamp{Era: began.Era}) // This makes the record no more recent than it is.
+	if !leased {
+		return false
 	}
-	return leased, err
+	n := t.Inode(dir)
+	taken := t.Absorb(n, record, Stamp{Era: began.Era}) // This makes the record no more recent than it is.
+	if !taken || began.walk == nil && !n.committed().IsRecent() {
+		return false
+	}
+	use(n)
+	return true
 }
 
 // ConfirmDir reports whether a live directory is still there, if the cache can tell. If so, the

@@ -81,9 +81,13 @@ func (c SystemCall) ChecksEveryStep() bool {
 // These are the numbers on amd64 of calls that newer processors lack. The C library still makes some of them.
 const oldStat, oldLstat, oldAccess, oldRename, oldRmdir, oldUnlink = 4, 6, 21, 82, 84, 87
 
-// IsStat reports whether a call for which ChecksEveryStep holds shows attributes to its program.
-func (c SystemCall) IsStat() bool {
-	return c.Number == unix.SYS_NEWFSTATAT || c.Number == unix.SYS_STATX || c.Number == oldStat || c.Number == oldLstat
+// ShowsNoAttributes reports whether the call is known to use attributes only for checking permissions.
+func (c SystemCall) ShowsNoAttributes() bool {
+	switch c.Number {
+	case unix.SYS_NEWFSTATAT, unix.SYS_STATX, oldStat, oldLstat:
+		return false
+	}
+	return c.ChecksEveryStep() || c.Opens()
 }
 
 // Opens reports whether the call is an openat that opens more than a path.
