@@ -202,7 +202,11 @@ func (s *server) receiveCall(c *caller, h header, bill *bill) error {
 		bill.release()
 		return err
 	}
-	s.start(func() {
+	start := s.start
+	if h.method == wire.RenewAtOnce.ID {
+ start = func(f func()) { f() }
+}
+	start(func() {
 		// A caller that has given up pays too. No variable may keep a reply that was not paid for.
 		reply := bill.chargeReply(s.handler(ctx, request))
 		c.reply(ctx, h, reply)
