@@ -77,8 +77,6 @@ func (f *fileSystem) tell(n *node, attr client.Attr, out *fuse.Attr) time.Durati
 		return forever
 	case n.ID == client.Root && f.client.TrustsClocks() && !f.moves.hasStrays():
 		return max(tickSlack, time.Until(attr.Expires)) - tickSlack
-	case n.ID.IsDir() && f.client.TrustsClocks():
-		return time.Millisecond
 	case n.ID.IsDir():
 		return 0
 	}

@@ -202,11 +202,7 @@ func (s *server) receiveCall(c *caller, h header, bill *bill) error {
 		bill.release()
 		return err
 	}
-	start := s.start
-	if h.method == wire.RenewAtOnce.ID {
- start = func(f func()) { f() }
-}
-	start(func() {
+	s.start(func() {
 		// A caller that has given up pays too. No variable may keep a reply that was not paid for.
 		reply := bill.chargeReply(s.handler(ctx, request))
 		c.reply(ctx, h, reply)
