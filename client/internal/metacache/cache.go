@@ -70,13 +70,14 @@ type holding struct {
 
 	// names were learnt one by one, or changed by this client. They overrule listed. Nil stands for an absent name.
 	names map[string]*pb.Entry
-	// listed is a prefix of the directory's entries, in order, and all of them if complete.
+	// listed has the directory's first entries in order, or those of the window. If complete, it reaches the last.
 	listed   []*pb.Entry
 	complete bool
 	misses   int                 // Names learnt since the last page was added.
 	files    map[uint64]struct{} // Their keys in Cache.files.
 
-	edits edits
+	window window
+	edits  edits
 
 	placed *pb.Inode // Of a place lease: the directory, whose times may be old.
 }
@@ -169,7 +170,7 @@ func (h *holding) listedEntry(name string) (entry *pb.Entry, known bool) {
 	if found {
 		return h.listed[i], true
 	}
-	return nil, h.complete || i < len(h.listed)
+	return nil, name > h.window.after && (h.complete || i < len(h.listed))
 }
 
 func (h *holding) search(name string) (int, bool) {
@@ -203,6 +204,9 @@ func (c *Cache) Listing(dir ID, after string, limit int) (entries []*pb.Entry, m
 	if h == nil || len(h.edits.hidden) > 0 {
 		return nil, false, false
 	}
+	if after < h.window.after {
+		return nil, false, false
+	}
 	c.mergeEdits(h)
 	first, found := h.search(after)
 	if found {
@@ -220,9 +224,12 @@ const (
 )
 
 // NextPage reports whether a directory's next page, which follows the given name, is likely to
-// be worth more than asking for one more name.
-func (c *Cache) NextPage(dir ID) (after string, worthIt bool) {
+// be worth more than asking for one more missed name.
+func (c *Cache) NextPage(dir ID, missed string) (after string, worthIt bool) {
 	h := c.contents(dir)
+	if h != nil && h.window.after != "" {
+		return h.window.nextPage(missed)
+	}
 	if h == nil || h.complete || h.misses < missesPerPage {
 		return "", false
 	}
@@ -245,7 +252,7 @@ func (c *Cache) WantsListing(dir ID) bool {
 
 func (h *holding) lastListed() string {
 	if len(h.listed) == 0 {
-		return ""
+		return h.window.after
 	}
 	return string(h.listed[len(h.listed)-1].Name)
 }

@@ -83,6 +83,7 @@ func (c *Cache) forgetName(h *holding, name string) {
 
 // Page keeps a page of a listing that follows a name, with its directory and its inodes.
 func (a Answer) Page(after string, page *pb.ListReply) {
+	a.cache.moveWindow(a.holding(wire.ContentsLease(page.Dir.GetIno())), after)
 	a.File(File{Inode: page.Dir})
 	a.entries(page.Dir.GetIno(), after, page.Entries, page.More)
 	a.Inodes(page)

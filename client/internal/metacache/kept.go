@@ -231,7 +231,7 @@ func (c *Cache) mergeEdits(h *holding) {
 		return overruled
 	})
 	for name, entry := range h.names {
-		if h.complete || name <= h.lastListed() {
+		if _, isListed := h.listedEntry(name); isListed {
 			if c.forgetName(h, name); entry != nil {
 				merged = append(merged, entry)
 			}

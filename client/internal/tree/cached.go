@@ -99,7 +99,7 @@ func (t *Tree[I]) prefetch(ctx context.Context, at Name) {
 	if _, _, known := t.cache.Name(at.Dir, at.Name); known {
 		return
 	}
-	after, worthAPage := t.cache.NextPage(at.Dir)
+	after, worthAPage := t.cache.NextPage(at.Dir, at.Name)
 	if worthAPage {
 		_, _, _ = t.fetchPage(ctx, at.Dir, after, DefaultListLimit, at.Dir.Snapshot != 0) // The lookup meets any error itself.
 	}
