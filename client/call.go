@@ -137,6 +137,7 @@ func inquireLocked[Q, R any](
 	}
 	for {
 		c.counters.MetaReads++
+		c.meter.Add(c.dirOfLocked(node), oneCall)
 		s, q := c.session, c.tree.NewQuery(node.id())
 		header := c.header(q.Shard, s)
 		if node.Snapshot == 0 && !s.ended && (pin || !c.config.NoReadLeases) {

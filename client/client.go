@@ -41,6 +41,7 @@ import (
 	"github.com/realmfs/realmfs/client/internal/tree"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/activity"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/transport"
 )
@@ -110,6 +111,7 @@ type Client struct {
 	beatAt   time.Time // When the last heartbeat that is over, answered or not, began.
 	space    Space
 	saves    []byte // For the next heartbeat.
+	meter    *activity.Meter
 	counters Counters
 	changed  signal             // The session, or the room in its log, has changed.
 	answered [wire.Lanes]uint64 // The tick of the latest answer to a commit in each lane.
@@ -142,7 +144,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		config.Log.Info("taking no read leases, so every call by path asks a server; see --read-leases")
 	}
 	c := &Client{
-		config: config, poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
+		config: config, meter: activity.NewMeter(time.Now()), poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
 		holdUps:   map[*File]*holdUp{},
 		interests: map[realm.Shard]*interest{},
 	}

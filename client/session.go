@@ -141,7 +141,7 @@ func (c *Client) beat() (reopen bool) {
 	started := time.Now()
 	c.mu.Lock()
 	s, reason := c.session, c.session.reason
-	request := &pb.HeartbeatRequest{Saves: c.saves}
+	request := &pb.HeartbeatRequest{Saves: c.saves, Activity: c.meter.Report(started)}
 	c.saves = nil
 	if !s.ended {
 		request.Session, request.Pass = uint64(s.id), s.pass

@@ -265,7 +265,7 @@ func testVerdicts(t *testing.T, b *browser, s *studio) {
 
 // awaitSaves keeps saving, since the timeline may change leaders at any time, and a
 // new one has heard of no earlier save.
-func awaitSaves(t *testing.T, b *browser, fs *client.FS) {
+func awaitSaves(t *testing.T, b *browser, fs *client.FS, meanwhile ...func()) {
 	var saving sync.WaitGroup
 	done := make(chan struct{})
 	defer saving.Wait()
@@ -284,6 +284,9 @@ func awaitSaves(t *testing.T, b *browser, fs *client.FS) {
 		}
 	})
 	b.await("#saves-brief", "p99")
+	for _, look := range meanwhile {
+		look()
+	}
 }
 
 func testScale(t *testing.T, b *browser, fs *client.FS) {
@@ -314,7 +317,7 @@ func testScale(t *testing.T, b *browser, fs *client.FS) {
 	b.click("#tab-cluster")
 	b.await("#figures", "599 of 600")
 	b.await("#problems", "store.417")
-	awaitSaves(t, b, fs)
+	awaitSaves(t, b, fs, func() { b.await("#busiest-dirs", "Written/s") })
 	b.click("#stores [title='store.417'] .silent")
 	b.await("#store", "store.417")
 	b.photograph("many-stores")

@@ -1,4 +1,5 @@
 import { $, poll } from "./kit.js";
+import { refreshBusiest } from "./busiest.js";
 import { describeStore, refreshHealth, refreshSaves } from "./cluster.js";
 import { refreshHistory, showHistory } from "./history.js";
 import { showOutcome } from "./rollback.js";
@@ -40,3 +41,4 @@ poll(3000, refreshShots);
 poll(3000, refreshHistory);
 poll(3000, refreshHealth);
 poll(2000, refreshSaves);
+poll(1000, refreshBusiest);

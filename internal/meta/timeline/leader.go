@@ -16,6 +16,7 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/snapshot/schedule"
 	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/activity"
 	"github.com/realmfs/realmfs/internal/wire/latency"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"
@@ -65,6 +66,7 @@ type leader struct {
 	told      map[uint32]uint64   // The last index of this reign that each store has got. Guarded by mu.
 
 	pacer         placement.Pacer // Only tendMap uses it.
+	activity      activity.Board
 	drivers       drivers
 	credentials   expiringCredentials
 	snapshotTerms *snapshotTerms
@@ -106,6 +108,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		l.driveRestores()
 		clock.Tick(ctx, l.currentSchedules())
 		l.forgetEvents()
+		l.activity.Sweep(time.Now())
 		l.snapshotTerms.sweep()
 	}
 }

@@ -80,6 +80,7 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.SetQuota, (*leader).setQuota)
 	handle(s, wire.Schedules, (*leader).schedules)
 	handle(s, wire.Catalog, (*leader).catalog)
+	handle(s, wire.Top, (*leader).top)
 	handle(s, wire.SaveTimes, (*leader).saveTimes)
 	handle(s, wire.Deeds, (*leader).deeds)
 	handle(s, wire.AcceptRecovery, (*leader).acceptRecovery)

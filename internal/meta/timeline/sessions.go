@@ -197,6 +197,7 @@ func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (r
 			err = wire.Ended(id)
 		default:
 			l.silent[id] = 0
+			l.activity.Post(time.Now(), request.Session, request.Activity)
 			reply.RollCall = l.callersLocked(id)
 		}
 	})

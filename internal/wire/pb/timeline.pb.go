@@ -319,13 +319,14 @@ type HeartbeatRequest struct {
 	MapPosition uint64                 `protobuf:"varint,2,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
 	// Set, with the ended session, by a client that refuses changes until its
 	// losses are reported. The answer is then not FENCED.
-	Stuck         bool     `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`
-	Client        string   `protobuf:"bytes,130,opt,name=client,proto3" json:"client,omitempty"`                  // With `stuck`: as in OpenSessionRequest, which the timeline has forgotten.
-	HoldUps       []string `protobuf:"bytes,270,rep,name=hold_ups,json=holdUps,proto3" json:"hold_ups,omitempty"` // With `stuck`: the files concerned, in words for an operator.
-	Resets        uint64   `protobuf:"varint,271,opt,name=resets,proto3" json:"resets,omitempty"`                 // With `stuck`: how many the client has carried out, so that none counts twice. With no `hold_ups`, the client only confirms one.
-	Pass          []byte   `protobuf:"bytes,4,opt,name=pass,proto3" json:"pass,omitempty"`
-	Saves         []byte   `protobuf:"bytes,50,opt,name=saves,proto3" json:"saves,omitempty"` // Since the last heartbeat, one byte each (see package latency).
-	RosterVersion uint64   `protobuf:"varint,10,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	Stuck         bool      `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	Client        string    `protobuf:"bytes,130,opt,name=client,proto3" json:"client,omitempty"`                  // With `stuck`: as in OpenSessionRequest, which the timeline has forgotten.
+	HoldUps       []string  `protobuf:"bytes,270,rep,name=hold_ups,json=holdUps,proto3" json:"hold_ups,omitempty"` // With `stuck`: the files concerned, in words for an operator.
+	Resets        uint64    `protobuf:"varint,271,opt,name=resets,proto3" json:"resets,omitempty"`                 // With `stuck`: how many the client has carried out, so that none counts twice. With no `hold_ups`, the client only confirms one.
+	Pass          []byte    `protobuf:"bytes,4,opt,name=pass,proto3" json:"pass,omitempty"`
+	Saves         []byte    `protobuf:"bytes,50,opt,name=saves,proto3" json:"saves,omitempty"`        // Since the last heartbeat, one byte each (see package latency).
+	Activity      *Activity `protobuf:"bytes,300,opt,name=activity,proto3" json:"activity,omitempty"` // Not set by a client that is idle.
+	RosterVersion uint64    `protobuf:"varint,10,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +413,13 @@ func (x *HeartbeatRequest) GetPass() []byte {
 func (x *HeartbeatRequest) GetSaves() []byte {
 	if x != nil {
 		return x.Saves
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetActivity() *Activity {
+	if x != nil {
+		return x.Activity
 	}
 	return nil
 }
@@ -2374,7 +2382,7 @@ var File_timeline_proto protoreflect.FileDescriptor
 
 const file_timeline_proto_rawDesc = "" +
 	"\n" +
-	"\x0etimeline.proto\x12\arealmfs\x1a\vstore.proto\x1a\vtypes.proto\"B\n" +
+	"\x0etimeline.proto\x12\arealmfs\x1a\x0eactivity.proto\x1a\vstore.proto\x1a\vtypes.proto\"B\n" +
 	"\x12OpenSessionRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"p\n" +
@@ -2389,7 +2397,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\x04pass\x18\x03 \x01(\fR\x04pass\x12!\n" +
 	"\fawait_shards\x18x \x01(\bR\vawaitShards\"-\n" +
 	"\x0fEndSessionReply\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\x84\x02\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\xb4\x02\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12!\n" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12\x14\n" +
@@ -2398,7 +2406,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\bhold_ups\x18\x8e\x02 \x03(\tR\aholdUps\x12\x17\n" +
 	"\x06resets\x18\x8f\x02 \x01(\x04R\x06resets\x12\x12\n" +
 	"\x04pass\x18\x04 \x01(\fR\x04pass\x12\x14\n" +
-	"\x05saves\x182 \x01(\fR\x05saves\x12%\n" +
+	"\x05saves\x182 \x01(\fR\x05saves\x12.\n" +
+	"\bactivity\x18\xac\x02 \x01(\v2\x11.realmfs.ActivityR\bactivity\x12%\n" +
 	"\x0eroster_version\x18\n" +
 	" \x01(\x04R\rrosterVersion\"\xcd\x02\n" +
 	"\x0eHeartbeatReply\x12$\n" +
@@ -2614,51 +2623,53 @@ var file_timeline_proto_goTypes = []any{
 	(*ConfirmSnapshotReply)(nil),   // 28: realmfs.ConfirmSnapshotReply
 	(*SessionsReply_State)(nil),    // 29: realmfs.SessionsReply.State
 	(*TimelineStatus_Restore)(nil), // 30: realmfs.TimelineStatus.Restore
-	(*MapChange)(nil),              // 31: realmfs.MapChange
-	(*Cluster)(nil),                // 32: realmfs.Cluster
-	(*Snapshot)(nil),               // 33: realmfs.Snapshot
-	(*LogPoint)(nil),               // 34: realmfs.LogPoint
-	(*Recovery)(nil),               // 35: realmfs.Recovery
-	(*StoreStatus)(nil),            // 36: realmfs.StoreStatus
-	(*ExpiringCredential)(nil),     // 37: realmfs.ExpiringCredential
-	(*Seat)(nil),                   // 38: realmfs.Seat
-	(*Session)(nil),                // 39: realmfs.Session
+	(*Activity)(nil),               // 31: realmfs.Activity
+	(*MapChange)(nil),              // 32: realmfs.MapChange
+	(*Cluster)(nil),                // 33: realmfs.Cluster
+	(*Snapshot)(nil),               // 34: realmfs.Snapshot
+	(*LogPoint)(nil),               // 35: realmfs.LogPoint
+	(*Recovery)(nil),               // 36: realmfs.Recovery
+	(*StoreStatus)(nil),            // 37: realmfs.StoreStatus
+	(*ExpiringCredential)(nil),     // 38: realmfs.ExpiringCredential
+	(*Seat)(nil),                   // 39: realmfs.Seat
+	(*Session)(nil),                // 40: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
-	31, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
-	32, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
-	29, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
-	10, // 3: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	33, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
-	10, // 5: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	33, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	33, // 7: realmfs.SnapshotReply.earlier:type_name -> realmfs.Snapshot
-	34, // 8: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
-	31, // 9: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	32, // 10: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	35, // 11: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	34, // 12: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
-	36, // 13: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	34, // 14: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
-	31, // 15: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	32, // 16: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	35, // 17: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	34, // 18: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
-	34, // 19: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
-	31, // 20: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	37, // 21: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
-	30, // 22: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	35, // 23: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	30, // 24: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	32, // 25: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	38, // 26: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
-	0,  // 27: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	39, // 28: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	31, // 0: realmfs.HeartbeatRequest.activity:type_name -> realmfs.Activity
+	32, // 1: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
+	33, // 2: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
+	29, // 3: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
+	10, // 4: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
+	34, // 5: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
+	10, // 6: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
+	34, // 7: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
+	34, // 8: realmfs.SnapshotReply.earlier:type_name -> realmfs.Snapshot
+	35, // 9: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
+	32, // 10: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	33, // 11: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	36, // 12: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	35, // 13: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
+	37, // 14: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	35, // 15: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
+	32, // 16: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	33, // 17: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	36, // 18: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	35, // 19: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
+	35, // 20: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
+	32, // 21: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	38, // 22: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
+	30, // 23: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	36, // 24: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	30, // 25: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	33, // 26: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	39, // 27: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
+	0,  // 28: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
+	40, // 29: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_timeline_proto_init() }
@@ -2666,6 +2677,7 @@ func file_timeline_proto_init() {
 	if File_timeline_proto != nil {
 		return
 	}
+	file_activity_proto_init()
 	file_store_proto_init()
 	file_types_proto_init()
 	file_timeline_proto_msgTypes[9].OneofWrappers = []any{}
