@@ -97,16 +97,21 @@ func confirm(cmd *cobra.Command, question string) bool {
 	}
 }
 
+func isTerminal(out io.Writer) bool {
+	file, isFile := out.(*os.File)
+	if !isFile {
+		return false
+	}
+	_, err := unix.IoctlGetTermios(int(file.Fd()), unix.TCGETS)
+	return err == nil
+}
+
 // showProgress returns what keeps a line up to date on a terminal, and nil elsewhere.
 // The total may be 0 if it is not known.
 func showProgress(cmd *cobra.Command, doing string, total int) (progress func(uint64), erase func()) {
 	const width = 30
 	out := cmd.ErrOrStderr()
-	file, isFile := out.(*os.File)
-	if !isFile {
-		return nil, func() {}
-	}
-	if _, err := unix.IoctlGetTermios(int(file.Fd()), unix.TCGETS); err != nil {
+	if !isTerminal(out) {
 		return nil, func() {}
 	}
 	ticks := 0
