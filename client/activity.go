@@ -36,3 +36,14 @@ func (c *Client) countStepLocked(step *pb.Step) {
 	ino := cmp.Or(place.GetDir(), uint64(wire.InodeOf(step)), step.GetSetLock().GetIno())
 	c.meter.Add(c.dirOfLocked(Node{Ino: ino}), oneCall)
 }
+
+func (f *File) countWriteLocked(bytes int) {
+	f.client.meter.Add(f.inode.dir(), activity.Counts{WrittenBytes: uint64(bytes)})
+}
+
+// countRead takes Client.mu.
+func (c *Client) countRead(dir uint64, bytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.meter.Add(dir, activity.Counts{ReadBytes: uint64(bytes)})
+}

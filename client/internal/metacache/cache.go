@@ -11,6 +11,7 @@
 //     no answer that overlaps the change brings it back.
 //  4. A caller may use a record only if the term with its shard was running at some moment since
 //     its call began (RanSince). The record was true at that moment, or was read later.
+//     Without terms, the shard must have answered a read that was sent since then (AnsweredSince).
 package metacache
 
 import (
@@ -71,8 +72,6 @@ type holding struct {
 	complete bool
 	misses   int      // Names learnt since the last page was added.
 	files    []uint64 // Their keys in Cache.files.
-
-	reading reading
 
 	placed *pb.Inode // Of a place lease: the directory, whose times may be old.
 }

@@ -27,6 +27,8 @@ type Config struct {
 	Fetch       func(ctx context.Context, version *pb.Version, offset, length, least int) ([]byte, error)
 	MemoryBytes int64
 	Disk        *diskcache.Cache // Nil for none. The Reader closes it.
+	// Count, if set, is told the size of each such fetch, with the Plan.Dir of the read that began it.
+	Count func(dir uint64, bytes int)
 	// Cluster and Era are part of each key on the disk, which other clusters' clients may have used.
 	Cluster, Era func() uint64
 }
@@ -36,6 +38,8 @@ type Reader struct {
 	config       Config
 	memory       *cache.Cache[rangeKey, []byte]
 	hits, misses atomic.Uint64
+	guesses      guesses
+	link         link
 
 	ctx     context.Context // Ends the fetches, which outlive the reads that start them.
 	cancel  context.CancelFunc
@@ -77,22 +81,25 @@ func (r *Reader) Counters() Counters {
 	return counters
 }
 
+// SetMemoryBytes changes how much the cache in memory may hold.
+func (r *Reader) SetMemoryBytes(limit int64) { r.memory.SetLimit(limit) }
+
 // Read fills the first plan.Length bytes of p. If the context ends first, it returns that one's error.
 func (r *Reader) Read(ctx context.Context, plan *Plan, p []byte) error {
 	// The pieces are kept here as well, in case the cache is too small for them.
 	pieces := make([]*cachedRange, len(plan.ahead))
 	asked := 0
-	for _, object := range plan.siblings {
-		r.fetch(object, 0, realm.ObjectSize)
+	for _, object := range plan.neighbours {
+		r.fetch(plan, object, 0, realm.ObjectSize)
 	}
 	for i, part := range plan.parts {
-		for ; plan.stream && asked < min(len(plan.ahead), i+1+maxAhead); asked++ {
+		for ; plan.stream && asked < min(len(plan.ahead), i+1+int(plan.window)); asked++ {
 			if object := plan.ahead[asked]; object != nil {
-				pieces[asked] = r.fetch(object, 0, realm.ObjectSize)
+				pieces[asked] = r.fetch(plan, object, 0, realm.ObjectSize)
 			}
 		}
 		buffer := p[:part.To-part.From]
-		if err := r.readPart(ctx, part, pieces[i], buffer); err != nil {
+		if err := r.readPart(ctx, plan, part, pieces[i], buffer); err != nil {
 			return err
 		}
 		p, pieces[i] = p[len(buffer):], nil
@@ -100,21 +107,23 @@ func (r *Reader) Read(ctx context.Context, plan *Plan, p []byte) error {
 	return nil
 }
 
-// readPart takes the committed bytes from whole, or block by block if that is nil.
-func (r *Reader) readPart(ctx context.Context, part part, whole *cachedRange, buffer []byte) error {
+// readPart takes the committed bytes from whole, or from blocks if that is nil.
+func (r *Reader) readPart(ctx context.Context, plan *Plan, part part, whole *cachedRange, buffer []byte) error {
 	filled, committed := 0, min(part.To, part.Keep)-part.From
-	for part.base != nil && filled < committed {
-		at, piece := part.From+filled, whole
-		if piece == nil {
-			piece = r.fetchBlock(part.base, at)
-		}
+	var pieces []*cachedRange
+	if whole != nil {
+		pieces = []*cachedRange{whole}
+	} else if part.base != nil {
+		pieces = r.fetchBlocks(plan, part.base, part.From, part.From+committed)
+	}
+	for _, piece := range pieces {
 		if err := await(ctx, piece); err != nil {
 			return err
 		}
-		if at-piece.Key.offset >= len(piece.Data) {
+		if len(piece.Data) < min(piece.Key.length, part.From+committed-piece.Key.offset) {
 			return fmt.Errorf("a version is shorter than its object: %w", stores.ErrGone)
 		}
-		filled += copy(buffer[filled:committed], piece.Data[at-piece.Key.offset:])
+		filled += copy(buffer[filled:committed], piece.Data[part.From+filled-piece.Key.offset:])
 	}
 	clear(buffer[filled:])
 	part.Dirty.CopyTo(buffer, part.From)
@@ -154,18 +163,41 @@ type rangeKey struct {
 
 type cachedRange = cache.Piece[rangeKey, []byte]
 
-// fetchBlock returns a piece that holds one byte of an object, and few others
-// unless they are cached already.
-func (r *Reader) fetchBlock(object *pb.Object, at int) *cachedRange {
-	if object.Length <= streamAfter || r.memory.Find(rangeKey{KeyOf(object.Version), 0, realm.ObjectSize}) != nil {
-		return r.fetch(object, 0, realm.ObjectSize)
+// hasWhole reports whether all of an object is in memory, or on its way.
+func (r *Reader) hasWhole(object *pb.Object) bool {
+	return r.memory.Find(rangeKey{KeyOf(object.Version), 0, realm.ObjectSize}) != nil
+}
+
+// fetchBlocks returns the pieces that hold a range of an object, in order. They are fetched side by side.
+// Once the blocks of an object have cost as much time as all of it would, it is fetched too, for later reads.
+func (r *Reader) fetchBlocks(plan *Plan, object *pb.Object, from, to int) (pieces []*cachedRange) {
+	first := from - from%blockSize
+	cached := object.Length > smallFile && r.countBlocks(object, first, to) == (to-first+blockSize-1)/blockSize
+	if !cached && (object.Length <= smallFile || r.hasWhole(object)) {
+		return []*cachedRange{r.fetch(plan, object, 0, realm.ObjectSize)}
 	}
-	return r.fetch(object, at-at%blockSize, blockSize)
+	if !cached && r.countBlocks(object, 0, int(object.Length)) >= r.link.blocksPerObject() {
+		r.fetch(plan, object, 0, realm.ObjectSize)
+	}
+	for at := first; at < to; at += blockSize {
+		pieces = append(pieces, r.fetch(plan, object, at, blockSize))
+	}
+	return pieces
+}
+
+// countBlocks returns how many blocks of a range are in memory, or on their way.
+func (r *Reader) countBlocks(object *pb.Object, first, to int) (count int) {
+	for at := first; at < to; at += blockSize {
+		if r.memory.Find(rangeKey{KeyOf(object.Version), at, blockSize}) != nil {
+			count++
+		}
+	}
+	return count
 }
 
 // fetch returns a range of a version, which may still be on its way. Others may
 // come to wait for it too, so the fetch outlives its caller.
-func (r *Reader) fetch(object *pb.Object, offset, length int) *cachedRange {
+func (r *Reader) fetch(plan *Plan, object *pb.Object, offset, length int) *cachedRange {
 	piece, isNew := r.memory.Claim(rangeKey{KeyOf(object.Version), offset, length})
 	if !isNew {
 		r.hits.Add(1)
@@ -179,16 +211,23 @@ func (r *Reader) fetch(object *pb.Object, offset, length int) *cachedRange {
 		return piece
 	}
 	r.fetches.Go(func() {
-		data, err := r.load(object, offset, length)
+		end := r.link.begin(min(length, int(object.Length)-offset))
+		data, err := r.load(plan.Dir, object, offset, length)
+		end(err == nil)
 		r.memory.Fill(piece, data, cap(data), err)
 	})
 	return piece
 }
 
 // load gets a range of a version from the cache on disk, or else from the stores.
-func (r *Reader) load(object *pb.Object, offset, length int) ([]byte, error) {
+func (r *Reader) load(dir uint64, object *pb.Object, offset, length int) ([]byte, error) {
 	v, least, disk := object.Version, min(length, int(object.Length)-offset), r.config.Disk
-	fromStores := func() ([]byte, error) { return r.config.Fetch(r.ctx, v, offset, length, least) }
+	fromStores := func() ([]byte, error) {
+		if r.config.Count != nil {
+			r.config.Count(dir, max(least, 0))
+		}
+		return r.config.Fetch(r.ctx, v, offset, length, least)
+	}
 	if disk == nil {
 		return fromStores()
 	}

@@ -27,6 +27,7 @@ type Intent[I HostInode] struct {
 
 // Stat finds the latest state of an inode.
 func (t *Tree[I]) Stat(ctx context.Context, id ID, want Intent[I]) error {
+	t.awaitSubtree(ctx, id)
 	if done, err := t.statCached(ctx, id, want); done {
 		return err
 	}
@@ -35,10 +36,6 @@ func (t *Tree[I]) Stat(ctx context.Context, id ID, want Intent[I]) error {
 		return &pb.StatRequest{Header: h, Snapshot: id.Snapshot, Ino: id.Ino, FirstObject: want.start, Objects: want.Objects, Listings: listings}
 	})
 	if err != nil {
-		// The next step of a path would take a recent record for the answer to this request.
-		if n, known := t.inodes[id]; known && id.IsDir() && !t.config.ReadLeases && errors.Is(err, syscall.ESTALE) {
-			t.Doubt(n)
-		}
 		return err
 	}
 	defer t.host.Finish(q)
@@ -46,7 +43,7 @@ func (t *Tree[I]) Stat(ctx context.Context, id ID, want Intent[I]) error {
 	if want.Objects == objectmap.PageObjects && want.start == 0 {
 		file.Objects, file.Mapped = reply.Objects, true
 	}
-	answer := t.accept(q, reply.Leases)
+	answer := t.accept(ctx, q, reply.Leases)
 	answer.File(file)
 	answer.Listings(reply.Listings)
 	return t.deliver(ctx, id, reply.Inode, reply.Objects, q.Stamp, want)
@@ -72,6 +69,9 @@ func (t *Tree[I]) deliver(ctx context.Context, near ID, record *pb.Inode, object
 	n, err := t.learn(ctx, near, record, sent)
 	if err != nil {
 		return err
+	}
+	if walk := t.walkOf(ctx); walk != nil {
+		walk.found = near.Beside(record.Ino)
 	}
 	if want.Use != nil {
 		want.Use(n)
@@ -102,15 +102,14 @@ func (t *Tree[I]) learn(ctx context.Context, near ID, record *pb.Inode, sent Sta
 
 // Lookup finds what a name in an ordinary directory leads to now. The intent must have a Use.
 func (t *Tree[I]) Lookup(ctx context.Context, at Name, want Intent[I]) error {
+	t.loadSubtree(ctx, at.Dir)
 	var backoff wire.Backoff
-	guessed, endGuess := t.beginGuess(ctx, at, want)
-	defer endGuess()
-	for ; ; guessed = nil {
+	for {
 		elsewhere, done, err := t.lookupCached(ctx, at, want)
 		if !done {
 			elsewhere, err = t.lookupAtShard(ctx, at, want)
 		}
-		if err != nil || elsewhere == 0 || t.useGuess(ctx, guessed, elsewhere, want.Use) {
+		if err != nil || elsewhere == 0 {
 			return err
 		}
 		// If the inode is gone by now, the name may well lead to its replacement.
@@ -136,7 +135,7 @@ func (t *Tree[I]) lookupAtShard(ctx context.Context, at Name, want Intent[I]) (e
 		return 0, err
 	}
 	defer t.host.Finish(q)
-	answer := t.accept(q, reply.Leases)
+	answer := t.accept(ctx, q, reply.Leases)
 	answer.Listings(reply.Listings)
 	answer.Name(at.Dir.Ino, at.Name, reply.Entry)
 	answer.File(metacache.File{Inode: reply.Dir})
@@ -163,6 +162,7 @@ func (t *Tree[I]) noteName(at Name, ino uint64, sent Stamp) error {
 // List returns the latest page of a directory that follows a name, which the caller must not change.
 // It shows the directory to useDir. If useEntry is set, it shows that the entries' inodes that came along.
 func (t *Tree[I]) List(ctx context.Context, dir ID, after string, limit int, useDir, useEntry func(I)) (*pb.ListReply, error) {
+	t.loadSubtree(ctx, dir)
 	inodes := useEntry != nil
 	page, sent, err := t.listCached(ctx, dir, after, limit, inodes)
 	if page == nil && err == nil {
@@ -195,6 +195,6 @@ func (t *Tree[I]) fetchPage(ctx context.Context, dir ID, after string, limit int
 		return nil, q.Stamp, err
 	}
 	defer t.host.Finish(q)
-	t.accept(q, reply.Leases).Page(after, reply)
+	t.accept(ctx, q, reply.Leases).Page(after, reply)
 	return reply, q.Stamp, nil
 }

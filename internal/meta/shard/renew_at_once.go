@@ -1,0 +1,45 @@
+package shard
+
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// renewAtOnce waits for no other node, and gives no reason for what it leaves out. The caller then sends a Renew.
+func (d *Dispatcher) renewAtOnce(ctx context.Context, request *pb.RenewAtOnceRequest) (*pb.RenewAtOnceReply, error) {
+	reply := &pb.RenewAtOnceReply{}
+	for _, shard := range request.Shards {
+		hosted, ok := d.shards.Load(realm.Shard(shard))
+		if !ok {
+			continue
+		}
+		s := hosted.(*Service)
+		if reply.Allegiance == nil {
+			reply.Allegiance = s.group.Allegiance(request.Shards)
+		}
+		if l := s.leader.Load(); l != nil && l.mayRenewAtOnce(ctx, request.Header) {
+			l.renewUnconfirmed(request.Header, reply)
+		}
+	}
+	return reply, nil
+}
+
+// mayRenewAtOnce is false where a Renew would wait or fail. This leader may have been deposed, so it must start no term.
+func (l *leader) mayRenewAtOnce(ctx context.Context, header *pb.Header) bool {
+	return header.GetLeases().GetTermless() && l.group.Leading() == nil && l.position.Load() >= max(header.Position, header.Session, 1) &&
+		l.machine.checkEra(wire.Renew.ID, header) == nil && l.guardSession(ctx, &pb.Header{Session: header.Session, Pass: header.Pass}) == nil
+}
+
+func (l *leader) renewUnconfirmed(header *pb.Header, reply *pb.RenewAtOnceReply) {
+	l.group.View(func(pebble.Reader) {
+		if leases := l.beginGrants(header, realm.Live).answer.Finish(); leases != nil && l.ctx.Err() == nil {
+			renewal := &pb.RenewAtOnceReply_Renewal{Shard: uint32(l.machine.id), Position: l.machine.totals.Position, Leases: leases}
+			reply.Renewals = append(reply.Renewals, renewal)
+		}
+	})
+}
