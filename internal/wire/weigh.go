@@ -36,6 +36,7 @@ var fieldLimits = map[protoreflect.FullName]int{
 	"realmfs.Claims.pending":             MaxClaims,
 	"realmfs.CommitRequest.steps":        MaxSteps,
 	"realmfs.GlanceRequest.inos":         MaxFilesPerGlance,
+	"realmfs.Header.kept":                8 * MaxSteps,
 	"realmfs.Header.surrendered":         8 * MaxSteps,
 	"realmfs.Relayed.message":            MaxMessage,
 	"realmfs.Remover.checked":            2,
