@@ -30,19 +30,19 @@ const (
 
 // fieldLimits gives the most elements of a list, or the most bytes of another field.
 var fieldLimits = map[protoreflect.FullName]int{
-	"realmfs.AttendRequest.open":         maxOpenFiles,
-	"realmfs.AttendRequest.unfinished":   maxOpenFiles,
-	"realmfs.Changes.settle_on":          realm.MaxShards,
-	"realmfs.Claims.pending":             MaxClaims,
-	"realmfs.CommitRequest.steps":        MaxSteps,
-	"realmfs.GlanceRequest.inos":         MaxFilesPerGlance,
-	"realmfs.Header.kept":                8 * MaxSteps,
-	"realmfs.Header.surrendered":         8 * MaxSteps,
-	"realmfs.Relayed.message":            MaxMessage,
-	"realmfs.Remover.checked":            2,
-	"realmfs.RenewAtOnceRequest.headers": MaxShardsAtOnce,
-	"realmfs.Staged.holders":             16,
-	"realmfs.User.groups":                MaxGroups,
+	"realmfs.AttendRequest.open":        maxOpenFiles,
+	"realmfs.AttendRequest.unfinished":  maxOpenFiles,
+	"realmfs.Changes.settle_on":         realm.MaxShards,
+	"realmfs.Claims.pending":            MaxClaims,
+	"realmfs.CommitRequest.steps":       MaxSteps,
+	"realmfs.GlanceRequest.inos":        MaxFilesPerGlance,
+	"realmfs.Header.kept":               8 * MaxSteps,
+	"realmfs.Header.surrendered":        8 * MaxSteps,
+	"realmfs.Relayed.message":           MaxMessage,
+	"realmfs.Remover.checked":           2,
+	"realmfs.RenewAtOnceRequest.shards": MaxShardsAtOnce,
+	"realmfs.Staged.holders":            16,
+	"realmfs.User.groups":               MaxGroups,
 }
 
 // maxOpenFiles is more than a message has room for, unless their numbers are very small.
