@@ -78,7 +78,7 @@ func (f *File) plan(ctx context.Context, offset uint64, length int, retry bool) 
 			index = missing
 			continue
 		}
-		if offset == 0 {
+		if plan.Dir = n.dir(); offset == 0 {
 			c.reader.AddNeighbours(plan, c.tree.Cache().Neighbours(n.node.Snapshot, n.Record()))
 		}
 		return plan, nil
