@@ -41,6 +41,7 @@ import (
 	"github.com/realmfs/realmfs/client/internal/tree"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/activity"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/transport"
 )
@@ -112,6 +113,7 @@ type Client struct {
 	beatAt   time.Time // When the last heartbeat that is over, answered or not, began.
 	space    Space
 	saves    []byte // For the next heartbeat.
+	meter    *activity.Meter
 	counters Counters
 	changed  signal             // The session, or the room in its log, has changed.
 	answered [wire.Lanes]uint64 // The tick of the latest answer to a commit in each lane.
@@ -145,7 +147,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		config.Log.Info("relying on no clock, so every call in the live tree asks a server; see --read-leases")
 	}
 	c := &Client{
-		config: config, poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
+		config: config, meter: activity.NewMeter(time.Now()), poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
 		holdUps:   map[*File]*holdUp{},
 		interests: map[realm.Shard]*interest{},
 	}
@@ -168,7 +170,8 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 }
 
 func (c *Client) start(ctx context.Context, node *wire.Node) (err error) {
-	reading := reader.Config{Fetch: c.stores.Fetch, MemoryBytes: c.config.CacheBytes, Cluster: node.Cluster, Era: c.era.Load}
+	reading := reader.Config{
+		Count: c.countRead, Fetch: c.stores.Fetch, MemoryBytes: c.config.CacheBytes, Cluster: node.Cluster, Era: c.era.Load}
 	if c.config.CacheDir != "" {
 		reading.Disk, err = diskcache.Open(c.config.CacheDir, cmp.Or(c.config.CacheDirBytes, defaultCacheDirBytes), c.config.Log)
 		if err != nil {
