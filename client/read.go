@@ -44,12 +44,6 @@ func (f *File) ReadAt(ctx context.Context, p []byte, offset int64) (int, error) 
 	}
 }
 
-// CachedBytes returns how much file data is in memory.
-func (c *Client) CachedBytes() int64 { return c.reader.Counters().MemoryBytes }
-
-// SetCacheBytes changes how much file data may be in memory, which is at first Config.CacheBytes.
-func (c *Client) SetCacheBytes(limit int64) { c.reader.SetMemoryBytes(max(limit, 0)) }
-
 // plan takes Client.mu.
 func (f *File) plan(ctx context.Context, offset uint64, length int, retry bool) (*reader.Plan, error) {
 	c, n := f.client, f.inode
@@ -80,6 +74,13 @@ func (f *File) plan(ctx context.Context, offset uint64, length int, retry bool) 
 		}
 		if offset == 0 {
 			c.reader.AddNeighbours(plan, c.tree.Cache().Neighbours(n.node.Snapshot, n.Record()))
+		}
+		if ahead, wanted := f.reads.PageAhead(plan); wanted {
+			treeHost{c}.Go(func(ctx context.Context) {
+				ctx, cancel := context.WithTimeout(ctx, wire.LongPoll)
+				defer cancel()
+				_ = c.tree.Refresh(ctx, n.node.id(), ahead, false) // After a failure, the read that needs the page asks for it.
+			})
 		}
 		return plan, nil
 	}

@@ -87,7 +87,7 @@ func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenO
 	if f.table.Open(n, false); n.ID.Snapshot != 0 {
 		out.OpenFlags = fuse.FOPEN_CACHE_DIR | fuse.FOPEN_KEEP_CACHE
 	}
-	out.Fh = f.dirs.add(&listing{more: true})
+	out.Fh = f.dirs.add(&listing{more: true}, 0)
 	return fuse.OK
 }
 

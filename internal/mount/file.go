@@ -22,7 +22,7 @@ func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) err
 		_ = file.Close(r.fileSystem.ctx) // The first error is the one to tell.
 		return err
 	}
-	handle := r.files.add(file)
+	handle := r.files.add(file, handleFlags(attr))
 	if out.OpenFlags, err = r.admit(handle, flags, attr); err != nil {
 		r.kernel.Relieve()
 		return cmp.Or(r.files.take(handle).Close(r.fileSystem.ctx), err)
@@ -41,7 +41,7 @@ func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) err
 	if r.node.ID.ReadOnly() {
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
-	r.preload(file, attr.Size)
+	r.preload(file, attr)
 	return nil
 }
 

@@ -195,15 +195,16 @@ type handles[T any] struct {
 	open map[uint64]*T
 }
 
-func (h *handles[T]) add(value *T) uint64 {
+// add returns a new number that has some of its highest bits set.
+func (h *handles[T]) add(value *T, flags uint64) uint64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.open == nil {
 		h.open = map[uint64]*T{}
 	}
 	h.last++
-	h.open[h.last] = value
-	return h.last
+	h.open[h.last|flags] = value
+	return h.last | flags
 }
 
 func (h *handles[T]) get(number uint64) *T {

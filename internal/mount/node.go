@@ -40,7 +40,7 @@ type node struct {
 	runs    runs
 	pushing atomic.Bool // Its owner (owner.go).
 
-	preloaded atomic.Bool // See snapshot_pages.go.
+	preloading sync.Once // See snapshot_pages.go.
 
 	// The kernel holds no attributes that are older than floor, and will accept none.
 	floorMu sync.Mutex

@@ -2,21 +2,35 @@ package mount
 
 import (
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/mount/device"
 )
 
-// maxPreloaded is the size up to which the kernel would read all of a file at its first read.
-const maxPreloaded = 64 << 10
+// maxSmallFile is the size up to which the kernel would read all of a file at its first read.
+const maxSmallFile = 64 << 10
+
+func isSmallSnapshotFile(attr client.Attr) bool {
+	return attr.Node.Snapshot != 0 && attr.Size <= maxSmallFile
+}
+
+// handleFlags returns the bits that tell the device about a file's handles.
+func handleFlags(attr client.Attr) uint64 {
+	if isSmallSnapshotFile(attr) {
+		return device.BriefRelease
+	}
+	return 0
+}
 
 // preload gives the kernel the pages of a snapshot's small file at its first open, if the client has them in memory.
-// That spares the read a request. Otherwise it only starts their fetch.
-func (r *request) preload(file *client.File, size uint64) {
-	if r.node.ID.Snapshot == 0 || size == 0 || size > maxPreloaded || r.node.preloaded.Swap(true) {
+// That spares the read a request. Otherwise it only starts their fetch. It never waits. Other opens of the
+// node wait for it, so that none of their reads can have a page locked.
+func (r *request) preload(file *client.File, attr client.Attr) {
+	if !isSmallSnapshotFile(attr) || attr.Size == 0 {
 		return
 	}
-	data := wire.TakeBuffer(int(size))
-	defer wire.ReturnBuffer(data)
-	if _, err := file.ReadAt(cancelled, data, 0); err == nil {
-		r.kernel.StorePages(r.node.Number, data)
-	}
+	r.node.preloading.Do(func() {
+		r.kernel.StorePages(r.node.Number, int(attr.Size), func(data []byte) bool {
+			n, err := file.ReadAt(cancelled, data, 0)
+			return err == nil && n == len(data)
+		})
+	})
 }

@@ -126,6 +126,12 @@ func New(limit int64, termLength time.Duration) *Cache {
 // Bytes returns how much is cached.
 func (c *Cache) Bytes() int64 { return c.bytes }
 
+// SetLimit changes how much may be, and drops what no longer fits.
+func (c *Cache) SetLimit(limit int64) {
+	c.limit = limit
+	c.evict()
+}
+
 func (c *Cache) find(in tree, lease wire.ReadLease) *holding {
 	h := c.holdings[in][lease]
 	if h != nil {
@@ -213,7 +219,7 @@ func (c *Cache) NextPage(dir ID) (after string, worthIt bool) {
 	if h == nil || h.complete || h.misses < missesPerPage || dir.Snapshot == 0 && c.own.isRecent(h.key.lease) {
 		return "", false
 	}
-	return h.lastListed(), true
+	return h.lastListed(), h.bytes < c.limit/2 // A directory that outgrows the cache is dropped whole, and would be fetched without end.
 }
 
 // WantsListing reports whether a read in a directory should ask for its listing too. It should

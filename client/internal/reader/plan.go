@@ -19,7 +19,10 @@ const (
 )
 
 // Pattern tells a handle's streaming reads from its random ones. The handle's lock guards it.
-type Pattern struct{ next, run uint64 }
+type Pattern struct {
+	next, run uint64
+	page      uint64 // The latest that PageAhead has returned.
+}
 
 // Request is one read of a handle.
 type Request struct {
@@ -36,6 +39,15 @@ func (p *Pattern) Next(offset, length uint64) Request {
 	}
 	p.next, p.run = offset+length, p.run+length
 	return Request{offset: offset, length: length, run: p.run}
+}
+
+// PageAhead returns the start of a page of the object map that a stream will soon need, once for each page.
+func (p *Pattern) PageAhead(plan *Plan) (index uint64, wanted bool) {
+	if plan.unmapped == 0 || plan.unmapped == p.page {
+		return 0, false
+	}
+	p.page = plan.unmapped
+	return p.page, true
 }
 
 func (q Request) streams() bool {
@@ -64,6 +76,8 @@ type Plan struct {
 	window uint64 // How many objects may be on their way beyond the one that is being copied.
 	// ahead is the objects to fetch: those of the parts, and then some.
 	ahead []*pb.Object
+	// unmapped is the start of the page at which the look ahead ended because the map lacks it, or 0.
+	unmapped uint64
 	// neighbours is the objects of the small files that are likely to be read next.
 	neighbours []*pb.Object
 }
@@ -121,7 +135,11 @@ func (plan *Plan) divide(file File, offset uint64) (missing uint64, known bool) 
 func (plan *Plan) lookAhead(file File, objects uint64) {
 	last := plan.parts[len(plan.parts)-1].Index
 	for i := range min(objects, plan.window) {
-		object, _ := file.Objects.Get(last + 1 + i)
+		object, known := file.Objects.Get(last + 1 + i)
+		if !known {
+			plan.unmapped = objectmap.PageStart(last + 1 + i)
+			return
+		}
 		if object != nil {
 			plan.ahead = append(plan.ahead, object)
 		}

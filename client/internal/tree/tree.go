@@ -71,6 +71,12 @@ func New[I HostInode](host Host, config Config, newInode func(ID) I) *Tree[I] {
 // Cache returns the present metadata cache.
 func (t *Tree[I]) Cache() *metacache.Cache { return t.cache }
 
+// SetCacheBytes changes how much that and later ones may hold.
+func (t *Tree[I]) SetCacheBytes(limit int64) {
+	t.config.CacheBytes = limit
+	t.cache.SetLimit(limit)
+}
+
 // ResetCache replaces the metadata cache, at the end of a session or an era. Answers that are still
 // on their way fill only the old one.
 func (t *Tree[I]) ResetCache() { t.cache = metacache.New(t.config.CacheBytes, t.config.Term) }

@@ -159,11 +159,12 @@ func (d *Device) work(inbox *buffer) {
 }
 
 // isBrief reports whether a request can often be answered from memory, with little work.
-// A release is not brief, because the kernel may drop all of a file's pages inside the answer.
 func isBrief(request []byte) bool {
 	switch as[fuse.InHeader](request).Opcode {
 	case opLookup, opGetAttr, opReadLink, opGetXattr, opOpen, opFlush, opOpenDir, opReadDir, opReadDirPlus:
 		return true
+	case opRelease:
+		return !mayDropPages(request)
 	case opRead:
 		return payloadSize(request) <= briefRead
 	case opWrite:
@@ -210,8 +211,7 @@ func (d *Device) answer(request []byte) {
 	} else if header.Opcode == opInit {
 		d.negotiate(request, answer.bytes)
 	}
-	// At the answer to a release, the kernel may drop the inode, and wait for its pages.
-	errno := d.write(answer.bytes[:size], header.Opcode == opRelease || header.Opcode == opReleaseDir)
+	errno := d.write(answer.bytes[:size], mayDropPages(request))
 	if errno != 0 && errno != unix.ENOENT && errno != unix.ENODEV { // The request or the mount has gone.
 		d.log.Warn("the kernel refused an answer", "operation", header.Opcode, "error", errno)
 	}

@@ -41,9 +41,17 @@ func (d *Device) Lengthen(node, size uint64) {
 	})
 }
 
-// StorePages gives the kernel all the bytes of a file that never changes. It waits for the requests that have its pages locked.
-func (d *Device) StorePages(node uint64, data []byte) {
-	d.notify(fuse.NOTIFY_STORE_CACHE, bytesOf(&fuse.NotifyStoreOut{Nodeid: node, Size: uint32(len(data))}), data...)
+// StorePages gives the kernel all the bytes of a small file that never changes, if fill supplies them.
+// Nobody may have the file open, since this must not wait for a page. If it fails, the kernel asks for the pages as usual.
+func (d *Device) StorePages(node uint64, size int, fill func([]byte) bool) {
+	const start = outHeaderSize + int(unsafe.Sizeof(fuse.NotifyStoreOut{}))
+	buffer := take(size)
+	defer buffer.free()
+	if message := buffer.bytes[:start+size]; fill(message[start:]) {
+		*as[fuse.OutHeader](message) = fuse.OutHeader{Length: uint32(len(message)), Status: -fuse.NOTIFY_STORE_CACHE}
+		*as[fuse.NotifyStoreOut](message[outHeaderSize:]) = fuse.NotifyStoreOut{Nodeid: node, Size: uint32(size)}
+		_ = d.write(message, false)
+	}
 }
 
 // EntryNotify takes a name away. It waits for the directory's lock.
@@ -61,8 +69,8 @@ func (d *Device) PruneNotify(nodes []uint64) fuse.Status {
 	return d.notify(fuse.NOTIFY_PRUNE, body)
 }
 
-func (d *Device) notify(code int32, body []byte, data ...byte) fuse.Status {
+func (d *Device) notify(code int32, body []byte) fuse.Status {
 	d.Relieve() // The kernel may wait for a request that has not been read yet.
-	header := fuse.OutHeader{Length: uint32(outHeaderSize + len(body) + len(data)), Status: -code}
-	return fuse.Status(d.write(slices.Concat(bytesOf(&header), body, data), true))
+	header := fuse.OutHeader{Length: uint32(outHeaderSize + len(body)), Status: -code}
+	return fuse.Status(d.write(slices.Concat(bytesOf(&header), body), true))
 }

@@ -31,11 +31,12 @@ func SteerCache(ctx context.Context, cache Cache, least int64) {
 }
 
 func steerCache(ctx context.Context, cache Cache, least, memory int64, available func() int64) {
-	most := min(memory/cacheShare, maxCache)
+	most, dropped := min(memory/cacheShare, maxCache), int64(0)
 	review := func(cached int64) {
-		limit := max(min(cached+available()-memory/reserveShare, most), least)
-		if cache.SetCacheBytes(limit); limit < cached-cached/16 { // Less is not worth a collection.
+		cache.SetCacheBytes(max(min(cached+available()-memory/reserveShare, most), least))
+		if dropped += max(cached-cache.CachedBytes(), 0); dropped >= heapSlack {
 			debug.FreeOSMemory()
+			dropped = 0
 		}
 	}
 	for review(0); most > least && wire.Sleep(ctx, cacheReview) == nil; {
