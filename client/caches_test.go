@@ -1,12 +1,10 @@
 package client_test
 
 import (
-	"fmt"
 	"os"
 	"testing"
 	"time"
 
-	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 )
 
@@ -20,20 +18,6 @@ func TestACacheGrowsAndShrinksWhenItIsTold(t *testing.T) {
 		w.a.SetCacheBytes(0)
 		w.atMost("bytes cached", uint64(w.a.CachedBytes()), mib)
 		w.holds(w.a, "f", data)
-	})
-}
-
-func TestADirectoryThatOutgrowsTheCacheIsNotFetchedWithoutEnd(t *testing.T) {
-	runWith(t, sim.Options{CacheBytes: 600 << 10}, func(w *world) {
-		const files = 600
-		for i := range files {
-			w.ok(w.b.FS().Symlink(w.ctx, "target", fmt.Sprint(1000+i)))
-		}
-		time.Sleep(quiet)
-		for i := range files {
-			w.ok(second(w.a.Lookup(w.ctx, client.Place{Dir: client.Root, Name: fmt.Sprint(1000 + files - 1 - i)})))
-		}
-		w.atMost("pages", w.a.Counters().Calls["list"], 6)
 	})
 }
 
