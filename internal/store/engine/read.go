@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"os"
+	"strings"
 	"slices"
 	"syscall"
 
@@ -207,6 +209,7 @@ func (e *Engine) readFailed(id ID, cause error) error {
 	return fmt.Errorf("%w: %w", ErrDamaged, cause)
 }
 
+var direct = strings.Contains(os.Getenv("X"),"direct")
 var errChecksum = errors.New("a checksum failed")
 
 // load returns a blob's present blocks from the first of a set to its last, and
@@ -254,6 +257,17 @@ func (e *Engine) readAt(id segmentID, offset int64, length int, pass *Pass) ([]b
 	}
 	defer file.Close()
 	skip := 0
+	if direct && pass == nil && length >= 512<<10 {
+		bypassCache(file)
+		skip = int(offset % pageSize)
+		big := wire.TakeBuffer(roundUp(skip + length))
+		defer wire.ReturnBuffer(big)
+		if n, err := durable.ReadAt(file, big, offset-int64(skip)); n < skip+length {
+			return nil, err
+		}
+		copy(buffer, big[skip:])
+		return buffer, nil
+	}
 	if pass != nil {
 		bypassCache(file)
 		skip = int(offset % pageSize)

@@ -380,6 +380,7 @@ func (l *link) receive() error {
 			reply.Bulk = wire.TakeBuffer(h.bulk) // The store gives it back after the write.
 		} else if h.bulk > 0 {
 			reply.Bulk = make([]byte, h.bulk)
+			prepare(reply.Bulk)
 		}
 		if l.conn.reader.Buffered() < h.message+h.bulk {
 			l.noteReceiving(h.call)
