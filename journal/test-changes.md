@@ -893,3 +893,9 @@ This one also looks at each store. Its faults, timing and limits are the same: a
 - `TestAStatWithoutLeasesAsksOnceForEachStep` demanded 20 to 30 reads for 20 steps. `TestACallWithoutClocksAsksEachShardOnce` replaces it, and allows 7 on four shards.
 - `TestAStepFromARemovedDirectoryAsksTheShard` makes the same reads in a walk, since `LookupAfterStat` is gone.
 - The hostile client's tests also send `RenewAtOnce`, and the test of roles tries methods up to 4,095.
+
+## Cold reads
+
+- `TestSmallFilesAreReadAheadOnlyInTheOrderOfTheListing` pinned a rule that is gone. `TestSmallFilesAreFetchedWithTheirNeighbours` pins the new counts, and keeps the check that a rewritten neighbour shows its new bytes.
+  `TestScatteredReadsFetchFewNeighbours` now bounds the waste.
+- The hostile client's tests also send `Subtree`.
