@@ -9,7 +9,7 @@ Debian's Blender and its libraries, started three times from a live mount with l
 | A cache of 128 MiB | 538, 532, 531 | 4.4, 4.2, 3.9 |
 | One that grows | 425, 0, 0 | 3.8, 1.7, 1.9 |
 
-The first start fetches less because a page fault, which the kernel widens to 128 KiB, used to pass for a stream and cost a MiB.
+The first start also gains from a second change, which we did not time alone: a page fault, which the kernel widens to 128 KiB, used to pass for a stream and cost a MiB.
 An idle mount has 5.9 MB of its own memory, where it had 5.7.
 
 | How to give way | Verdict |
