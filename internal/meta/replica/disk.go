@@ -32,6 +32,8 @@ type disk struct {
 	tableOptions sstable.WriterOptions // For tables that the state can take in.
 	readOptions  sstable.ReaderOptions
 
+	exceedsCache atomic.Bool // The state is too large for its cache.
+
 	opened stamp         // The log's last, at the start.
 	synced atomic.Uint64 // The number of its last durable write.
 
@@ -82,7 +84,7 @@ func openDisk(life context.Context, config Config, w *watchdog, fail func(error)
 
 	// Pebble takes the memtables' memory out of the cache, and both grow on demand.
 	options = d.options(config.Log)
-	options.CacheSize, options.MemTableSize = 192<<20, 16<<20
+	options.CacheSize, options.MemTableSize = stateCacheBytes(), 16<<20
 	options.DisableWAL = true
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true } // That would need a WAL.
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, 3 }

@@ -279,6 +279,7 @@ func (h *Host) Run(ctx context.Context) error {
 	h.workers.Go(h.keepMark)
 	h.workers.Go(h.watchDisk)
 	h.workers.Go(h.keepScrubbing)
+	h.workers.Go(h.keepMeasuringState)
 	h.workers.Go(h.tendSuccession)
 	if h.seats > 0 {
 		h.workers.Go(h.recoverGroups)

@@ -8,13 +8,14 @@ import (
 
 	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
+	"github.com/realmfs/realmfs/internal/process/machine"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// maxLinks bounds the cache of the tree, which is simply emptied when full.
-const maxLinks = 1 << 17
+// maxLinks bounds the cache of the tree to about a thousandth of the memory, since a node may host dozens of shards.
+func maxLinks() int { return int(max(machine.Memory()>>18, 1<<17)) }
 
 // fewLinks is how many links of a file are worth a search of the tree each.
 const fewLinks = 16
@@ -35,13 +36,21 @@ func (r Reader) link(dir realm.Ino) link {
 	if v := r.live(linkKind, idOf(dir)); v != nil {
 		l = link{decode[pb.TreeLink](v), v.born()}
 	}
+	r.rememberLink(dir, l, maxLinks())
+	return l
+}
+
+// rememberLink makes room by forgetting one directory at random, which needs no bookkeeping on a hit.
+func (r *Records) rememberLink(dir realm.Ino, l link, limit int) {
 	r.linksMu.Lock()
 	defer r.linksMu.Unlock()
-	if len(r.links) >= maxLinks {
-		clear(r.links)
+	if len(r.links) >= limit {
+		for other := range r.links {
+			delete(r.links, other)
+			break
+		}
 	}
 	r.links[dir] = l
-	return l
 }
 
 // Parents implements realm.Tree.
