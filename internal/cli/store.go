@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -15,7 +16,7 @@ import (
 
 func newStore() *cobra.Command {
 	var flags serverFlags
-	var domain string
+	var domain, index string
 	var capacity byteCount
 	cmd := &cobra.Command{
 		Use:   "store",
@@ -32,6 +33,12 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
 			if domain == "" {
 				domain, _, _ = net.SplitHostPort(flags.advertise)
 			}
+			if index != "" {
+				var err error
+				if index, err = filepath.Abs(index); err != nil { // The data directory records it.
+					return err
+				}
+			}
 			network, err := flags.network()
 			if err != nil {
 				return err
@@ -40,7 +47,7 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
 			return flags.run(cmd, monitor.Store(network, &network.Served, flags.advertise), func(log *slog.Logger) error {
 				defer tuning.SteerProcessors(cmd.Context(), tuning.StoreProcessors)()
 				err := store.Run(cmd.Context(), store.Config{
-					Network: network, FS: vfs.Default, Dir: flags.data, Log: log,
+					Network: network, FS: vfs.Default, Dir: flags.data, IndexHome: index, Log: log,
 					Listen: flags.listen, Advertise: flags.advertise, Metas: flags.metas, Domain: domain, Capacity: int64(capacity),
 				})
 				if errors.Is(err, store.ErrRemoved) {
@@ -54,5 +61,6 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
 	flags.register(cmd, "`HOST:PORT,...` of some of the meta nodes")
 	cmd.Flags().StringVar(&domain, "domain", "", "the `NAME` of what may fail with this store, such as its rack (default: its host)")
 	cmd.Flags().Var(&capacity, "capacity", "use only this much of the disk, such as 500G")
+	cmd.Flags().StringVar(&index, "index", "", "keep the index under this existing `DIR` on an SSD, which stores may share (default: with the data)")
 	return cmd
 }

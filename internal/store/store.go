@@ -44,6 +44,7 @@ type Config struct {
 	Network   wire.Network
 	FS        vfs.FS
 	Dir       string
+	IndexHome string // An existing directory for the index, which stores may share; Dir if empty.
 	Listen    string
 	Advertise string // Where others reach it; Listen if empty.
 	Domain    string // Its failure domain.
@@ -64,6 +65,12 @@ func Run(ctx context.Context, config Config) error {
 	config.Advertise = cmp.Or(config.Advertise, config.Listen)
 	if config.Capacity < 0 {
 		return fmt.Errorf("a capacity of %d bytes makes no sense", config.Capacity)
+	}
+	if config.IndexHome != "" {
+		// Making it would hide a disk that is not mounted, at the cost of a rebuild.
+		if _, err := config.FS.List(config.IndexHome); err != nil {
+			return fmt.Errorf("reading the directory for the index: %w: mount its disk, or make the directory", err)
+		}
 	}
 	dir, err := openDirectory(config.FS, config.Dir)
 	if err != nil {
@@ -142,7 +149,7 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 		return err
 	}
 	s.engine, err = engine.Open(ctx, engine.Config{
-		FS: config.FS, Dir: config.Dir, Salt: dir.stamp.Salt, Capacity: config.Capacity, Log: config.Log,
+		FS: config.FS, Dir: config.Dir, IndexHome: config.IndexHome, Salt: dir.stamp.Salt, Capacity: config.Capacity, Log: config.Log,
 	})
 	if err != nil {
 		return fmt.Errorf("opening %s: %w", config.Dir, err)

@@ -28,7 +28,7 @@ var mayImport = map[string][]string{
 
 	// Servers reach the network only through what they are given, so that they
 	// also run in a simulation. They know nothing of the client.
-	"internal/meta/replica":          {"internal/process/durable", "internal/meta/kv"},
+	"internal/meta/replica":          {"internal/process/machine", "internal/process/durable", "internal/meta/kv"},
 	"internal/process/durable":       nil,
 	"internal/process/cache":         nil,
 	"internal/meta/share":            nil,
@@ -38,9 +38,9 @@ var mayImport = map[string][]string{
 	"internal/meta/timeline/restore": {"internal/snapshot/compare"},
 	"internal/meta/timeline/mend":    nil,
 	"internal/meta/timeline":         {"internal/meta/timeline/mend", "internal/meta/timeline/restore", "internal/snapshot/compare", "internal/snapshot/schedule", "internal/meta/replica", "internal/meta/kv", "internal/meta/saved", "internal/meta/share"},
-	"internal/meta/shard":            {"internal/process/cache", "internal/meta/replica", "internal/meta/kv", "internal/meta/saved", "internal/meta/share"},
+	"internal/meta/shard":            {"internal/process/machine", "internal/process/cache", "internal/meta/replica", "internal/meta/kv", "internal/meta/saved", "internal/meta/share"},
 	"internal/meta":                  {"internal/meta/kv", "internal/meta/replica", "internal/meta/timeline", "internal/meta/shard"},
-	"internal/store":                 {"internal/process/cache", "internal/process/durable"},
+	"internal/store":                 {"internal/process/machine", "internal/process/cache", "internal/process/durable"},
 
 	"internal/snapshot/frames":  {"client", "internal/snapshot/compare"},
 	"internal/snapshot/compare": nil,

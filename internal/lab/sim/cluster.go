@@ -57,6 +57,8 @@ type Options struct {
 	// Place gives store k its failure domain and capacity. By default each is a domain,
 	// and has its whole disk.
 	Place func(k int) (domain string, capacity int64)
+	// IndexHome is passed to each store.
+	IndexHome string
 	// CacheBytes and DirtyBytes are passed to each client.
 	CacheBytes, DirtyBytes int64
 	// Configure, if set, may change each client's configuration.
@@ -150,7 +152,7 @@ func (c *Cluster) runMeta(ctx context.Context, name string, network wire.Network
 func (c *Cluster) runStore(ctx context.Context, name string, network wire.Network, disk *simdisk.Disk) error {
 	config := store.Config{
 		Network: network, FS: disk, Dir: "/data", Listen: name + ":7200", Advertise: name + ":7200",
-		Domain: name, Metas: Names(c.Metas), Log: c.logger(name),
+		Domain: name, Metas: Names(c.Metas), Log: c.logger(name), IndexHome: c.options.IndexHome,
 	}
 	if c.options.Place != nil {
 		config.Domain, config.Capacity = c.options.Place(slices.Index(Names(c.Stores), name))

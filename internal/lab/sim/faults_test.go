@@ -44,6 +44,13 @@ func TestLanes(t *testing.T) {
 	})
 }
 
+// TestIndexElsewhere is TestFaults with each store's index outside its data directory.
+func TestIndexElsewhere(t *testing.T) {
+	forSeeds(t, 1, func(t *trial) error {
+		return newFarm(t, func(_ *farm, options *Options) { options.IndexHome = "/" }).run()
+	})
+}
+
 func (f *farm) run() error { return f.runPhases(f.build, f.work, f.judge, f.demolish) }
 
 func (f *farm) runPhases(phases ...func(context.Context) error) error {

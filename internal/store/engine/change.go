@@ -104,7 +104,7 @@ func (c *change) account(b *blob, sign int64) {
 	}
 	segment.data += sign * int64(b.size(live))
 	segment.headers += sign * int64(b.header)
-	segment.needed = max(segment.needed, b.at.offset()+int64(b.header)+int64(b.size(b.present)))
+	segment.needed = max(segment.needed, b.dataEnd())
 	c.touched[b.at.segment()] = true
 	c.growGroup(b.origin.Group, sign*b.footprint())
 }

@@ -382,7 +382,7 @@ func (e *Engine) planMove(id blobID, from *source) (*appending, error) {
 	if err != nil || b == nil || b.at.segment() != from.id {
 		return nil, err
 	}
-	run, err := from.read(b.at.offset()+int64(b.header), b.size(b.present))
+	run, err := from.read(b.dataStart(), b.size(b.present))
 	if err != nil {
 		return nil, err
 	}

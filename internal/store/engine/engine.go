@@ -60,6 +60,10 @@ const (
 	waryFile = "wary"
 	// closedFile is there from a Close that left every record in the index, until the next Open.
 	closedFile = "closed"
+	// pairedFile ties an index on another disk to the segments.
+	pairedFile = "paired"
+	// movingSuffix makes the name of a copy of the index that is not yet whole.
+	movingSuffix = ".moving"
 	// unreadSuffix makes the name of a file which says that a segment is unread.
 	unreadSuffix = ".unread"
 )
@@ -69,7 +73,8 @@ const IndexDir = indexDir
 
 // Files lists what an engine keeps in its directory.
 func Files() []string {
-	return append(DataFiles(), ballastFile, slackFile, reservedFile, reservedFile+".new", rebuildingFile, waryFile, closedFile)
+	return append(DataFiles(), ballastFile, slackFile, reservedFile, reservedFile+".new", rebuildingFile, waryFile, closedFile,
+		pairedFile, pairedFile+".new", indexDir+movingSuffix)
 }
 
 // DataFiles lists those of the Files that hold anything.
@@ -79,6 +84,8 @@ func DataFiles() []string { return []string{indexDir, segmentsDir} }
 type Config struct {
 	FS  vfs.FS
 	Dir string
+	// IndexHome is a directory on a faster disk, in which the index gets one of its own. If it is empty, the index is in Dir.
+	IndexHome string
 	// Salt goes into each record's checksum, so that file data that looks like a
 	// record is never taken for one. It is random, and fixed for the directory.
 	Salt     uint64
@@ -97,6 +104,9 @@ type Engine struct {
 	lacking  lacking
 	stopped  context.Context // Its cause is the first failure.
 	fail     context.CancelCauseFunc
+
+	paired      *pairing      // Nil if the index has never been elsewhere.
+	pairingTurn chan struct{} // Guards what it points to.
 
 	indexDamaged atomic.Bool
 	wary         atomic.Bool   // See Reassure.
@@ -168,12 +178,20 @@ func open(ctx context.Context, config Config) (*Engine, error) {
 	e := &Engine{config: config, segments: map[segmentID]*segment{}, catalog: newCatalog(), groupSizes: map[uint32]int64{}, trash: newTrash()}
 	e.stopped, e.fail = context.WithCancelCause(context.Background())
 	defer context.AfterFunc(ctx, func() { e.fail(ctx.Err()) })()
-	rebuild, err := e.prepareRebuild()
+	e.pairingTurn = make(chan struct{}, 1)
+	var rebuild bool
+	err := e.placeIndex()
+	if err == nil {
+		rebuild, err = e.prepareRebuild()
+	}
 	if err == nil {
 		err = e.openIndex()
 	}
 	if err == nil {
 		err = e.recover(rebuild)
+	}
+	if err == nil && e.paired != nil {
+		err = e.beginPaired()
 	}
 	if err != nil {
 		e.fail(err)

@@ -38,6 +38,7 @@ import (
 //	'm' segment (4) blob (8)  empty: compaction moved this blob into this segment
 //	'g' group (4)             what the group's live blobs take of the disk
 //	'p'                       position of a cluster map that is older than any record the index lacks
+//	'r'                       | token | the token before |, if the index has been on another disk: see pairing.go
 //	's' segment (4)           | live data bytes | live header bytes | end of the last blob |
 //	't' time (8) id (40)      empty: since when the version is in the trash. Earlier releases ignore this, and its mark
 //	'v' id (40)               layout
@@ -211,7 +212,7 @@ func decodeUsage(b []byte) (usage, error) {
 	return u, d.finish()
 }
 
-const headKey = "h"
+const headKey, tokensKey = "h", "r"
 
 func versionKey(id ID) []byte  { return appendID(append(make([]byte, 0, 2+idLength), 'v'), id) }
 func blobKey(id blobID) []byte { return bigEndian.AppendUint64([]byte{'b'}, uint64(id)) }

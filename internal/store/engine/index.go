@@ -10,14 +10,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"github.com/realmfs/realmfs/internal/process/durable"
+	"github.com/realmfs/realmfs/internal/process/machine"
 )
+
+// indexCacheBytes is a small part of the memory, since a machine runs a store for each of up to 60 disks.
+func indexCacheBytes() int64 { return max(machine.Memory()/256, 24<<20) }
 
 func (e *Engine) openIndex() error {
 	options := &pebble.Options{
 		FS:                          patientFS{e.config.FS, e},
 		FormatMajorVersion:          durable.PebbleFormat,
 		DisableWAL:                  true,
-		CacheSize:                   24 << 20,
+		CacheSize:                   indexCacheBytes(),
 		MemTableSize:                4 << 20,
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       64,
@@ -30,7 +34,7 @@ func (e *Engine) openIndex() error {
 	}
 	// Every write first asks whether its version is here already.
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	db, err := pebble.Open(e.path(indexDir), options)
+	db, err := pebble.Open(e.indexPath(), options)
 	if err == nil {
 		e.db = db
 		return nil
@@ -61,6 +65,13 @@ func (e *Engine) damagedIndex(cause error) error {
 
 // checkpoint makes the index durable as it is now.
 func (e *Engine) checkpoint(ctx context.Context) error {
+	if e.paired != nil {
+		return e.checkpointPaired(ctx)
+	}
+	return e.flushIndex(ctx)
+}
+
+func (e *Engine) flushIndex(ctx context.Context) error {
 	flushed, err := e.db.AsyncFlush()
 	if err != nil {
 		return e.indexFailed(err)

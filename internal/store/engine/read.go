@@ -214,7 +214,7 @@ var errChecksum = errors.New("a checksum failed")
 func (e *Engine) load(b *blob, set blocks, pass *Pass) ([]byte, error) {
 	start := b.position(set.first())
 	length := b.position(set.last()) + b.blockLength(set.last()) - start
-	run, err := e.readAt(b.at.segment(), b.at.offset()+int64(b.header)+int64(start), length, pass)
+	run, err := e.readAt(b.at.segment(), b.dataStart()+int64(start), length, pass)
 	if err == nil && !b.check(run, set) {
 		err = errChecksum
 	}
@@ -306,6 +306,10 @@ func LastOf(group uint32) ID {
 
 // List returns the first versions in (after, last], ordered by ID's fields. It leaves out the trash.
 func (e *Engine) List(after, last ID, limit int) ([]Held, error) {
+	return e.listWhere(after, last, limit, func(*layout) bool { return true })
+}
+
+func (e *Engine) listWhere(after, last ID, limit int, wanted func(*layout) bool) ([]Held, error) {
 	var held []Held
 	lower, upper := append(versionKey(after), 0), append(versionKey(last), 0)
 	if string(lower) >= string(upper) {
@@ -315,7 +319,7 @@ func (e *Engine) List(after, last ID, limit int) ([]Held, error) {
 		d := decoder{rest: key[1:]}
 		id := d.id()
 		l, err := decodeLayout(value)
-		if !l.inTrash() {
+		if !l.inTrash() && wanted(l) {
 			held = append(held, Held{id, l.marks&markDamaged != 0})
 		}
 		return len(held) < limit, errors.Join(err, d.finish())

@@ -33,16 +33,15 @@ func (e *Engine) prepareRebuild() (bool, error) {
 		return false, err
 	}
 	if slices.Contains(names, rebuildingFile) {
-		return true, disk.RemoveAll(e.path(indexDir))
+		return true, disk.RemoveAll(e.indexPath())
 	}
-	if slices.Contains(names, indexDir) {
-		if files, err := disk.List(e.path(indexDir)); err != nil || slices.ContainsFunc(files, namesManifest) {
-			return false, err
-		}
+	if files, err := e.indexFiles(e.indexPath()); err != nil || files != nil {
+		return false, err
 	}
 	if files, err := disk.List(e.path(segmentsDir)); err != nil || !slices.ContainsFunc(files, namesSegment) {
 		return false, err
 	}
+	e.config.Log.Warn("rebuilding the index from the segments", "cause", "there is none in "+e.indexPath())
 	return true, e.discardIndex()
 }
 
@@ -56,7 +55,7 @@ func (e *Engine) discardIndex() error {
 	if err := e.mark(e.config.Dir, rebuildingFile); err != nil {
 		return err
 	}
-	return e.config.FS.RemoveAll(e.path(indexDir))
+	return e.config.FS.RemoveAll(e.indexPath())
 }
 
 // mark makes an empty file, which even a full disk has room for once the ballast is gone.

@@ -22,6 +22,11 @@ func (e *Engine) recover(rebuild bool) (err error) {
 	if err := e.findSegments(); err != nil {
 		return err
 	}
+	if e.paired != nil && !rebuild {
+		if err := e.checkPairing(); err != nil {
+			return err
+		}
+	}
 	if err := errors.Join(e.loadGroupSizes(), e.loadTrash(), e.saveSizes()); err != nil {
 		return err
 	}
@@ -98,7 +103,7 @@ func (c *change) replay(f found, from place) {
 // cutOff reports whether a blob lies in a segment that is short or gone.
 func (e *Engine) cutOff(b *blob) bool {
 	segment := e.segments[b.at.segment()]
-	return segment == nil || b.at.offset()+int64(b.header)+int64(b.size(b.present)) > segment.end
+	return segment == nil || b.dataEnd() > segment.end
 }
 
 // found is a record in a segment.

@@ -206,7 +206,10 @@ func (e *Engine) measureDisk() {
 // measureSpace also measures the index, and sees to the ballast and the slack.
 func (e *Engine) measureSpace() {
 	e.measureDisk()
-	index := e.db.Metrics().DiskSpaceUsage()
+	var index uint64
+	if e.config.IndexHome == "" {
+		index = e.db.Metrics().DiskSpaceUsage()
+	}
 	s := &e.space
 	s.mu.Lock()
 	s.index = int64(index)
@@ -256,7 +259,7 @@ func (e *Engine) patiently(action func() error) error {
 			return err
 		}
 		if tries%300 == 10 {
-			e.config.Log.Warn("the index waits for space: free a few MiB on this disk", "dir", e.config.Dir)
+			e.config.Log.Warn("the index waits for space: free a few MiB on this disk", "dir", e.indexPath())
 		}
 		if !e.ranOut() && wire.Sleep(e.stopped, 200*time.Millisecond) != nil {
 			return err
