@@ -113,10 +113,9 @@ func TestAnIndexThatDoesNotMatchItsSegmentsIsRebuilt(t *testing.T) {
 		},
 		"an earlier release has run without it": func(r *rig) {
 			r.close()
-			restore := r.backUp("data/" + pairedFile)
-			must(r.t, r.config.FS.Remove("data/"+pairedFile))
+			must(r.t, r.config.FS.Rename("data/"+pairedFile, "unseen"))
 			r.restartWithIndexIn("")
-			restore()
+			must(r.t, r.config.FS.Rename("unseen", "data/"+pairedFile))
 			r.config.IndexHome = "ssd"
 		},
 	} {
