@@ -7,7 +7,7 @@ guesses. Figures are as they were measured then; [docs/](../docs/) has the prese
 |---|---|
 | The idea | [why a commit](why-a-commit.md), [who decides a clone](who-decides-a-clone.md), [how a shard keeps the past](key-layout.md), [trimming in any order](trimming-in-any-order.md), [who counts copies](who-counts-copies.md), [open files](open-files.md) |
 | Metadata | [recovery](raft-recovery.md), [eras, after a forced recovery](eras.md), [a Raft commit](raft-commit-path.md), [what a call costs](metadata-speed.md), [the servers' CPU](server-cpu.md), [the timeline's trade-offs](timeline-trade-offs.md), [growing](growing-the-metadata.md), [spreading shots](spreading-shots.md), [comparing the replicas](comparing-replicas.md) |
-| Stores | [the disk engine](store-engine.md), [the trash](trash.md), [repair](store-repair.md), [repair that always finishes](repair-that-finishes.md), [placing by bytes](placing-by-bytes.md), [lost versions](lost-versions.md), [moving data, and restarts](moving-data.md), [what a write costs](store-costs.md), [hot data](hot-data.md), [forwarding](forwarding.md), [stores that are away](stores-that-are-away.md) |
+| Stores | [the disk engine](store-engine.md), [the trash](trash.md), [repair](store-repair.md), [repair that always finishes](repair-that-finishes.md), [placing by bytes](placing-by-bytes.md), [lost versions](lost-versions.md), [moving data, and restarts](moving-data.md), [what a write costs](store-costs.md), [hot data](hot-data.md), [forwarding](forwarding.md), [stores that are away](stores-that-are-away.md), [large stores](large-stores.md), [an index on another disk](index-on-another-disk.md), [the servers' caches](server-caches.md) |
 | Clients | [the log](client-log.md), [its own package](write-log.md), [the backlog](client-backlog.md), [after a fence](after-a-fence.md), [what a save waits for](save-path.md), [small files and the tail](small-files-and-the-tail.md), [the slowest saves](slowest-saves.md), [what a mount costs](mount-costs.md), [the write path's trade-offs](write-trade-offs.md), [the kernel's caches](kernel-caches.md), [its size and pages of a changing file](page-cache.md), [the transport](transport.md), [mappings and whole writes](mappings.md), [no names in the kernel](no-names-in-the-kernel.md), [read leases](read-leases.md), [checking them](checking-read-leases.md), [how the mount reaches itself](private-copy.md), [finding the end of a write](marker.md), [a save beside a stream](beside-a-stream.md), [a cache on disk](disk-cache.md), [answering from the cache](cached-requests.md), [paths without leases](paths-without-leases.md), [the reader and the tree](reader-and-tree.md), [mappers as writers](mapped-writers.md), [a second reading of these](reading-the-new-mount.md) |
 | Security | [TLS and credentials](tls.md), [hostile clients](authorisation.md), [bounding one command](bounded-commands.md), [budgets for clients](budgets.md), [control commands](control-commands.md) |
 | Supervisors | [rollback, clones and diffs](rollback.md), [a rollback and its writers](rollback-and-writers.md), [unfinished frames](unfinished-frames.md), [schedules and space](schedules-and-space.md), [the console](console.md), [its pictures and verdicts](pictures-and-verdicts.md), [quotas](quotas.md), [safe to review](safe-to-review.md), [mixed takes](mixed-takes.md), [their second reading](reading-takes-and-absences.md) |
@@ -87,6 +87,8 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [After a fence, a script that closed its own redirection left a done marker without its frame](bug-mount-shells-close-counts-as-a-report.md) | Fixed |
 | [A disk that gave wrong bytes for a moment spoilt a sound copy for good](bug-store-compaction-copies-a-wrong-read.md) | Fixed |
 | [A store whose index fell back to an older state lost the versions that had been compacted since](bug-store-index-older-than-a-compaction.md) | Fixed |
+| [A client could be fenced while it waited for the only store that had its data](bug-placement-restart-is-missed.md) | Fixed |
+| [Beside a dead store, one that kept pausing left their groups without writes in each pause](bug-placement-pausing-beside-a-dead-store.md) | Fixed |
 | [A store that rebuilt its index while its disk gave wrong bytes deleted what it had not recognised](bug-store-rebuild-deletes-what-it-misread.md) | Fixed |
 | [`stores remove` let a store go that was down and had the last copy](bug-store-replaced-store-removed-while-down.md) | Fixed |
 | [A store that could not read a segment as it started deleted that segment, and the patches of what it held](bug-store-unreadable-segment-is-deleted.md) | Fixed |

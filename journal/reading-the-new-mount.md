@@ -40,5 +40,5 @@ for a second by the clocks. The refusal now ends the record's time, and `unchang
 
 **Left, and only read:**
 
-- `MayWaitForStore` takes `Store.Changed` for the moment at which a store went down. A later change of that record, such as a maintenance, hides a member's earlier restart. A client that waits for the store may then be fenced.
+- `MayWaitForStore` takes `Store.Changed` for the moment at which a store went down. A later change of that record, such as a maintenance, hides a member's earlier restart. A client that waits for the store may then be fenced. [Fixed since](bug-placement-restart-is-missed.md).
 - `withinMaxAge` cannot tell a path from an `O_PATH` descriptor. Through that, a file that is gone shows its old attributes for a second by the clocks.

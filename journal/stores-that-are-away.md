@@ -55,3 +55,5 @@ It was then killed for 75 s without a maintenance, at the limit of 60 s. Repair 
 
 A plan took 28 to 56 ms among 1,000 stores, four times a second. Flags are still planned at each tick. Groups are planned at each tick while any moves and for 5 s after a change to the map,
 and otherwise every 5 s. Planning after each changed report would save nothing, since under load every report differs.
+
+Among 1,000 stores some group is nearly always moving, which undid that. Those plans are now 2 ms apart for each store: 5 plans in 10 s in place of 40, and no change below 125 stores.

@@ -885,3 +885,8 @@ beside forks, it staged 226 parts of 520,192 or 1,040,384 bytes. Every write was
 This test and `TestUpStatusDownAndUpAgain` now demand at least those bytes at the first healthy answer, more only beside a backlog, and exactly those in the end.
 A surplus can therefore hide a copy that is missing for a moment. Reading this change also showed that a store could report no backlog while it still counted bytes that it was dropping, which is fixed.
 This one also looks at each store. Its faults, timing and limits are the same: a first version waited for the trim before the faults, and a second reader found that this lost coverage.
+
+## Faults with the index elsewhere
+
+`TestIndexElsewhere` is new: `TestFaults` with the stores' indexes outside their data directories. The engine's `rig.check`, which its fault tests call, now also compares the catalog of segments with one made afresh.
+No test's faults, timing, limits or seeds have changed.

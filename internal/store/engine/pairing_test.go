@@ -115,6 +115,7 @@ func TestAnIndexThatDoesNotMatchItsSegmentsIsRebuilt(t *testing.T) {
 			r.close()
 			must(r.t, r.config.FS.Rename("data/"+pairedFile, "unseen"))
 			r.restartWithIndexIn("")
+			r.close()
 			must(r.t, r.config.FS.Rename("unseen", "data/"+pairedFile))
 			r.config.IndexHome = "ssd"
 		},

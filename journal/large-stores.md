@@ -1,0 +1,39 @@
+# Stores with 300,000 segments
+
+## The problem
+
+Every run had used nearly empty stores. The upkeep and each report visited all segments under the lock that a write needs, and 20 TB is 300,000 segments.
+A write should cost the same at any size, so the aim was an empty store's latency.
+
+`BenchmarkWriteToALargeStore` makes 4,000 synced writes of 64 KiB, each from its own goroutine, beside made-up segments that are 80 to 100% live.
+They have no files and no index entries, so it shows the bookkeeping, and nothing of a large index or of compaction. The p99 in ms, from three alternating runs on a quiet machine:
+
+| | Empty | 300,000 segments | Ratio |
+|---|---|---|---|
+| Visiting all | 0.72, 0.76, 0.79 | 54, 41, 35 | 74, 54, 44 |
+| Sums and rankings (`catalog.go`) | 0.65, 0.74, 0.71 | 0.75, 0.73, 0.66 | 1.16, 0.99, 0.94 |
+
+The options that lost were reasoned about, and not built.
+
+| Option | |
+|---|---|
+| A set of the segments that have garbage | The first idea. After random deletions that is all of them. |
+| Visit all, and release the lock now and then | It still takes a tenth of a core, and a turn follows each compaction. |
+| **A B-tree by failures and live share** | The victim is nearly always the first entry. A turn looks at 256 at most. The active segment is in no tree, so a write pays for none. |
+
+## The start
+
+A start asked the disk for each segment's size. The index now has the sizes, under a new key, since a longer value would make an earlier release rebuild it.
+The newest 1,024 are still measured, and all are if any is missing. The price is that an old segment which has been cut short is found by a read or the scrub, like other rot, and not at the start.
+
+## The margin
+
+The margin backs the sessions' allowances, and stopped at 1 GiB. Among 1,000 stores and 20,000 sessions that gave each 2 MiB, so every frame had to reserve room. At 1% of 20 TB it is 400 MB, by arithmetic.
+
+## The scrub
+
+It went by name, with a seek for each version, and would have taken 55 days on a busy disk of 20 TB. It now reads blobs in the order of the disk: 1,024 small versions take 4 reads of 1 MiB.
+A read is as large as four a second need to end the pass in 12 days, up to 4 MiB, and a rest is cut short when the pass is behind. This was tried only against a model of a spinning disk.
+
+The index does not lead from a blob to its users. Such a list would cost every write, so an unsound blob that is shared costs a scan of its group's versions instead.
+The scrubber only names suspects, and `Verify` marks them as before. So it need not keep segments from being reused under it.
