@@ -890,3 +890,10 @@ This one also looks at each store. Its faults, timing and limits are the same: a
 
 `TestIndexElsewhere` is new: `TestFaults` with the stores' indexes outside their data directories. The engine's `rig.check`, which its fault tests call, now also compares the catalog of segments with one made afresh.
 No test's faults, timing, limits or seeds have changed.
+## Leases without a term
+
+- A client that trusts no clock now has a cache, and the witness of `TestLeases` is such a client. It gets a cache of one byte, which the renewal before each use empties, so it still reads everything from the shards.
+  The test's readers, faults, judge and random draws are the same. Its body moved into `library.run`, which the new `TestLeasesWithoutTerms` shares. Slow answers now include `RenewAtOnce`.
+- `TestAStatWithoutLeasesAsksOnceForEachStep` demanded 20 to 30 reads for 20 steps. `TestACallWithoutClocksAsksEachShardOnce` replaces it, and allows 7 on four shards.
+- `TestAStepFromARemovedDirectoryAsksTheShard` makes the same reads in a walk, since `LookupAfterStat` is gone.
+- The hostile client's tests also send `RenewAtOnce`, and the test of roles tries methods up to 4,095.

@@ -11,7 +11,7 @@ var methodNames = map[uint16]string{
 	EndSession.ID: "end_session", Heartbeat.ID: "heartbeat", CreateSnapshot.ID: "create_snapshot", DeleteSnapshot.ID: "delete_snapshot",
 	TimelineStatus.ID: "timeline_status", Keep.ID: "keep", Schedules.ID: "schedules", Spread.ID: "spread",
 	Restore.ID: "restore", Roster.ID: "roster", Lookup.ID: "lookup", Stat.ID: "stat",
-	List.ID: "list", Renew.ID: "renew", Snapshots.ID: "snapshots", Acquire.ID: "acquire",
+	List.ID: "list", Renew.ID: "renew", RenewAtOnce.ID: "renew_at_once", Snapshots.ID: "snapshots", Acquire.ID: "acquire",
 	Attend.ID: "attend", Commit.ID: "commit", ShardStatus.ID: "shard_status", Finished.ID: "finished",
 	Quotas.ID: "quotas", ChangedInodes.ID: "changed_inodes", ChangedEntries.ID: "changed_entries", Exclusive.ID: "exclusive",
 	Glance.ID: "glance", Subtree.ID: "subtree",
