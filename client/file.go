@@ -281,6 +281,9 @@ func (f *File) confirmLocked(ctx context.Context, done bool) error {
 	if len(n.changes) == 0 {
 		writes = f.writes
 	}
+	if f.flushed < writes {
+		c.meter.Add(n.dir(), oneCall)
+	}
 	if err == nil {
 		f.flushed, f.unconfirmed = max(f.flushed, writes), 0
 	}

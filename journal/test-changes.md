@@ -890,6 +890,11 @@ This one also looks at each store. Its faults, timing and limits are the same: a
 
 `TestIndexElsewhere` is new: `TestFaults` with the stores' indexes outside their data directories. The engine's `rig.check`, which its fault tests call, now also compares the catalog of segments with one made afresh.
 No test's faults, timing, limits or seeds have changed.
+## Leases that a client keeps
+
+`TestOwnChanges` is a new simulation, and eleven planted bugs are new (`kept-*.patch`). The planted bug `own-change-keeps-the-cache` was written anew, and now names that test,
+since the removal in its old test keeps the lease. In `TestWhatASecondLookupAsksOfItsShard`, the case of an own change is now that of one which fails: only that drops the lease.
+Three seeds in five of every seeded simulation now set `AlwaysKeepLeases`. That draws no random number, and changes no load, fault or judge.
 ## Leases without a term
 
 - A client that trusts no clock now has a cache, and the witness of `TestLeases` is such a client. It gets a cache of one byte, which the renewal before each use empties, so it still reads everything from the shards.
@@ -897,3 +902,8 @@ No test's faults, timing, limits or seeds have changed.
 - `TestAStatWithoutLeasesAsksOnceForEachStep` demanded 20 to 30 reads for 20 steps. `TestACallWithoutClocksAsksEachShardOnce` replaces it, and allows 7 on four shards.
 - `TestAStepFromARemovedDirectoryAsksTheShard` makes the same reads in a walk, since `LookupAfterStat` is gone.
 - The hostile client's tests also send `RenewAtOnce`, and the test of roles tries methods up to 4,095.
+
+## Joined writes
+
+`client/joined_writes_test.go` is new. It repeats the late answer to a create and the exact quota with writes that the log has joined, and checks their marks.
+The planted bug `p2-split-interleaved-writes` follows the renaming of `maxRuns` to `MaxRuns`, and is otherwise the same.
