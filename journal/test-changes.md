@@ -886,6 +886,10 @@ This test and `TestUpStatusDownAndUpAgain` now demand at least those bytes at th
 A surplus can therefore hide a copy that is missing for a moment. Reading this change also showed that a store could report no backlog while it still counted bytes that it was dropping, which is fixed.
 This one also looks at each store. Its faults, timing and limits are the same: a first version waited for the trim before the faults, and a second reader found that this lost coverage.
 
+## Faults with the index elsewhere
+
+`TestIndexElsewhere` is new: `TestFaults` with the stores' indexes outside their data directories. The engine's `rig.check`, which its fault tests call, now also compares the catalog of segments with one made afresh.
+No test's faults, timing, limits or seeds have changed.
 ## Leases that a client keeps
 
 `TestOwnChanges` is a new simulation, and eleven planted bugs are new (`kept-*.patch`). The planted bug `own-change-keeps-the-cache` was written anew, and now names that test,
