@@ -886,6 +886,15 @@ This test and `TestUpStatusDownAndUpAgain` now demand at least those bytes at th
 A surplus can therefore hide a copy that is missing for a moment. Reading this change also showed that a store could report no backlog while it still counted bytes that it was dropping, which is fixed.
 This one also looks at each store. Its faults, timing and limits are the same: a first version waited for the trim before the faults, and a second reader found that this lost coverage.
 
+## Faults with the index elsewhere
+
+`TestIndexElsewhere` is new: `TestFaults` with the stores' indexes outside their data directories. The engine's `rig.check`, which its fault tests call, now also compares the catalog of segments with one made afresh.
+No test's faults, timing, limits or seeds have changed.
+## Leases that a client keeps
+
+`TestOwnChanges` is a new simulation, and eleven planted bugs are new (`kept-*.patch`). The planted bug `own-change-keeps-the-cache` was written anew, and now names that test,
+since the removal in its old test keeps the lease. In `TestWhatASecondLookupAsksOfItsShard`, the case of an own change is now that of one which fails: only that drops the lease.
+Three seeds in five of every seeded simulation now set `AlwaysKeepLeases`. That draws no random number, and changes no load, fault or judge.
 ## Leases without a term
 
 - A client that trusts no clock now has a cache, and the witness of `TestLeases` is such a client. It gets a cache of one byte, which the renewal before each use empties, so it still reads everything from the shards.
@@ -899,3 +908,7 @@ This one also looks at each store. Its faults, timing and limits are the same: a
 - `TestSmallFilesAreReadAheadOnlyInTheOrderOfTheListing` pinned a rule that is gone. `TestSmallFilesAreFetchedWithTheirNeighbours` pins the new counts, and keeps the check that a rewritten neighbour shows its new bytes.
   `TestScatteredReadsFetchFewNeighbours` now bounds the waste.
 - The hostile client's tests also send `Subtree`.
+## Joined writes
+
+`client/joined_writes_test.go` is new. It repeats the late answer to a create and the exact quota with writes that the log has joined, and checks their marks.
+The planted bug `p2-split-interleaved-writes` follows the renaming of `maxRuns` to `MaxRuns`, and is otherwise the same.
