@@ -41,7 +41,7 @@ type FsckOptions struct {
 type FsckReport struct {
 	Clean    bool     `json:"clean"`
 	Records  uint64   `json:"records"`  // Of the shards.
-	Versions int      `json:"versions"` // That the live tree or a snapshot names.
+	Versions int      `json:"versions"` // That the live tree, a snapshot or a backup names.
 	Copies   int      `json:"copies"`   // Read from the stores, with the right checksums.
 	Staged   int      `json:"staged"`   // Copies that a live session may still commit.
 	Missing  int      `json:"missing"`  // Copies.
@@ -51,6 +51,8 @@ type FsckReport struct {
 	GivenUp  uint64   `json:"given_up"` // Versions. They are no problem any more.
 	Problems []string `json:"problems"`
 	Unlisted int      `json:"unlisted_problems"`
+	// AfterBackup counts the copies that nobody needs, and that stay until a restored backup is accepted.
+	AfterBackup int `json:"after_backup"`
 	// LostFiles are those that use a version which is lost or has been given up.
 	LostFiles []LostFile `json:"lost_files"`
 	// Away names the stores that did not answer, and may have some of the lost versions.
@@ -100,6 +102,7 @@ type fsck struct {
 	router    *wire.Router
 	quick     bool
 	metaIsIll bool // checkMetas has reported a node.
+	restored  bool // The stores keep all that was written after a restored backup.
 	// givenUp holds the shards that have versions which were given up.
 	givenUp map[uint32]bool
 	stores  map[uint32]string // What to call them; changed only between passes.
@@ -247,6 +250,7 @@ func (v view) header(shard uint32) *pb.Header { return &pb.Header{Shard: shard, 
 
 func (f *fsck) look(ctx context.Context) (view, error) {
 	status, err := ask(ctx, f.router, wire.TimelineStatus, realm.Timeline, &pb.Empty{})
+	f.restored = servesRestoredBackup(status.GetRecovery())
 	for _, store := range status.GetMap().GetStores() {
 		f.stores[store.GetId()] = fmt.Sprintf("store %d (%s)", store.GetId(), store.GetAddress())
 	}
@@ -486,6 +490,10 @@ func callStore[Q, R any](ctx context.Context, f *fsck, store *pb.Store, method w
 func (f *fsck) suspect(found []finding) {
 	f.update(func() {
 		for _, one := range found {
+			if one.flaw == leaked && f.restored {
+				f.report.AfterBackup++
+				continue
+			}
 			if f.suspects[one.version.group] == nil {
 				f.suspects[one.version.group] = map[finding]bool{}
 			}

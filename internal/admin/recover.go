@@ -38,6 +38,8 @@ type RecoveryReport struct {
 	Began    time.Time `json:"began"`
 	Over     bool      `json:"over"`
 	Accepted bool      `json:"accepted"` // Until then the stores delete nothing.
+	// Backup is the one that was restored, or 0 after any other recovery.
+	Backup uint64 `json:"backup,omitempty"`
 
 	RemovedNames     uint64 `json:"removed_names"`
 	FoundInodes      uint64 `json:"found_inodes"`
@@ -55,7 +57,7 @@ func reportRecovery(r *pb.Recovery, status *pb.TimelineStatus) *RecoveryReport {
 		return nil
 	}
 	report := &RecoveryReport{
-		Era: r.Era, Began: time.Unix(0, r.Time).UTC(), Over: r.Stage == pb.Recovery_OVER, Accepted: !r.Pending,
+		Era: r.Era, Began: time.Unix(0, r.Time).UTC(), Over: r.Stage == pb.Recovery_OVER, Accepted: !r.Pending, Backup: r.Backup,
 		RemovedNames: r.RemovedNames, FoundInodes: r.FoundInodes, DeletedSnapshots: r.DeletedSnapshots,
 		StoppedRestores: status.UnlistedStopped, Unlisted: status.UnlistedStopped,
 	}
@@ -66,6 +68,16 @@ func reportRecovery(r *pb.Recovery, status *pb.TimelineStatus) *RecoveryReport {
 		report.Stopped = append(report.Stopped, reportRestore(job))
 	}
 	return report
+}
+
+// servesRestoredBackup reports whether the cluster has been restored, and the stores still keep all that came after the backup.
+func servesRestoredBackup(r *pb.Recovery) bool {
+	return r.GetBackup() != 0 && r.Stage == pb.Recovery_OVER && r.Pending
+}
+
+// Mended reports whether the groups disagreed in anything.
+func (r *RecoveryReport) Mended() bool {
+	return r.RemovedNames+r.FoundInodes+r.DeletedSnapshots+r.StoppedRestores > 0
 }
 
 // Changes says what was done to make the groups agree.
@@ -84,6 +96,8 @@ func (s *survey) noteRecovery(status *pb.TimelineStatus) {
 			Response: "clients wait until the timeline and every shard agree again",
 			Advice:   "if a shard has no leader, start its crew, or force that to recover too",
 		})
+	case servesRestoredBackup(status.Recovery) && !s.Recovery.Mended():
+		// A backup is consistent, and the operator has already agreed to what it loses.
 	case !s.Recovery.Accepted:
 		s.Ill(Trouble{
 			What: fmt.Sprintf("the recovery of %s, which may have lost confirmed changes, has not been accepted (%s)",

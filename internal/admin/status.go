@@ -75,6 +75,12 @@ type Report struct {
 	// Recovery is the latest from a loss of metadata, or nil.
 	Recovery *RecoveryReport `json:"recovery,omitempty"`
 
+	// Backups are those whose file data the stores keep, and LastBackup is the newest that is complete, or nil.
+	Backups    []BackupReport `json:"backups"`
+	LastBackup *BackupReport  `json:"last_backup"`
+	// BackupBytes is the file data that only backups need, all copies counted.
+	BackupBytes uint64 `json:"backup_bytes"`
+
 	Restores []RestoreReport `json:"restores"` // Rollbacks and clones that are under way.
 
 	Expiring []ExpiringCredential `json:"expiring_credentials,omitempty"`
@@ -167,7 +173,7 @@ type survey struct {
 // make a cluster look healthy.
 func Status(ctx context.Context, network wire.Network, target Target) (*Report, error) {
 	s := &survey{Report: Report{Healthy: true, Troubles: []Trouble{}, Problems: []string{}}, target: target, node: wire.NewNode(network)}
-	s.Restores = []RestoreReport{}
+	s.Restores, s.Backups = []RestoreReport{}, []BackupReport{}
 	if err := s.askMetas(ctx); err != nil {
 		return nil, err
 	}
@@ -449,6 +455,7 @@ func (s *survey) askTimeline(ctx context.Context) *placement.Map {
 	}
 	s.settled, s.OutAfterSeconds = a.reply.Settled, time.Duration(a.reply.OutAfterNanoseconds).Seconds()
 	s.noteRecovery(a.reply)
+	s.noteBackups(a.reply.Backups)
 	s.noteRestores(a.reply.Restores)
 	for _, c := range a.reply.Expiring {
 		s.Expiring = append(s.Expiring, ExpiringCredential{c.Name, credential.FormatSerial(c.Serial), time.Unix(c.Expires, 0)})
@@ -474,6 +481,7 @@ func (s *survey) askShards(ctx context.Context) (uninformed []uint32) {
 			continue
 		}
 		s.TrimBacklog += a.reply.TrimBacklog
+		s.BackupBytes += a.reply.BackupBytes * placement.Replicas
 		s.Inodes += a.reply.Inodes
 		shards[i].Inodes = a.reply.Inodes
 		s.OldRecords += a.reply.OldRecords

@@ -16,6 +16,7 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/meta/backup"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 )
@@ -277,6 +278,9 @@ func (f *credentialFlags) revoke(cmd *cobra.Command, which string) error {
 		}
 		if err := admin.Revoke(cmd.Context(), network, metas, serial); err != nil {
 			return err
+		}
+		if err := backup.AwaitNoted(cmd.Context(), network, metas, serial); err != nil {
+			return fmt.Errorf("the credential is revoked, but restoring a backup could undo that: %w; repeat this once they are up", err)
 		}
 		if f.json {
 			return printJSON(cmd, map[string]string{"serial": credential.FormatSerial(serial), "state": "revoked"})

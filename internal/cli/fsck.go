@@ -19,7 +19,7 @@ func newFsck() *cobra.Command {
 		Short: "Check that all data has three sound copies, and that nothing else is stored",
 		Long: `Check a running cluster, which may be in use meanwhile.
 
-Every version that the live tree or a snapshot names must be on three stores with
+Every version that the live tree, a snapshot or a backup names must be on three stores with
 the right checksums, in as many failure domains as the cluster allows, and the
 stores must hold nothing that nobody names. All the data is read. Directory
 entries must agree with their inodes, with the directory tree and with the table
@@ -113,6 +113,9 @@ func printFsck(cmd *cobra.Command, report *admin.FsckReport) {
 	}
 	cmd.Printf("Checked %d records, %d versions and %d copies, of which %d are not committed yet.\n",
 		report.Records, report.Versions, report.Copies, report.Staged)
+	if report.AfterBackup > 0 {
+		cmd.Printf("%d copies that the restored backup does not need stay until 'realmfs accept-recovery'.\n", report.AfterBackup)
+	}
 	if report.Clean {
 		cmd.Println("No problems.")
 	} else {

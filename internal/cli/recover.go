@@ -62,13 +62,15 @@ func newAcceptRecovery() *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "accept-recovery",
-		Short: "Let the stores delete again after a forced recovery",
-		Long: `Let the stores delete again after a forced recovery.
+		Short: "Let the stores delete again after a forced recovery or a restored backup",
+		Long: `Let the stores delete again after a forced recovery or a restored backup.
 
 After a loss of metadata the stores keep everything, even the data of the files that
 were lost, in case a better copy of the metadata turns up. No space is freed meanwhile,
-and the cluster is not healthy. This command gives that data up for good. Run
-'realmfs fsck' first, and look at the latest work.`,
+and after a forced recovery the cluster is not healthy. This command gives that data up for good. Run
+'realmfs fsck' first, and look at the latest work.
+
+Every backup from before the recovery expires, but for one that was restored. So make a new one.`,
 		Example: `  realmfs accept-recovery --metas meta1:7100`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -116,6 +116,9 @@ func printTroubles(say func(string, ...any), r *admin.Report, limit int) {
 		say("The credential %s (%s) is in use, and expires at %s. Put a new one in its file on each node.",
 			c.Name, c.Serial, c.Expires.Local().Format(time.DateTime))
 	}
+	if r.Healthy && r.Recovery != nil && !r.Recovery.Accepted {
+		say("Backup %d has been restored. The stores free no space until you run 'realmfs accept-recovery'.", r.Recovery.Backup)
+	}
 	printMaintenance(say, r.Stores, limit)
 	var full, drained []string
 	for _, store := range r.Stores {
@@ -155,6 +158,7 @@ func printStatus(out io.Writer, r *admin.Report, cluster *local.Cluster, all boo
 	say("Shards\t%s", shardShares(r))
 	say("Stored\t%s%s with all copies, in %s of disk", least, formatBytes(r.StoredBytes), formatBytes(r.DiskBytes))
 	say("Trash\t%s%s that no file has, kept for a week or until room is short", least, formatBytes(r.TrashBytes))
+	say("Backup\t%s", describeLastBackup(r))
 	say("Clones\t%s%d made by stores, and %d skipped because their snapshot was gone", least, r.ContextClones, r.ExpiredClones)
 	say("Corrections\t%s%d clones made late by shards, and %d needless ones released", least, r.LateClones, r.NeedlessClones)
 	say("To trim\t%s%d", least, r.TrimBacklog)

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -14,6 +15,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/process/durable"
 	"github.com/realmfs/realmfs/internal/store/engine"
@@ -219,4 +221,30 @@ func (d *directory) writeStamp(s stamp) error {
 	}
 	d.stamp, d.copies = s, 2
 	return nil
+}
+
+// writeMessage replaces a file by a message and its checksum.
+func (d *directory) writeMessage(name string, message proto.Message) error {
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(d.fs, d.path, name, binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
+}
+
+// readMessage reads what writeMessage wrote. It leaves the message empty if there is no such file.
+func (d *directory) readMessage(name string, message proto.Message) error {
+	file, err := d.fs.Open(d.fs.PathJoin(d.path, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	data, _ := io.ReadAll(file) // The checksum tells.
+	end := len(data) - crc32.Size
+	if end < 0 || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
+		return fmt.Errorf("%s in %s is damaged", name, d.path)
+	}
+	return proto.Unmarshal(data[:end], message)
 }

@@ -13,7 +13,7 @@
 //   - The store calls itself caught up with a group only while it has listed what the
 //     shards name of it, and lacks none of that, nor any that it was told to keep.
 //
-// Only the stamp, the versions and the witness survive a crash. What is staged and what is
+// Only the stamp, the versions, the witness and the note survive a crash. What is staged and what is
 // missing is learnt again from the shards at each start, since the store cannot
 // know that its disk is current (R11).
 package store
@@ -104,6 +104,9 @@ type store struct {
 	era      uint64      // In which it has joined.
 	keeping  atomic.Bool // It deletes nothing: see era.go.
 	restores uint64      // What restoresFile holds. Only the loop that joins and reports uses it.
+	restored bool        // That era began with the restore of a backup.
+
+	note *pb.StoreNote // What noteFile holds, or nil if that is damaged. The same loop uses it.
 
 	// What callers wait in line for: see docs/security.md.
 	reads, heavyWrites, baseFetches, rosterLookups *turns
@@ -135,7 +138,8 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 		arrivals: map[engine.ID]*arrival{}, questions: map[uint32]*turns{},
 		proxy: newProxy(), witness: witness, nonce: rand.Uint64() | 1, inquiry: inquiry{turn: make(slots, 1)},
 	}
-	if s.router, err = discover(ctx, s.node, config, dir.stamp); err != nil {
+	s.loadNote(config.Network, dir)
+	if s.router, err = discover(ctx, s.node, config, dir); err != nil {
 		return err
 	}
 	if err := dir.claim(s.router.Cluster().Id, config.Log); err != nil {
@@ -163,6 +167,7 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 	wire.Witness.Handle(s.node, func(context.Context, *pb.Empty) (*pb.LogPoint, error) {
 		return cmp.Or(witness.seen(timelineGroup), &pb.LogPoint{}), nil
 	})
+	dir.serveNote(s.node)
 	s.node.Consult(config.Metas)
 	stop, err := s.node.Listen(config.Listen)
 	if err != nil {
@@ -192,7 +197,11 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 }
 
 // discover waits for the metas, and makes sure that they are the directory's own.
-func discover(ctx context.Context, node *wire.Node, config Config, own stamp) (*wire.Router, error) {
+func discover(ctx context.Context, node *wire.Node, config Config, dir *directory) (*wire.Router, error) {
+	own := dir.stamp
+	if own.Cluster != 0 {
+		defer dir.serveOnlyNote(ctx, config)()
+	}
 	slow := time.AfterFunc(5*time.Second, func() { config.Log.Warn("waiting for a meta node to answer", "metas", config.Metas) })
 	defer slow.Stop()
 	node.SetCluster(own.Cluster)
@@ -214,6 +223,7 @@ func (s *store) join(ctx context.Context, config Config, dir *directory) error {
 	reply, err := wire.Join.Ask(ctx, s.router, realm.Timeline, &pb.JoinRequest{
 		Id: dir.stamp.Store, Address: config.Advertise, Domain: config.Domain, Nonce: s.nonce,
 		Capacity: uint64(s.engine.Stats().CapacityBytes), Era: dir.era(), Held: s.heldGroups(), Restores: s.restores, Seen: seen,
+		Note: &pb.StoreNote{Revoked: s.note.GetRevoked(), RosterVersion: s.note.GetRosterVersion()},
 	})
 	if err != nil {
 		return fmt.Errorf("joining the cluster: %w", err)
@@ -234,10 +244,11 @@ func (s *store) join(ctx context.Context, config Config, dir *directory) error {
 	}
 	s.noteRestores(dir, reply.Restores)
 	s.witness.note(timelineGroup, seen, reply.Point)
-	s.era = reply.Recovery.GetEra()
+	s.router.Learn(reply.Roster)
+	s.updateNote(dir, reply.Backups, reply.Recovery)
+	s.era, s.restored = reply.Recovery.GetEra(), reply.Recovery.GetBackup() != 0
 	s.heedRecovery(reply.Recovery)
 	s.id, s.incarnation, s.key = reply.Id, reply.Incarnation, warrant.NewKey(reply.Secret)
-	s.router.Learn(reply.Roster)
 	s.ledger.join(reply)
 	close(s.joined)
 	s.log.Info("joined", "store", s.id, "incarnation", s.incarnation, "versions", s.engine.Stats().Versions)
@@ -283,11 +294,12 @@ func (s *store) reportLoop(ctx context.Context, config Config, dir *directory) e
 			if reply.Recovery.GetEra() != s.era {
 				return errNewEra
 			}
+			s.router.Learn(reply.Roster) // First, so that a review asks every shard that the map's position has.
+			s.updateNote(dir, reply.Backups, reply.Recovery)
 			s.heedRecovery(reply.Recovery)
 			s.noteRestores(dir, reply.Restores)
 			fencedAfter = reply.Position
 			s.witness.note(timelineGroup, seen, reply.Point)
-			s.router.Learn(reply.Roster) // First, so that a review asks every shard that the map's position has.
 			s.ledger.hear(reply)
 			s.engine.EndReservations(reply.Fenced)
 			if self := s.ledger.currentMap().Store(s.id); self.GetRemoved() {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/store/engine"
@@ -29,10 +30,36 @@ func (s *store) restore(ids []engine.ID) {
 	}
 }
 
+// trashLostShards deals with the versions of shards that were added after the backup that has been
+// restored. No shard is left to judge them. The store learnt the roster as it joined this era,
+// so a shard that it does not know cannot name a version of an earlier era.
+func (s *store) trashLostShards() error {
+	for _, group := range s.heldGroups() {
+		for after := (engine.ID{Group: group, Shard: s.router.Cluster().Shards + 1}); ; {
+			page, err := s.engine.List(after, engine.LastOf(group), wire.MaxVersionsPerPage)
+			var lost []engine.ID
+			for _, held := range page {
+				if after = held.ID; held.Session < s.era {
+					lost = append(lost, held.ID)
+				}
+			}
+			if err := errors.Join(err, s.trash(lost)); err != nil {
+				return err
+			} else if len(page) == 0 {
+				break
+			}
+		}
+	}
+	return nil
+}
+
 func (s *store) trashLoop(ctx context.Context) {
-	for wire.Sleep(ctx, trimTrashEvery) == nil {
+	for lostShards := s.restored; wire.Sleep(ctx, trimTrashEvery) == nil; {
 		if s.keeping.Load() {
 			continue
+		}
+		if lostShards {
+			lostShards = s.trashLostShards() != nil
 		}
 		// A store that has been off for a week first finds out what the shards name now.
 		_, caughtUp := s.ledger.progress()

@@ -2,17 +2,13 @@ package store
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
-	"hash/crc32"
-	"io"
 	"maps"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/realmfs/realmfs/internal/process/durable"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -60,13 +56,8 @@ func (d *directory) loadWitness() *witness {
 	if d.stamp == (stamp{}) {
 		return w
 	}
-	if file, err := d.fs.Open(d.fs.PathJoin(d.path, witnessFile)); err == nil {
-		defer file.Close()
-		data, _ := io.ReadAll(file)
-		saved, end := &pb.LogPoints{}, len(data)-crc32.Size
-		if end >= 0 && crc32.ChecksumIEEE(data[:end]) == binary.BigEndian.Uint32(data[end:]) && proto.Unmarshal(data[:end], saved) == nil {
-			maps.Copy(w.points, saved.Groups)
-		}
+	if saved := (&pb.LogPoints{}); d.readMessage(witnessFile, saved) == nil {
+		maps.Copy(w.points, saved.Groups)
 	}
 	if era := d.era(); era > w.points[timelineGroup].GetEra() {
 		w.points[timelineGroup] = &pb.LogPoint{Era: era, Position: era}
@@ -83,11 +74,7 @@ func (d *directory) saveWitness(w *witness) error {
 	if !unsaved {
 		return nil
 	}
-	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(&pb.LogPoints{Groups: points})
-	if err == nil {
-		err = durable.WriteFile(d.fs, d.path, witnessFile, binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
-	}
-	if err != nil {
+	if err := d.writeMessage(witnessFile, &pb.LogPoints{Groups: points}); err != nil {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.unsaved = true

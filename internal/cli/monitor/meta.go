@@ -76,6 +76,7 @@ func (m meta) measureShard(ctx context.Context, s sheet, shard uint32) {
 	s.gauge("shard_inodes", "Files and directories.", status.Inodes)
 	s.gauge("shard_old_records", "Records that are kept for snapshots.", status.OldRecords)
 	s.gauge("shard_trim_backlog", "Records and versions that wait to be trimmed or freed.", status.TrimBacklog)
+	s.gauge("shard_backup_bytes", "File data that only backups need, one copy counted.", status.BackupBytes)
 	s.gauge("shard_leases", "Files that some client is writing.", status.Leases)
 	s.counter("shard_context_clones", "Clones that stores made because of a write's context.", status.ContextClones)
 	s.counter("shard_expired_clones", "Clones that were released at once, because their snapshot had been deleted.", status.ExpiredClones)
@@ -89,6 +90,8 @@ func (m meta) measureCluster(ctx context.Context, s sheet) {
 		s.gauge("cluster_clients", "Open sessions.", status.Sessions)
 		s.flag("cluster_settled", "Whether every replica group is where it should be.", status.Settled)
 		s.flag("cluster_recovery_pending", "Whether the stores delete nothing, because no operator has accepted a recovery.", status.Recovery.GetPending())
+		s.seconds("cluster_last_backup_timestamp", "When the newest backup that can be restored was made, since 1970, or 0.",
+			time.Duration(wire.LastBackup(status.Backups).GetTime()))
 		untilExpiry := credential.ExpiryWarning
 		if len(status.Expiring) > 0 {
 			untilExpiry = time.Until(time.Unix(status.Expiring[0].Expires, 0))

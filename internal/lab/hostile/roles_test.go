@@ -24,7 +24,7 @@ const relay = 3
 
 // admitted returns the methods, at a meta node or a store, that get past the first gate.
 func (a *attacker) admitted(node string, relayed bool) (methods []uint16) {
-	for method := range uint16(2560) {
+	for method := range uint16(4096) {
 		for _, address := range []string{a.Metas[0].Name, a.cluster.Store(1).Address} {
 			// No request can be decoded from this, and the gate comes before that.
 			request := wire.Request{Method: method, Message: []byte{0xff}}
@@ -59,6 +59,7 @@ func TestEachRoleMayCallTheseMethodsOnly(t *testing.T) {
 	administrator := append(slices.Clone(supervisor),
 		wire.Judge.ID, wire.Named.ID, wire.Audit.ID, wire.Inventory.ID, scrub, compareReplicas, forceRecovery, wire.Reset.ID, wire.Arrange.ID, wire.ArrangeStores.ID, wire.SetQuota.ID,
 		wire.AcceptRecovery.ID, wire.AbortRestore.ID, wire.Crossings.ID, wire.Locate.ID, wire.GiveUp.ID)
+	administrator = append(administrator, wire.ChangeBackups.ID, wire.StoreNote.ID, wire.ReadCut.ID)
 	inStudio(t, func(s *studio) {
 		reader := s.holder(credential.Render)
 		reader.ReadOnly = true

@@ -40,6 +40,7 @@ var mayImport = map[string][]string{
 	"internal/meta/timeline":         {"internal/meta/timeline/mend", "internal/meta/timeline/restore", "internal/snapshot/compare", "internal/snapshot/schedule", "internal/meta/replica", "internal/meta/kv", "internal/meta/saved", "internal/meta/share"},
 	"internal/meta/shard":            {"internal/process/cache", "internal/meta/replica", "internal/meta/kv", "internal/meta/saved", "internal/meta/share"},
 	"internal/meta":                  {"internal/meta/kv", "internal/meta/replica", "internal/meta/timeline", "internal/meta/shard"},
+	"internal/meta/backup":           {"internal/meta/replica", "internal/process/durable"},
 	"internal/store":                 {"internal/process/cache", "internal/process/durable"},
 
 	"internal/snapshot/frames":  {"client", "internal/snapshot/compare"},
@@ -67,6 +68,7 @@ var mayImport = map[string][]string{
 	"internal/cli": {
 		"client", "internal/admin", "internal/mount/control", "internal/lab", "internal/lab/history", "internal/local",
 		"internal/console", "internal/snapshot/frames", "internal/meta", "internal/cli/monitor", "internal/mount", "internal/store",
+		"internal/meta/backup",
 		"internal/cli/fstab", "internal/snapshot/schedule", "internal/process/tuning", "internal/wire/transport",
 		"internal/snapshot/copier", "internal/snapshot/send",
 	},

@@ -303,6 +303,13 @@ func eachSnapshot(ctx context.Context, c *client.Client, live *walked, do func(c
 }
 
 func (s *studio) clear(ctx context.Context) error {
+	if err := s.removeAll(ctx); err != nil {
+		return err
+	}
+	return s.awaitTidy(ctx, 3*time.Minute)
+}
+
+func (s *studio) removeAll(ctx context.Context) error {
 	c, live := s.clients[0], &walked{}
 	if err := live.walk(ctx, c, client.Root, "/"); err != nil {
 		return err
@@ -315,8 +322,5 @@ func (s *studio) clear(ctx context.Context) error {
 			err = c.FS().RemoveAll(ctx, p)
 		}
 	}
-	if err != nil {
-		return err
-	}
-	return s.awaitTidy(ctx, 3*time.Minute)
+	return err
 }

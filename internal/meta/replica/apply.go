@@ -91,6 +91,7 @@ func (g *Group) applyBatch(entries []*raftpb.Entry, waiting []*request) (n int, 
 				err = unknown
 				break
 			}
+			g.followBackup(idOf(e))
 			if n < len(waiting) && waiting[n].index == e.GetIndex() {
 				waiting[n].result = result
 				n++

@@ -23,7 +23,11 @@ func disagreementKey(group realm.Shard) kv.Key { return kv.Key(appliedKey(group)
 // loadState reads what is kept in memory: at the start, and after a state transfer.
 func (g *Group) loadState() error {
 	g.recorded.Store(kv.Get[pb.Disagreement](g.state, disagreementKey(g.id)))
-	return g.machine.Load(g.state)
+	if err := g.machine.Load(g.state); err != nil {
+		return err
+	}
+	g.dropCut() // This state may have changed since its backup began.
+	return nil
 }
 
 // outvoted ends with a forced recovery, after which this may be the only state that is left.

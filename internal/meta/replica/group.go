@@ -43,6 +43,9 @@ type Group struct {
 	frozen    atomic.Int32                    // How many states are being hashed.
 	recorded  atomic.Pointer[pb.Disagreement] // As in the state.
 
+	backup uint64              // The one that the machine was last seen to be in. Guarded by mu.
+	cut    atomic.Pointer[cut] // For that backup, if this member has it.
+
 	gatherMu  sync.Mutex
 	gathering *request // The barrier that the loop has yet to see, which any caller may join.
 

@@ -33,6 +33,8 @@ import (
 //	raft/DAMAGED    if present: why the next start must set raft/ aside
 //	raft/UNREADABLE the same after a refused read, but only if the others have their data (refill.go)
 //	damaged-N/      a former raft/, which only an operator removes
+//	replaced-N/     likewise, from before a backup was restored (rebuild.go)
+//	restoring/      the next raft/, while a backup is being restored
 //	FOUND           if present: a new cluster may be founded (founding.go)
 //
 // The identity file's version covers all of it. Every version keeps this frame,
@@ -249,20 +251,25 @@ func setAside(config Config, reason error) error {
 	if crew, _ := roster.Seat(config.Founding, config.Self); len(crew.GetSeats()) == 1 {
 		return fmt.Errorf("%w; there is no other meta node to recover from, so restore the directory from a backup", reason)
 	}
-	files := config.FS
+	aside, err := moveAside(config.FS, config.Dir, "damaged-")
+	config.Log.Error("setting this node's data aside, to recover from the others; remove it when that is done",
+		"reason", reason, "aside", aside)
+	return err
+}
+
+// moveAside gives a directory's data the first free name with a prefix, and returns its path.
+func moveAside(files vfs.FS, dir, prefix string) (string, error) {
 	for n := 1; ; n++ {
-		aside := files.PathJoin(config.Dir, fmt.Sprintf("damaged-%d", n))
+		aside := files.PathJoin(dir, fmt.Sprint(prefix, n))
 		if _, err := files.Stat(aside); err == nil {
 			continue
 		} else if !errors.Is(err, fs.ErrNotExist) {
-			return err
+			return "", err
 		}
-		config.Log.Error("setting this node's data aside, to recover from the others; remove it when that is done",
-			"reason", reason, "aside", aside)
-		if err := files.Rename(files.PathJoin(config.Dir, dataDir), aside); err != nil {
-			return err
+		if err := files.Rename(files.PathJoin(dir, dataDir), aside); err != nil {
+			return "", err
 		}
-		return durable.SyncDir(files, config.Dir)
+		return aside, durable.SyncDir(files, dir)
 	}
 }
 
@@ -287,7 +294,9 @@ func lockDir(files vfs.FS, dir string) (io.Closer, error) {
 		return nil, err
 	}
 	for _, name := range names {
-		if !slices.Contains(names, dataDir) && name != "LOCK" && name != "lost+found" && name != roster.FoundFile && !strings.HasPrefix(name, "damaged-") {
+		own := slices.Contains([]string{"LOCK", "lost+found", roster.FoundFile, restoringDir}, name) ||
+			strings.HasPrefix(name, "damaged-") || strings.HasPrefix(name, replacedPrefix)
+		if !own && !slices.Contains(names, dataDir) {
 			return nil, fmt.Errorf("%s holds %q, and is not a meta node's data directory: give an empty one", dir, name)
 		}
 	}

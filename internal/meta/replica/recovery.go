@@ -79,6 +79,9 @@ func (h *Host) recoverOnce() (done bool, err error) {
 		return false, fmt.Errorf("this node and its directory %s do not belong with the other meta nodes: %w",
 			h.config.Dir, errors.Join(p.foreign...))
 	}
+	if h.self == 0 && len(h.unrestored(p)) == 0 {
+		return false, h.beginRestoredEra(p)
+	}
 	if awaits := h.awaited(p); awaits != "" {
 		return false, h.post(h.life, func() { h.noteAwaits(awaits) })
 	}
@@ -238,15 +241,18 @@ func (h *Host) awaited(p *poll) string {
 	}
 	silent := strings.Join(p.silent, "; ")
 	switch trusted := p.trusted; {
+	case awaitsEra(p.own):
+		return h.awaitedAfterRestore(p)
 	case p.cluster == 0 && silent != "":
 		return "an answer from " + silent + ". A crew is founded only when all its meta nodes are up and empty: start them all"
 	case p.cluster == 0 && h.founded():
-		return "an operator: all the meta nodes of this crew have lost their data. Put their directories back"
+		return "an operator: all the meta nodes of this crew have lost their data. Put their directories back, or see 'realmfs backup restore'"
 	case p.cluster == 0 && h.Group(realm.Timeline) != nil && (h.hasSetDataAside() || slices.ContainsFunc(p.replies, (*pb.PollReply).GetSetAside)):
 		return "an operator: the meta nodes of this crew are empty, but have set data aside in damaged-N. " +
 			"Put their directories back; to found a new cluster, remove those and start them again"
 	case p.cluster == 0 && h.awaitsRequestToFound():
 		return "an operator: all the meta nodes of this crew are empty. If there has been a cluster, put their directories back. " +
+			"If those are gone, see 'realmfs backup restore'. " +
 			"Only to found a new one, create the file " + h.foundFile() + " at " + h.config.Self
 	case p.cluster == 0 && h.self != 0:
 		return h.address(0) + ", which is founding the crew"
@@ -418,7 +424,7 @@ func (h *Host) describe(asker member, run uint64) *pb.PollReply {
 		h.forgetPromises()
 	}
 	reply := &pb.PollReply{Identity: proto.CloneOf(h.identity()), SetAside: h.hasSetDataAside()}
-	reply.Identity.Blank = reply.Identity.Blank && h.recovering()
+	reply.Identity.Blank = reply.Identity.Blank && h.recovering() || awaitsEra(reply.Identity)
 	for _, g := range h.groups {
 		last := g.log.last()
 		reply.Groups = append(reply.Groups, &pb.PollReply_Group{Term: g.log.term, LastTerm: last.term, LastIndex: last.index})

@@ -23,6 +23,9 @@ const othersStartWithin = 3 * time.Second
 
 // openOrRefill opens a host, on an empty directory if the data is damaged.
 func openOrRefill(config Config) (*Host, error) {
+	if err := checkNotRestoring(config); err != nil {
+		return nil, err
+	}
 	w := &watchdog{}
 	h, err := open(config, w)
 	if errors.Is(err, ErrDamaged) && w.refused.Load() && !othersHaveTheirData(config) {

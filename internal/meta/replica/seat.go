@@ -36,9 +36,12 @@ func (h *Host) Roster() *pb.Cluster { return h.identity().Roster }
 // Learn stores a roster if it is news, and acts on it.
 func (h *Host) Learn(ctx context.Context, news *pb.Cluster) error {
 	if roster.Supersedes(news, h.Roster()) {
+		if predatesRestore(h.identity(), news) {
+			return h.disk.condemnAs(damagedFile, "the cluster has been restored from a backup without this disk")
+		}
 		if err := h.disk.changeIdentity(func(id *pb.MetaIdentity) error {
-			if roster.Supersedes(news, id.Roster) {
-				id.Roster = news
+			if roster.Supersedes(news, id.Roster) && !mayBeOfLostHistory(id, news) {
+				id.Roster, id.Restored = news, false
 			}
 			return nil
 		}); err != nil {

@@ -310,6 +310,8 @@ func (u *update) advance(events []*pb.Event) {
 			u.CreateSnapshot(what.Created)
 		case *pb.Event_Deleted:
 			u.dismiss(realm.Position(what.Deleted))
+		case *pb.Event_Backups:
+			u.setBackups(what.Backups)
 		case *pb.Event_Quota:
 			u.setQuota(what.Quota)
 		case *pb.Event_Held:

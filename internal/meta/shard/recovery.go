@@ -198,6 +198,7 @@ func (u *update) enterEra(start *pb.EraStart) {
 			kv.Delete(u.state, u.keys.restores.Uint(number))
 		}
 	}
+	u.setBackups(start.Backups)
 	u.cluster = u.cluster.With(start.Map)
 	saved.Change(u.state, u.keys.cluster, start.Map)
 	for _, dir := range slices.Sorted(maps.Keys(u.meter.Limits)) {

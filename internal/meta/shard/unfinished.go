@@ -164,8 +164,11 @@ func (m *Machine) stands(mark *pb.Mark) bool {
 	return marked && number <= mark.Number
 }
 
-// makesMarksLast reports whether a mark that an event finds would never go away.
-func makesMarksLast(event *pb.Event) bool { return event.GetCreated() != nil || event.GetEnded() != 0 }
+// makesMarksLast reports whether a mark that an event finds would never go away: a snapshot or a backup
+// keeps it, or its session has ended.
+func makesMarksLast(event *pb.Event) bool {
+	return event.GetCreated() != nil || event.GetEnded() != 0 || event.GetBackups() != nil
+}
 
 type markID struct{ session, ino uint64 }
 

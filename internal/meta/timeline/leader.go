@@ -57,6 +57,7 @@ type leader struct {
 	spare     uint64 // See placement.Spare.
 	metas     roster.Health
 	saves     latency.History
+	backup    backupWriter
 
 	stuckShare, flushShare share.Ledger // These count stuck and flushes. Guarded by mu.
 
@@ -86,7 +87,8 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		stuckShare: share.Ledger{Common: maxSessions}, flushShare: share.Ledger{Own: ownFlushes, Common: commonFlushes},
 		flushes: map[[2]uint64]flushWait{}, health: map[uint32]placement.Health{}, metas: roster.Health{},
 	}
-	for l.beginReign() != nil || l.adoptRoster() != nil || l.adoptSecret() != nil || l.haltIfForced() != nil || l.raiseLevel() != nil {
+	for l.beginReign() != nil || l.adoptRestoredRoster() != nil || l.adoptRoster() != nil ||
+		l.adoptSecret() != nil || l.haltIfForced() != nil || l.raiseLevel() != nil {
 		if wire.Sleep(ctx, tick) != nil {
 			return
 		}
@@ -105,6 +107,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		l.tendCrews()
 		l.driveRestores()
 		clock.Tick(ctx, l.currentSchedules())
+		l.abandonSilentBackup()
 		l.forgetEvents()
 		l.snapshotTerms.sweep()
 	}
@@ -139,6 +142,7 @@ func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, e
 		m := l.machine
 		cluster = m.cluster
 		status = &pb.TimelineStatus{Position: m.totals.Position, Snapshots: m.totals.Snapshots, Sessions: uint64(len(m.sessions))}
+		status.Backups = m.backupsFor(wire.Caller(ctx))
 	}
 	err := l.browseAfter(ctx, glance, func(state pebble.Reader) {
 		then := &Machine{totals: kv.Get[pb.TimelineTotals](state, totalsKey)}

@@ -134,6 +134,9 @@ func (m *Machine) Events(state pebble.Reader, after uint64) (events []*pb.Event)
 		kv.Read(state, eventKeys.Uint(position), func(value []byte) {
 			events, size = append(events, kv.Decode[pb.Event](value)), size+len(value)
 		})
+		if len(events) > 0 && events[len(events)-1].GetBackups() != nil {
+			break // A shard freezes its state after a whole command, so a backup's event must end one.
+		}
 	}
 	return events
 }
@@ -178,6 +181,8 @@ func (u update) apply(command *pb.TimelineCommand) any {
 	switch what := command.What.(type) {
 	case *pb.TimelineCommand_Recovery:
 		return u.stepRecovery(what.Recovery)
+	case *pb.TimelineCommand_Backup:
+		return u.changeBackups(what.Backup)
 	case *pb.TimelineCommand_Raise:
 		u.raise(what.Raise)
 	case *pb.TimelineCommand_Sighting:

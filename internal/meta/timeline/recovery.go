@@ -81,6 +81,7 @@ func (m *Machine) eraStart(state pebble.Reader) *pb.EraStart {
 		start.Quotas = append(start.Quotas, kv.Decode[pb.Quota](value))
 	}
 	start.Dismissed = dismissed(state)
+	start.Backups = m.totals.Backups
 	return start
 }
 
@@ -115,6 +116,7 @@ func (u update) stepRecovery(step *pb.RecoveryStep) any {
 		recovery.Stage, recovery.Era, recovery.Time = pb.Recovery_MENDING, what.Begin.Era, u.time
 		u.tryStoppedAfresh()
 		u.beginEra(what.Begin)
+		u.keepOnlyBackup(recovery.Backup)
 	case *pb.RecoveryStep_Stop:
 		job := u.restores[what.Stop]
 		if recovery.Stage == pb.Recovery_MENDING && job != nil {
@@ -164,7 +166,7 @@ func (u update) stop(job *pb.Restore) {
 // halt keeps the counts and the stopped restores of a recovery that has to begin again.
 func (u update) halt(recovery *pb.Recovery) *pb.Recovery {
 	if recovery.Stage == pb.Recovery_OVER {
-		recovery = &pb.Recovery{Era: recovery.Era}
+		recovery = &pb.Recovery{Era: recovery.Era, Backup: u.restoredBackup()}
 		kv.DeleteUnder(u.state, stoppedKeys)
 	}
 	recovery.Stage, recovery.Pending = pb.Recovery_HALTED, true

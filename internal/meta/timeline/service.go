@@ -83,6 +83,7 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.SaveTimes, (*leader).saveTimes)
 	handle(s, wire.Deeds, (*leader).deeds)
 	handle(s, wire.AcceptRecovery, (*leader).acceptRecovery)
+	handle(s, wire.ChangeBackups, (*leader).changeBackups)
 	handle(s, wire.Spread, (*leader).spread)
 	handle(s, wire.Arrival, (*leader).arrival)
 	return s

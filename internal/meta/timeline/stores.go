@@ -58,7 +58,7 @@ func (u update) join(request *pb.JoinRequest) any {
 	}
 	return &pb.JoinReply{
 		Id: id, Incarnation: u.cluster.Store(id).Incarnation, Map: u.cluster.Since(0), Roster: u.roster,
-		Recovery: u.totals.Recovery, Restores: u.totals.Restores, Point: u.point(),
+		Recovery: u.totals.Recovery, Restores: u.totals.Restores, Point: u.point(), Backups: u.totals.Backups,
 	}
 }
 
@@ -86,6 +86,9 @@ func (l *leader) join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinRep
 		return nil, wire.Malformed("a store needs a nonce, and a HOST:PORT and domain of at most %d bytes", maxLabel)
 	}
 	if err := l.checkWitness(ctx, request.Address, cmp.Or(request.Seen, &pb.LogPoint{Era: request.Era})); err != nil {
+		return nil, err
+	}
+	if err := l.adoptNote(ctx, request); err != nil {
 		return nil, err
 	}
 	if l.runsElsewhere(ctx, request) {
@@ -143,6 +146,7 @@ func (l *leader) report(ctx context.Context, request *pb.ReportRequest) (reply *
 		m := l.machine
 		reply = &pb.ReportReply{Position: m.totals.Position, Map: m.cluster.Since(realm.Position(request.MapPosition))}
 		reply.Roster, reply.Recovery, reply.Restores = m.rosterAfter(request.RosterVersion), m.totals.Recovery, m.totals.Restores
+		reply.Backups = m.totals.Backups
 		for _, event := range slices.Backward(m.fenced) {
 			if event.Position <= request.FencedAfter {
 				break

@@ -95,6 +95,7 @@ type Event struct {
 	//	*Event_Recovered
 	//	*Event_Held
 	//	*Event_Level
+	//	*Event_Backups
 	What          isEvent_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -259,6 +260,15 @@ func (x *Event) GetLevel() int32 {
 	return 0
 }
 
+func (x *Event) GetBackups() *Backups {
+	if x != nil {
+		if x, ok := x.What.(*Event_Backups); ok {
+			return x.Backups
+		}
+	}
+	return nil
+}
+
 type isEvent_What interface {
 	isEvent_What()
 }
@@ -311,6 +321,10 @@ type Event_Level struct {
 	Level int32 `protobuf:"varint,110,opt,name=level,proto3,oneof"` // The format level from here on. See package level.
 }
 
+type Event_Backups struct {
+	Backups *Backups `protobuf:"bytes,380,opt,name=backups,proto3,oneof"` // The list has changed. If a backup has this position, this is its cut.
+}
+
 func (*Event_Created) isEvent_What() {}
 
 func (*Event_Deleted) isEvent_What() {}
@@ -334,6 +348,8 @@ func (*Event_Recovered) isEvent_What() {}
 func (*Event_Held) isEvent_What() {}
 
 func (*Event_Level) isEvent_What() {}
+
+func (*Event_Backups) isEvent_What() {}
 
 // Opened begins a session, whose id is the event's position.
 type Opened struct {
@@ -1406,6 +1422,7 @@ type TimelineCommand struct {
 	//	*TimelineCommand_DiscardRestore
 	//	*TimelineCommand_Roster
 	//	*TimelineCommand_Raise
+	//	*TimelineCommand_Backup
 	What          isTimelineCommand_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1651,6 +1668,15 @@ func (x *TimelineCommand) GetRaise() int32 {
 	return 0
 }
 
+func (x *TimelineCommand) GetBackup() *BackupRequest {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_Backup); ok {
+			return x.Backup
+		}
+	}
+	return nil
+}
+
 type isTimelineCommand_What interface {
 	isTimelineCommand_What()
 }
@@ -1739,6 +1765,10 @@ type TimelineCommand_Raise struct {
 	Raise int32 `protobuf:"varint,110,opt,name=raise,proto3,oneof"` // To this format level. Ignored unless it is higher.
 }
 
+type TimelineCommand_Backup struct {
+	Backup *BackupRequest `protobuf:"bytes,380,opt,name=backup,proto3,oneof"`
+}
+
 func (*TimelineCommand_Open) isTimelineCommand_What() {}
 
 func (*TimelineCommand_End) isTimelineCommand_What() {}
@@ -1780,6 +1810,8 @@ func (*TimelineCommand_DiscardRestore) isTimelineCommand_What() {}
 func (*TimelineCommand_Roster) isTimelineCommand_What() {}
 
 func (*TimelineCommand_Raise) isTimelineCommand_What() {}
+
+func (*TimelineCommand_Backup) isTimelineCommand_What() {}
 
 // ShardSighting is how far the timeline has seen a shard get.
 type ShardSighting struct {
@@ -1866,6 +1898,7 @@ type TimelineTotals struct {
 	ReceiptsFrom  uint64                 `protobuf:"varint,331,opt,name=receipts_from,json=receiptsFrom,proto3" json:"receipts_from,omitempty"` // None is forgotten of a restore that ended after this position.
 	Level         int32                  `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`                                   // See package level.
 	CountedDir    uint64                 `protobuf:"varint,111,opt,name=counted_dir,json=countedDir,proto3" json:"counted_dir,omitempty"`       // How far the heights of a tree of level.Disk5 have been worked out.
+	Backups       *Backups               `protobuf:"bytes,380,opt,name=backups,proto3" json:"backups,omitempty"`                                // Unset until the first backup.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2052,6 +2085,13 @@ func (x *TimelineTotals) GetCountedDir() uint64 {
 		return x.CountedDir
 	}
 	return 0
+}
+
+func (x *TimelineTotals) GetBackups() *Backups {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
 }
 
 type TimelineSession struct {
@@ -2852,6 +2892,7 @@ type ShardTotals struct {
 	Digest         uint64 `protobuf:"fixed64,590,opt,name=digest,proto3" json:"digest,omitempty"`
 	Joined         uint64 `protobuf:"varint,290,opt,name=joined,proto3" json:"joined,omitempty"` // The position of its starting state. It holds nothing of the snapshots up to that.
 	Level          int32  `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`   // See package level.
+	Backup         uint64 `protobuf:"varint,380,opt,name=backup,proto3" json:"backup,omitempty"` // The backup that is being written, or 0.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3050,6 +3091,13 @@ func (x *ShardTotals) GetJoined() uint64 {
 func (x *ShardTotals) GetLevel() int32 {
 	if x != nil {
 		return x.Level
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetBackup() uint64 {
+	if x != nil {
+		return x.Backup
 	}
 	return 0
 }
@@ -3411,6 +3459,7 @@ type EraStart struct {
 	Quotas        []*Quota               `protobuf:"bytes,4,rep,name=quotas,proto3" json:"quotas,omitempty"`                 // All of them.
 	Resumed       []uint64               `protobuf:"varint,5,rep,packed,name=resumed,proto3" json:"resumed,omitempty"`       // The rollbacks and clones that go on.
 	Dismissed     []uint64               `protobuf:"varint,241,rep,packed,name=dismissed,proto3" json:"dismissed,omitempty"` // As in ShardStanding: all that any group knows of.
+	Backups       *Backups               `protobuf:"bytes,380,opt,name=backups,proto3" json:"backups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3483,6 +3532,13 @@ func (x *EraStart) GetResumed() []uint64 {
 func (x *EraStart) GetDismissed() []uint64 {
 	if x != nil {
 		return x.Dismissed
+	}
+	return nil
+}
+
+func (x *EraStart) GetBackups() *Backups {
+	if x != nil {
+		return x.Backups
 	}
 	return nil
 }
@@ -5448,7 +5504,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\arealmfs\x1a\rkeeping.proto\x1a\vquota.proto\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\xa3\x04\n" +
+	"meta.proto\x12\arealmfs\x1a\fbackup.proto\x1a\rkeeping.proto\x1a\vquota.proto\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\xd2\x04\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12-\n" +
@@ -5463,7 +5519,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x04mend\x18\x8c\x01 \x01(\v2\x12.realmfs.ShardMendH\x00R\x04mend\x123\n" +
 	"\trecovered\x18\x8d\x01 \x01(\v2\x12.realmfs.RecoveredH\x00R\trecovered\x12'\n" +
 	"\x04held\x182 \x01(\v2\x11.realmfs.SnapshotH\x00R\x04held\x12\x16\n" +
-	"\x05level\x18n \x01(\x05H\x00R\x05levelB\x06\n" +
+	"\x05level\x18n \x01(\x05H\x00R\x05level\x12-\n" +
+	"\abackups\x18\xfc\x02 \x01(\v2\x10.realmfs.BackupsH\x00R\abackupsB\x06\n" +
 	"\x04what\"(\n" +
 	"\x06Opened\x12\x1e\n" +
 	"\n" +
@@ -5573,7 +5630,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"I\n" +
 	"\fFlushRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
-	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\xd1\b\n" +
+	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\x84\t\n" +
 	"\x0fTimelineCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12'\n" +
 	"\x06caller\x18F \x01(\v2\x0f.realmfs.HolderR\x06caller\x121\n" +
@@ -5597,7 +5654,8 @@ const file_meta_proto_rawDesc = "" +
 	"\rabort_restore\x18x \x01(\x04H\x00R\fabortRestore\x12)\n" +
 	"\x0fdiscard_restore\x18y \x01(\x04H\x00R\x0ediscardRestore\x12*\n" +
 	"\x06roster\x18\x1e \x01(\v2\x10.realmfs.ClusterH\x00R\x06roster\x12\x16\n" +
-	"\x05raise\x18n \x01(\x05H\x00R\x05raise\x1aH\n" +
+	"\x05raise\x18n \x01(\x05H\x00R\x05raise\x121\n" +
+	"\x06backup\x18\xfc\x02 \x01(\v2\x16.realmfs.BackupRequestH\x00R\x06backup\x1aH\n" +
 	"\x06Replan\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12*\n" +
 	"\x06change\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x06changeB\x06\n" +
@@ -5605,7 +5663,7 @@ const file_meta_proto_rawDesc = "" +
 	"\rShardSighting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12'\n" +
-	"\x05point\x18\x03 \x01(\v2\x11.realmfs.LogPointR\x05point\"\x88\x05\n" +
+	"\x05point\x18\x03 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xb5\x05\n" +
 	"\x0eTimelineTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12\x1c\n" +
@@ -5631,7 +5689,8 @@ const file_meta_proto_rawDesc = "" +
 	"\rreceipts_from\x18\xcb\x02 \x01(\x04R\freceiptsFrom\x12\x14\n" +
 	"\x05level\x18n \x01(\x05R\x05level\x12\x1f\n" +
 	"\vcounted_dir\x18o \x01(\x04R\n" +
-	"countedDir\"\xa4\x01\n" +
+	"countedDir\x12+\n" +
+	"\abackups\x18\xfc\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\"\xa4\x01\n" +
 	"\x0fTimelineSession\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12*\n" +
@@ -5723,7 +5782,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04Void\x12\x18\n" +
 	"\arestore\x18\x01 \x01(\x04R\arestore\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\x04R\x05filesB\x06\n" +
-	"\x04what\"\xd4\x05\n" +
+	"\x04what\"\xed\x05\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
@@ -5750,7 +5809,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x05reign\x18\x94\x01 \x01(\x06R\x05reign\x12\x17\n" +
 	"\x06digest\x18\xce\x04 \x01(\x06R\x06digest\x12\x17\n" +
 	"\x06joined\x18\xa2\x02 \x01(\x04R\x06joined\x12\x14\n" +
-	"\x05level\x18n \x01(\x05R\x05levelB\t\n" +
+	"\x05level\x18n \x01(\x05R\x05level\x12\x17\n" +
+	"\x06backup\x18\xfc\x02 \x01(\x04R\x06backupB\t\n" +
 	"\a_intact\"\xa9\x02\n" +
 	"\fShardSession\x121\n" +
 	"\x05lanes\x18\xd6\x03 \x03(\v2\x1a.realmfs.ShardSession.LaneR\x05lanes\x12\x18\n" +
@@ -5792,14 +5852,15 @@ const file_meta_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\fR\x02to\x12(\n" +
 	"\x05mends\x18\x04 \x03(\v2\x12.realmfs.ShardMendR\x05mendsB\x06\n" +
-	"\x04what\"\xb7\x01\n" +
+	"\x04what\"\xe4\x01\n" +
 	"\bEraStart\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12$\n" +
 	"\x03map\x18\x03 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12&\n" +
 	"\x06quotas\x18\x04 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\x12\x18\n" +
 	"\aresumed\x18\x05 \x03(\x04R\aresumed\x12\x1d\n" +
-	"\tdismissed\x18\xf1\x01 \x03(\x04R\tdismissed\"\xf9\x01\n" +
+	"\tdismissed\x18\xf1\x01 \x03(\x04R\tdismissed\x12+\n" +
+	"\abackups\x18\xfc\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\"\xf9\x01\n" +
 	"\x04Mend\x12%\n" +
 	"\x04tree\x18\x01 \x03(\v2\x11.realmfs.TreeEditR\x04tree\x12+\n" +
 	"\adeleted\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\adeleted\x12+\n" +
@@ -5945,39 +6006,41 @@ var file_meta_proto_goTypes = []any{
 	(*Snapshot)(nil),                       // 61: realmfs.Snapshot
 	(*MapChange)(nil),                      // 62: realmfs.MapChange
 	(*Quota)(nil),                          // 63: realmfs.Quota
-	(*Restore)(nil),                        // 64: realmfs.Restore
-	(*RestoreTrace)(nil),                   // 65: realmfs.RestoreTrace
-	(*EditCounts)(nil),                     // 66: realmfs.EditCounts
-	(*Inode)(nil),                          // 67: realmfs.Inode
-	(*Changes)(nil),                        // 68: realmfs.Changes
-	(*Header)(nil),                         // 69: realmfs.Header
-	(*LogPoint)(nil),                       // 70: realmfs.LogPoint
-	(*Holder)(nil),                         // 71: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 72: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 73: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 74: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 75: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 76: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 77: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 78: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 79: realmfs.KeepRequest
-	(*Chore)(nil),                          // 80: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 81: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 82: realmfs.Cluster
-	(*Recovery)(nil),                       // 83: realmfs.Recovery
-	(*Session)(nil),                        // 84: realmfs.Session
-	(*Place)(nil),                          // 85: realmfs.Place
-	(*Schedule)(nil),                       // 86: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 87: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 88: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 89: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 90: realmfs.LossRequest
-	(*Mark)(nil),                           // 91: realmfs.Mark
-	(*Outcome)(nil),                        // 92: realmfs.Outcome
-	(*Empty)(nil),                          // 93: realmfs.Empty
-	(*TreeEdit)(nil),                       // 94: realmfs.TreeEdit
-	(*Lock)(nil),                           // 95: realmfs.Lock
-	(*Entry)(nil),                          // 96: realmfs.Entry
+	(*Backups)(nil),                        // 64: realmfs.Backups
+	(*Restore)(nil),                        // 65: realmfs.Restore
+	(*RestoreTrace)(nil),                   // 66: realmfs.RestoreTrace
+	(*EditCounts)(nil),                     // 67: realmfs.EditCounts
+	(*Inode)(nil),                          // 68: realmfs.Inode
+	(*Changes)(nil),                        // 69: realmfs.Changes
+	(*Header)(nil),                         // 70: realmfs.Header
+	(*LogPoint)(nil),                       // 71: realmfs.LogPoint
+	(*Holder)(nil),                         // 72: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 73: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 74: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 75: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 76: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 77: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 78: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 79: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 80: realmfs.KeepRequest
+	(*Chore)(nil),                          // 81: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 82: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 83: realmfs.Cluster
+	(*BackupRequest)(nil),                  // 84: realmfs.BackupRequest
+	(*Recovery)(nil),                       // 85: realmfs.Recovery
+	(*Session)(nil),                        // 86: realmfs.Session
+	(*Place)(nil),                          // 87: realmfs.Place
+	(*Schedule)(nil),                       // 88: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 89: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 90: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 91: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 92: realmfs.LossRequest
+	(*Mark)(nil),                           // 93: realmfs.Mark
+	(*Outcome)(nil),                        // 94: realmfs.Outcome
+	(*Empty)(nil),                          // 95: realmfs.Empty
+	(*TreeEdit)(nil),                       // 96: realmfs.TreeEdit
+	(*Lock)(nil),                           // 97: realmfs.Lock
+	(*Entry)(nil),                          // 98: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
 	61,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
@@ -5989,135 +6052,139 @@ var file_meta_proto_depIdxs = []int32{
 	31,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
 	3,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
 	61,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	64,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
-	40,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	65,  // 11: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
-	66,  // 12: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
-	5,   // 13: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	40,  // 14: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	67,  // 15: realmfs.Decision.made:type_name -> realmfs.Inode
-	41,  // 16: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	42,  // 17: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	43,  // 18: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	68,  // 19: realmfs.Part.changes:type_name -> realmfs.Changes
-	44,  // 20: realmfs.Part.tags:type_name -> realmfs.Part.Tag
-	5,   // 21: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
-	7,   // 22: realmfs.Prepared.part:type_name -> realmfs.Part
-	69,  // 23: realmfs.PrepareRequest.header:type_name -> realmfs.Header
-	8,   // 24: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	45,  // 25: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	70,  // 26: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	70,  // 27: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
-	1,   // 28: realmfs.Events.events:type_name -> realmfs.Event
-	13,  // 29: realmfs.Events.seed:type_name -> realmfs.Seed
-	29,  // 30: realmfs.Events.era:type_name -> realmfs.EraStart
-	70,  // 31: realmfs.Events.seen:type_name -> realmfs.LogPoint
-	45,  // 32: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	45,  // 33: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	40,  // 34: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	61,  // 35: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	46,  // 36: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	62,  // 37: realmfs.Seed.map:type_name -> realmfs.MapChange
-	63,  // 38: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	69,  // 39: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	71,  // 40: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	72,  // 41: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	73,  // 42: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	74,  // 43: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	75,  // 44: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
-	6,   // 45: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	76,  // 46: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	47,  // 47: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	77,  // 48: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	78,  // 49: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	79,  // 50: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	17,  // 51: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	80,  // 52: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	81,  // 53: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	28,  // 54: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	82,  // 55: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	70,  // 56: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	83,  // 57: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	84,  // 58: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	5,   // 59: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	48,  // 60: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	49,  // 61: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	65,  // 62: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	61,  // 63: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
-	14,  // 64: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	61,  // 65: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
-	85,  // 66: realmfs.RestoreRecord.source:type_name -> realmfs.Place
-	85,  // 67: realmfs.RestoreRecord.target:type_name -> realmfs.Place
-	14,  // 68: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
-	61,  // 69: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
-	61,  // 70: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	14,  // 71: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	86,  // 72: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	61,  // 73: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
-	71,  // 74: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	12,  // 75: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	87,  // 76: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	8,   // 77: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	51,  // 78: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	53,  // 79: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	54,  // 80: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	88,  // 81: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	70,  // 82: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	89,  // 83: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	55,  // 84: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	90,  // 85: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	90,  // 86: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	91,  // 87: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	45,  // 88: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	57,  // 89: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
-	5,   // 90: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	92,  // 91: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	60,  // 92: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	59,  // 93: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	58,  // 94: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	30,  // 95: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	93,  // 96: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	64,  // 97: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	70,  // 98: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	70,  // 99: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	62,  // 100: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	63,  // 101: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	94,  // 102: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	61,  // 103: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	61,  // 104: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	31,  // 105: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	40,  // 106: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	7,   // 107: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	61,  // 108: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	67,  // 109: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	69,  // 110: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	62,  // 111: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	65,  // 112: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	69,  // 113: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 114: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	42,  // 115: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	67,  // 116: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	40,  // 117: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	61,  // 118: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	95,  // 119: realmfs.Locks.locks:type_name -> realmfs.Lock
-	67,  // 120: realmfs.Remains.inode:type_name -> realmfs.Inode
-	71,  // 121: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	96,  // 122: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	5,   // 123: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	62,  // 124: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	50,  // 125: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	52,  // 126: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	56,  // 127: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	14,  // 128: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	62,  // 129: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	65,  // 130: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	85,  // 131: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	31,  // 132: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	133, // [133:133] is the sub-list for method output_type
-	133, // [133:133] is the sub-list for method input_type
-	133, // [133:133] is the sub-list for extension type_name
-	133, // [133:133] is the sub-list for extension extendee
-	0,   // [0:133] is the sub-list for field type_name
+	64,  // 9: realmfs.Event.backups:type_name -> realmfs.Backups
+	65,  // 10: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	40,  // 11: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	66,  // 12: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
+	67,  // 13: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
+	5,   // 14: realmfs.Decision.attempt:type_name -> realmfs.Attempt
+	40,  // 15: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	68,  // 16: realmfs.Decision.made:type_name -> realmfs.Inode
+	41,  // 17: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	42,  // 18: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	43,  // 19: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	69,  // 20: realmfs.Part.changes:type_name -> realmfs.Changes
+	44,  // 21: realmfs.Part.tags:type_name -> realmfs.Part.Tag
+	5,   // 22: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
+	7,   // 23: realmfs.Prepared.part:type_name -> realmfs.Part
+	70,  // 24: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	8,   // 25: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
+	45,  // 26: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	71,  // 27: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	71,  // 28: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	1,   // 29: realmfs.Events.events:type_name -> realmfs.Event
+	13,  // 30: realmfs.Events.seed:type_name -> realmfs.Seed
+	29,  // 31: realmfs.Events.era:type_name -> realmfs.EraStart
+	71,  // 32: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	45,  // 33: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	45,  // 34: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	40,  // 35: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	61,  // 36: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	46,  // 37: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	62,  // 38: realmfs.Seed.map:type_name -> realmfs.MapChange
+	63,  // 39: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	70,  // 40: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	72,  // 41: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	73,  // 42: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	74,  // 43: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	75,  // 44: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	76,  // 45: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	6,   // 46: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
+	77,  // 47: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	47,  // 48: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	78,  // 49: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	79,  // 50: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	80,  // 51: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	17,  // 52: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
+	81,  // 53: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	82,  // 54: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	28,  // 55: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	83,  // 56: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	84,  // 57: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
+	71,  // 58: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	85,  // 59: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	64,  // 60: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
+	86,  // 61: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	5,   // 62: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	48,  // 63: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	49,  // 64: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	66,  // 65: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	61,  // 66: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	14,  // 67: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
+	61,  // 68: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
+	87,  // 69: realmfs.RestoreRecord.source:type_name -> realmfs.Place
+	87,  // 70: realmfs.RestoreRecord.target:type_name -> realmfs.Place
+	14,  // 71: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
+	61,  // 72: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
+	61,  // 73: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	14,  // 74: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	88,  // 75: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	61,  // 76: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
+	72,  // 77: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	12,  // 78: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	89,  // 79: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	8,   // 80: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	51,  // 81: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	53,  // 82: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	54,  // 83: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	90,  // 84: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	71,  // 85: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	91,  // 86: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	55,  // 87: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	92,  // 88: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	92,  // 89: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	93,  // 90: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	45,  // 91: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	57,  // 92: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	5,   // 93: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	94,  // 94: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	60,  // 95: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	59,  // 96: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	58,  // 97: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	30,  // 98: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	95,  // 99: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	65,  // 100: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	71,  // 101: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	71,  // 102: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	62,  // 103: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	63,  // 104: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	64,  // 105: realmfs.EraStart.backups:type_name -> realmfs.Backups
+	96,  // 106: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	61,  // 107: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	61,  // 108: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	31,  // 109: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	40,  // 110: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 111: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	61,  // 112: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	68,  // 113: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	70,  // 114: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	62,  // 115: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	66,  // 116: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	70,  // 117: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 118: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	42,  // 119: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	68,  // 120: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	40,  // 121: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	61,  // 122: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	97,  // 123: realmfs.Locks.locks:type_name -> realmfs.Lock
+	68,  // 124: realmfs.Remains.inode:type_name -> realmfs.Inode
+	72,  // 125: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	98,  // 126: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	5,   // 127: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	62,  // 128: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	50,  // 129: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	52,  // 130: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	56,  // 131: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	14,  // 132: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	62,  // 133: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	66,  // 134: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	87,  // 135: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	31,  // 136: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	137, // [137:137] is the sub-list for method output_type
+	137, // [137:137] is the sub-list for method input_type
+	137, // [137:137] is the sub-list for extension type_name
+	137, // [137:137] is the sub-list for extension extendee
+	0,   // [0:137] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -6125,6 +6192,7 @@ func file_meta_proto_init() {
 	if File_meta_proto != nil {
 		return
 	}
+	file_backup_proto_init()
 	file_keeping_proto_init()
 	file_quota_proto_init()
 	file_restore_proto_init()
@@ -6144,6 +6212,7 @@ func file_meta_proto_init() {
 		(*Event_Recovered)(nil),
 		(*Event_Held)(nil),
 		(*Event_Level)(nil),
+		(*Event_Backups)(nil),
 	}
 	file_meta_proto_msgTypes[15].OneofWrappers = []any{
 		(*TimelineCommand_Open)(nil),
@@ -6167,6 +6236,7 @@ func file_meta_proto_init() {
 		(*TimelineCommand_DiscardRestore)(nil),
 		(*TimelineCommand_Roster)(nil),
 		(*TimelineCommand_Raise)(nil),
+		(*TimelineCommand_Backup)(nil),
 	}
 	file_meta_proto_msgTypes[23].OneofWrappers = []any{
 		(*ShardCommand_Advance)(nil),

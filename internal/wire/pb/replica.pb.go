@@ -38,7 +38,9 @@ type MetaIdentity struct {
 	// The run that last answered a forcing poll from this disk. Earlier copies of the disk lack it.
 	OfferedBy uint64 `protobuf:"fixed64,7,opt,name=offered_by,json=offeredBy,proto3" json:"offered_by,omitempty"`
 	// The format version with which the crew was founded, if that stored no level. It comes with `cluster`.
-	FirstFormat   uint32 `protobuf:"varint,110,opt,name=first_format,json=firstFormat,proto3" json:"first_format,omitempty"`
+	FirstFormat uint32 `protobuf:"varint,110,opt,name=first_format,json=firstFormat,proto3" json:"first_format,omitempty"`
+	// The directory was filled from a backup, and has yet to get a roster from the restored timeline.
+	Restored      bool `protobuf:"varint,380,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +129,13 @@ func (x *MetaIdentity) GetFirstFormat() uint32 {
 		return x.FirstFormat
 	}
 	return 0
+}
+
+func (x *MetaIdentity) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
 }
 
 // Era names a crew's latest forced recovery. What a member holds from an earlier era may
@@ -1487,7 +1496,7 @@ var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
 	"\n" +
-	"\rreplica.proto\x12\arealmfs\x1a\rcompare.proto\x1a\vtypes.proto\"\xfc\x01\n" +
+	"\rreplica.proto\x12\arealmfs\x1a\rcompare.proto\x1a\vtypes.proto\"\x99\x02\n" +
 	"\fMetaIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12(\n" +
 	"\x06roster\x18\x02 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x18\n" +
@@ -1497,7 +1506,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x03era\x18\x06 \x01(\v2\f.realmfs.EraR\x03era\x12\x1d\n" +
 	"\n" +
 	"offered_by\x18\a \x01(\x06R\tofferedBy\x12!\n" +
-	"\ffirst_format\x18n \x01(\rR\vfirstFormat\"b\n" +
+	"\ffirst_format\x18n \x01(\rR\vfirstFormat\x12\x1b\n" +
+	"\brestored\x18\xfc\x02 \x01(\bR\brestored\"b\n" +
 	"\x03Era\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
 	"\bprevious\x18\x8c\x01 \x01(\x04R\bprevious\x12\x12\n" +

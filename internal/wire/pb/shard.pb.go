@@ -3762,7 +3762,8 @@ type ShardStatus struct {
 	Leases         uint64 `protobuf:"varint,8,opt,name=leases,proto3" json:"leases,omitempty"`                                         // And marks.
 	Undecided      uint64 `protobuf:"varint,9,opt,name=undecided,proto3" json:"undecided,omitempty"`                                   // Operations across shards that hold locks here.
 	ReadLeases     uint64 `protobuf:"varint,10,opt,name=read_leases,json=readLeases,proto3" json:"read_leases,omitempty"`
-	GivenUp        uint64 `protobuf:"varint,180,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"` // Versions that an operator has given up for lost.
+	GivenUp        uint64 `protobuf:"varint,180,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`             // Versions that an operator has given up for lost.
+	BackupBytes    uint64 `protobuf:"varint,380,opt,name=backup_bytes,json=backupBytes,proto3" json:"backup_bytes,omitempty"` // Of the file data that only backups need, one copy counted.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3884,6 +3885,13 @@ func (x *ShardStatus) GetReadLeases() uint64 {
 func (x *ShardStatus) GetGivenUp() uint64 {
 	if x != nil {
 		return x.GivenUp
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetBackupBytes() uint64 {
+	if x != nil {
+		return x.BackupBytes
 	}
 	return 0
 }
@@ -5200,7 +5208,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x0eReleasingReply\x12\x12\n" +
 	"\x04soon\x18\x01 \x01(\bR\x04soon\"=\n" +
 	"\x12ShardStatusRequest\x12'\n" +
-	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\xb2\x03\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\xd6\x03\n" +
 	"\vShardStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06inodes\x18\x02 \x01(\x04R\x06inodes\x12\x1f\n" +
@@ -5220,7 +5228,8 @@ const file_shard_proto_rawDesc = "" +
 	"\vread_leases\x18\n" +
 	" \x01(\x04R\n" +
 	"readLeases\x12\x1a\n" +
-	"\bgiven_up\x18\xb4\x01 \x01(\x04R\agivenUp\"7\n" +
+	"\bgiven_up\x18\xb4\x01 \x01(\x04R\agivenUp\x12\"\n" +
+	"\fbackup_bytes\x18\xfc\x02 \x01(\x04R\vbackupBytes\"7\n" +
 	"\fAuditRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"z\n" +
 	"\n" +

@@ -999,6 +999,7 @@ type JoinRequest struct {
 	Held          []uint32               `protobuf:"varint,141,rep,packed,name=held,proto3" json:"held,omitempty"`  // The groups of which it has versions.
 	Restores      uint64                 `protobuf:"varint,240,opt,name=restores,proto3" json:"restores,omitempty"` // About the highest number of a rollback or a clone that it has heard of.
 	Seen          *LogPoint              `protobuf:"bytes,147,opt,name=seen,proto3" json:"seen,omitempty"`          // The latest in the timeline's replies to this store.
+	Note          *StoreNote             `protobuf:"bytes,380,opt,name=note,proto3" json:"note,omitempty"`          // For the leader alone, which does not put it in the log.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1096,6 +1097,13 @@ func (x *JoinRequest) GetSeen() *LogPoint {
 	return nil
 }
 
+func (x *JoinRequest) GetNote() *StoreNote {
+	if x != nil {
+		return x.Note
+	}
+	return nil
+}
+
 type JoinReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1106,6 +1114,7 @@ type JoinReply struct {
 	Recovery      *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Restores      uint64                 `protobuf:"varint,240,opt,name=restores,proto3" json:"restores,omitempty"` // The highest number that a rollback or a clone has had.
 	Point         *LogPoint              `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
+	Backups       *Backups               `protobuf:"bytes,380,opt,name=backups,proto3" json:"backups,omitempty"` // For the store to note on its disk.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1192,6 +1201,13 @@ func (x *JoinReply) GetRestores() uint64 {
 func (x *JoinReply) GetPoint() *LogPoint {
 	if x != nil {
 		return x.Point
+	}
+	return nil
+}
+
+func (x *JoinReply) GetBackups() *Backups {
+	if x != nil {
+		return x.Backups
 	}
 	return nil
 }
@@ -1284,6 +1300,7 @@ type ReportReply struct {
 	Recovery      *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Restores      uint64                 `protobuf:"varint,240,opt,name=restores,proto3" json:"restores,omitempty"` // As in JoinReply.
 	Point         *LogPoint              `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
+	Backups       *Backups               `protobuf:"bytes,380,opt,name=backups,proto3" json:"backups,omitempty"` // As in JoinReply.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1367,6 +1384,13 @@ func (x *ReportReply) GetPoint() *LogPoint {
 	return nil
 }
 
+func (x *ReportReply) GetBackups() *Backups {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
+}
+
 // VouchRequest is answered only if the timeline still has all that a store has heard from it.
 type VouchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1434,6 +1458,7 @@ type TimelineStatus struct {
 	Stopped             []*TimelineStatus_Restore `protobuf:"bytes,240,rep,name=stopped,proto3" json:"stopped,omitempty"`                                                       // The rollbacks and clones that the recovery has found, and may be half done.
 	UnlistedStopped     uint64                    `protobuf:"varint,330,opt,name=unlisted_stopped,json=unlistedStopped,proto3" json:"unlisted_stopped,omitempty"`               // How many more there are.
 	OutAfterNanoseconds int64                     `protobuf:"varint,200,opt,name=out_after_nanoseconds,json=outAfterNanoseconds,proto3" json:"out_after_nanoseconds,omitempty"` // The silence after which this leader takes a store out.
+	Backups             *Backups                  `protobuf:"bytes,380,opt,name=backups,proto3" json:"backups,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1550,6 +1575,13 @@ func (x *TimelineStatus) GetOutAfterNanoseconds() int64 {
 		return x.OutAfterNanoseconds
 	}
 	return 0
+}
+
+func (x *TimelineStatus) GetBackups() *Backups {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
 }
 
 // AcceptRecoveryRequest lets the stores delete again, and is answered with the Recovery.
@@ -2374,7 +2406,7 @@ var File_timeline_proto protoreflect.FileDescriptor
 
 const file_timeline_proto_rawDesc = "" +
 	"\n" +
-	"\x0etimeline.proto\x12\arealmfs\x1a\vstore.proto\x1a\vtypes.proto\"B\n" +
+	"\x0etimeline.proto\x12\arealmfs\x1a\fbackup.proto\x1a\vstore.proto\x1a\vtypes.proto\"B\n" +
 	"\x12OpenSessionRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"p\n" +
@@ -2452,7 +2484,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\brestored\x18) \x01(\x04R\brestored\x12 \n" +
 	"\vnever_began\x18\xca\x02 \x01(\bR\n" +
 	"neverBegan\x12,\n" +
-	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\xee\x01\n" +
+	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\x97\x02\n" +
 	"\vJoinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -2462,7 +2494,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12\x13\n" +
 	"\x04held\x18\x8d\x01 \x03(\rR\x04held\x12\x1b\n" +
 	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\x12&\n" +
-	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\x9c\x02\n" +
+	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\x12'\n" +
+	"\x04note\x18\xfc\x02 \x01(\v2\x12.realmfs.StoreNoteR\x04note\"\xc9\x02\n" +
 	"\tJoinReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12$\n" +
@@ -2471,14 +2504,15 @@ const file_timeline_proto_rawDesc = "" +
 	"\x06secret\x18F \x01(\fR\x06secret\x12.\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12\x1b\n" +
 	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\x12(\n" +
-	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xd2\x01\n" +
+	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x12+\n" +
+	"\abackups\x18\xfc\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\"\xd2\x01\n" +
 	"\rReportRequest\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.realmfs.StoreStatusR\x06status\x12!\n" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12!\n" +
 	"\ffenced_after\x18\x03 \x01(\x04R\vfencedAfter\x12%\n" +
 	"\x0eroster_version\x18\n" +
 	" \x01(\x04R\rrosterVersion\x12&\n" +
-	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\x88\x02\n" +
+	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xb5\x02\n" +
 	"\vReportReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x16\n" +
@@ -2487,10 +2521,11 @@ const file_timeline_proto_rawDesc = "" +
 	" \x01(\v2\x10.realmfs.ClusterR\x06roster\x12.\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12\x1b\n" +
 	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\x12(\n" +
-	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"K\n" +
+	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x12+\n" +
+	"\abackups\x18\xfc\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\"K\n" +
 	"\fVouchRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12%\n" +
-	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\x84\x06\n" +
+	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xb1\x06\n" +
 	"\x0eTimelineStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x01(\x04R\tsnapshots\x12\x1a\n" +
@@ -2503,7 +2538,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\x0frecovery_awaits\x18\x8d\x01 \x01(\tR\x0erecoveryAwaits\x12:\n" +
 	"\astopped\x18\xf0\x01 \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\astopped\x12*\n" +
 	"\x10unlisted_stopped\x18\xca\x02 \x01(\x04R\x0funlistedStopped\x123\n" +
-	"\x15out_after_nanoseconds\x18\xc8\x01 \x01(\x03R\x13outAfterNanoseconds\x1a\xe6\x01\n" +
+	"\x15out_after_nanoseconds\x18\xc8\x01 \x01(\x03R\x13outAfterNanoseconds\x12+\n" +
+	"\abackups\x18\xfc\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\x1a\xe6\x01\n" +
 	"\aRestore\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05clone\x18\x02 \x01(\bR\x05clone\x12\x12\n" +
@@ -2618,11 +2654,13 @@ var file_timeline_proto_goTypes = []any{
 	(*Cluster)(nil),                // 32: realmfs.Cluster
 	(*Snapshot)(nil),               // 33: realmfs.Snapshot
 	(*LogPoint)(nil),               // 34: realmfs.LogPoint
-	(*Recovery)(nil),               // 35: realmfs.Recovery
-	(*StoreStatus)(nil),            // 36: realmfs.StoreStatus
-	(*ExpiringCredential)(nil),     // 37: realmfs.ExpiringCredential
-	(*Seat)(nil),                   // 38: realmfs.Seat
-	(*Session)(nil),                // 39: realmfs.Session
+	(*StoreNote)(nil),              // 35: realmfs.StoreNote
+	(*Recovery)(nil),               // 36: realmfs.Recovery
+	(*Backups)(nil),                // 37: realmfs.Backups
+	(*StoreStatus)(nil),            // 38: realmfs.StoreStatus
+	(*ExpiringCredential)(nil),     // 39: realmfs.ExpiringCredential
+	(*Seat)(nil),                   // 40: realmfs.Seat
+	(*Session)(nil),                // 41: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
 	31, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
@@ -2634,31 +2672,35 @@ var file_timeline_proto_depIdxs = []int32{
 	33, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
 	33, // 7: realmfs.SnapshotReply.earlier:type_name -> realmfs.Snapshot
 	34, // 8: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
-	31, // 9: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	32, // 10: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	35, // 11: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	34, // 12: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
-	36, // 13: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	34, // 14: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
-	31, // 15: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	32, // 16: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	35, // 17: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	34, // 18: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
-	34, // 19: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
-	31, // 20: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	37, // 21: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
-	30, // 22: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	35, // 23: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	30, // 24: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	32, // 25: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	38, // 26: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
-	0,  // 27: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	39, // 28: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	35, // 9: realmfs.JoinRequest.note:type_name -> realmfs.StoreNote
+	31, // 10: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	32, // 11: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	36, // 12: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	34, // 13: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
+	37, // 14: realmfs.JoinReply.backups:type_name -> realmfs.Backups
+	38, // 15: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	34, // 16: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
+	31, // 17: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	32, // 18: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	36, // 19: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	34, // 20: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
+	37, // 21: realmfs.ReportReply.backups:type_name -> realmfs.Backups
+	34, // 22: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
+	31, // 23: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	39, // 24: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
+	30, // 25: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	36, // 26: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	30, // 27: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	37, // 28: realmfs.TimelineStatus.backups:type_name -> realmfs.Backups
+	32, // 29: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	40, // 30: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
+	0,  // 31: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
+	41, // 32: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_timeline_proto_init() }
@@ -2666,6 +2708,7 @@ func file_timeline_proto_init() {
 	if File_timeline_proto != nil {
 		return
 	}
+	file_backup_proto_init()
 	file_store_proto_init()
 	file_types_proto_init()
 	file_timeline_proto_msgTypes[9].OneofWrappers = []any{}

@@ -1658,9 +1658,10 @@ type Cluster struct {
 	Draining []string               `protobuf:"bytes,6,rep,name=draining,proto3" json:"draining,omitempty"` // To give up their seats, and take no others.
 	// The shards that get new directories: all but one that is being added.
 	Open          uint32   `protobuf:"varint,7,opt,name=open,proto3" json:"open,omitempty"`
-	Tenures       uint64   `protobuf:"varint,8,opt,name=tenures,proto3" json:"tenures,omitempty"`          // The last one given out.
-	Revoked       []uint64 `protobuf:"fixed64,60,rep,packed,name=revoked,proto3" json:"revoked,omitempty"` // The serial numbers of credentials, sorted.
-	Removed       []string `protobuf:"bytes,120,rep,name=removed,proto3" json:"removed,omitempty"`         // Meta nodes that have left, oldest first. Mounts may still be given their addresses.
+	Tenures       uint64   `protobuf:"varint,8,opt,name=tenures,proto3" json:"tenures,omitempty"`                                 // The last one given out.
+	Revoked       []uint64 `protobuf:"fixed64,60,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`                        // The serial numbers of credentials, sorted.
+	Removed       []string `protobuf:"bytes,120,rep,name=removed,proto3" json:"removed,omitempty"`                                // Meta nodes that have left, oldest first. Mounts may still be given their addresses.
+	RestoredFrom  uint64   `protobuf:"varint,380,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"` // The number of the last backup that was restored, or 0.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1765,6 +1766,13 @@ func (x *Cluster) GetRemoved() []string {
 	return nil
 }
 
+func (x *Cluster) GetRestoredFrom() uint64 {
+	if x != nil {
+		return x.RestoredFrom
+	}
+	return 0
+}
+
 // Recovery describes the latest recovery from a loss of metadata. It begins an era:
 // a stretch of the timeline whose positions are above all that were ever used.
 type Recovery struct {
@@ -1776,6 +1784,7 @@ type Recovery struct {
 	RemovedNames     uint64                 `protobuf:"varint,5,opt,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`             // Their inodes were lost.
 	FoundInodes      uint64                 `protobuf:"varint,6,opt,name=found_inodes,json=foundInodes,proto3" json:"found_inodes,omitempty"`                // Their names were lost, so they got new ones in /lost+found.ERA.
 	DeletedSnapshots uint64                 `protobuf:"varint,7,opt,name=deleted_snapshots,json=deletedSnapshots,proto3" json:"deleted_snapshots,omitempty"` // Some shard had lost its part of them.
+	Backup           uint64                 `protobuf:"varint,380,opt,name=backup,proto3" json:"backup,omitempty"`                                           // The backup whose restore it follows, or 0.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1855,6 +1864,13 @@ func (x *Recovery) GetFoundInodes() uint64 {
 func (x *Recovery) GetDeletedSnapshots() uint64 {
 	if x != nil {
 		return x.DeletedSnapshots
+	}
+	return 0
+}
+
+func (x *Recovery) GetBackup() uint64 {
+	if x != nil {
+		return x.Backup
 	}
 	return 0
 }
@@ -2685,7 +2701,7 @@ const file_types_proto_rawDesc = "" +
 	"\tMapChange\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12&\n" +
 	"\x06stores\x18\x02 \x03(\v2\x0e.realmfs.StoreR\x06stores\x12&\n" +
-	"\x06groups\x18\x03 \x03(\v2\x0e.realmfs.GroupR\x06groups\"\x84\x02\n" +
+	"\x06groups\x18\x03 \x03(\v2\x0e.realmfs.GroupR\x06groups\"\xaa\x02\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05metas\x18\x02 \x03(\tR\x05metas\x12\x16\n" +
@@ -2696,7 +2712,8 @@ const file_types_proto_rawDesc = "" +
 	"\x04open\x18\a \x01(\rR\x04open\x12\x18\n" +
 	"\atenures\x18\b \x01(\x04R\atenures\x12\x18\n" +
 	"\arevoked\x18< \x03(\x06R\arevoked\x12\x18\n" +
-	"\aremoved\x18x \x03(\tR\aremoved\"\xa8\x02\n" +
+	"\aremoved\x18x \x03(\tR\aremoved\x12$\n" +
+	"\rrestored_from\x18\xfc\x02 \x01(\x04R\frestoredFrom\"\xc1\x02\n" +
 	"\bRecovery\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12-\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x17.realmfs.Recovery.StageR\x05stage\x12\x12\n" +
@@ -2704,7 +2721,8 @@ const file_types_proto_rawDesc = "" +
 	"\apending\x18\x04 \x01(\bR\apending\x12#\n" +
 	"\rremoved_names\x18\x05 \x01(\x04R\fremovedNames\x12!\n" +
 	"\ffound_inodes\x18\x06 \x01(\x04R\vfoundInodes\x12+\n" +
-	"\x11deleted_snapshots\x18\a \x01(\x04R\x10deletedSnapshots\"*\n" +
+	"\x11deleted_snapshots\x18\a \x01(\x04R\x10deletedSnapshots\x12\x17\n" +
+	"\x06backup\x18\xfc\x02 \x01(\x04R\x06backup\"*\n" +
 	"\x05Stage\x12\b\n" +
 	"\x04OVER\x10\x00\x12\n" +
 	"\n" +

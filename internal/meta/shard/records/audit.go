@@ -28,6 +28,7 @@ func Audit(state pebble.Reader, prefix kv.Key, shard realm.Shard, restoring Rest
 	a := audit{Load(state, prefix, shard).Read(state), &pb.AuditReply{}, restoring}
 	a.checkFiling()
 	a.GivenUp = a.checkVersions()
+	a.checkBackups()
 	a.checkEntries()
 	a.checkTree()
 	a.checkInodes()

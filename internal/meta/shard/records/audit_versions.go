@@ -34,7 +34,7 @@ func (a audit) checkVersions() (lost uint64) {
 		if count&givenUp != 0 {
 			lost++
 		}
-		add(key, -(count &^ givenUp))
+		add(key, -(count & recordNames))
 	}
 	wrong := map[uint64]bool{}
 	for number, sum := range sums {
@@ -70,7 +70,7 @@ func (a audit) compareVersions(suspected func(kv.Key) bool) {
 		}
 	}
 	for key, count := range kv.Under(a.state, a.prefix.Byte(versionKeys)) {
-		if counted := kv.Key(count).UintAt(0) &^ givenUp; suspected(key) && counted != names[string(key)] {
+		if counted := kv.Key(count).UintAt(0) & recordNames; suspected(key) && counted != names[string(key)] {
 			a.problem("version %x is counted %d times, but named %d times", key, counted, names[string(key)])
 		}
 		delete(names, string(key))

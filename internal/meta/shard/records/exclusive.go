@@ -88,7 +88,7 @@ func (t *tally) add(ino realm.Ino, v value, died realm.Position) {
 		return
 	}
 	object := decode[pb.Object](v)
-	if records := kv.GetUint(t.state, t.versionKey(object.Version)) &^ givenUp; records > 1 {
+	if records := kv.GetUint(t.state, t.versionKey(object.Version)) & recordNames; records > 1 {
 		t.Shares = append(t.Shares, &pb.ExclusiveReply_Share{Snapshot: uint64(holder), Version: object.Version, Length: object.Length, Records: records})
 	} else if holder != 0 {
 		t.Bytes[index] += uint64(object.Length)

@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// givenUp is a mark in a version's count of names, so it goes with the last name.
-	givenUp uint64 = 1 << 63
 	// locateBytes is about how large a reply to Locate gets before it is cut short.
 	locateBytes = 1 << 20
 	// useBytes is about what a use takes besides its names, so no page has more than pageUses.

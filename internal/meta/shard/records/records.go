@@ -19,11 +19,15 @@
 //	n snapshot               pb.Snapshot, while it is live
 //	d snapshot               deleted: the last key that trimming has dealt with
 //	v group session number digest
-//	                         how many records name the data version; the top bit is set if it has been given up
+//	                         how many records and backups name the data version (see versions.go)
 //	g                        how many data versions have been given up
 //	a dir born name          empty: a version of the entry, written in a directory that a snapshot held
 //	L snapshot               empty: an inode with several links has been filed under it
 //	R snapshot               its reach: the newest other snapshot that has held an inode filed under it
+//	B backup                 pb.Retention
+//	b backup version-key     a dropped record's name for a data version, which the backup needs (see backups.go)
+//	k version-key            the length of a data version that only backups name
+//	K                        the sum of those lengths
 package records
 
 import (
@@ -61,6 +65,11 @@ const (
 	addedKeys    = 'a'
 	linkedKeys   = 'L'
 	reachKeys    = 'R'
+
+	backupKeys     = 'B'
+	retainedKeys   = 'b'
+	backupOnlyKeys = 'k'
+	backupBytesKey = 'K'
 )
 
 // oldShift turns a kind into the first byte of its old versions' keys.
@@ -75,6 +84,7 @@ type Records struct {
 	named     map[snapshotName]realm.Position
 	filed     map[realm.Position]uint64 // Deleted snapshots included.
 	deleted   []realm.Position          // Those that wait for trimming, ascending.
+	backups   []*backup                 // Ascending. Expired ones stay until they are trimmed.
 
 	recent recent
 	kept   int // Old versions made since Load.
@@ -99,6 +109,7 @@ func Load(state pebble.Reader, prefix kv.Key, shard realm.Shard) *Records {
 	for key := range kv.Under(state, prefix.Byte(deletedKeys)) {
 		r.deleted = append(r.deleted, realm.Position(key.LastUint()))
 	}
+	r.loadBackups(state)
 	return r
 }
 
@@ -436,12 +447,12 @@ func (r *Records) versionKey(version *pb.Version) kv.Key {
 		Uint(version.GetDigestHigh()).Uint(version.GetDigestLow())
 }
 
-// Names reports whether some record names a data version.
+// Names reports whether some record or backup names a data version.
 func (r Reader) Names(version *pb.Version) bool {
 	return kv.GetUint(r.state, r.versionKey(version)) > 0
 }
 
-// Named yields the data versions of a group that records name, after the given one. It
+// Named yields the data versions of a group that are named, after the given one. It
 // leaves out those that have been given up.
 func (r Reader) Named(group uint32, after *pb.Version) iter.Seq[*pb.Version] {
 	return func(yield func(*pb.Version) bool) {
@@ -452,10 +463,7 @@ func (r Reader) Named(group uint32, after *pb.Version) iter.Seq[*pb.Version] {
 			if kv.Key(count).UintAt(0)&givenUp != 0 {
 				continue
 			}
-			name := key[len(key)-32:]
-			if !yield(&pb.Version{
-				Group: group, Shard: uint32(r.shard), Session: name.UintAt(0), Number: name.UintAt(8), DigestHigh: name.UintAt(16), DigestLow: name.UintAt(24),
-			}) {
+			if !yield(r.versionAt(key)) {
 				return
 			}
 		}

@@ -58,8 +58,8 @@ func (w *Writer) awaitTrim(sequence realm.Position) {
 	kv.Set(w.batch, w.prefix.Byte(deletedKeys).Uint(uint64(sequence)), nil)
 }
 
-// NeedsTrim reports whether anything is filed under a deleted snapshot.
-func (r *Records) NeedsTrim() bool { return len(r.deleted) > 0 }
+// NeedsTrim reports whether anything is filed under a deleted snapshot or an expired backup.
+func (r *Records) NeedsTrim() bool { return len(r.deleted) > 0 || r.expiredBackup() != nil }
 
 // Kept returns a count that rises by one for each new old version.
 func (r *Records) Kept() int { return r.kept }
@@ -69,13 +69,15 @@ func (r *Records) Kept() int { return r.kept }
 // Half goes to the newest of those snapshots and half to the oldest, so that one
 // great deletion does not hold back the space that retention frees meanwhile.
 // A record that is large, or takes a long search, counts as several.
+// An expired backup gets as large a budget of its own.
 func (w *Writer) Trim(budget int) {
+	w.trimBackup(budget)
 	w.trimEnd(budget/2, true)
 	w.trimEnd(budget-budget/2, false)
 }
 
 func (w *Writer) trimEnd(budget int, newest bool) {
-	for budget > 0 && w.NeedsTrim() {
+	for budget > 0 && len(w.deleted) > 0 {
 		i := 0
 		if newest {
 			i = len(w.deleted) - 1
@@ -132,9 +134,8 @@ func (w *Writer) refile(oldKey kv.Key, deleted realm.Position) {
 	kv.Delete(w.batch, oldKey)
 	switch k {
 	case objectKind:
-		version := decode[pb.Object](v).Version
-		if !w.unname(version) {
-			w.Released = append(w.Released, version)
+		if object := decode[pb.Object](v); !w.unname(object, v.born()) {
+			w.Released = append(w.Released, object.Version)
 		}
 	case entryKind:
 		kv.Delete(w.batch, w.addedKey(id, v.born()))

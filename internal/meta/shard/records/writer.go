@@ -179,7 +179,7 @@ func (w *Writer) SetObject(file *pb.Inode, object *pb.Object) {
 }
 
 // Replace is SetObject for a caller that deals with the replaced object itself. It
-// returns that object, or nil, and whether some record still names its version.
+// returns that object, or nil, and whether some record or backup still names its version.
 func (w *Writer) Replace(file *pb.Inode, object *pb.Object) (replaced *pb.Object, named bool) {
 	id := idOf(realm.Ino(file.Ino)).Uint(object.Index)
 	var v value
@@ -192,8 +192,7 @@ func (w *Writer) Replace(file *pb.Inode, object *pb.Object) (replaced *pb.Object
 		w.put(objectKind, id, &pb.Object{
 			Index: object.Index, Version: object.Version, Length: object.Length, Sequence: object.Sequence, Generation: file.Generation,
 		})
-		key := w.versionKey(object.Version)
-		kv.PutUint(w.batch, key, kv.GetUint(w.state, key)+1)
+		w.name(object)
 		file.Allocated += uint64(object.Length)
 	}
 	if v == nil {
@@ -203,23 +202,5 @@ func (w *Writer) Replace(file *pb.Inode, object *pb.Object) (replaced *pb.Object
 	file.Allocated -= uint64(replaced.Length)
 	holder, died := w.replacedHolder(file, replaced, v)
 	w.keepUntil(objectKind, id, v, holder, died)
-	return replaced, holder != 0 || w.unname(replaced.Version)
-}
-
-// unname takes one name from a version, and reports whether it has any left.
-func (w *Writer) unname(version *pb.Version) (named bool) {
-	key := w.versionKey(version)
-	count := kv.GetUint(w.state, key)
-	switch count &^ givenUp {
-	case 0:
-		panic("a record names a version that is not counted: " + version.String())
-	case 1:
-		kv.Delete(w.batch, key)
-		if count&givenUp != 0 {
-			w.countGivenUp(false)
-		}
-	default:
-		kv.PutUint(w.batch, key, count-1)
-	}
-	return count&^givenUp > 1
+	return replaced, holder != 0 || w.unname(replaced, v.born())
 }

@@ -1,0 +1,99 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
+)
+
+const (
+	// notesLimit outlasts the wait of a store that has just started, and finds no meta node.
+	notesLimit = 10 * time.Second
+	// notingLimit is how long the stores get to note a revocation, which they hear of with their next report.
+	notingLimit = 3 * wire.HeartbeatEvery
+)
+
+// Notes holds what each store remembers, by its name. It is nil for one that has not told.
+type Notes map[string]*pb.StoreNote
+
+// mostAre reports whether more than half of the stores have a note that passes a test.
+func (n Notes) mostAre(good func(*pb.StoreNote) bool) bool {
+	count := 0
+	for _, note := range n {
+		if note != nil && good(note) {
+			count++
+		}
+	}
+	return 2*count > len(n)
+}
+
+// AskStores collects the notes of the stores at some addresses.
+func AskStores(ctx context.Context, network wire.Network, stores []string) Notes {
+	return askUntilMost(ctx, network, stores, notesLimit, func(*pb.StoreNote) bool { return true })
+}
+
+// askUntilMost asks all the stores, again and again until most notes pass a test or the time is up.
+func askUntilMost(ctx context.Context, network wire.Network, stores []string, limit time.Duration, good func(*pb.StoreNote) bool) Notes {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	node, notes := wire.NewNode(network), Notes{}
+	for backoff := (wire.Backoff{}); ; {
+		round, done := context.WithTimeout(ctx, limit/4)
+		answers := make([]*pb.StoreNote, len(stores))
+		var calls sync.WaitGroup
+		for i, address := range stores {
+			calls.Go(func() { answers[i], _ = wire.StoreNote.Call(round, node, address, &pb.Empty{}) })
+		}
+		calls.Wait()
+		done()
+		for i, address := range stores {
+			notes[address] = cmp.Or(answers[i], notes[address])
+		}
+		if notes.mostAre(good) || backoff.Wait(ctx) != nil {
+			return notes
+		}
+	}
+}
+
+func storesOf(status *pb.TimelineStatus) (addresses []string) {
+	for _, store := range new(placement.Map).With(status.Map).Present() {
+		addresses = append(addresses, store.Address)
+	}
+	return addresses
+}
+
+// AwaitNoted returns nil once no restore can undo the revocation of a credential: either no
+// backup is kept, or most stores have it on their disks, and a restore needs to hear from most.
+func AwaitNoted(ctx context.Context, network wire.Network, metas []string, serial uint64) error {
+	router, err := connect(ctx, network, metas)
+	if err != nil {
+		return err
+	}
+	status, err := askTimeline(ctx, router, wire.TimelineStatus, &pb.Empty{})
+	if err != nil || len(status.Backups.GetKept()) == 0 {
+		return err
+	}
+	noted := func(note *pb.StoreNote) bool { return slices.Contains(note.Revoked, serial) }
+	if !askUntilMost(ctx, network, storesOf(status), notingLimit, noted).mostAre(noted) {
+		return fmt.Errorf("no more than half of the stores have noted it within %v", notingLimit)
+	}
+	return nil
+}
+
+// revoked returns every credential that some store of a cluster knows to be revoked.
+func (n Notes) revoked(cluster uint64) (serials []uint64) {
+	for _, note := range n {
+		if note.GetCluster() == cluster {
+			serials = roster.JoinRevoked(serials, note.Revoked)
+		}
+	}
+	return serials
+}

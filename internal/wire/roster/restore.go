@@ -1,0 +1,49 @@
+package roster
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Restored returns the roster with which the nodes start that are filled from a backup. It keeps
+// the backup's version, so a node that is restored by mistake misleads nobody.
+func Restored(c *pb.Cluster, backup uint64, revoked []uint64) *pb.Cluster {
+	c = proto.CloneOf(c)
+	c.RestoredFrom, c.Revoked = backup, JoinRevoked(c.Revoked, revoked)
+	for _, crew := range c.Crews {
+		for _, seat := range crew.Seats {
+			seat.Formers, seat.Source = nil, "" // Each occupant gets all its data from the backup.
+		}
+	}
+	return c
+}
+
+// Outranking returns the first roster that a restored timeline commits. Nobody knows how high the
+// lost rosters' versions and tenures went, so both are taken from the clock, as an era's positions are.
+func Outranking(c *pb.Cluster, now time.Time) *pb.Cluster {
+	c = proto.CloneOf(c)
+	c.Version, c.Tenures = realm.NextEra(now, c.Version), realm.NextEra(now, c.Tenures)
+	return c
+}
+
+// WithNote returns a roster that has every revocation that a store remembers, and no lower version
+// than the store has noted. It returns nil if this one does.
+func WithNote(c *pb.Cluster, note *pb.StoreNote) *pb.Cluster {
+	revoked := JoinRevoked(c.Revoked, note.GetRevoked())
+	if len(revoked) == len(c.Revoked) && note.GetRosterVersion() <= c.Version {
+		return nil
+	}
+	c = proto.CloneOf(c)
+	c.Version, c.Revoked = max(c.Version, note.RosterVersion)+1, revoked
+	return c
+}
+
+// JoinRevoked returns the union of two lists of credentials, sorted.
+func JoinRevoked(a, b []uint64) []uint64 {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
