@@ -31,6 +31,14 @@ groups:
         annotations:
           summary: "Metadata may have been lost, and the stores delete nothing until an operator accepts that."
 
+      # The shipped timer has then failed twice. A cluster that has no backup reports the time 0.
+      - alert: RealmfsBackupIsOld
+        expr: time() - max(realmfs_cluster_last_backup_timestamp_seconds) > 13 * 3600
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The metadata has no backup from the last 13 hours."
+
       - alert: RealmfsNodeNotReady
         expr: realmfs_ready == 0
         for: 5m

@@ -121,8 +121,11 @@ func Arrange(m *Map, health map[uint32]Health, request *pb.ArrangeStoresRequest,
 }
 
 // Stranded reports whether all of a group's members are down, and one is among the given stores.
+// A group is not stranded while a quorum of former members is up. A restored backup has such groups
+// if their data has moved since it was made.
 func (m *Map) Stranded(group *pb.Group, stores []uint32) bool {
-	return m.Up(group) == 0 && slices.ContainsFunc(group.Members, func(id uint32) bool { return slices.Contains(stores, id) })
+	return m.Up(group) == 0 && m.Up(&pb.Group{Members: group.Former}) < Quorum &&
+		slices.ContainsFunc(group.Members, func(id uint32) bool { return slices.Contains(stores, id) })
 }
 
 // checkDrain refuses what could not be finished. Data is safe without it, since a

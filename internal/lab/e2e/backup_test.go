@@ -114,9 +114,9 @@ func TestMountsOutliveTheLossOfEveryMetaDiskUnderLoad(t *testing.T) {
 	}
 	awaitReport(t, cluster, func(r admin.Report) bool { return r.BackupBytes == 4*3*frameSize && r.LastBackup.Number == made.Number })
 	stolen := filepath.Join(t.TempDir(), "stolen.pem")
-	succeeds(t, "credential", "issue", "stolen", "--dir", cluster.Dir, "--out", stolen)
+	succeeds(t, "credential", "issue", "stolen", "--role", "render", "--dir", cluster.Dir, "--out", stolen)
 	succeeds(t, "credential", "revoke", "stolen", "--dir", cluster.Dir)
-	awaitMetrics(t, cluster, "realmfs_cluster_last_backup_timestamp_seconds 1")
+	awaitMetrics(t, cluster, fmt.Sprint("realmfs_cluster_last_backup_timestamp_seconds ", time.Duration(made.Time.UnixNano()).Seconds()))
 	restoreNode := func(node local.Node) []string {
 		return []string{
 			"backup", "restore", "--from", vault, "--yes", "--data", cluster.DataDir(node), "--advertise", cluster.Address(node),

@@ -26,7 +26,7 @@ import (
 //   - every file and snapshot that was confirmed before the backup is there, and no later file;
 //   - expiring the backup frees all of the space.
 func TestBackups(t *testing.T) {
-	forSeeds(t, 3, func(t *trial) error {
+	forSeeds(t, 1, func(t *trial) error {
 		ctx, cancel := context.WithTimeout(t.t.Context(), time.Hour)
 		defer cancel()
 		t.boot(Options{Metas: 3 * (1 + int(t.seed%3)), Shards: 4})

@@ -14,12 +14,8 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
-const (
-	// notesLimit outlasts the wait of a store that has just started, and finds no meta node.
-	notesLimit = 10 * time.Second
-	// notingLimit is how long the stores get to note a revocation, which they hear of with their next report.
-	notingLimit = 3 * wire.HeartbeatEvery
-)
+// notesLimit outlasts the wait of a store that has just started, and finds no meta node.
+const notesLimit = 10 * time.Second
 
 // Notes holds what each store remembers, by its name. It is nil for one that has not told.
 type Notes map[string]*pb.StoreNote
@@ -37,16 +33,16 @@ func (n Notes) mostAre(good func(*pb.StoreNote) bool) bool {
 
 // AskStores collects the notes of the stores at some addresses.
 func AskStores(ctx context.Context, network wire.Network, stores []string) Notes {
-	return askUntilMost(ctx, network, stores, notesLimit, func(*pb.StoreNote) bool { return true })
+	return askUntilMost(ctx, network, stores, func(*pb.StoreNote) bool { return true })
 }
 
 // askUntilMost asks all the stores, again and again until most notes pass a test or the time is up.
-func askUntilMost(ctx context.Context, network wire.Network, stores []string, limit time.Duration, good func(*pb.StoreNote) bool) Notes {
-	ctx, cancel := context.WithTimeout(ctx, limit)
+func askUntilMost(ctx context.Context, network wire.Network, stores []string, good func(*pb.StoreNote) bool) Notes {
+	ctx, cancel := context.WithTimeout(ctx, notesLimit)
 	defer cancel()
 	node, notes := wire.NewNode(network), Notes{}
 	for backoff := (wire.Backoff{}); ; {
-		round, done := context.WithTimeout(ctx, limit/4)
+		round, done := context.WithTimeout(ctx, notesLimit/4)
 		answers := make([]*pb.StoreNote, len(stores))
 		var calls sync.WaitGroup
 		for i, address := range stores {
@@ -82,8 +78,8 @@ func AwaitNoted(ctx context.Context, network wire.Network, metas []string, seria
 		return err
 	}
 	noted := func(note *pb.StoreNote) bool { return slices.Contains(note.Revoked, serial) }
-	if !askUntilMost(ctx, network, storesOf(status), notingLimit, noted).mostAre(noted) {
-		return fmt.Errorf("no more than half of the stores have noted it within %v", notingLimit)
+	if !askUntilMost(ctx, network, storesOf(status), noted).mostAre(noted) {
+		return fmt.Errorf("no more than half of the stores have noted it within %v", notesLimit)
 	}
 	return nil
 }

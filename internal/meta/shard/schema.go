@@ -23,6 +23,7 @@ var Schema = kv.Schema{
 	"m": {Message: &pb.MapChange{}},
 
 	"rn": {Message: &pb.Snapshot{}},
+	"rB": {Message: &pb.Retention{}},
 	"ri": {Head: 8, Message: &pb.Inode{}},
 	"rI": {Head: 8, Message: &pb.Inode{}},
 	"re": {Head: 8, Message: &pb.Entry{}},
