@@ -885,3 +885,11 @@ beside forks, it staged 226 parts of 520,192 or 1,040,384 bytes. Every write was
 This test and `TestUpStatusDownAndUpAgain` now demand at least those bytes at the first healthy answer, more only beside a backlog, and exactly those in the end.
 A surplus can therefore hide a copy that is missing for a moment. Reading this change also showed that a store could report no backlog while it still counted bytes that it was dropping, which is fixed.
 This one also looks at each store. Its faults, timing and limits are the same: a first version waited for the trim before the faults, and a second reader found that this lost coverage.
+
+## Backups
+
+| Change | Why | Why it is as strict |
+|---|---|---|
+| `studio.clear` of `TestRecoveries` calls a new `removeAll` | `TestBackups` deletes everything while a backup holds the space | The same steps run in the same order. |
+| `TestEachRoleMayCallTheseMethodsOnly` tries methods up to 4,095, and an administrator may call three more | The calls of backups have higher numbers | It tries more, and still demands the exact list. |
+| The planted bugs `r16-copies-are-not-counted` and `schedules-stop-at-failover` | The lines around them have moved | Each makes the same mistake. |

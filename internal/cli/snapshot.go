@@ -72,7 +72,8 @@ FREES is the size of the 1 MiB pieces of files that only this snapshot has, coun
 once; the stores hold three copies. What two snapshots share counts for neither.
 Deleting the snapshot frees just that, if files were replaced or removed. A piece that
 was changed in place shares its unchanged bytes with its successor and still counts
-in full, so then less is freed. Of a piece that was cut short, only the rest counts.`,
+in full, so then less is freed. Of a piece that was cut short, only the rest counts.
+What a backup of the metadata names is freed only when that expires.`,
 		Example: "  realmfs snapshot list shots/010",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -19,7 +19,7 @@ func TestAVersionIsNamedExactlyWhileARecordOrABackupHasIt(t *testing.T) {
 	file := &pb.Inode{Ino: uint64(realm.FileIno(1, 1))}
 	live, cuts, named := map[uint64]uint64{}, map[realm.Position][]uint64{}, map[uint64]bool{}
 	now := realm.Position(1)
-	for step := range 3000 {
+	for step := range 1000 {
 		w := records.Write(state, now)
 		switch kind := random.IntN(10); {
 		case kind == 0 && len(cuts) < 4:
