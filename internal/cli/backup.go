@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/meta/backup"
+	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -38,7 +40,7 @@ func newBackupCreate() *cobra.Command {
 		Use:   "create --to PATH",
 		Short: "Write the metadata, as of one moment, to a directory",
 		Long: `Write the metadata, as of one moment, to a new directory in PATH. Saves go on meanwhile.
-PATH should be on another machine than the meta nodes, and not in this cluster.
+PATH should be on another machine than the meta nodes, and cannot be in a realmfs mount.
 
 Until the backup expires, the stores keep the data of every file and snapshot that
 it names, even of those that are overwritten or deleted. 'realmfs status' shows that space.
@@ -56,6 +58,9 @@ cluster's secret, so only its owner can read it.`,
 			}
 			if options.To, err = filepath.Abs(options.To); err != nil {
 				return err
+			}
+			if isInMount(options.To) {
+				return fmt.Errorf("%s is in a realmfs mount, where a backup could be lost with the metadata: give a directory on another disk", printable(options.To))
 			}
 			if host, err := os.Hostname(); err == nil {
 				options.Label = host + ":" + options.To
@@ -82,6 +87,15 @@ cluster's secret, so only its owner can read it.`,
 	cmd.Flags().IntVar(&options.Keep, "keep", 2, "how many backups stay restorable, this one included")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
+}
+
+// isInMount reports whether an absolute path, which need not exist yet, leads into a realmfs mount.
+func isInMount(path string) bool {
+	_, err := control.Counters(path)
+	if errors.Is(err, fs.ErrNotExist) && path != "/" {
+		return isInMount(filepath.Dir(path))
+	}
+	return err == nil
 }
 
 func newBackupList() *cobra.Command {

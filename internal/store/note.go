@@ -95,7 +95,7 @@ func (s *store) updateNote(dir *directory, backups *pb.Backups, recovery *pb.Rec
 	if latest.RestoredFrom != 0 {
 		note.RosterVersion = max(note.RosterVersion, latest.Version)
 	}
-	if backups == nil && note.Backups != nil { // The timeline has gone back to before the first.
+	if backups == nil { // The timeline may have gone back to before the first.
 		backups = &pb.Backups{Position: recovery.GetEra()}
 	}
 	if backups.GetPosition() > note.Backups.GetPosition() && !recovery.GetPending() {

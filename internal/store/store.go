@@ -223,7 +223,6 @@ func (s *store) join(ctx context.Context, config Config, dir *directory) error {
 	reply, err := wire.Join.Ask(ctx, s.router, realm.Timeline, &pb.JoinRequest{
 		Id: dir.stamp.Store, Address: config.Advertise, Domain: config.Domain, Nonce: s.nonce,
 		Capacity: uint64(s.engine.Stats().CapacityBytes), Era: dir.era(), Held: s.heldGroups(), Restores: s.restores, Seen: seen,
-		Note: &pb.StoreNote{Revoked: s.note.GetRevoked(), RosterVersion: s.note.GetRosterVersion()},
 	})
 	if err != nil {
 		return fmt.Errorf("joining the cluster: %w", err)

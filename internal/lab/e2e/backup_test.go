@@ -179,6 +179,8 @@ func TestRestoreRefusesBadBackupsAndUpServesAGoodOne(t *testing.T) {
 	dir := t.TempDir()
 	older, foreign := createBackup(t, cluster, dir+"/older"), createBackup(t, stranger, dir+"/foreign")
 	fails(t, "another cluster", "backup", "create", "--dir", cluster.Dir, "--to", dir+"/foreign")
+	fails(t, "in a realmfs mount", "backup", "create", "--dir", cluster.Dir, "--to", cluster.MountPath(0)+"/new/vault")
+	fails(t, "--keep must be", "backup", "create", "--dir", cluster.Dir, "--to", dir, "--keep", "32")
 	shot := saveShot(t, cluster.MountPath(0), "shot")
 	good := createBackup(t, cluster, dir+"/good")
 	check(t, filepath.WalkDir(dir+"/good", func(path string, entry fs.DirEntry, err error) error {

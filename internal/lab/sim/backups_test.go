@@ -238,6 +238,28 @@ func TestBackupGoesOnFromAnotherMemberBetweenPages(t *testing.T) {
 	})
 }
 
+func TestShardThatHearsOfACutLateFreezesAtTheCut(t *testing.T) {
+	directed(t, Options{Metas: 6, Shards: 1}, func(ctx context.Context, c *Cluster, must func(error)) {
+		fs, vault := c.Connect("render").FS(), simdisk.New(DiskCapacity)
+		must(errors.Join(fs.WriteFile(ctx, "/frame", []byte("old")), fs.Mkdir(ctx, "/.snap/old", 0o755), fs.Unlink(ctx, "/frame")))
+		supervisor := c.Connect("supervisor")
+		c.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			return simnet.Fate{DropRequest: call.Request.Method == wire.Follow.ID}
+		})
+		time.Sleep(2 * wire.LongPoll)
+		done := make(chan error)
+		go func() { _, err := c.createBackup(ctx, vault, "/vault", 1); done <- err }()
+		time.Sleep(time.Second)
+		go func() { done <- supervisor.DeleteSnapshot(ctx, client.Root, "old") }()
+		time.Sleep(time.Second)
+		c.Net.SetHook(nil)
+		must(errors.Join(<-done, <-done))
+		c.destroyMetas()
+		must(errors.Join(c.restoreBackup(ctx, vault, "/vault"), c.awaitRestored(ctx)))
+		must(holds(ctx, c.Connect("viewer").FS(), "/.snap/old/frame", "old"))
+	})
+}
+
 func TestRestoreFinishesTheRollbackThatWasUnderWayAtTheCut(t *testing.T) {
 	directed(t, Options{}, func(ctx context.Context, c *Cluster, must func(error)) {
 		render, vault := c.Connect("render"), simdisk.New(DiskCapacity)

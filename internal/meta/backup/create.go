@@ -95,11 +95,6 @@ func Create(ctx context.Context, network wire.Network, metas []string, options O
 		w.abandon(ctx)
 		return nil, err // The files stay, since the timeline may have taken them for complete.
 	}
-	// This comes after the completion, since it may take longer than wire.BackupPatience.
-	if _, err := openOne(w.Files, partial); err != nil {
-		_, failure := change(ctx, router, &pb.BackupRequest{What: &pb.BackupRequest_Expire{Expire: backup.Position}})
-		return nil, errors.Join(fmt.Errorf("reading the backup back: %w", err), failure)
-	}
 	if err := errors.Join(w.Files.Rename(partial, report.Path), durable.SyncDir(w.Files, w.To)); err != nil {
 		return nil, err
 	}
@@ -173,11 +168,11 @@ func (w *writer) write(ctx context.Context, dir string) (err error) {
 		return err
 	}
 	m.Parts = make([]*pb.BackupManifest_Part, m.Roster.Shards+1)
-	parts, ctx := errgroup.WithContext(ctx)
+	parts, writing := errgroup.WithContext(ctx)
 	parts.SetLimit(groupsAtOnce)
 	for group := range realm.Shard(len(m.Parts)) {
 		parts.Go(func() (err error) {
-			m.Parts[group], err = w.writePart(ctx, dir, group)
+			m.Parts[group], err = w.writePart(writing, dir, group)
 			return err
 		})
 	}
@@ -188,7 +183,13 @@ func (w *writer) write(ctx context.Context, dir string) (err error) {
 	if err != nil {
 		return err
 	}
-	return errors.Join(durable.WriteFile(w.Files, dir, manifestFile, data), durable.SyncDir(w.Files, w.To))
+	if err := errors.Join(durable.WriteFile(w.Files, dir, manifestFile, data), durable.SyncDir(w.Files, w.To)); err != nil {
+		return err
+	}
+	if _, err := openOne(w.Files, dir, func() error { return w.renew(ctx) }); err != nil {
+		return fmt.Errorf("reading the backup back: %w", err)
+	}
+	return nil
 }
 
 func (w *writer) writePart(ctx context.Context, dir string, group realm.Shard) (_ *pb.BackupManifest_Part, err error) {
@@ -284,7 +285,7 @@ func (w *writer) abandon(ctx context.Context) {
 }
 
 // supersede expires the oldest backups, and removes from the destination all that have
-// been expired. While a recovery awaits an operator those can still be restored, and stay.
+// expired. While a recovery awaits an operator those can still be restored, and stay.
 func (w *writer) supersede(ctx context.Context, kept *pb.Backups, report *Report, recovering bool) (err error) {
 	older := slices.DeleteFunc(slices.Clone(kept.Kept), func(backup *pb.Backup) bool { return backup.Position >= report.Number })
 	for _, backup := range older[:max(0, len(older)-max(w.Keep-1, 0))] {

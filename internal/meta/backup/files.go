@@ -139,14 +139,14 @@ func Open(files vfs.FS, path string) (*Backup, error) {
 		}
 		path = entries[len(entries)-1].path
 	}
-	b, err := openOne(files, path)
+	b, err := openOne(files, path, func() error { return nil })
 	if err != nil && len(entries) > 1 {
 		err = fmt.Errorf("%w; the one before it is %s", err, entries[len(entries)-2].path)
 	}
 	return b, err
 }
 
-func openOne(files vfs.FS, dir string) (*Backup, error) {
+func openOne(files vfs.FS, dir string, afterPage func() error) (*Backup, error) {
 	manifest, err := readManifest(files, dir)
 	if err != nil {
 		return nil, err
@@ -157,7 +157,7 @@ func openOne(files vfs.FS, dir string) (*Backup, error) {
 	b := &Backup{dir, manifest, files}
 	for group := range realm.Shard(len(manifest.Parts)) {
 		for _, err := range b.pages(group) {
-			if err != nil {
+			if err := errors.Join(err, afterPage()); err != nil {
 				return nil, err
 			}
 		}

@@ -4,6 +4,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"
 )
@@ -30,10 +33,17 @@ func (m *Machine) restoredBackup() uint64 {
 	return m.Backup()
 }
 
-// adoptNote gives the roster what a store that joins remembers of lost ones.
+// adoptNote gives the roster what a store that comes from another era remembers of lost rosters.
+// A revocation cannot be undone, so the leader asks the store itself, and believes no stray message.
+// A store that does not answer joins all the same, since the others have the note too.
 func (l *leader) adoptNote(ctx context.Context, request *pb.JoinRequest) error {
-	note := request.Note
-	request.Note = nil
+	var era uint64
+	if l.group.View(func(pebble.Reader) { era = l.machine.era() }); request.Era == era {
+		return nil
+	}
+	call, cancel := context.WithTimeout(ctx, wire.HeartbeatEvery)
+	defer cancel()
+	note, _ := wire.StoreNote.Call(call, l.router.Node, request.Address, &pb.Empty{})
 	current, _ := l.crews()
 	return l.changeRoster(ctx, roster.WithNote(current, note), nil)
 }

@@ -999,7 +999,6 @@ type JoinRequest struct {
 	Held          []uint32               `protobuf:"varint,141,rep,packed,name=held,proto3" json:"held,omitempty"`  // The groups of which it has versions.
 	Restores      uint64                 `protobuf:"varint,240,opt,name=restores,proto3" json:"restores,omitempty"` // About the highest number of a rollback or a clone that it has heard of.
 	Seen          *LogPoint              `protobuf:"bytes,147,opt,name=seen,proto3" json:"seen,omitempty"`          // The latest in the timeline's replies to this store.
-	Note          *StoreNote             `protobuf:"bytes,380,opt,name=note,proto3" json:"note,omitempty"`          // For the leader alone, which does not put it in the log.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1093,13 +1092,6 @@ func (x *JoinRequest) GetRestores() uint64 {
 func (x *JoinRequest) GetSeen() *LogPoint {
 	if x != nil {
 		return x.Seen
-	}
-	return nil
-}
-
-func (x *JoinRequest) GetNote() *StoreNote {
-	if x != nil {
-		return x.Note
 	}
 	return nil
 }
@@ -2484,7 +2476,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\brestored\x18) \x01(\x04R\brestored\x12 \n" +
 	"\vnever_began\x18\xca\x02 \x01(\bR\n" +
 	"neverBegan\x12,\n" +
-	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\x97\x02\n" +
+	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\xee\x01\n" +
 	"\vJoinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -2494,8 +2486,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12\x13\n" +
 	"\x04held\x18\x8d\x01 \x03(\rR\x04held\x12\x1b\n" +
 	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\x12&\n" +
-	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\x12'\n" +
-	"\x04note\x18\xfc\x02 \x01(\v2\x12.realmfs.StoreNoteR\x04note\"\xc9\x02\n" +
+	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xc9\x02\n" +
 	"\tJoinReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12$\n" +
@@ -2654,13 +2645,12 @@ var file_timeline_proto_goTypes = []any{
 	(*Cluster)(nil),                // 32: realmfs.Cluster
 	(*Snapshot)(nil),               // 33: realmfs.Snapshot
 	(*LogPoint)(nil),               // 34: realmfs.LogPoint
-	(*StoreNote)(nil),              // 35: realmfs.StoreNote
-	(*Recovery)(nil),               // 36: realmfs.Recovery
-	(*Backups)(nil),                // 37: realmfs.Backups
-	(*StoreStatus)(nil),            // 38: realmfs.StoreStatus
-	(*ExpiringCredential)(nil),     // 39: realmfs.ExpiringCredential
-	(*Seat)(nil),                   // 40: realmfs.Seat
-	(*Session)(nil),                // 41: realmfs.Session
+	(*Recovery)(nil),               // 35: realmfs.Recovery
+	(*Backups)(nil),                // 36: realmfs.Backups
+	(*StoreStatus)(nil),            // 37: realmfs.StoreStatus
+	(*ExpiringCredential)(nil),     // 38: realmfs.ExpiringCredential
+	(*Seat)(nil),                   // 39: realmfs.Seat
+	(*Session)(nil),                // 40: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
 	31, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
@@ -2672,35 +2662,34 @@ var file_timeline_proto_depIdxs = []int32{
 	33, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
 	33, // 7: realmfs.SnapshotReply.earlier:type_name -> realmfs.Snapshot
 	34, // 8: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
-	35, // 9: realmfs.JoinRequest.note:type_name -> realmfs.StoreNote
-	31, // 10: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	32, // 11: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	36, // 12: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	34, // 13: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
-	37, // 14: realmfs.JoinReply.backups:type_name -> realmfs.Backups
-	38, // 15: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	34, // 16: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
-	31, // 17: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	32, // 18: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	36, // 19: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	34, // 20: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
-	37, // 21: realmfs.ReportReply.backups:type_name -> realmfs.Backups
-	34, // 22: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
-	31, // 23: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	39, // 24: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
-	30, // 25: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	36, // 26: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	30, // 27: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	37, // 28: realmfs.TimelineStatus.backups:type_name -> realmfs.Backups
-	32, // 29: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	40, // 30: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
-	0,  // 31: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	41, // 32: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	31, // 9: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	32, // 10: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	35, // 11: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	34, // 12: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
+	36, // 13: realmfs.JoinReply.backups:type_name -> realmfs.Backups
+	37, // 14: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	34, // 15: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
+	31, // 16: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	32, // 17: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	35, // 18: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	34, // 19: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
+	36, // 20: realmfs.ReportReply.backups:type_name -> realmfs.Backups
+	34, // 21: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
+	31, // 22: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	38, // 23: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
+	30, // 24: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	35, // 25: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	30, // 26: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	36, // 27: realmfs.TimelineStatus.backups:type_name -> realmfs.Backups
+	32, // 28: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	39, // 29: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
+	0,  // 30: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
+	40, // 31: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_timeline_proto_init() }
