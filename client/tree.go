@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client/internal/tree"
-	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -17,9 +16,9 @@ type treeHost struct{ client *Client }
 type intent = tree.Intent[*inode]
 
 func newTree(c *Client) *tree.Tree[*inode] {
-	config := tree.Config{
-		CacheBytes: c.config.CacheBytes / 2, ReadLeases: !c.config.NoReadLeases,
-		Term: time.Duration(float64(wire.ClientTerm) / cmp.Or(c.config.ClockRate, 1)),
+	config := tree.Config{CacheBytes: c.config.CacheBytes / 2}
+	if c.TrustsClocks() {
+		config.Term = time.Duration(float64(wire.ClientTerm) / cmp.Or(c.config.ClockRate, 1))
 	}
 	return tree.New(treeHost{c}, config, func(id tree.ID) *inode { return &inode{node: nodeOf(id)} })
 }
@@ -32,14 +31,12 @@ func (h treeHost) Lookup(ctx context.Context, dir tree.ID, pin bool, build func(
 	return inquireLocked(ctx, h.client, wire.Lookup, nodeOf(dir), pin, build)
 }
 
-func (h treeHost) List(ctx context.Context, dir tree.ID, build func(*pb.Header) *pb.ListRequest) (*pb.ListReply, tree.Query, error) {
-	return inquireLocked(ctx, h.client, wire.List, nodeOf(dir), false, build)
+func (h treeHost) Subtree(ctx context.Context, first tree.ID, build func(*pb.Header) *pb.SubtreeRequest) (*pb.SubtreeReply, tree.Query, error) {
+	return inquireLocked(ctx, h.client, wire.Subtree, nodeOf(first), false, build)
 }
 
-func (h treeHost) Renew(ctx context.Context, shard realm.Shard) (*pb.Leases, tree.Query, error) {
-	reply, q, err := inquireLocked(ctx, h.client, wire.Renew, Node{Ino: uint64(realm.FileIno(shard, 0))}, false,
-		func(header *pb.Header) *pb.RenewRequest { return &pb.RenewRequest{Header: header} })
-	return reply.GetLeases(), q, err
+func (h treeHost) List(ctx context.Context, dir tree.ID, build func(*pb.Header) *pb.ListRequest) (*pb.ListReply, tree.Query, error) {
+	return inquireLocked(ctx, h.client, wire.List, nodeOf(dir), false, build)
 }
 
 func (h treeHost) Finish(q tree.Query) { h.client.finish(q) }

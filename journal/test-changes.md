@@ -893,3 +893,10 @@ This one also looks at each store. Its faults, timing and limits are the same: a
 | `studio.clear` of `TestRecoveries` calls a new `removeAll` | `TestBackups` deletes everything while a backup holds the space | The same steps run in the same order. |
 | `TestEachRoleMayCallTheseMethodsOnly` tries methods up to 4,095, and an administrator may call three more | The calls of backups have higher numbers | It tries more, and still demands the exact list. |
 | The planted bugs `r16-copies-are-not-counted` and `schedules-stop-at-failover` | The lines around them have moved | Each makes the same mistake. |
+## Leases without a term
+
+- A client that trusts no clock now has a cache, and the witness of `TestLeases` is such a client. It gets a cache of one byte, which the renewal before each use empties, so it still reads everything from the shards.
+  The test's readers, faults, judge and random draws are the same. Its body moved into `library.run`, which the new `TestLeasesWithoutTerms` shares. Slow answers now include `RenewAtOnce`.
+- `TestAStatWithoutLeasesAsksOnceForEachStep` demanded 20 to 30 reads for 20 steps. `TestACallWithoutClocksAsksEachShardOnce` replaces it, and allows 7 on four shards.
+- `TestAStepFromARemovedDirectoryAsksTheShard` makes the same reads in a walk, since `LookupAfterStat` is gone.
+- The hostile client's tests also send `RenewAtOnce`, and the test of roles tries methods up to 4,095.

@@ -11,16 +11,16 @@ var methodNames = map[uint16]string{
 	EndSession.ID: "end_session", Heartbeat.ID: "heartbeat", CreateSnapshot.ID: "create_snapshot", DeleteSnapshot.ID: "delete_snapshot",
 	TimelineStatus.ID: "timeline_status", Keep.ID: "keep", Schedules.ID: "schedules", Spread.ID: "spread",
 	Restore.ID: "restore", Roster.ID: "roster", Lookup.ID: "lookup", Stat.ID: "stat",
-	List.ID: "list", Renew.ID: "renew", Snapshots.ID: "snapshots", Acquire.ID: "acquire",
+	List.ID: "list", Renew.ID: "renew", RenewAtOnce.ID: "renew_at_once", Snapshots.ID: "snapshots", Acquire.ID: "acquire",
 	Attend.ID: "attend", Commit.ID: "commit", ShardStatus.ID: "shard_status", Finished.ID: "finished",
 	Quotas.ID: "quotas", ChangedInodes.ID: "changed_inodes", ChangedEntries.ID: "changed_entries", Exclusive.ID: "exclusive",
-	Glance.ID: "glance",
-	Write.ID:  "write", Read.ID: "read", Ping.ID: "ping", StoreStatus.ID: "store_status", Ping.ID: "ping",
+	Glance.ID: "glance", Subtree.ID: "subtree",
+	Write.ID: "write", Read.ID: "read", Ping.ID: "ping", StoreStatus.ID: "store_status", Ping.ID: "ping",
 }
 
 // Tally counts calls by method. It is safe for concurrent use.
 type Tally struct {
-	counts [256]atomic.Uint64
+	counts [4096]atomic.Uint64
 }
 
 // Add counts one call. Any peer can choose the number, and no method has 0.

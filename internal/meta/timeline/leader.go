@@ -142,10 +142,10 @@ func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, e
 		m := l.machine
 		cluster = m.cluster
 		status = &pb.TimelineStatus{Position: m.totals.Position, Snapshots: m.totals.Snapshots, Sessions: uint64(len(m.sessions))}
-		status.Backups = m.backupsFor(wire.Caller(ctx))
 	}
 	err := l.browseAfter(ctx, glance, func(state pebble.Reader) {
 		then := &Machine{totals: kv.Get[pb.TimelineTotals](state, totalsKey)}
+		status.Backups = then.backupsFor(wire.Caller(ctx))
 		then.loadRestores(state)
 		status.Restores = l.describeRestores(state, then.restores, wire.Caller(ctx))
 		then.describeRecovery(state, wire.Caller(ctx), status)
