@@ -21,16 +21,14 @@ type Walk struct {
 	shard realm.Shard // unless it is at this shard, where the previous read was.
 	found ID          // The inode whose whole record the previous read has delivered.
 
-	origin realm.Shard // Of the directory at which it began, or 0.
+	origin ID            // Where it began.
+	ahead  []realm.Shard // Its first renewal goes to these too (crossings.go).
 
 	// SkipsTimes lets the next reads give old times and link counts of directories.
 	SkipsTimes bool
 }
 
 type walkKey struct{}
-
-// BeginWalk returns a Walk that begins now.
-func (t *Tree[I]) BeginWalk() Walk { return Walk{since: t.tick()} }
 
 // Context returns a context whose reads belong to the walk.
 func (w *Walk) Context(ctx context.Context) context.Context {
@@ -59,7 +57,7 @@ func (t *Tree[I]) walkOf(ctx context.Context) *Walk {
 	if walk, found := ctx.Value(walkKey{}).(*Walk); found {
 		return walk
 	}
-	return new(t.BeginWalk())
+	return &Walk{since: t.tick()}
 }
 
 // mayUse reports whether a read may use what the cache has from a source.
@@ -77,6 +75,9 @@ func (t *Tree[I]) mayUse(r reading, source metacache.Source) bool {
 func (t *Tree[I]) noteUse(r reading, source metacache.Source) {
 	t.noteCrossing(r.walk, source)
 	r.walk.noteStep(source, t.cache.Filled(source))
+	if r.walk != nil && t.cache.IsUneven(source) {
+		r.walk.shard = 0 // The next read needs a later answer, even at this shard.
+	}
 }
 
 // noteStep follows a walk's use of a record, which a source may have given as late as at a tick. The walk may be nil.
