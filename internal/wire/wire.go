@@ -80,6 +80,20 @@ func (n *Node) Consult(metas []string) {
 	}
 }
 
+// HangupReporter is a Network that notices when a peer's process ends.
+type HangupReporter interface {
+	// OnHangup sets what is called when a peer closes the connection that has carried memos to it.
+	// That is only a hint: the peer may be alive, and one whose machine has died closes nothing.
+	OnHangup(report func(address string))
+}
+
+// OnHangup passes a function to the node's network, if that is a HangupReporter.
+func (n *Node) OnHangup(report func(address string)) {
+	if network, ok := n.network.(HangupReporter); ok {
+		network.OnHangup(report)
+	}
+}
+
 // Node is one process's end of the network: what it calls through, and what it
 // serves. It refuses calls from other clusters once it knows its own.
 type Node struct {

@@ -21,6 +21,13 @@ func kill(ctx context.Context, pid int) error {
 	return err
 }
 
+// terminate is a planned stop, as for an upgrade.
+func terminate(ctx context.Context, pid int) error {
+	err := syscall.Kill(pid, syscall.SIGTERM)
+	<-ctx.Done()
+	return err
+}
+
 func pause(ctx context.Context, pid int) error {
 	err := syscall.Kill(pid, syscall.SIGSTOP)
 	<-ctx.Done()

@@ -34,6 +34,7 @@ func scenarios() []scenario {
 	return []scenario{
 		{"main", "the render farm: saves, asset reads, publishes, snapshots and reviews", save, 0, nil, steady},
 		{"burst", "the main job with frames of 0.4 MB, real programs' writes, and a burst", save, 0, burstDefaults, steady},
+		{"plain-burst", "the main job with frames of 0.4 MB in large writes, and a burst", save, 0, withBurst, steady},
 		{"real-frames", "the main job with frames of 10 to 200 MB and real programs' writes", save, 0, realFrames, steady},
 		{"tasks", "three render tasks on one client, each after a rest of --duration", opTask, sequential, taskDefaults(3, 1500*time.Millisecond), tasks},
 		{"saves", "--count lone saves: 24 MiB as OpenEXR, 16 MiB in 4 KiB writes; ten times as many of 1 MiB by rename", save, sequential, quiet(10), loneSaves},
@@ -63,6 +64,7 @@ func scenarios() []scenario {
 		{"store-paused", "the same with a store paused", save, 0, peak, fault(aStore, pause)},
 		{"store-slowed", "the same with a store that runs 10 ms in every 100", save, 0, peak, fault(aStore, slow)},
 		{"store-wiped", "the same with a store that loses its disk, beside --count frames, until it is repaired", save, 0, ballasted, storeWiped},
+		{"leader-stopped", "the same with the leader of --group stopped in order", save, 0, peak, fault(theLeader, terminate)},
 		{"leader-killed", "the same with the leader of --group killed", save, 0, peak, fault(theLeader, kill)},
 		{"leader-paused", "the same with the leader of --group paused", save, 0, peak, fault(theLeader, pause)},
 		{"hostile", "saves beside each flood from a hostile credential, which is then revoked (needs TLS)", save, 0, func(c *Config) { c.Duration = 15 * time.Second }, hostile},
@@ -120,6 +122,10 @@ func realWrites(c *Config) { c.RealWrites, c.Mix[wayPatch], c.Held = true, 0, 0 
 
 func burstDefaults(c *Config) {
 	realWrites(c)
+	withBurst(c)
+}
+
+func withBurst(c *Config) {
 	c.Size, c.Burst, c.Duration, c.Warmup = 400_000, 5, 10*time.Second, time.Second
 }
 

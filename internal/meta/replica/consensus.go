@@ -47,6 +47,7 @@ type consensus struct {
 	voteWrite uint64        // The write that holds the present term and vote.
 	elections uint64        // How many it has seen since it last saw a leader.
 	stood     uint64        // The tick in which it last asked for pre-votes.
+	yields    bool          // It has met a better rival in this tick, and counts no pre-votes.
 
 	proposals []*request // Not given to Raft yet.
 	barriers  []*request
@@ -128,13 +129,6 @@ func (g *Group) campaign() {
 	g.touch()
 }
 
-// outranks settles a tie. Two members that stand at one moment with equal logs
-// would each encourage the other, and then split the vote. The earlier seat goes
-// first, but only within the tick, since it may be unable to win.
-func (g *Group) outranks(rival member, last entryID) bool {
-	return g.role == raft.StatePreCandidate && g.stood == g.host.ticks && !g.behind() && g.host.self < rival && last == g.log.last()
-}
-
 // resume makes up at once for what a handshake with a peer has dropped.
 func (g *Group) resume(peer member) {
 	switch {
@@ -171,6 +165,7 @@ func (g *Group) forgetPromises() {
 }
 
 func (g *Group) tick() {
+	g.yields = false
 	g.touch()
 	g.drain()
 	if g.reign != nil {

@@ -208,6 +208,7 @@ func Open(config Config) (*Host, error) {
 	askLegacy.Handle(config.Node, h.answerLegacy)
 	askPiece.Handle(config.Node, h.answerPiece)
 	h.serveComparisons()
+	config.Node.OnHangup(h.noteHangup)
 	return h, nil
 }
 

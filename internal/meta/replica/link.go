@@ -363,14 +363,14 @@ func (g *Group) receive(from member, in *pb.RaftMessage) {
 		if g.behind() && (entryID{in.LogTerm, in.Index}).before(g.floor) {
 			return
 		}
-		if kind == raftpb.MsgPreVote && in.Term == g.log.term+1 && g.outranks(from, entryID{in.LogTerm, in.Index}) {
+		if kind == raftpb.MsgPreVote && in.Term == g.log.term+1 && g.meetRival(from, entryID{in.LogTerm, in.Index}) {
 			// The rival may have ignored the first request, while it still trusted a leader.
 			g.campaign()
 			g.drain()
 			return
 		}
 	default: // These lead to a campaign, or to its success.
-		if g.behind() {
+		if g.behind() || kind == raftpb.MsgPreVoteResp && g.yields {
 			return
 		}
 	}

@@ -173,6 +173,7 @@ func (h *Host) tick() {
 	for _, g := range h.groups {
 		g.tick()
 	}
+	h.noteSilences()
 	h.truncateLogs()
 }
 

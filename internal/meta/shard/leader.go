@@ -52,6 +52,7 @@ type leader struct {
 	briefMaps  *cache.Cache[mapKey, *pb.ListReply_Map]
 	guests     *guests
 	readLeases *readlease.Table
+	terms      *readlease.TermList
 	ahead      recallsAhead
 	rollCall   rollCall
 	courier    courier
@@ -74,7 +75,8 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	}
 	l.readLeases, l.ahead.changes = readlease.New(term), map[uint64][]*readlease.Change{}
 	l.accounts.book, l.accounts.wake = quota.NewBook(term), make(chan struct{}, 1)
-	s.group.View(func(pebble.Reader) {
+	s.group.View(func(state pebble.Reader) {
+		l.inheritTerms(state)
 		l.position.Store(s.machine.totals.Position)
 		l.guests = newGuests(s.machine)
 	})
@@ -87,6 +89,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	defer s.leader.Store(nil)
 	l.tasks.Go(l.follow)
 	l.tasks.Go(l.trim)
+	l.tasks.Go(l.keepTermList)
 	l.tasks.Go(func() { l.guests.tellPushed(ctx) })
 	// These are apart because each may wait for other nodes.
 	l.tasks.Go(func() { l.everyTick(l.noteIndex, l.shareUsage, l.sendNotices) })

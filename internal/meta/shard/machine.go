@@ -29,6 +29,7 @@
 //	d dir number               empty: that trace is of the directory's departure
 //	D sequence                 empty: a rescue (see pb.Snapshot) that somebody has deleted
 //	R reign                    the Raft index at which it ended (see wire.Includes)
+//	T session                  empty: its term may be running (see term_list.go)
 //	H slot                     see replica.Digests
 //	W                          the cluster's secret (see package warrant)
 //	Q dir                      pb.Quota: its limits
@@ -65,7 +66,7 @@ type keys struct {
 
 	secret, quotas, traces, cut, ended, answers, claims kv.Key
 
-	reigns, dismissed, departed kv.Key
+	reigns, dismissed, departed, terms kv.Key
 
 	digests replica.Digests
 }
@@ -142,7 +143,7 @@ func NewMachine(id realm.Shard) *Machine {
 		locks: p.Byte('k'), lockers: p.Byte('K'), orphans: p.Byte('x'), queues: p.Byte('q'), cluster: p.Byte('m'),
 		restores: p.Byte('j'), marks: p.Byte('w'), secret: p.Byte('W'), quotas: p.Byte('Q'), traces: p.Byte('J'),
 		reigns: p.Byte('R'), dismissed: p.Byte('D'), departed: p.Byte('d'), digests: replica.Digests(p.Byte('H')),
-		cut: p.Byte('u'), ended: p.Byte('e'), answers: p.Byte('y'), claims: p.Byte('Y'),
+		cut: p.Byte('u'), ended: p.Byte('e'), answers: p.Byte('y'), claims: p.Byte('Y'), terms: p.Byte('T'),
 	}, ownFiles: ownFiles, commonFiles: commonFiles}
 }
 
@@ -235,6 +236,8 @@ func (m *Machine) applyDecoded(state *kv.State, index uint64, encoded []byte, co
 		u.markLost()
 	case *pb.ShardCommand_Reign:
 		u.crown(what.Reign)
+	case *pb.ShardCommand_ListTerms_:
+		u.listTerms(what.ListTerms)
 	case *pb.ShardCommand_Witness:
 		if !m.includes(state, what.Witness) {
 			u.markLost()

@@ -108,6 +108,7 @@ func handle[Q, R any](d *Dispatcher, method wire.Method[Q, R], answer func(*lead
 		if err := l.guardSession(ctx, header); err != nil {
 			return nil, err
 		}
+		l.noteClaim(ctx, request, header)
 		reply, err := answer(l, ctx, request)
 		if err == nil {
 			l.sign(reply)

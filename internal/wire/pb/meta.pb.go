@@ -2486,6 +2486,7 @@ type ShardCommand struct {
 	//	*ShardCommand_Found
 	//	*ShardCommand_SweepFile
 	//	*ShardCommand_SweepSession
+	//	*ShardCommand_ListTerms_
 	What          isShardCommand_What `protobuf_oneof:"what"`
 	Finished      []*Mark             `protobuf:"bytes,70,rep,name=finished,proto3" json:"finished,omitempty"`        // These go first, as far as the budget allows.
 	Recalled      []uint64            `protobuf:"varint,8,rep,packed,name=recalled,proto3" json:"recalled,omitempty"` // The read leases that the command may break.
@@ -2699,6 +2700,15 @@ func (x *ShardCommand) GetSweepSession() uint64 {
 	return 0
 }
 
+func (x *ShardCommand) GetListTerms() *ShardCommand_ListTerms {
+	if x != nil {
+		if x, ok := x.What.(*ShardCommand_ListTerms_); ok {
+			return x.ListTerms
+		}
+	}
+	return nil
+}
+
 func (x *ShardCommand) GetFinished() []*Mark {
 	if x != nil {
 		return x.Finished
@@ -2789,6 +2799,10 @@ type ShardCommand_SweepSession struct {
 	SweepSession uint64 `protobuf:"varint,241,opt,name=sweep_session,json=sweepSession,proto3,oneof"`
 }
 
+type ShardCommand_ListTerms_ struct {
+	ListTerms *ShardCommand_ListTerms `protobuf:"bytes,360,opt,name=list_terms,json=listTerms,proto3,oneof"`
+}
+
 func (*ShardCommand_Advance) isShardCommand_What() {}
 
 func (*ShardCommand_Commit) isShardCommand_What() {}
@@ -2825,6 +2839,8 @@ func (*ShardCommand_SweepFile) isShardCommand_What() {}
 
 func (*ShardCommand_SweepSession) isShardCommand_What() {}
 
+func (*ShardCommand_ListTerms_) isShardCommand_What() {}
+
 type ShardTotals struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Position       uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -2850,8 +2866,9 @@ type ShardTotals struct {
 	StoppedRestore bool   `protobuf:"varint,147,opt,name=stopped_restore,json=stoppedRestore,proto3" json:"stopped_restore,omitempty"` // The recovery may have left half of a rollback or a clone here.
 	Reign          uint64 `protobuf:"fixed64,148,opt,name=reign,proto3" json:"reign,omitempty"`                                        // These two are as in LogPoint.
 	Digest         uint64 `protobuf:"fixed64,590,opt,name=digest,proto3" json:"digest,omitempty"`
-	Joined         uint64 `protobuf:"varint,290,opt,name=joined,proto3" json:"joined,omitempty"` // The position of its starting state. It holds nothing of the snapshots up to that.
-	Level          int32  `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`   // See package level.
+	ListsTerms     bool   `protobuf:"varint,360,opt,name=lists_terms,json=listsTerms,proto3" json:"lists_terms,omitempty"` // Every session whose term may be running is listed.
+	Joined         uint64 `protobuf:"varint,290,opt,name=joined,proto3" json:"joined,omitempty"`                           // The position of its starting state. It holds nothing of the snapshots up to that.
+	Level          int32  `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`                             // See package level.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3038,6 +3055,13 @@ func (x *ShardTotals) GetDigest() uint64 {
 		return x.Digest
 	}
 	return 0
+}
+
+func (x *ShardTotals) GetListsTerms() bool {
+	if x != nil {
+		return x.ListsTerms
+	}
+	return false
 }
 
 func (x *ShardTotals) GetJoined() uint64 {
@@ -5117,6 +5141,67 @@ func (x *ShardCommand_Void) GetFiles() []uint64 {
 	return nil
 }
 
+// A change to the list of the sessions whose terms may be running.
+type ShardCommand_ListTerms struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Add           []uint64               `protobuf:"varint,1,rep,packed,name=add,proto3" json:"add,omitempty"`
+	Remove        []uint64               `protobuf:"varint,2,rep,packed,name=remove,proto3" json:"remove,omitempty"`
+	Complete      bool                   `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"` // The terms of leaders that kept no list are over.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardCommand_ListTerms) Reset() {
+	*x = ShardCommand_ListTerms{}
+	mi := &file_meta_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardCommand_ListTerms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardCommand_ListTerms) ProtoMessage() {}
+
+func (x *ShardCommand_ListTerms) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardCommand_ListTerms.ProtoReflect.Descriptor instead.
+func (*ShardCommand_ListTerms) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{23, 5}
+}
+
+func (x *ShardCommand_ListTerms) GetAdd() []uint64 {
+	if x != nil {
+		return x.Add
+	}
+	return nil
+}
+
+func (x *ShardCommand_ListTerms) GetRemove() []uint64 {
+	if x != nil {
+		return x.Remove
+	}
+	return nil
+}
+
+func (x *ShardCommand_ListTerms) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
 type ShardCommand_Delivered_Stretch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -5129,7 +5214,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5141,7 +5226,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5195,7 +5280,7 @@ type ShardSession_Lane struct {
 
 func (x *ShardSession_Lane) Reset() {
 	*x = ShardSession_Lane{}
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5207,7 +5292,7 @@ func (x *ShardSession_Lane) String() string {
 func (*ShardSession_Lane) ProtoMessage() {}
 
 func (x *ShardSession_Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5252,7 +5337,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5264,7 +5349,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5339,7 +5424,7 @@ type RecoveryStep_Stopped struct {
 
 func (x *RecoveryStep_Stopped) Reset() {
 	*x = RecoveryStep_Stopped{}
-	mi := &file_meta_proto_msgTypes[58]
+	mi := &file_meta_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5351,7 +5436,7 @@ func (x *RecoveryStep_Stopped) String() string {
 func (*RecoveryStep_Stopped) ProtoMessage() {}
 
 func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[58]
+	mi := &file_meta_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5387,7 +5472,7 @@ type RecoveryStep_SetAside struct {
 
 func (x *RecoveryStep_SetAside) Reset() {
 	*x = RecoveryStep_SetAside{}
-	mi := &file_meta_proto_msgTypes[59]
+	mi := &file_meta_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5399,7 +5484,7 @@ func (x *RecoveryStep_SetAside) String() string {
 func (*RecoveryStep_SetAside) ProtoMessage() {}
 
 func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[59]
+	mi := &file_meta_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5674,7 +5759,7 @@ const file_meta_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
 	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\x12,\n" +
-	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\xd4\v\n" +
+	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\xea\f\n" +
 	"\fShardCommand\x12'\n" +
 	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
@@ -5695,7 +5780,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x05found\x18\x97\x01 \x01(\v2\x14.realmfs.LossRequestH\x00R\x05found\x12 \n" +
 	"\n" +
 	"sweep_file\x18\xf0\x01 \x01(\x04H\x00R\tsweepFile\x12&\n" +
-	"\rsweep_session\x18\xf1\x01 \x01(\x04H\x00R\fsweepSession\x12)\n" +
+	"\rsweep_session\x18\xf1\x01 \x01(\x04H\x00R\fsweepSession\x12A\n" +
+	"\n" +
+	"list_terms\x18\xe8\x02 \x01(\v2\x1f.realmfs.ShardCommand.ListTermsH\x00R\tlistTerms\x12)\n" +
 	"\bfinished\x18F \x03(\v2\r.realmfs.MarkR\bfinished\x12\x1a\n" +
 	"\brecalled\x18\b \x03(\x04R\brecalled\x1a\xc9\x01\n" +
 	"\aAcquire\x12\x18\n" +
@@ -5722,8 +5809,12 @@ const file_meta_proto_rawDesc = "" +
 	"\athrough\x18\x04 \x01(\x04R\athrough\x1a6\n" +
 	"\x04Void\x12\x18\n" +
 	"\arestore\x18\x01 \x01(\x04R\arestore\x12\x14\n" +
-	"\x05files\x18\x02 \x03(\x04R\x05filesB\x06\n" +
-	"\x04what\"\xd4\x05\n" +
+	"\x05files\x18\x02 \x03(\x04R\x05files\x1aQ\n" +
+	"\tListTerms\x12\x10\n" +
+	"\x03add\x18\x01 \x03(\x04R\x03add\x12\x16\n" +
+	"\x06remove\x18\x02 \x03(\x04R\x06remove\x12\x1a\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcompleteB\x06\n" +
+	"\x04what\"\xf6\x05\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
@@ -5748,7 +5839,9 @@ const file_meta_proto_rawDesc = "" +
 	"\flast_restore\x18\x92\x01 \x01(\x04R\vlastRestore\x12(\n" +
 	"\x0fstopped_restore\x18\x93\x01 \x01(\bR\x0estoppedRestore\x12\x15\n" +
 	"\x05reign\x18\x94\x01 \x01(\x06R\x05reign\x12\x17\n" +
-	"\x06digest\x18\xce\x04 \x01(\x06R\x06digest\x12\x17\n" +
+	"\x06digest\x18\xce\x04 \x01(\x06R\x06digest\x12 \n" +
+	"\vlists_terms\x18\xe8\x02 \x01(\bR\n" +
+	"listsTerms\x12\x17\n" +
 	"\x06joined\x18\xa2\x02 \x01(\x04R\x06joined\x12\x14\n" +
 	"\x05level\x18n \x01(\x05R\x05levelB\t\n" +
 	"\a_intact\"\xa9\x02\n" +
@@ -5879,7 +5972,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -5937,187 +6030,189 @@ var file_meta_proto_goTypes = []any{
 	(*ShardCommand_Reap)(nil),              // 53: realmfs.ShardCommand.Reap
 	(*ShardCommand_Delivered)(nil),         // 54: realmfs.ShardCommand.Delivered
 	(*ShardCommand_Void)(nil),              // 55: realmfs.ShardCommand.Void
-	(*ShardCommand_Delivered_Stretch)(nil), // 56: realmfs.ShardCommand.Delivered.Stretch
-	(*ShardSession_Lane)(nil),              // 57: realmfs.ShardSession.Lane
-	(*RecoveryStep_Begin)(nil),             // 58: realmfs.RecoveryStep.Begin
-	(*RecoveryStep_Stopped)(nil),           // 59: realmfs.RecoveryStep.Stopped
-	(*RecoveryStep_SetAside)(nil),          // 60: realmfs.RecoveryStep.SetAside
-	(*Snapshot)(nil),                       // 61: realmfs.Snapshot
-	(*MapChange)(nil),                      // 62: realmfs.MapChange
-	(*Quota)(nil),                          // 63: realmfs.Quota
-	(*Restore)(nil),                        // 64: realmfs.Restore
-	(*RestoreTrace)(nil),                   // 65: realmfs.RestoreTrace
-	(*EditCounts)(nil),                     // 66: realmfs.EditCounts
-	(*Inode)(nil),                          // 67: realmfs.Inode
-	(*Changes)(nil),                        // 68: realmfs.Changes
-	(*Header)(nil),                         // 69: realmfs.Header
-	(*LogPoint)(nil),                       // 70: realmfs.LogPoint
-	(*Holder)(nil),                         // 71: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 72: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 73: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 74: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 75: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 76: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 77: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 78: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 79: realmfs.KeepRequest
-	(*Chore)(nil),                          // 80: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 81: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 82: realmfs.Cluster
-	(*Recovery)(nil),                       // 83: realmfs.Recovery
-	(*Session)(nil),                        // 84: realmfs.Session
-	(*Place)(nil),                          // 85: realmfs.Place
-	(*Schedule)(nil),                       // 86: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 87: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 88: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 89: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 90: realmfs.LossRequest
-	(*Mark)(nil),                           // 91: realmfs.Mark
-	(*Outcome)(nil),                        // 92: realmfs.Outcome
-	(*Empty)(nil),                          // 93: realmfs.Empty
-	(*TreeEdit)(nil),                       // 94: realmfs.TreeEdit
-	(*Lock)(nil),                           // 95: realmfs.Lock
-	(*Entry)(nil),                          // 96: realmfs.Entry
+	(*ShardCommand_ListTerms)(nil),         // 56: realmfs.ShardCommand.ListTerms
+	(*ShardCommand_Delivered_Stretch)(nil), // 57: realmfs.ShardCommand.Delivered.Stretch
+	(*ShardSession_Lane)(nil),              // 58: realmfs.ShardSession.Lane
+	(*RecoveryStep_Begin)(nil),             // 59: realmfs.RecoveryStep.Begin
+	(*RecoveryStep_Stopped)(nil),           // 60: realmfs.RecoveryStep.Stopped
+	(*RecoveryStep_SetAside)(nil),          // 61: realmfs.RecoveryStep.SetAside
+	(*Snapshot)(nil),                       // 62: realmfs.Snapshot
+	(*MapChange)(nil),                      // 63: realmfs.MapChange
+	(*Quota)(nil),                          // 64: realmfs.Quota
+	(*Restore)(nil),                        // 65: realmfs.Restore
+	(*RestoreTrace)(nil),                   // 66: realmfs.RestoreTrace
+	(*EditCounts)(nil),                     // 67: realmfs.EditCounts
+	(*Inode)(nil),                          // 68: realmfs.Inode
+	(*Changes)(nil),                        // 69: realmfs.Changes
+	(*Header)(nil),                         // 70: realmfs.Header
+	(*LogPoint)(nil),                       // 71: realmfs.LogPoint
+	(*Holder)(nil),                         // 72: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 73: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 74: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 75: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 76: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 77: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 78: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 79: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 80: realmfs.KeepRequest
+	(*Chore)(nil),                          // 81: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 82: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 83: realmfs.Cluster
+	(*Recovery)(nil),                       // 84: realmfs.Recovery
+	(*Session)(nil),                        // 85: realmfs.Session
+	(*Place)(nil),                          // 86: realmfs.Place
+	(*Schedule)(nil),                       // 87: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 88: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 89: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 90: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 91: realmfs.LossRequest
+	(*Mark)(nil),                           // 92: realmfs.Mark
+	(*Outcome)(nil),                        // 93: realmfs.Outcome
+	(*Empty)(nil),                          // 94: realmfs.Empty
+	(*TreeEdit)(nil),                       // 95: realmfs.TreeEdit
+	(*Lock)(nil),                           // 96: realmfs.Lock
+	(*Entry)(nil),                          // 97: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	61,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	62,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
 	2,   // 1: realmfs.Event.opened:type_name -> realmfs.Opened
 	6,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	62,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	63,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	4,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	63,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	64,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
 	31,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
 	3,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
-	61,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	64,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	62,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	65,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
 	40,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	65,  // 11: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
-	66,  // 12: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
+	66,  // 11: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
+	67,  // 12: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
 	5,   // 13: realmfs.Decision.attempt:type_name -> realmfs.Attempt
 	40,  // 14: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	67,  // 15: realmfs.Decision.made:type_name -> realmfs.Inode
+	68,  // 15: realmfs.Decision.made:type_name -> realmfs.Inode
 	41,  // 16: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
 	42,  // 17: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
 	43,  // 18: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	68,  // 19: realmfs.Part.changes:type_name -> realmfs.Changes
+	69,  // 19: realmfs.Part.changes:type_name -> realmfs.Changes
 	44,  // 20: realmfs.Part.tags:type_name -> realmfs.Part.Tag
 	5,   // 21: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	7,   // 22: realmfs.Prepared.part:type_name -> realmfs.Part
-	69,  // 23: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	70,  // 23: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	8,   // 24: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
 	45,  // 25: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	70,  // 26: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	70,  // 27: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	71,  // 26: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	71,  // 27: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
 	1,   // 28: realmfs.Events.events:type_name -> realmfs.Event
 	13,  // 29: realmfs.Events.seed:type_name -> realmfs.Seed
 	29,  // 30: realmfs.Events.era:type_name -> realmfs.EraStart
-	70,  // 31: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	71,  // 31: realmfs.Events.seen:type_name -> realmfs.LogPoint
 	45,  // 32: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
 	45,  // 33: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
 	40,  // 34: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	61,  // 35: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	62,  // 35: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
 	46,  // 36: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	62,  // 37: realmfs.Seed.map:type_name -> realmfs.MapChange
-	63,  // 38: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	69,  // 39: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	71,  // 40: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	72,  // 41: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	73,  // 42: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	74,  // 43: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	75,  // 44: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	63,  // 37: realmfs.Seed.map:type_name -> realmfs.MapChange
+	64,  // 38: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	70,  // 39: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	72,  // 40: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	73,  // 41: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	74,  // 42: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	75,  // 43: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	76,  // 44: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
 	6,   // 45: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	76,  // 46: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	77,  // 46: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
 	47,  // 47: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	77,  // 48: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	78,  // 49: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	79,  // 50: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	78,  // 48: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	79,  // 49: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	80,  // 50: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
 	17,  // 51: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	80,  // 52: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	81,  // 53: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	81,  // 52: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	82,  // 53: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
 	28,  // 54: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	82,  // 55: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	70,  // 56: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	83,  // 57: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	84,  // 58: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	83,  // 55: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	71,  // 56: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	84,  // 57: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	85,  // 58: realmfs.TimelineSession.session:type_name -> realmfs.Session
 	5,   // 59: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
 	48,  // 60: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
 	49,  // 61: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	65,  // 62: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	61,  // 63: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	66,  // 62: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	62,  // 63: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
 	14,  // 64: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	61,  // 65: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
-	85,  // 66: realmfs.RestoreRecord.source:type_name -> realmfs.Place
-	85,  // 67: realmfs.RestoreRecord.target:type_name -> realmfs.Place
+	62,  // 65: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
+	86,  // 66: realmfs.RestoreRecord.source:type_name -> realmfs.Place
+	86,  // 67: realmfs.RestoreRecord.target:type_name -> realmfs.Place
 	14,  // 68: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
-	61,  // 69: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
-	61,  // 70: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	62,  // 69: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
+	62,  // 70: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
 	14,  // 71: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	86,  // 72: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	61,  // 73: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
-	71,  // 74: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	87,  // 72: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	62,  // 73: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
+	72,  // 74: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
 	12,  // 75: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	87,  // 76: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	88,  // 76: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
 	8,   // 77: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
 	51,  // 78: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
 	53,  // 79: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
 	54,  // 80: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	88,  // 81: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	70,  // 82: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	89,  // 83: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	89,  // 81: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	71,  // 82: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	90,  // 83: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
 	55,  // 84: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	90,  // 85: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	90,  // 86: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	91,  // 87: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	45,  // 88: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	57,  // 89: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
-	5,   // 90: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	92,  // 91: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	60,  // 92: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	59,  // 93: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	58,  // 94: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	30,  // 95: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	93,  // 96: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	64,  // 97: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	70,  // 98: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	70,  // 99: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	62,  // 100: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	63,  // 101: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	94,  // 102: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	61,  // 103: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	61,  // 104: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	31,  // 105: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	40,  // 106: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	7,   // 107: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	61,  // 108: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	67,  // 109: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	69,  // 110: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	62,  // 111: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	65,  // 112: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	69,  // 113: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 114: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	42,  // 115: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	67,  // 116: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	40,  // 117: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	61,  // 118: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	95,  // 119: realmfs.Locks.locks:type_name -> realmfs.Lock
-	67,  // 120: realmfs.Remains.inode:type_name -> realmfs.Inode
-	71,  // 121: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	96,  // 122: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	5,   // 123: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	62,  // 124: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	50,  // 125: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	52,  // 126: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	56,  // 127: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	14,  // 128: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	62,  // 129: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	65,  // 130: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	85,  // 131: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	31,  // 132: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	133, // [133:133] is the sub-list for method output_type
-	133, // [133:133] is the sub-list for method input_type
-	133, // [133:133] is the sub-list for extension type_name
-	133, // [133:133] is the sub-list for extension extendee
-	0,   // [0:133] is the sub-list for field type_name
+	91,  // 85: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	91,  // 86: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	56,  // 87: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
+	92,  // 88: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	45,  // 89: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	58,  // 90: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	5,   // 91: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	93,  // 92: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	61,  // 93: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	60,  // 94: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	59,  // 95: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	30,  // 96: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	94,  // 97: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	65,  // 98: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	71,  // 99: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	71,  // 100: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	63,  // 101: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	64,  // 102: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	95,  // 103: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	62,  // 104: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	62,  // 105: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	31,  // 106: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	40,  // 107: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 108: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	62,  // 109: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	68,  // 110: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	70,  // 111: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	63,  // 112: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	66,  // 113: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	70,  // 114: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 115: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	42,  // 116: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	68,  // 117: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	40,  // 118: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	62,  // 119: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	96,  // 120: realmfs.Locks.locks:type_name -> realmfs.Lock
+	68,  // 121: realmfs.Remains.inode:type_name -> realmfs.Inode
+	72,  // 122: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	97,  // 123: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	5,   // 124: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	63,  // 125: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	50,  // 126: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	52,  // 127: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	57,  // 128: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	14,  // 129: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	63,  // 130: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	66,  // 131: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	86,  // 132: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	31,  // 133: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	134, // [134:134] is the sub-list for method output_type
+	134, // [134:134] is the sub-list for method input_type
+	134, // [134:134] is the sub-list for extension type_name
+	134, // [134:134] is the sub-list for extension extendee
+	0,   // [0:134] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -6187,6 +6282,7 @@ func file_meta_proto_init() {
 		(*ShardCommand_Found)(nil),
 		(*ShardCommand_SweepFile)(nil),
 		(*ShardCommand_SweepSession)(nil),
+		(*ShardCommand_ListTerms_)(nil),
 	}
 	file_meta_proto_msgTypes[24].OneofWrappers = []any{}
 	file_meta_proto_msgTypes[27].OneofWrappers = []any{
@@ -6209,7 +6305,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

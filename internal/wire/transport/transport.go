@@ -64,6 +64,7 @@ type Network struct {
 	// Served counts the calls and memos that have reached a listener's handler.
 	Served wire.Tally
 
+	onHangup   atomic.Pointer[func(address string)]
 	lookupHost func(ctx context.Context, host string) ([]string, error)
 
 	mu      sync.Mutex
@@ -75,6 +76,7 @@ var _ interface {
 	wire.Network
 	wire.Revoker
 	wire.Consulter
+	wire.HangupReporter
 } = (*Network)(nil)
 
 type peer struct {
@@ -243,6 +245,9 @@ func (n *Network) Send(address string, request wire.Request) {
 	}
 }
 
+// OnHangup implements wire.HangupReporter.
+func (n *Network) OnHangup(report func(address string)) { n.onHangup.Store(&report) }
+
 // explain keeps the part of a link's failure that means something to a person.
 func (n *Network) explain(address string, err error) (wire.Reply, error) {
 	if v, ok := errors.AsType[verdict](err); ok {
@@ -308,7 +313,13 @@ func (n *Network) run(to peer, l *link) {
 		l.end(err)
 		return
 	}
-	n.running.Go(func() { l.end(l.receive()) })
+	n.running.Go(func() {
+		err := l.receive()
+		l.end(err)
+		if report := n.onHangup.Load(); report != nil && to.memos && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)) {
+			(*report)(to.address)
+		}
+	})
 	defer l.conn.close()
 
 	idle := time.NewTicker(idleAfter)

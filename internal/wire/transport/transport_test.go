@@ -412,3 +412,20 @@ func TestIdleConnectionsEndSoonerAmongMany(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerThatStopsIsReported(t *testing.T) {
+	bothWays(t, func(t *testing.T, n *Network) {
+		address, arrived, gone := freeAddress(t), make(chan struct{}), make(chan string, 1)
+		n.OnHangup(func(address string) { gone <- address })
+		stop, err := n.Listen(address, func(context.Context, wire.Request) wire.Reply { close(arrived); return wire.Reply{} })
+		if err != nil {
+			t.Fatal(err)
+		}
+		n.Send(address, wire.Request{})
+		<-arrived
+		stop()
+		if reported := <-gone; reported != address {
+			t.Errorf("%s was reported, and %s had stopped", reported, address)
+		}
+	})
+}

@@ -166,7 +166,9 @@ func (n *Net) Kill(name string, death Death) {
 	defer n.mu.Unlock()
 	if node := n.nodes[name]; node != nil {
 		node.death = death
-		node.die()
+		if node.die(); death == Refusing {
+			n.hangUp(node)
+		}
 	}
 }
 
@@ -178,8 +180,9 @@ type Node struct {
 	die   context.CancelFunc
 
 	// Guarded by Net.mu.
-	death   Death
-	resumed chan struct{} // Nil unless paused.
+	death    Death
+	resumed  chan struct{} // Nil unless paused.
+	onHangup func(address string)
 }
 
 var _ wire.Network = (*Node)(nil)

@@ -51,8 +51,7 @@ const (
 // Table is safe for concurrent use.
 type Table struct {
 	term uint64 // Raft's.
-	// openAt is when every term that an earlier leader started has ended.
-	openAt time.Time
+	hold
 
 	mu       sync.Mutex
 	serial   uint64 // Of the newest holder.
@@ -146,7 +145,7 @@ type activity struct {
 func New(term uint64) *Table {
 	t := &Table{
 		term: term, holders: map[realm.Session]*holder{}, shares: share.Ledger{Own: ownLeases, Common: commonLeases},
-		granted: map[wire.ReadLease]*grantees{}, changing: map[wire.ReadLease]*activity{},
+		granted: map[wire.ReadLease]*grantees{}, changing: map[wire.ReadLease]*activity{}, hold: hold{lifted: make(chan struct{})},
 	}
 	if term > 1 {
 		t.openAt = time.Now().Add(wire.LeaseTerm)
@@ -494,8 +493,8 @@ func (r *recall) isOver(now time.Time) bool {
 // Wait returns once no session can use the change's leases, which takes one term at most.
 func (c *Change) Wait(ctx context.Context) error {
 	began := time.Now()
-	if opening := c.table.openAt.Sub(began); opening > 0 && len(c.leases) > 0 {
-		if err := wire.Sleep(ctx, opening); err != nil {
+	if len(c.leases) > 0 {
+		if err := c.table.wait(ctx); err != nil {
 			return err
 		}
 	}

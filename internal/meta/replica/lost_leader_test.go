@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+)
+
+// outage kills the leader of group 0 while one follower lacks its last entry, and returns how long no command is committed.
+func (c *cluster) outage(death simnet.Death, laggard int) time.Duration {
+	leader := c.commit(0, "before")
+	if laggard != 0 {
+		c.net.Cut(c.names[leader], c.names[(leader+laggard)%c.seats])
+		c.commit(0, "missed")
+		c.net.Heal()
+	}
+	began := time.Now()
+	c.net.Kill(c.names[leader], death)
+	c.crash(leader)
+	c.commit(0, "after")
+	took := time.Since(began)
+	c.start(leader)
+	c.awaitHealthy(c.all()...)
+	c.verify(c.all()...)
+	return took
+}
+
+func TestALostLeaderIsReplacedWithoutARandomWait(t *testing.T) {
+	limits := map[simnet.Death]time.Duration{simnet.Refusing: tickEvery / 2, simnet.Silent: (electionTicks + 1) * tickEvery}
+	for _, members := range []int{3, 5} {
+		for death, limit := range limits {
+			for laggard := range 3 {
+				t.Run(fmt.Sprintf("members=%d,death=%d,laggard=%d", members, death, laggard), func(t *testing.T) {
+					bubble(t, members, 1, func(c *cluster) {
+						c.up()
+						c.net.SetConditions(simnet.Conditions{Delay: 200 * time.Microsecond})
+						if took := c.outage(death, laggard); took > limit {
+							t.Errorf("nothing was committed for %v", took)
+						}
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestOneBrokenConnectionDeposesNoLeader(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		c.up()
+		time.Sleep(20 * time.Second) // The preferred member leads by then.
+		leader := c.commit(0, "before")
+		term := c.status(leader).Groups[0].Term
+		c.node((leader + 1) % 3).noteHangup(c.names[leader])
+		time.Sleep(time.Second)
+		if now := c.status(c.commit(0, "after")).Groups[0].Term; now != term {
+			t.Errorf("the term went from %d to %d", term, now)
+		}
+	})
+}
