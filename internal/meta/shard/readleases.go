@@ -204,7 +204,7 @@ type grants struct {
 // beginGrants starts the caller's term, if it asks for leases. The leader is known to be current.
 func (l *leader) beginGrants(header *pb.Header, at realm.Position) grants {
 	m, session := l.machine, realm.Session(header.Session)
-	if header.Leases == nil || at != realm.Live || m.sessions[session] == nil || !l.terms.Extend(session) {
+	if header.Leases == nil || at != realm.Live || m.sessions[session] == nil || !header.Leases.Termless && !l.terms.Extend(session) {
 		return grants{}
 	}
 	return grants{l, l.readLeases.Begin(session, m.credentialOf(session), header.Leases, m.totals.Index), header.Leases.Termless}

@@ -50,7 +50,7 @@ func (l *leader) noteClaim(ctx context.Context, request any, header *pb.Header) 
 	case *pb.AttendRequest, *pb.CommitRequest, *pb.AcquireRequest: // These claims only acknowledge or surrender.
 		return
 	}
-	if l.terms.Extend(session) {
+	if header.Leases.Termless || l.terms.Extend(session) {
 		return
 	}
 	var live bool
