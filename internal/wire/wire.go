@@ -58,7 +58,7 @@ type Network interface {
 	// Send is for a request without bulk that needs no reply. It never waits.
 	Send(address string, request Request)
 	// Listen serves calls, each in a goroutine of its own, until stop is called.
-	// What came by Send may be served in turn, holding up the sender's next.
+	// What came by Send, or IsBrief, may be served in turn, holding up the sender's next.
 	// Stop ends the handlers' contexts and waits for them.
 	Listen(address string, handler Handler) (stop func(), err error)
 }
@@ -163,6 +163,10 @@ type Method[Q, R any] struct {
 	// Work is what a call costs its caller's budget, beyond what its size suggests.
 	Work time.Duration
 }
+
+// IsBrief reports whether a method's handler does little, and waits for no other call. Waking
+// a thread for it would cost as much as the whole answer.
+func IsBrief(method uint16) bool { return method == RenewAtOnce.ID }
 
 // Call makes one attempt at a call. Every error is an *Error.
 func (m Method[Q, R]) Call(ctx context.Context, n *Node, address string, request *Q) (*R, error) {

@@ -144,8 +144,8 @@ func linger(socket net.Conn) {
 	_, _ = io.Copy(io.Discard, socket)
 }
 
-// receive reads the rest of a frame, and sets a worker to answer it. A memo is
-// handled on the spot.
+// receive reads the rest of a frame, and sets a worker to answer it. A memo or a
+// brief call is handled on the spot.
 func (s *server) receive(c *caller, h header) error {
 	if err := c.account.pace(c.ctx, h); err != nil {
 		return err
@@ -202,7 +202,7 @@ func (s *server) receiveCall(c *caller, h header, bill *bill) error {
 		bill.release()
 		return err
 	}
-	s.start(func() {
+	answer := func() {
 		// A caller that has given up pays too. No variable may keep a reply that was not paid for.
 		reply := bill.chargeReply(s.handler(ctx, request))
 		c.reply(ctx, h, reply)
@@ -210,7 +210,12 @@ func (s *server) receiveCall(c *caller, h header, bill *bill) error {
 		wire.ReturnBuffer(bulk)
 		recycle(reply)
 		bill.release()
-	})
+	}
+	if wire.IsBrief(h.method) {
+		answer()
+	} else {
+		s.start(answer)
+	}
 	return nil
 }
 
