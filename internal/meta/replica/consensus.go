@@ -374,7 +374,6 @@ func (g *Group) route(m *raftpb.Message) {
 func (g *Group) commit(entries []*raftpb.Entry) {
 	g.committed.entries = append(g.committed.entries, entries...)
 	if r := g.reign; r != nil {
-		g.host.majorities++
 		n, last := 0, entries[len(entries)-1].GetIndex()
 		for n < len(r.proposed) && r.proposed[n].index <= last {
 			n++
@@ -476,7 +475,6 @@ func (g *Group) releaseBarriers(state raft.ReadState) {
 	if r == nil || binary.BigEndian.Uint64(state.RequestCtx) != r.term {
 		return
 	}
-	g.host.majorities++
 	batch := r.reads[0]
 	r.reads[0], r.reads = nil, r.reads[1:]
 	for _, barrier := range batch {

@@ -29,7 +29,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -155,8 +154,6 @@ type Host struct {
 	// The rest belongs to the loop.
 	groups      []*Group // In the crew's order.
 	links       []*link  // To the other members.
-	fastest     []*link  // The same, by how lately each has completed a majority.
-	majorities  uint64   // How often the groups that it leads have had one.
 	running     bool
 	draining    uint64   // The set of members that are being drained.
 	outvotedIn  []uint32 // The groups that it must not lead, as of the last tick.
@@ -251,7 +248,6 @@ func open(config Config, w *watchdog) (*Host, error) {
 			h.links = append(h.links, &link{peer: member(m), address: seat.Address, tenure: seat.Tenure})
 		}
 	}
-	h.fastest = slices.Clone(h.links)
 	h.byID.Store(&map[realm.Shard]*Group{})
 	h.writer = newLogWriter(h.disk)
 	if err := h.loadGroups(); err != nil {

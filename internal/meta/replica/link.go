@@ -45,14 +45,12 @@ type link struct {
 	address string
 	tenure  uint64
 
-	outbox    []*pb.RaftMessage
-	urgency   urgency           // Of the outbox.
-	commits   []*pb.RaftMessage // Appends that bring nothing. Each waits for the tick, or yields to its group's next.
-	sent      uint64
-	sentAt    time.Time
-	reminding bool               // A turn is due when the outbox has waited long enough.
-	padded    uint64             // The tick of the last batch that was.
-	reached   map[uint32]entryID // By group, the term and index last sent or acknowledged.
+	outbox  []*pb.RaftMessage
+	urgency urgency           // Of the outbox.
+	commits []*pb.RaftMessage // Appends that bring nothing. Each waits for the tick, or yields to its group's next.
+	sent    uint64
+	padded  uint64             // The tick of the last batch that was.
+	reached map[uint32]entryID // By group, the term and index last sent or acknowledged.
 
 	// From the peer's latest batch.
 	run, polls, challenge, echo uint64
@@ -161,9 +159,6 @@ func (h *Host) flushLink(l *link, tick bool) {
 	if tick && (len(l.outbox) > 0 || l.echo != h.challenge) {
 		l.urgency = urgent
 	}
-	if h.putsOff(l) {
-		return
-	}
 	for h.started && (l.urgency == urgent || l.urgency == prompt && h.ticks-l.heard <= electionTicks) {
 		n := 0
 		for size := 0; n < len(l.outbox) && size < batchBytes; n++ {
@@ -172,7 +167,7 @@ func (h *Host) flushLink(l *link, tick bool) {
 				size += entryOverhead + len(e.Command)
 			}
 		}
-		l.sent, l.sentAt = l.sent+1, time.Now()
+		l.sent++
 		id := h.identity()
 		batch := &pb.RaftBatch{
 			Cluster: id.Cluster, Era: id.Era, Tenure: id.Tenure, Run: h.run, Number: l.sent,
@@ -286,14 +281,10 @@ func (h *Host) takeBatch(l *link, batch *pb.RaftBatch) {
 		return
 	}
 	l.heard, l.limps, l.stalls, l.outvoted = h.ticks, batch.Limps, batch.Stalls, batch.Outvoted
-	majorities := h.majorities
 	for _, m := range batch.Messages {
 		if g := h.Group(realm.Shard(m.Group)); g != nil { // A new one may not be known yet.
 			g.receive(l.peer, m)
 		}
-	}
-	if h.majorities != majorities {
-		h.promote(l)
 	}
 }
 
