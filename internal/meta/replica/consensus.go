@@ -46,6 +46,7 @@ type consensus struct {
 	held      []heldMessage // In the order of their writes.
 	voteWrite uint64        // The write that holds the present term and vote.
 	elections uint64        // How many it has seen since it last saw a leader.
+	electedBy uint64        // The tick by which a lost leader is usually replaced. Until then no operator need hear of a wait.
 	stood     uint64        // The tick in which it last asked for pre-votes.
 	yields    bool          // It has met a better rival in this tick, and counts no pre-votes.
 

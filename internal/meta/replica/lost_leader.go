@@ -30,6 +30,7 @@ func (h *Host) noteSilences() {
 func (h *Host) replaceLeader(peer member) {
 	for _, g := range h.groups {
 		if g.drain(); g.leader.Load() == peer.raftID() {
+			g.electedBy = h.ticks + 2
 			g.campaign()
 			g.drain()
 		}

@@ -61,7 +61,7 @@ func (g *Group) status() *pb.MetaStatus_Group {
 		status.Awaits = h.awaits
 	case g.recovering:
 		status.Awaits = fmt.Sprintf("the log of group %d up to entry %d, which its leader will send", g.id, g.floor.index)
-	case status.Leader == "":
+	case status.Leader == "" && h.ticks >= g.electedBy:
 		status.Awaits = fmt.Sprintf("an election, which needs %d of the %d meta nodes up, recovered and connected",
 			h.majority(), h.seats)
 	}
