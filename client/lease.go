@@ -116,14 +116,14 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 	sent, claim := c.tree.Stamp(), s.beginClaim()
 	shard := n.node.shard()
 	header := c.header(shard, s)
-	resume := c.tree.Surrender(header, wire.LeasesOn(n.Record()))
+	resume := c.tree.BeginWriting(header, n.Record())
 	request := &pb.AcquireRequest{Header: header, Ino: n.node.Ino, Tag: n.Record().GetTag(), Objects: objectmap.PageObjects, Claim: claim, WriteBack: n.writeBacks > 0}
 	c.mu.Unlock()
 	reply, err := ask(s.ctx, c, wire.Acquire, shard, request)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	resume()
+	resume(nil, err)
 	s.endClaim(claim)
 	switch {
 	case s.ended:
@@ -185,6 +185,18 @@ func (c *Client) recallLocked(n *inode) {
 	}
 	n.lease.yield, n.lease.recalled, n.contended = true, true, true
 	c.reviewLocked(n)
+}
+
+// yieldBeforeMtime precedes the setting of a file's mtime. Copiers such as tar and cp do that after their last write,
+// so that commit gives up the lease too, and the close needs none. A file whose writer has gone on after a release, and
+// which therefore has a mark, keeps its lease. It takes Client.mu.
+func (c *Client) yieldBeforeMtime(node Node) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n := c.tree.Known(node.id()); n != nil && n.lease.state == held && n.writers == 1 && n.mark == 0 && n.HasChanges() {
+		n.lease.yield = true
+		c.reviewLocked(n)
+	}
 }
 
 // yieldContendedLocked precedes an unlock. Clients that take turns at a file often do so under a lock, whose next

@@ -20,6 +20,7 @@ func newTree(c *Client) *tree.Tree[*inode] {
 	if c.TrustsClocks() {
 		config.Term = time.Duration(float64(wire.ClientTerm) / cmp.Or(c.config.ClockRate, 1))
 	}
+	config.AlwaysKeepLeases = c.config.AlwaysKeepLeases
 	return tree.New(treeHost{c}, config, func(id tree.ID) *inode { return &inode{node: nodeOf(id)} })
 }
 

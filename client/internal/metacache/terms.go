@@ -20,6 +20,7 @@ type term struct {
 	began            time.Time // When the latest answered read was sent,
 	answered         uint64    // and its tick.
 	filled           uint64    // A tick since the latest answer that may have brought records.
+	edited           uint64    // A tick since the latest of this client's changes that has kept leases.
 }
 
 func (c *Cache) term(shard realm.Shard) *term {
@@ -56,6 +57,18 @@ func (c *Cache) Filled(source Source) uint64 {
 		return t.filled
 	}
 	return 0
+}
+
+// NoteEdited follows the answer to a change that has kept leases at a shard. Such an answer carries no recalls.
+func (c *Cache) NoteEdited(shard realm.Shard, tick uint64) {
+	t := c.term(shard)
+	t.filled, t.edited = tick, tick
+}
+
+// IsUneven reports whether the cache may show one of this client's changes, and lack an earlier one of another's.
+func (c *Cache) IsUneven(source Source) bool {
+	t := c.terms[source]
+	return t != nil && t.answered < t.edited
 }
 
 // EndTerm makes the next use of a shard's leases ask the shard first.
@@ -122,12 +135,14 @@ const (
 // ownChanges remembers which leases this client's own changes have broken, at any shard.
 type ownChanges struct {
 	leases map[wire.ReadLease]*ownChange
-	floor  uint64 // Every change that has been forgotten had ended by this tick.
+	floor  uint64    // Every change that has been forgotten had ended by this tick.
+	inRun  time.Time // Of the latest change that was part of a run.
 }
 
 type ownChange struct {
 	underWay int
 	ended    Request
+	run      int // How many have followed each other closely.
 }
 
 func (o *ownChanges) overlaps(lease wire.ReadLease, tick uint64) bool {
@@ -141,15 +156,18 @@ func (o *ownChanges) isRecent(lease wire.ReadLease) bool {
 }
 
 // Surrender drops leases, at every shard, before this client sends a change. The shard
-// then need not wait for this client to acknowledge their recall.
-func (c *Cache) Surrender(leases []wire.ReadLease) {
+// then need not wait for this client to acknowledge their recall. It spares what is kept, which may be nil.
+func (c *Cache) Surrender(leases []wire.ReadLease, kept *Kept) {
 	for _, lease := range leases {
 		for shard := range c.terms {
-			c.drop(c.holdings[tree{shard: shard}][lease])
+			if h := c.holdings[tree{shard: shard}][lease]; !kept.has(h) {
+				c.drop(h)
+			}
 		}
 		if c.own.leases[lease] == nil {
 			c.own.leases[lease] = &ownChange{}
 		}
+		c.own.countInRun(c.own.leases[lease])
 		c.own.leases[lease].underWay++
 	}
 }
