@@ -910,6 +910,10 @@ Three seeds in five of every seeded simulation now set `AlwaysKeepLeases`. That 
 - `TestAStepFromARemovedDirectoryAsksTheShard` makes the same reads in a walk, since `LookupAfterStat` is gone.
 - The hostile client's tests also send `RenewAtOnce`, and the test of roles tries methods up to 4,095.
 
+## A lost leader
+
+- The simulated network now tells the metas when a node is killed as a process (`simnet.Refusing`), as closed sockets do. The news travels like any message, so it can be lost or late.
+  It takes random draws, so a seed's later losses and delays differ from before. No limit, workload or judge has changed.
 ## Joined writes
 
 `client/joined_writes_test.go` is new. It repeats the late answer to a create and the exact quota with writes that the log has joined, and checks their marks.

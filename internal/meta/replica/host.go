@@ -209,6 +209,7 @@ func Open(config Config) (*Host, error) {
 	askPiece.Handle(config.Node, h.answerPiece)
 	h.serveComparisons()
 	wire.ReadCut.Handle(config.Node, h.readCut)
+	config.Node.OnHangup(h.noteHangup)
 	return h, nil
 }
 

@@ -2526,6 +2526,7 @@ type ShardCommand struct {
 	//	*ShardCommand_Found
 	//	*ShardCommand_SweepFile
 	//	*ShardCommand_SweepSession
+	//	*ShardCommand_ListTerms_
 	What          isShardCommand_What `protobuf_oneof:"what"`
 	Finished      []*Mark             `protobuf:"bytes,70,rep,name=finished,proto3" json:"finished,omitempty"`        // These go first, as far as the budget allows.
 	Recalled      []uint64            `protobuf:"varint,8,rep,packed,name=recalled,proto3" json:"recalled,omitempty"` // The read leases that the command may break.
@@ -2739,6 +2740,15 @@ func (x *ShardCommand) GetSweepSession() uint64 {
 	return 0
 }
 
+func (x *ShardCommand) GetListTerms() *ShardCommand_ListTerms {
+	if x != nil {
+		if x, ok := x.What.(*ShardCommand_ListTerms_); ok {
+			return x.ListTerms
+		}
+	}
+	return nil
+}
+
 func (x *ShardCommand) GetFinished() []*Mark {
 	if x != nil {
 		return x.Finished
@@ -2829,6 +2839,10 @@ type ShardCommand_SweepSession struct {
 	SweepSession uint64 `protobuf:"varint,241,opt,name=sweep_session,json=sweepSession,proto3,oneof"`
 }
 
+type ShardCommand_ListTerms_ struct {
+	ListTerms *ShardCommand_ListTerms `protobuf:"bytes,360,opt,name=list_terms,json=listTerms,proto3,oneof"`
+}
+
 func (*ShardCommand_Advance) isShardCommand_What() {}
 
 func (*ShardCommand_Commit) isShardCommand_What() {}
@@ -2865,6 +2879,8 @@ func (*ShardCommand_SweepFile) isShardCommand_What() {}
 
 func (*ShardCommand_SweepSession) isShardCommand_What() {}
 
+func (*ShardCommand_ListTerms_) isShardCommand_What() {}
+
 type ShardTotals struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Position       uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -2890,9 +2906,10 @@ type ShardTotals struct {
 	StoppedRestore bool   `protobuf:"varint,147,opt,name=stopped_restore,json=stoppedRestore,proto3" json:"stopped_restore,omitempty"` // The recovery may have left half of a rollback or a clone here.
 	Reign          uint64 `protobuf:"fixed64,148,opt,name=reign,proto3" json:"reign,omitempty"`                                        // These two are as in LogPoint.
 	Digest         uint64 `protobuf:"fixed64,590,opt,name=digest,proto3" json:"digest,omitempty"`
-	Joined         uint64 `protobuf:"varint,290,opt,name=joined,proto3" json:"joined,omitempty"` // The position of its starting state. It holds nothing of the snapshots up to that.
-	Level          int32  `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`   // See package level.
-	Backup         uint64 `protobuf:"varint,380,opt,name=backup,proto3" json:"backup,omitempty"` // The backup that is being written, or 0.
+	ListsTerms     bool   `protobuf:"varint,360,opt,name=lists_terms,json=listsTerms,proto3" json:"lists_terms,omitempty"` // Every session whose term may be running is listed.
+	Joined         uint64 `protobuf:"varint,290,opt,name=joined,proto3" json:"joined,omitempty"`                           // The position of its starting state. It holds nothing of the snapshots up to that.
+	Level          int32  `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`                             // See package level.
+	Backup         uint64 `protobuf:"varint,380,opt,name=backup,proto3" json:"backup,omitempty"`                           // The backup that is being written, or 0.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3079,6 +3096,13 @@ func (x *ShardTotals) GetDigest() uint64 {
 		return x.Digest
 	}
 	return 0
+}
+
+func (x *ShardTotals) GetListsTerms() bool {
+	if x != nil {
+		return x.ListsTerms
+	}
+	return false
 }
 
 func (x *ShardTotals) GetJoined() uint64 {
@@ -5173,6 +5197,67 @@ func (x *ShardCommand_Void) GetFiles() []uint64 {
 	return nil
 }
 
+// A change to the list of the sessions whose terms may be running.
+type ShardCommand_ListTerms struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Add           []uint64               `protobuf:"varint,1,rep,packed,name=add,proto3" json:"add,omitempty"`
+	Remove        []uint64               `protobuf:"varint,2,rep,packed,name=remove,proto3" json:"remove,omitempty"`
+	Complete      bool                   `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"` // The terms of leaders that kept no list are over.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardCommand_ListTerms) Reset() {
+	*x = ShardCommand_ListTerms{}
+	mi := &file_meta_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardCommand_ListTerms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardCommand_ListTerms) ProtoMessage() {}
+
+func (x *ShardCommand_ListTerms) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardCommand_ListTerms.ProtoReflect.Descriptor instead.
+func (*ShardCommand_ListTerms) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{23, 5}
+}
+
+func (x *ShardCommand_ListTerms) GetAdd() []uint64 {
+	if x != nil {
+		return x.Add
+	}
+	return nil
+}
+
+func (x *ShardCommand_ListTerms) GetRemove() []uint64 {
+	if x != nil {
+		return x.Remove
+	}
+	return nil
+}
+
+func (x *ShardCommand_ListTerms) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
 type ShardCommand_Delivered_Stretch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -5185,7 +5270,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5197,7 +5282,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5251,7 +5336,7 @@ type ShardSession_Lane struct {
 
 func (x *ShardSession_Lane) Reset() {
 	*x = ShardSession_Lane{}
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5263,7 +5348,7 @@ func (x *ShardSession_Lane) String() string {
 func (*ShardSession_Lane) ProtoMessage() {}
 
 func (x *ShardSession_Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5308,7 +5393,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5320,7 +5405,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5395,7 +5480,7 @@ type RecoveryStep_Stopped struct {
 
 func (x *RecoveryStep_Stopped) Reset() {
 	*x = RecoveryStep_Stopped{}
-	mi := &file_meta_proto_msgTypes[58]
+	mi := &file_meta_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5407,7 +5492,7 @@ func (x *RecoveryStep_Stopped) String() string {
 func (*RecoveryStep_Stopped) ProtoMessage() {}
 
 func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[58]
+	mi := &file_meta_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5443,7 +5528,7 @@ type RecoveryStep_SetAside struct {
 
 func (x *RecoveryStep_SetAside) Reset() {
 	*x = RecoveryStep_SetAside{}
-	mi := &file_meta_proto_msgTypes[59]
+	mi := &file_meta_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5455,7 +5540,7 @@ func (x *RecoveryStep_SetAside) String() string {
 func (*RecoveryStep_SetAside) ProtoMessage() {}
 
 func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[59]
+	mi := &file_meta_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5733,7 +5818,7 @@ const file_meta_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
 	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\x12,\n" +
-	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\xd4\v\n" +
+	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\xea\f\n" +
 	"\fShardCommand\x12'\n" +
 	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
@@ -5754,7 +5839,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x05found\x18\x97\x01 \x01(\v2\x14.realmfs.LossRequestH\x00R\x05found\x12 \n" +
 	"\n" +
 	"sweep_file\x18\xf0\x01 \x01(\x04H\x00R\tsweepFile\x12&\n" +
-	"\rsweep_session\x18\xf1\x01 \x01(\x04H\x00R\fsweepSession\x12)\n" +
+	"\rsweep_session\x18\xf1\x01 \x01(\x04H\x00R\fsweepSession\x12A\n" +
+	"\n" +
+	"list_terms\x18\xe8\x02 \x01(\v2\x1f.realmfs.ShardCommand.ListTermsH\x00R\tlistTerms\x12)\n" +
 	"\bfinished\x18F \x03(\v2\r.realmfs.MarkR\bfinished\x12\x1a\n" +
 	"\brecalled\x18\b \x03(\x04R\brecalled\x1a\xc9\x01\n" +
 	"\aAcquire\x12\x18\n" +
@@ -5781,8 +5868,12 @@ const file_meta_proto_rawDesc = "" +
 	"\athrough\x18\x04 \x01(\x04R\athrough\x1a6\n" +
 	"\x04Void\x12\x18\n" +
 	"\arestore\x18\x01 \x01(\x04R\arestore\x12\x14\n" +
-	"\x05files\x18\x02 \x03(\x04R\x05filesB\x06\n" +
-	"\x04what\"\xed\x05\n" +
+	"\x05files\x18\x02 \x03(\x04R\x05files\x1aQ\n" +
+	"\tListTerms\x12\x10\n" +
+	"\x03add\x18\x01 \x03(\x04R\x03add\x12\x16\n" +
+	"\x06remove\x18\x02 \x03(\x04R\x06remove\x12\x1a\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcompleteB\x06\n" +
+	"\x04what\"\x8f\x06\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
@@ -5807,7 +5898,9 @@ const file_meta_proto_rawDesc = "" +
 	"\flast_restore\x18\x92\x01 \x01(\x04R\vlastRestore\x12(\n" +
 	"\x0fstopped_restore\x18\x93\x01 \x01(\bR\x0estoppedRestore\x12\x15\n" +
 	"\x05reign\x18\x94\x01 \x01(\x06R\x05reign\x12\x17\n" +
-	"\x06digest\x18\xce\x04 \x01(\x06R\x06digest\x12\x17\n" +
+	"\x06digest\x18\xce\x04 \x01(\x06R\x06digest\x12 \n" +
+	"\vlists_terms\x18\xe8\x02 \x01(\bR\n" +
+	"listsTerms\x12\x17\n" +
 	"\x06joined\x18\xa2\x02 \x01(\x04R\x06joined\x12\x14\n" +
 	"\x05level\x18n \x01(\x05R\x05level\x12\x17\n" +
 	"\x06backup\x18\xfc\x02 \x01(\x04R\x06backupB\t\n" +
@@ -5940,7 +6033,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -5998,193 +6091,195 @@ var file_meta_proto_goTypes = []any{
 	(*ShardCommand_Reap)(nil),              // 53: realmfs.ShardCommand.Reap
 	(*ShardCommand_Delivered)(nil),         // 54: realmfs.ShardCommand.Delivered
 	(*ShardCommand_Void)(nil),              // 55: realmfs.ShardCommand.Void
-	(*ShardCommand_Delivered_Stretch)(nil), // 56: realmfs.ShardCommand.Delivered.Stretch
-	(*ShardSession_Lane)(nil),              // 57: realmfs.ShardSession.Lane
-	(*RecoveryStep_Begin)(nil),             // 58: realmfs.RecoveryStep.Begin
-	(*RecoveryStep_Stopped)(nil),           // 59: realmfs.RecoveryStep.Stopped
-	(*RecoveryStep_SetAside)(nil),          // 60: realmfs.RecoveryStep.SetAside
-	(*Snapshot)(nil),                       // 61: realmfs.Snapshot
-	(*MapChange)(nil),                      // 62: realmfs.MapChange
-	(*Quota)(nil),                          // 63: realmfs.Quota
-	(*Backups)(nil),                        // 64: realmfs.Backups
-	(*Restore)(nil),                        // 65: realmfs.Restore
-	(*RestoreTrace)(nil),                   // 66: realmfs.RestoreTrace
-	(*EditCounts)(nil),                     // 67: realmfs.EditCounts
-	(*Inode)(nil),                          // 68: realmfs.Inode
-	(*Changes)(nil),                        // 69: realmfs.Changes
-	(*Header)(nil),                         // 70: realmfs.Header
-	(*LogPoint)(nil),                       // 71: realmfs.LogPoint
-	(*Holder)(nil),                         // 72: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 73: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 74: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 75: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 76: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 77: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 78: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 79: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 80: realmfs.KeepRequest
-	(*Chore)(nil),                          // 81: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 82: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 83: realmfs.Cluster
-	(*BackupRequest)(nil),                  // 84: realmfs.BackupRequest
-	(*Recovery)(nil),                       // 85: realmfs.Recovery
-	(*Session)(nil),                        // 86: realmfs.Session
-	(*Place)(nil),                          // 87: realmfs.Place
-	(*Schedule)(nil),                       // 88: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 89: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 90: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 91: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 92: realmfs.LossRequest
-	(*Mark)(nil),                           // 93: realmfs.Mark
-	(*Outcome)(nil),                        // 94: realmfs.Outcome
-	(*Empty)(nil),                          // 95: realmfs.Empty
-	(*TreeEdit)(nil),                       // 96: realmfs.TreeEdit
-	(*Lock)(nil),                           // 97: realmfs.Lock
-	(*Entry)(nil),                          // 98: realmfs.Entry
+	(*ShardCommand_ListTerms)(nil),         // 56: realmfs.ShardCommand.ListTerms
+	(*ShardCommand_Delivered_Stretch)(nil), // 57: realmfs.ShardCommand.Delivered.Stretch
+	(*ShardSession_Lane)(nil),              // 58: realmfs.ShardSession.Lane
+	(*RecoveryStep_Begin)(nil),             // 59: realmfs.RecoveryStep.Begin
+	(*RecoveryStep_Stopped)(nil),           // 60: realmfs.RecoveryStep.Stopped
+	(*RecoveryStep_SetAside)(nil),          // 61: realmfs.RecoveryStep.SetAside
+	(*Snapshot)(nil),                       // 62: realmfs.Snapshot
+	(*MapChange)(nil),                      // 63: realmfs.MapChange
+	(*Quota)(nil),                          // 64: realmfs.Quota
+	(*Backups)(nil),                        // 65: realmfs.Backups
+	(*Restore)(nil),                        // 66: realmfs.Restore
+	(*RestoreTrace)(nil),                   // 67: realmfs.RestoreTrace
+	(*EditCounts)(nil),                     // 68: realmfs.EditCounts
+	(*Inode)(nil),                          // 69: realmfs.Inode
+	(*Changes)(nil),                        // 70: realmfs.Changes
+	(*Header)(nil),                         // 71: realmfs.Header
+	(*LogPoint)(nil),                       // 72: realmfs.LogPoint
+	(*Holder)(nil),                         // 73: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 74: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 75: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 76: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 77: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 78: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 79: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 80: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 81: realmfs.KeepRequest
+	(*Chore)(nil),                          // 82: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 83: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 84: realmfs.Cluster
+	(*BackupRequest)(nil),                  // 85: realmfs.BackupRequest
+	(*Recovery)(nil),                       // 86: realmfs.Recovery
+	(*Session)(nil),                        // 87: realmfs.Session
+	(*Place)(nil),                          // 88: realmfs.Place
+	(*Schedule)(nil),                       // 89: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 90: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 91: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 92: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 93: realmfs.LossRequest
+	(*Mark)(nil),                           // 94: realmfs.Mark
+	(*Outcome)(nil),                        // 95: realmfs.Outcome
+	(*Empty)(nil),                          // 96: realmfs.Empty
+	(*TreeEdit)(nil),                       // 97: realmfs.TreeEdit
+	(*Lock)(nil),                           // 98: realmfs.Lock
+	(*Entry)(nil),                          // 99: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	61,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	62,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
 	2,   // 1: realmfs.Event.opened:type_name -> realmfs.Opened
 	6,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	62,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	63,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	4,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	63,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	64,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
 	31,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
 	3,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
-	61,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	64,  // 9: realmfs.Event.backups:type_name -> realmfs.Backups
-	65,  // 10: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	62,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	65,  // 9: realmfs.Event.backups:type_name -> realmfs.Backups
+	66,  // 10: realmfs.Restoring.restore:type_name -> realmfs.Restore
 	40,  // 11: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	66,  // 12: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
-	67,  // 13: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
+	67,  // 12: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
+	68,  // 13: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
 	5,   // 14: realmfs.Decision.attempt:type_name -> realmfs.Attempt
 	40,  // 15: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	68,  // 16: realmfs.Decision.made:type_name -> realmfs.Inode
+	69,  // 16: realmfs.Decision.made:type_name -> realmfs.Inode
 	41,  // 17: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
 	42,  // 18: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
 	43,  // 19: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	69,  // 20: realmfs.Part.changes:type_name -> realmfs.Changes
+	70,  // 20: realmfs.Part.changes:type_name -> realmfs.Changes
 	44,  // 21: realmfs.Part.tags:type_name -> realmfs.Part.Tag
 	5,   // 22: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	7,   // 23: realmfs.Prepared.part:type_name -> realmfs.Part
-	70,  // 24: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	71,  // 24: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	8,   // 25: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
 	45,  // 26: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	71,  // 27: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	71,  // 28: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	72,  // 27: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	72,  // 28: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
 	1,   // 29: realmfs.Events.events:type_name -> realmfs.Event
 	13,  // 30: realmfs.Events.seed:type_name -> realmfs.Seed
 	29,  // 31: realmfs.Events.era:type_name -> realmfs.EraStart
-	71,  // 32: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	72,  // 32: realmfs.Events.seen:type_name -> realmfs.LogPoint
 	45,  // 33: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
 	45,  // 34: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
 	40,  // 35: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	61,  // 36: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	62,  // 36: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
 	46,  // 37: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	62,  // 38: realmfs.Seed.map:type_name -> realmfs.MapChange
-	63,  // 39: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	70,  // 40: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	72,  // 41: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	73,  // 42: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	74,  // 43: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	75,  // 44: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	76,  // 45: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	63,  // 38: realmfs.Seed.map:type_name -> realmfs.MapChange
+	64,  // 39: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	71,  // 40: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	73,  // 41: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	74,  // 42: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	75,  // 43: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	76,  // 44: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	77,  // 45: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
 	6,   // 46: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	77,  // 47: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	78,  // 47: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
 	47,  // 48: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	78,  // 49: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	79,  // 50: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	80,  // 51: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	79,  // 49: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	80,  // 50: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	81,  // 51: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
 	17,  // 52: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	81,  // 53: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	82,  // 54: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	82,  // 53: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	83,  // 54: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
 	28,  // 55: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	83,  // 56: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	84,  // 57: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
-	71,  // 58: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	85,  // 59: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	64,  // 60: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
-	86,  // 61: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	84,  // 56: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	85,  // 57: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
+	72,  // 58: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	86,  // 59: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	65,  // 60: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
+	87,  // 61: realmfs.TimelineSession.session:type_name -> realmfs.Session
 	5,   // 62: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
 	48,  // 63: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
 	49,  // 64: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	66,  // 65: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	61,  // 66: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	67,  // 65: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	62,  // 66: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
 	14,  // 67: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	61,  // 68: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
-	87,  // 69: realmfs.RestoreRecord.source:type_name -> realmfs.Place
-	87,  // 70: realmfs.RestoreRecord.target:type_name -> realmfs.Place
+	62,  // 68: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
+	88,  // 69: realmfs.RestoreRecord.source:type_name -> realmfs.Place
+	88,  // 70: realmfs.RestoreRecord.target:type_name -> realmfs.Place
 	14,  // 71: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
-	61,  // 72: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
-	61,  // 73: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	62,  // 72: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
+	62,  // 73: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
 	14,  // 74: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	88,  // 75: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	61,  // 76: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
-	72,  // 77: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	89,  // 75: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	62,  // 76: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
+	73,  // 77: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
 	12,  // 78: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	89,  // 79: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	90,  // 79: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
 	8,   // 80: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
 	51,  // 81: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
 	53,  // 82: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
 	54,  // 83: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	90,  // 84: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	71,  // 85: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	91,  // 86: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	91,  // 84: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	72,  // 85: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	92,  // 86: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
 	55,  // 87: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	92,  // 88: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	92,  // 89: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	93,  // 90: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	45,  // 91: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	57,  // 92: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
-	5,   // 93: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	94,  // 94: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	60,  // 95: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	59,  // 96: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	58,  // 97: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	30,  // 98: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	95,  // 99: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	65,  // 100: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	71,  // 101: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	71,  // 102: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	62,  // 103: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	63,  // 104: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	64,  // 105: realmfs.EraStart.backups:type_name -> realmfs.Backups
-	96,  // 106: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	61,  // 107: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	61,  // 108: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	31,  // 109: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	40,  // 110: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	7,   // 111: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	61,  // 112: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	68,  // 113: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	70,  // 114: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	62,  // 115: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	66,  // 116: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	70,  // 117: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 118: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	42,  // 119: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	68,  // 120: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	40,  // 121: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	61,  // 122: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	97,  // 123: realmfs.Locks.locks:type_name -> realmfs.Lock
-	68,  // 124: realmfs.Remains.inode:type_name -> realmfs.Inode
-	72,  // 125: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	98,  // 126: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	5,   // 127: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	62,  // 128: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	50,  // 129: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	52,  // 130: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	56,  // 131: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	14,  // 132: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	62,  // 133: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	66,  // 134: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	87,  // 135: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	31,  // 136: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	137, // [137:137] is the sub-list for method output_type
-	137, // [137:137] is the sub-list for method input_type
-	137, // [137:137] is the sub-list for extension type_name
-	137, // [137:137] is the sub-list for extension extendee
-	0,   // [0:137] is the sub-list for field type_name
+	93,  // 88: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	93,  // 89: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	56,  // 90: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
+	94,  // 91: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	45,  // 92: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	58,  // 93: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	5,   // 94: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	95,  // 95: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	61,  // 96: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	60,  // 97: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	59,  // 98: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	30,  // 99: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	96,  // 100: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	66,  // 101: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	72,  // 102: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	72,  // 103: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	63,  // 104: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	64,  // 105: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	65,  // 106: realmfs.EraStart.backups:type_name -> realmfs.Backups
+	97,  // 107: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	62,  // 108: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	62,  // 109: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	31,  // 110: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	40,  // 111: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 112: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	62,  // 113: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	69,  // 114: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	71,  // 115: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	63,  // 116: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	67,  // 117: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	71,  // 118: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 119: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	42,  // 120: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	69,  // 121: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	40,  // 122: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	62,  // 123: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	98,  // 124: realmfs.Locks.locks:type_name -> realmfs.Lock
+	69,  // 125: realmfs.Remains.inode:type_name -> realmfs.Inode
+	73,  // 126: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	99,  // 127: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	5,   // 128: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	63,  // 129: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	50,  // 130: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	52,  // 131: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	57,  // 132: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	14,  // 133: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	63,  // 134: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	67,  // 135: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	88,  // 136: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	31,  // 137: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	138, // [138:138] is the sub-list for method output_type
+	138, // [138:138] is the sub-list for method input_type
+	138, // [138:138] is the sub-list for extension type_name
+	138, // [138:138] is the sub-list for extension extendee
+	0,   // [0:138] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -6257,6 +6352,7 @@ func file_meta_proto_init() {
 		(*ShardCommand_Found)(nil),
 		(*ShardCommand_SweepFile)(nil),
 		(*ShardCommand_SweepSession)(nil),
+		(*ShardCommand_ListTerms_)(nil),
 	}
 	file_meta_proto_msgTypes[24].OneofWrappers = []any{}
 	file_meta_proto_msgTypes[27].OneofWrappers = []any{
@@ -6279,7 +6375,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
