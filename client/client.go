@@ -123,6 +123,7 @@ type Client struct {
 
 	holdUps     map[*File]*holdUp // What keeps the client stuck.
 	lostSession *session          // The latest that was lost, under which a stuck client is listed.
+	losses      uint64            // See Losses.
 	resets      uint64            // How many it has carried out.
 	resetsSaid  uint64            // How many of those the timeline has heard of.
 

@@ -25,6 +25,14 @@ import (
 //   - A handle that has lost a lock holds it up until the lock's owner lets go, by an unlock or a
 //     close (P5). An error is not enough: the program would clean up in the belief that it has the lock.
 
+// Losses returns a count that rises whenever accepted writes are lost, or a file loses its session while it is open for writing.
+// If it is the same before some writes and after a Sync that follows them, they are all confirmed, whichever errors their program ignored.
+func (c *Client) Losses() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.losses
+}
+
 // failureLocked returns why the handle has failed for good, or nil.
 func (f *File) failureLocked() error {
 	switch {
@@ -80,6 +88,7 @@ func (f *File) tellKernelLocked(err error) error {
 // whose stores they were. So every handle that may have made them can confirm nothing any more.
 func (f *File) refuseWriteBackLocked(err error) error {
 	if err != nil {
+		f.client.losses++
 		f.inode.lostMappedWrites, f.inode.lostMappedWritesAt = err, f.client.tree.Stamp().Tick
 	}
 	// What a fence has cost a mapping shows only now, since the kernel had kept the stores.

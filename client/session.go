@@ -267,6 +267,9 @@ func (c *Client) abandonLocked(s *session) {
 	failure := errAgain
 	for n := range c.tree.All() {
 		c.loseLocksLocked(n)
+		if n.writers > 0 || len(n.changes) > 0 {
+			c.losses++
+		}
 		if n.hasMappedChanges() { // Their authors have only carried the pages.
 			c.holdUpForMappedWritesLocked(n.mappers)
 		}

@@ -7,6 +7,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -18,10 +19,14 @@ import (
 
 	"github.com/realmfs/realmfs/internal/cli/fstab"
 	"github.com/realmfs/realmfs/internal/local"
+	"github.com/realmfs/realmfs/internal/pin/namespace"
 )
 
 // Main runs the command line, the program's name included, and returns the exit code.
 func Main(args []string) int {
+	if args[0] == namespace.HelperName {
+		return namespace.RunHelper(args[1:])
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	// The first signal asks for a clean stop; a later one kills. Not at once,
@@ -37,6 +42,9 @@ func Main(args []string) int {
 	err := local.AwaitPidFile()
 	if err == nil {
 		err = root.ExecuteContext(ctx)
+	}
+	if exit, ok := errors.AsType[exitStatus](err); ok {
+		return int(exit)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "realmfs:", err)
@@ -68,7 +76,7 @@ func newRoot() *cobra.Command {
 		}
 	}
 	add("A cluster on this machine:", newUp(), newDown())
-	add("Snapshots:", newSnapshot(), newConsole())
+	add("Snapshots:", newSnapshot(), newPin(), newConsole())
 	add("Moving data in and out:", newSync())
 	add("The processes of a cluster:", newInit(), newMeta(), newStore(), newMount())
 	add("Looking after a cluster:", newStatus(), newFsck(), newQuota(), newClients(), newAudit(), newCredential(),

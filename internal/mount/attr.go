@@ -119,7 +119,7 @@ func lastingAttr(attr client.Attr) fuse.Attr {
 func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	if r.node.claim != nil { // The kernel distrusts a lookup's answer if it has evicted any inode meanwhile.
+	if r.node.claim != nil || r.node.ID == madeUp { // The kernel distrusts a lookup's answer if it has evicted any inode meanwhile.
 		out.Attr = f.table.LastAttr(r.node)
 		return fuse.OK
 	}

@@ -20,11 +20,14 @@ func (f *fileSystem) Ioctl(interrupt <-chan struct{}, in *fuse.IoctlIn, message 
 	}
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	return r.status(f.desk.Serve(message, answer, controlled{&r}))
+	return r.status(f.desk.Serve(message, answer, controlled{&r, in.Fh}))
 }
 
 // controlled implements control.Directory, and checks the permissions.
-type controlled struct{ *request }
+type controlled struct {
+	*request
+	handle uint64 // Of the open directory.
+}
 
 func (r controlled) CreateSnapshot(name string, options client.SnapshotOptions) (client.Snapshot, error) {
 	if _, err := r.dir(fuse.W_OK | fuse.X_OK); err != nil { // As for mkdir in its .snap.

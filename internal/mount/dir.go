@@ -74,7 +74,7 @@ func (l *listing) fetch(r *request, attrs bool) error {
 // the listing, which is true only of a directory that was removed before its first page. One in
 // a deleted snapshot was not empty, and a mount with subtrees cannot tell removed from moved out.
 func (l *listing) failure(r *request, err error) fuse.Status {
-	if isGone(err) && (len(l.entries) > 0 || r.node.ID.Snapshot != 0 || r.client.HasSubtrees()) {
+	if r.lostPin(err) || isGone(err) && (len(l.entries) > 0 || r.node.ID.Snapshot != 0 || r.client.HasSubtrees()) {
 		return fuse.Status(syscall.ESTALE)
 	}
 	return r.status(err)
@@ -83,7 +83,11 @@ func (l *listing) failure(r *request, err error) fuse.Status {
 // OpenDir fetches nothing. Many programs open a directory only to work in it, and a listing
 // must show the directory as it is when it is read.
 func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	f.table.Open(f.table.Node(in.NodeId), false)
+	n := f.table.Node(in.NodeId)
+	if n.ID == madeUp {
+		return f.refuseListing(n)
+	}
+	f.table.Open(n, false)
 	out.Fh = f.dirs.add(&listing{more: true})
 	return fuse.OK
 }
@@ -106,8 +110,8 @@ func (f *fileSystem) readDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 		l.names, l.entries, l.more = nil, nil, true
 	}
 	// The kernel would have to look up a live name again before using it, so only the
-	// entries of a snapshot are worth offering.
-	offering := plus && r.node.ID.Snapshot != 0
+	// entries of a snapshot are worth offering. In a view they could displace a mount point.
+	offering := plus && r.node.ID.Snapshot != 0 && r.node.view == nil
 	for l.more && in.Offset >= uint64(len(l.entries)) {
 		if err := l.fetch(&r, offering); err != nil {
 			return l.failure(&r, err)
@@ -136,6 +140,7 @@ func (f *fileSystem) readDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 func (f *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
 	f.table.Release(f.table.Node(in.NodeId), false)
 	f.dirs.take(in.Fh)
+	f.releaseTask(in.Fh)
 }
 
 // FsyncDir has only earlier writes to wait for: changes to names are durable

@@ -22,6 +22,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		return r.answerSecret(name, out)
 	}
 	at := place{Dir: r.node, Name: name}
+	if status, answered := r.lookupForTask(at, out); answered {
+		return status
+	}
 	if g := f.moves.beginGuided(in.Pid); g != nil {
 		defer f.moves.endGuided(g)
 		if r.lookupForGuide(g, at, out) {
@@ -44,7 +47,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	if err == nil {
 		r.notePathStep(attr)
 	}
-	if !isGone(err) {
+	if !isGone(err) || r.lostPin(err) {
 		return r.status(err)
 	}
 	f.table.Missing(at)

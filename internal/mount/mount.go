@@ -78,6 +78,7 @@ type fileSystem struct {
 	table  *table
 	moves  *moves
 	self   *self
+	tasks  *tasks
 	desk   control.Desk
 	proofs proofs
 	files  handles[client.File]
@@ -117,6 +118,7 @@ func Run(ctx context.Context, config Config) error {
 		ctx:           serving,
 		dir:           dir,
 		log:           config.Log,
+		tasks:         newTasks(),
 		moves:         newMoves(),
 		markers:       make(chan struct{}, maxMarkers),
 	}

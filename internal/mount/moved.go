@@ -77,7 +77,9 @@ type guide struct {
 func (g *guide) alias() string { return fmt.Sprint(".realmfs-moved-", g.node.Number) }
 
 // canMove reports whether a node is a directory that a client can rename.
-func (n *node) canMove() bool { return n.ID.IsDir() && !n.ID.ReadOnly() && n.ID != client.Root }
+func (n *node) canMove() bool {
+	return n.ID.IsDir() && !n.ID.ReadOnly() && n.ID != client.Root && n.view == nil
+}
 
 // statInPlace returns the attributes of a directory that can move, once ".." leads to its parent.
 func (r *request) statInPlace() (client.Attr, error) {

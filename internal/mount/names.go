@@ -80,6 +80,9 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	r := f.begin(interrupt, in)
 	defer r.end()
 	at := place{Dir: r.node, Name: name}
+	if f.tasks.isFixed(at) {
+		return fuse.EBUSY
+	}
 	victim := f.table.Dentry(at)
 	r.holdsLocksAt(victim)
 	err := f.client.Remove(r.asRemover(victim), at.ByID(), dir)
@@ -94,6 +97,9 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	defer r.end()
 	flags := client.RenameFlags(in.Flags)
 	from, to := place{Dir: r.node, Name: oldName}, place{Dir: f.table.Node(in.Newdir), Name: newName}
+	if f.tasks.isFixed(from) || f.tasks.isFixed(to) {
+		return fuse.EBUSY
+	}
 	source, target := f.table.Dentry(from), f.table.Dentry(to)
 	r.holdsLocksAt(source, target)
 	if flags == 0 && from.ByID() == to.ByID() && f.table.Spare(target) {
@@ -113,6 +119,9 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 func (f *fileSystem) Readlink(interrupt <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
 	r := f.begin(interrupt, in)
 	defer r.end()
+	if r.node.ID == madeUp {
+		return f.tasks.target(r.node.view), fuse.OK
+	}
 	target, err := f.client.Readlink(r.ctx, r.node.ID)
 	return []byte(target), r.status(err)
 }

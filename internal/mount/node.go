@@ -30,6 +30,7 @@ type node struct {
 	// These are set before the kernel hears of the node.
 	claim   *control.Claim // Set for a made-up file, whose ID is that of its directory (access.go), and for that of secrets.
 	standIn *standIn
+	view    *view           // Set for what is made up for tasks (views.go).
 	pages   *pagecache.File // Nil for a directory.
 
 	// The lock of fileSystem.moves guards these.

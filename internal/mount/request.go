@@ -129,7 +129,7 @@ func (f *fileSystem) acquire(mu *sync.Mutex) {
 // a local disk, since it may be the caller's working directory.
 func (r *request) status(err error) fuse.Status {
 	errno := client.Errno(err)
-	if errno == syscall.ESTALE && r.node.ID.IsDir() {
+	if errno == syscall.ESTALE && !r.lostPin(err) && r.node.ID.IsDir() {
 		return fuse.ENOENT
 	}
 	if errno == syscall.EINTR && r.fileSystem.ctx.Err() != nil {

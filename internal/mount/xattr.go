@@ -24,6 +24,9 @@ func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name
 	}
 	r := f.begin(interrupt, in)
 	defer r.end()
+	if r.node.ID == madeUp {
+		return 0, fuse.ENODATA
+	}
 	value, err := withinMaxAge(&r, func(fresh client.Freshness) ([]byte, error) { return f.client.GetXattr(r.ctx, r.node.ID, name, fresh) })
 	if err != nil {
 		return 0, r.status(err)
@@ -34,6 +37,9 @@ func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name
 func (f *fileSystem) ListXAttr(interrupt <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
 	r := f.begin(interrupt, in)
 	defer r.end()
+	if r.node.ID == madeUp {
+		return 0, fuse.OK
+	}
 	names, err := withinMaxAge(&r, func(fresh client.Freshness) ([]string, error) { return f.client.ListXattrs(r.ctx, r.node.ID, fresh) })
 	if err != nil {
 		return 0, r.status(err)

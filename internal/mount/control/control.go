@@ -66,7 +66,7 @@ const (
 
 // changes lists the operations that only read, so that a new one needs a writable mount by default.
 func (op operation) changes() bool {
-	return !slices.Contains([]operation{
+	return !slices.Contains(taskOperations, op) && !slices.Contains([]operation{
 		opList, opCounters, opFind, opDiff, opOffer, opProgress, opFetch,
 		opNextSchedule, opExclusive, opEntries, opFrameRule, opGivenUp, opQuotas, opQuotasBelow,
 	}, op)
@@ -119,6 +119,8 @@ type message struct {
 	Quota    client.Quota `json:",omitzero"` // The limits to set, or in Dir where to go on.
 	Quotas   []quota
 	GivenUp  bool `json:",omitzero"`
+
+	Task taskFields `json:",omitzero"`
 }
 
 type snapshot struct {
@@ -141,6 +143,7 @@ type Directory interface {
 	Counters() client.Counters
 	Reviewer
 	Keeper
+	TaskHost
 }
 
 // Serve answers one message.
@@ -192,6 +195,8 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		err = serveQuotas(in, &out, dir)
 	case opDiff, opRollback, opOffer, opClone:
 		err = d.work(folderKey{dir.UID(), in.Token}, in, &out, dir)
+	case opBeginTask, opPin, opNewView, opAddToView, opEndTask:
+		err = serveTask(in, &out, dir)
 	case opProgress, opFetch:
 		err = d.read(folderKey{dir.UID(), in.Token}, in, &out)
 	default:

@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/pin"
+	"github.com/realmfs/realmfs/internal/pin/namespace"
+)
+
+// exitStatus is the error of a command that has said all that it has to say.
+type exitStatus int
+
+func (s exitStatus) Error() string { return fmt.Sprint("exit status ", int(s)) }
+
+func newPin() *cobra.Command {
+	var live []string
+	cmd := &cobra.Command{
+		Use:   "pin DIR[@SNAPSHOT]... [--live DIR]... -- COMMAND...",
+		Short: "Run a command with snapshots in the place of its software and assets",
+		Long: `Run a command that sees each DIR, at its usual path, as a snapshot has it. Nothing
+there changes under the command, and what this machine has read once costs no call
+to a server. Without @SNAPSHOT it sees all that was confirmed before it began.
+
+It can write in the --live directories. The innermost of nested directories counts.
+The rest of the mount gives "Permission denied", and the refused paths are printed
+at the end. To have the rest live, give the mount point to --live.
+End a DIR with a slash if its own name has an @.
+
+It waits for all of the command's processes and for their writes, and exits with the
+command's status. That becomes 125 if a write was lost or pinning failed, and 126 or
+127 if the command could not be run or found.`,
+		Example: `  realmfs pin /farm/software /farm/assets --live /farm/shots/010/render -- blender -b scene.blend -f 12
+  realmfs pin /farm/show@job-4711 --live /farm/show/renders -- ./render.sh`,
+		DisableFlagsInUseLine: true,
+		Args: func(cmd *cobra.Command, args []string) error {
+			switch dash := cmd.ArgsLenAtDash(); {
+			case dash < 0 || dash == len(args):
+				return errors.New("put the command to run after --")
+			case dash+len(live) == 0:
+				return errors.New("name a directory to pin")
+			}
+			return nil
+		},
+		RunE: func(cmd *cobra.Command, args []string) error {
+			trees, err := parseTrees(args[:cmd.ArgsLenAtDash()], live)
+			if err != nil {
+				return err
+			}
+			return runPinned(cmd, trees, args[cmd.ArgsLenAtDash():])
+		},
+	}
+	cmd.Flags().StringArrayVar(&live, "live", nil, "a `DIR` that stays live, as for the command's output")
+	return cmd
+}
+
+func parseTrees(pinned, live []string) (trees []pin.Tree, _ error) {
+	for _, word := range pinned {
+		dir, name, err := splitSnapshot(word)
+		if err != nil {
+			return nil, err
+		}
+		trees = append(trees, pin.Tree{Path: dir, Snapshot: name})
+	}
+	for _, dir := range live {
+		trees = append(trees, pin.Tree{Path: dir, Live: true})
+	}
+	if slices.ContainsFunc(trees, func(tree pin.Tree) bool { return tree.Path == "" }) {
+		return nil, errors.New("a directory's path is empty")
+	}
+	return trees, nil
+}
+
+// splitSnapshot takes DIR, DIR@NAME or DIR/.snap/NAME. The last is for a name that has an @.
+func splitSnapshot(word string) (dir, name string, _ error) {
+	if parts := expandSnapshotPath([]string{word}); len(parts) == 2 {
+		return parts[0], parts[1], nil
+	}
+	at := strings.LastIndexByte(word, '@')
+	switch {
+	case at < 0 || strings.Contains(word[at:], "/"):
+		return word, "", nil
+	case at == len(word)-1: // A script's variable was empty, and the present state is not what it meant.
+		return "", "", fmt.Errorf("%s has no snapshot's name after its @", printable(word))
+	}
+	return word[:at], word[at+1:], nil
+}
+
+func runPinned(cmd *cobra.Command, trees []pin.Tree, command []string) error {
+	signal.Reset(os.Interrupt, syscall.SIGTERM) // They end a wait for the cluster.
+	tell := func(format string, args ...any) { cmd.PrintErrf("realmfs: "+format+"\n", args...) }
+	status, err := pin.Task{Trees: trees, Command: command, FindSnapshot: findSnapshot, Tell: tell}.Run()
+	if err != nil {
+		tell("%v", err)
+	}
+	switch {
+	case status.Signaled():
+		// Go would answer the other fatal signals with a dump of its own, or not at all.
+		if slices.Contains([]syscall.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM, syscall.SIGKILL}, status.Signal()) {
+			_ = unix.Tgkill(os.Getpid(), unix.Gettid(), status.Signal())
+		}
+		return exitStatus(128 + status.Signal())
+	case status.ExitStatus() == 0 && err != nil:
+		return exitStatus(namespace.StatusOf(err))
+	}
+	return exitStatus(status.ExitStatus())
+}

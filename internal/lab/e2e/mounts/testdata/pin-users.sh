@@ -1,0 +1,67 @@
+# Needs: root unshare
+# 'realmfs pin' for an ordinary user, and in a container.
+cp "$(command -v realmfs)" "$T/realmfs"
+PATH=$T:$PATH
+mkdir -p "$A"/{show/assets,show/out,closed/open,moved}
+echo old >"$A/show/assets/t"
+echo crew >"$A/show/assets/crew"
+echo secret >"$A/show/assets/secret"
+chgrp 2000 "$A/show/assets/crew"
+chmod 640 "$A/show/assets/crew"
+chmod 600 "$A/show/assets/secret"
+chmod 777 "$A/show/out"
+chmod 700 "$A/closed"
+mkdir "$A/closed/hidden" "$A/.snap/all"
+mv "$A/closed/hidden" "$A/moved"
+echo live >"$A/show/assets/t"
+pin=(realmfs pin "$A/show/assets@all" --live "$A/show/out" --)
+
+# She keeps her ids and her groups' rights, and gains nothing.
+is 'old crew 1001 1001' as 1001:2000 "${pin[@]}" sh -c 'cd "$A/show/assets"; echo $(cat t crew) $(id -u) $(id -g); echo 1 >../out/hers'
+is 1001:1001 stat -c %u:%g "$B/show/out/hers"
+fails 'Permission denied' as 1001 "${pin[@]}" cat "$A/show/assets/crew"
+fails 'Permission denied' as 1001:2000 "${pin[@]}" cat "$A/show/assets/secret"
+limited() { setpriv --bounding-set -sys_admin,-dac_read_search --inh-caps -all "$@"; }
+is "$(as 1001 grep ^Cap /proc/self/status)" as 1001 "${pin[@]}" grep ^Cap /proc/self/status
+is "$(limited grep ^Cap /proc/self/status)" limited "${pin[@]}" grep ^Cap /proc/self/status
+is 1001 limited "${pin[@]}" stat -c %u "$A/show/out/hers"
+fails 'permission denied' as 1001 realmfs pin "$A/moved/hidden@all" -- true
+fails 'Permission denied' realmfs pin "$A/closed/open@all" -- setpriv --reuid 1001 --regid 1001 --clear-groups ls "$A/closed/open"
+is three as 1001 "${pin[@]}" sh -c 'cat <&3' 3<<<three
+status=0
+as 1001 "${pin[@]}" sh -c 'trap "exit 9" TERM; kill -TERM $PPID; while :; do sleep 0.01; done' || status=$?
+is 9 echo $status
+as 1001 "${pin[@]}" no-such-program 2>/dev/null || status=$?
+is 127 echo $status
+
+# Any user can read where a task's directories come from, but cannot go there.
+coproc TASK { exec realmfs pin "$A/closed/open@all" -- sh -c 'grep " $A/closed/open " /proc/self/mountinfo; read -r _'; }
+task=$TASK_PID
+read -r _ _ _ source _ <&"${TASK[0]}"
+ls "$A/..$source"
+fails 'Permission denied' as 1001 ls "$A/..$source"
+echo >&"${TASK[1]}"
+wait "$task"
+
+fails 'does not let this user make a mount namespace' as 1001 unshare --user --map-root-user \
+  sh -c 'echo 0 >/proc/sys/user/max_user_namespaces && exec "$@"' - setpriv --bounding-set -all "${pin[@]}" true
+
+# A container has its own process ids, and only a part of the mount.
+mkdir "$T/farm"
+contained() { unshare --mount --pid --fork --mount-proc sh -c 'mount --bind "$A/show" "$T/farm" && cd "$T/farm/out" && exec "$@"' - "$@"; }
+user=(setpriv --reuid 1001 --regid 1001 --clear-groups)
+for who in env "${user[*]}"; do
+  # shellcheck disable=SC2086
+  contained $who realmfs pin "$T/farm/assets@all" --live . -- cp ../assets/t frame
+  is old cat "$B/show/out/frame"
+  rm "$B/show/out/frame"
+done
+
+# A user cannot take the container's own mount away, and the kernel uncovers it if its directory is renamed.
+coproc TASK { contained "${user[@]}" realmfs pin "$T/farm/assets@all" --live . -- sh -c 'echo up; exec sleep 1000' 2>"$T/said"; }
+task=$TASK_PID
+read -r _ <&"${TASK[0]}"
+mv "$B/show" "$B/renamed"
+[[ ! -e $A/show ]]
+if wait "$task"; then false; fi
+grep -q 'therefore stopped' "$T/said"

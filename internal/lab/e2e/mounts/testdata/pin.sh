@@ -1,0 +1,104 @@
+# Needs: root
+# What a pinned command sees, and how it ends.
+mkdir -p "$A"/{assets/tex,out,other,software/v1,software/v2}
+echo old >"$A/assets/tex/t"
+echo other >"$A/other/f"
+printf '#!/bin/sh\necho one\n' >"$A/software/v1/tool"
+chmod +x "$A/software/v1/tool"
+ln -s v1 "$A/software/current"
+mkdir "$A/.snap/all" "$A/assets/.snap/own"
+echo newer >"$B/assets/tex/t"
+mkdir "$B/assets/tex/.snap/inner"
+echo live >"$B/assets/tex/t"
+
+is old realmfs pin "$A/assets@own" -- cat "$A/assets/tex/t"
+is old realmfs pin "$A/assets/.snap/own" -- cat "$A/assets/tex/t"
+is old realmfs pin "$A/assets/tex@all" -- cat "$A/assets/tex/t"
+is live cat "$A/assets/tex/t"
+fails 'Read-only' realmfs pin "$A/assets@own" -- touch "$A/assets/new"
+realmfs pin "$A/assets@own" --live "$A/out" -- cp "$A/assets/tex/t" "$A/out/frame"
+is old cat "$B/out/frame"
+
+# What is not named is refused aloud, even if the command passes over that.
+fails 'Permission denied' realmfs pin "$A/assets@own" -- cat "$A/other/f"
+fails 'Permission denied' realmfs pin "$A/assets@own" -- ls "$A"
+fails 'Permission denied' realmfs pin "$A/assets@own" -- mkdir "$A/frames"
+realmfs pin "$A/assets@own" -- sh -c 'test -e "$A/other/f"; ls -ld "$A" >/dev/null' 2>"$T/said"
+is "realmfs: the command was refused \"$A/other\", which is neither pinned nor --live" cat "$T/said"
+
+# Working directories.
+(cd "$A/assets/tex" && is "old $A/assets/tex old" realmfs pin ..@own --live ../../out -- sh -c 'echo $(cat t) $(pwd -P) $(cat ../../out/frame)')
+(cd "$A" && is old realmfs pin assets@own -- cat assets/tex/t)
+(cd "$A/other" && fails 'working directory' realmfs pin "$A/assets@own" -- true)
+
+# Nesting. The last live directory is younger than the snapshot around it.
+is newer realmfs pin "$A/assets/tex@inner" "$A@all" -- cat "$A/assets/tex/t"
+is 'old old' realmfs pin "$A@all" --live "$A/out" -- sh -c 'echo $(cat "$A/out/frame" "$A/assets/tex/t")'
+is 'other old' realmfs pin "$A/assets/tex@all" --live "$A" -- sh -c 'echo $(cat "$A/other/f" "$A/assets/tex/t"); echo made >"$A/assets/made"'
+is made cat "$B/assets/made"
+mkdir -p "$A/assets/cache/sim"
+is old realmfs pin "$A@all" --live "$A/assets/cache/sim" -- sh -c 'ls -lR "$A" >/dev/null; cat "$A/assets/tex/t"; echo 1 >"$A/assets/cache/sim/1"'
+is 1 cat "$B/assets/cache/sim/1"
+
+# A link on the way stays as it was, and the command is found among the pinned files.
+export SWITCH='ln -sfn v2 "$B/software/current"; "$A/software/current/tool"; ln -sfn v1 "$B/software/current"'
+is one realmfs pin "$A/software/current@all" -- sh -c "$SWITCH"
+is one realmfs pin "$A/software/current@all" --live "$A" -- sh -c "$SWITCH"
+rm "$A/software/v1/tool"
+PATH=$PATH:$A/software/v1 is one realmfs pin "$A/software@all" -- tool
+
+# beside ARGUMENT... starts a pinned shell. ask runs a line in it, and finish gives its status.
+beside() { coproc TASK { exec realmfs pin "$@" -- bash 2>"$T/said"; } && task=$TASK_PID && is up ask 'echo up'; }
+ask() { echo "echo \$({ $1; } 2>&1)" >&"${TASK[1]}" && read -r line <&"${TASK[0]}" && echo "$line"; }
+finish() { echo 'exit 0' >&"${TASK[1]}" && wait "$task"; }
+
+# Another client publishes by renaming, and this machine finds out.
+for outer in "--live=$A" "$A@all"; do
+  beside "$outer" "$A/assets@own" "$A/assets/tex@inner" --live "$A/assets/cache"
+  mv "$B/assets" "$B/former"
+  mkdir -p "$B/assets/tex"
+  echo published >"$B/assets/tex/t"
+  is published cat "$A/assets/tex/t"
+  is live cat "$A/former/tex/t"
+  is "newer 1 $A/assets" ask 'cd "$A/assets" && cat tex/t cache/sim/1 && pwd -P'
+  finish
+  rm -r "$B/assets"
+  mv "$B/former" "$B/assets"
+done
+
+# A snapshot that is deleted gives errors that no program takes for a missing file, and fails the task.
+mkdir "$B/assets/.snap/doomed"
+beside "$A/assets@doomed"
+rmdir "$A/assets/.snap/doomed"
+[[ $(ask 'cat "$A/assets/tex/t"') == *'Stale file handle' ]]
+status=0
+finish || status=$?
+is 125 echo $status
+grep -q 'snapshot was deleted' "$T/said"
+
+# Exit statuses, descriptors and signals.
+status() { "$@" 2>/dev/null && echo 0 || echo $?; }
+pin=(realmfs pin "$A/assets@own" --live "$A/out" --)
+is 7 status "${pin[@]}" sh -c 'exit 7'
+is 127 status "${pin[@]}" no-such-program
+is 126 status "${pin[@]}" "$A/assets/tex/t"
+is 137 status "${pin[@]}" sh -c 'kill -KILL $$'
+is 138 status "${pin[@]}" sh -c 'kill -USR1 $$'
+is three "${pin[@]}" sh -c 'cat <&3' 3<<<three
+is 9 status "${pin[@]}" sh -c 'trap "exit 9" USR1; kill -USR1 $PPID; while :; do sleep 0.01; done'
+is 143 status "${pin[@]}" sh -c 'sleep 1000 & kill -TERM $PPID; wait'
+(trap '' HUP && is 0 status "${pin[@]}" sh -c 'kill -HUP $$')
+
+# A child that outlives the command still belongs to the task.
+"${pin[@]}" sh -c '(while kill -0 $$ 2>/dev/null; do sleep 0.01; done; sleep 0.2; echo late >"$A/out/late") &' >/dev/null
+is late cat "$B/out/late"
+
+fails 'after --' realmfs pin "$A/assets@own" true
+fails 'name a directory' realmfs pin -- true
+fails "no snapshot's name" realmfs pin "$A/assets@" -- true
+fails 'is empty' realmfs pin --live '' -- true
+fails 'no snapshot called "typo"' realmfs pin "$A/assets@typo" -- true
+fails 'no such file' realmfs pin "$A/typo@all" -- true
+fails 'not a directory' realmfs pin "$A/other/f@all" -- true
+fails 'not a directory in a realmfs mount' realmfs pin "$T" -- true
+fails 'named twice' realmfs pin "$A/assets@own" --live "$A/assets" -- true

@@ -1,0 +1,137 @@
+package mount
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/realm"
+)
+
+func (r controlled) BeginTask() (token uint64, gate string, _ error) {
+	var random [8]byte
+	rand.Read(random[:])
+	t := &task{uid: r.caller.Uid, token: binary.BigEndian.Uint64(random[:]), losses: r.client.Losses(), sources: map[string]source{}}
+	if !r.tasks.add(r.handle, t) {
+		return 0, "", syscall.EBUSY
+	}
+	return t.token, r.tasks.gateName(t.uid), nil
+}
+
+func (r controlled) Pin(token, sequence uint64) (name string, _ error) {
+	id, err := r.pinned(sequence)
+	if err != nil {
+		return "", err
+	}
+	attr, err := r.client.Stat(r.ctx, id, client.Recent)
+	if err != nil {
+		return "", err
+	}
+	name = r.tasks.sharedName(id)
+	return name, r.tasks.with(r.caller.Uid, token, func(t *task) error {
+		if err := t.charge(1); err != nil {
+			return err
+		}
+		t.sources[name] = source{attr: attr}
+		return nil
+	})
+}
+
+// pinned returns the directory in a snapshot, if the caller could walk there by way of .snap.
+func (r controlled) pinned(sequence uint64) (client.Node, error) {
+	if _, err := r.dir(fuse.X_OK); err != nil {
+		return client.Node{}, err
+	}
+	_, err := r.snapshot(sequence)
+	return client.Node{Snapshot: sequence, Ino: r.node.ID.Ino}, err
+}
+
+func (r controlled) NewView(token uint64, at string, backing control.Backing) (name string, _ error) {
+	name = rand.Text()
+	var live client.Attr
+	if backing.Live {
+		var err error
+		if live, err = r.client.Stat(r.ctx, r.node.ID, client.Recent); err != nil {
+			return "", err
+		}
+	}
+	return name, r.tasks.with(r.caller.Uid, token, func(t *task) error {
+		if err := t.charge(1); err != nil {
+			return err
+		}
+		top := newView(t, at)
+		switch pinned, found := t.sources[backing.Pinned]; {
+		case backing.Live:
+			t.sources[name] = source{live, top}
+		case found:
+			t.sources[name] = source{pinned.attr, top}
+		default:
+			t.sources[name] = source{top.attr, top}
+		}
+		return nil
+	})
+}
+
+func (r controlled) AddToView(token uint64, name string, entry control.ViewEntry) error {
+	names := strings.Split(string(entry.Path), "/")
+	if len(entry.Target) > realm.MaxTarget || slices.ContainsFunc(names, func(name string) bool { return realm.CheckName([]byte(name)) != 0 }) {
+		return syscall.EINVAL
+	}
+	var above []fuse.Attr // The parent comes first. The kernel has just walked there.
+	for n := r.table.Parent(r.node); entry.Here && n != nil && len(above) < len(names); n = r.table.Parent(n) {
+		above = append(above, r.table.LastAttr(n))
+	}
+	return r.tasks.with(r.caller.Uid, token, func(t *task) error {
+		top := t.sources[name]
+		if top.view == nil {
+			return syscall.EINVAL
+		} else if err := t.charge(len(names)); err != nil {
+			return err
+		}
+		v := top.view
+		for i, name := range names {
+			if height := len(names) - 1 - i; height < len(above) {
+				v.attr.Mode, v.attr.UID, v.attr.GID = above[height].Mode, above[height].Uid, above[height].Gid
+			}
+			v = v.child(name)
+		}
+		if len(entry.Target) > 0 {
+			v.attr.Mode, v.attr.Size, v.target = syscall.S_IFLNK|0o777, uint64(len(entry.Target)), entry.Target
+		}
+		if top.attr.Node == madeUp {
+			t.sources[name] = source{top.view.attr, top.view}
+		}
+		return nil
+	})
+}
+
+// EndTask cannot tell whose a lost write was: a caller in a container has no process id here, and the
+// kernel writes pages back in nobody's name. So a loss fails every task that was running.
+func (r controlled) EndTask(token uint64) (verdict control.Verdict, _ error) {
+	if err := r.awaitMappedWrites(); err != nil {
+		return verdict, err
+	}
+	unconfirmed := r.client.Sync(r.ctx)
+	losses := r.client.Losses()
+	err := r.tasks.with(r.caller.Uid, token, func(t *task) error {
+		for _, path := range t.refused {
+			verdict.Refused = append(verdict.Refused, []byte(path))
+		}
+		switch {
+		case losses != t.losses:
+			verdict.Failure = "the mount lost writes while the command ran, and they may have been the command's"
+		case unconfirmed != nil:
+			verdict.Failure = "the command's writes cannot be confirmed: " + unconfirmed.Error()
+		case t.bereft:
+			verdict.Failure = "a pinned snapshot was deleted while the command ran, and reads of it failed"
+		}
+		return nil
+	})
+	return verdict, err
+}

@@ -1,0 +1,165 @@
+package mount
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+const (
+	// maxViewEntries bounds the directories and links in all the views of one task.
+	maxViewEntries = 4096
+	// maxRefused is how many refused paths a task is told of, and maxRefusedPath how much of each.
+	maxRefused, maxRefusedPath = 8, 1024
+)
+
+// tasks has the runs of 'realmfs pin' that use this mount. Each lasts as long as the handle of a directory.
+type tasks struct {
+	gatePrefix string // See views.go.
+	secret     string // It keeps the names of shared sources from being guessed.
+
+	mu       sync.Mutex // It also guards every task and every view.
+	byHandle map[uint64]*task
+}
+
+type task struct {
+	uid    uint32
+	token  uint64
+	losses uint64 // The client's count when the task began.
+
+	sources map[string]source
+	entries int
+	refused []string
+	bereft  bool    // It has been refused something because one of its snapshots is gone.
+	shown   []place // Where the kernel has been given its views.
+}
+
+// source is a directory that a task binds: a view, or else a directory in a snapshot.
+type source struct {
+	attr client.Attr
+	view *view
+}
+
+func newTasks() *tasks {
+	return &tasks{gatePrefix: ".realmfs-tasks-" + rand.Text()[:8] + "-", secret: rand.Text(), byHandle: map[uint64]*task{}}
+}
+
+func (all *tasks) gateName(uid uint32) string { return fmt.Sprint(all.gatePrefix, uid) }
+
+// gateOwner undoes gateName.
+func (all *tasks) gateOwner(name string) (uid uint32, isGate bool) {
+	digits, isGate := strings.CutPrefix(name, all.gatePrefix)
+	if !isGate {
+		return 0, false
+	}
+	number, err := strconv.ParseUint(digits, 10, 32)
+	return uint32(number), err == nil
+}
+
+// sharedName is the same for every task that pins a directory in one snapshot.
+func (all *tasks) sharedName(id client.Node) string {
+	sum := sha256.Sum256(fmt.Append(nil, all.secret, id))
+	return hex.EncodeToString(sum[:16])
+}
+
+// with runs a function on a user's task, under the lock.
+func (all *tasks) with(uid uint32, token uint64, do func(*task) error) error {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, t := range all.byHandle {
+		if t.uid == uid && t.token == token {
+			return do(t)
+		}
+	}
+	return syscall.ESRCH
+}
+
+// add reports false if the handle has a task already.
+func (all *tasks) add(handle uint64, t *task) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.byHandle[handle] != nil {
+		return false
+	}
+	all.byHandle[handle] = t
+	return true
+}
+
+// take returns nil if the handle has no task.
+func (all *tasks) take(handle uint64) *task {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	t := all.byHandle[handle]
+	delete(all.byHandle, handle)
+	return t
+}
+
+// source returns what a name in a user's gate stands for.
+func (all *tasks) source(uid uint32, at place) (source, bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, t := range all.byHandle {
+		if s, found := t.sources[at.Name]; found && t.uid == uid {
+			if s.view != nil && !slices.Contains(t.shown, at) && len(t.shown) < maxViewEntries {
+				t.shown = append(t.shown, at)
+			}
+			return s, true
+		}
+	}
+	return source{}, false
+}
+
+// noteGone fails the tasks that have pinned a snapshot, and reports whether there are any.
+func (all *tasks) noteGone(snapshot uint64) (pinned bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, t := range all.byHandle {
+		for _, s := range t.sources {
+			if s.view == nil && s.attr.Node.Snapshot == snapshot {
+				t.bereft, pinned = true, true
+			}
+		}
+	}
+	return pinned
+}
+
+func (all *tasks) noteRefused(t *task, path string) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if path = path[:min(len(path), maxRefusedPath)]; len(t.refused) < maxRefused && !slices.Contains(t.refused, path) {
+		t.refused = append(t.refused, path)
+	}
+}
+
+// charge counts new sources and entries against the task's limit.
+func (t *task) charge(entries int) error {
+	if t.entries += entries; t.entries > maxViewEntries {
+		return syscall.E2BIG
+	}
+	return nil
+}
+
+// lostPin reports whether an error says that a task's snapshot is gone. The task must not take that for a missing file.
+func (r *request) lostPin(err error) bool {
+	return r.node.ID.Snapshot != 0 && client.Errno(err) == syscall.ESTALE && r.tasks.noteGone(r.node.ID.Snapshot)
+}
+
+// releaseTask ends the task that a directory's handle stands for, if any. A process that outlives it finds its views empty.
+func (f *fileSystem) releaseTask(handle uint64) {
+	t := f.tasks.take(handle)
+	if t == nil {
+		return
+	}
+	f.kernel.Relieve()
+	for _, at := range t.shown {
+		f.kernel.EntryNotify(at.Dir.Number, at.Name)
+	}
+}

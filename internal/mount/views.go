@@ -1,0 +1,128 @@
+package mount
+
+import (
+	"path"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/realm"
+)
+
+// 'realmfs pin' binds snapshots at their directories' usual paths. The kernel drops a bind when it finds that a name above
+// it has changed, and any client can change a live name. So the mount makes up directories whose names never change:
+//
+//   - A view belongs to one task. It has mount points, symbolic links and the directories on the way to them. Other names
+//     in it are those of a real directory, its backing, or are refused if it has none.
+//   - A gate belongs to one user, and is in no listing. It has the tops of that user's views, and the pinned directories.
+//     Those keep their names from task to task, and so do the kernel's caches below them.
+
+// madeUp is the ID of what has no backing. No shard has such an inode, and the client refuses every change to it.
+var madeUp = client.Node{Snapshot: 1, Ino: uint64(realm.DirIno(realm.Timeline, 1))}
+
+// view is a directory or a link in a task's view. One without a task is a gate.
+type view struct {
+	task     *task
+	path     string      // As the task sees it.
+	attr     client.Attr // What it shows if it has no backing.
+	target   []byte      // Of a link.
+	children map[string]*view
+}
+
+func newView(t *task, at string) *view {
+	return &view{task: t, path: at, attr: client.Attr{Node: madeUp, Mode: syscall.S_IFDIR | 0o555, Links: 1}, children: map[string]*view{}}
+}
+
+// child returns the entry of that name, which it adds if need be.
+func (v *view) child(name string) *view {
+	if v.children[name] == nil {
+		v.children[name] = newView(v.task, path.Join(v.path, name))
+	}
+	return v.children[name]
+}
+
+// viewEntry returns what has been added to a directory under a name, and whether more lies below that. Its view is nil if nothing has.
+func (all *tasks) viewEntry(at place) (entry source, isOnTheWay bool) {
+	if at.Dir.view == nil {
+		return source{}, false
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	child := at.Dir.view.children[at.Name]
+	if child == nil {
+		return source{}, false
+	}
+	return source{child.attr, child}, len(child.children) > 0
+}
+
+func (all *tasks) target(link *view) []byte {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return link.target
+}
+
+// isFixed reports whether a name is made up, so that nobody may remove or replace it.
+func (all *tasks) isFixed(at place) bool {
+	_, isGate := all.gateOwner(at.Name)
+	entry, _ := all.viewEntry(at)
+	return isGate || entry.view != nil
+}
+
+// lookupForTask answers a lookup unless the name is an ordinary one.
+func (r *request) lookupForTask(at place, out *fuse.EntryOut) (status fuse.Status, answered bool) {
+	dir := at.Dir.view
+	if uid, isGate := r.tasks.gateOwner(at.Name); isGate {
+		attr := client.Attr{Node: madeUp, Mode: syscall.S_IFDIR | syscall.S_IXUSR, UID: uid, Links: 1}
+		r.enterFixed(at, source{attr, &view{attr: attr}}, out)
+		return fuse.OK, true
+	} else if dir == nil {
+		return fuse.OK, false
+	}
+	if dir.task == nil {
+		entry, found := r.tasks.source(dir.attr.UID, at)
+		if !found {
+			return fuse.EACCES, true
+		}
+		r.enterFixed(at, entry, out)
+		return fuse.OK, true
+	}
+	entry, isOnTheWay := r.tasks.viewEntry(at)
+	switch hasBacking := at.Dir.ID != madeUp; {
+	case entry.view == nil && hasBacking:
+		return fuse.OK, false
+	case entry.view == nil:
+		r.tasks.noteRefused(dir.task, path.Join(dir.path, at.Name))
+		return fuse.EACCES, true
+	case isOnTheWay && hasBacking:
+		if attr, err := r.client.Lookup(r.ctx, at.ByID()); err == nil && attr.IsDir() {
+			entry.attr = attr
+		} else if err != nil && client.Errno(err) != syscall.ENOENT {
+			return r.status(err), true
+		}
+	}
+	r.enterFixed(at, entry, out)
+	return fuse.OK, true
+}
+
+// enterFixed gives the same node for as long as the kernel knows it, since another would drop the binds below.
+func (f *fileSystem) enterFixed(at place, entry source, out *fuse.EntryOut) {
+	if known := f.table.Dentry(at); known == nil || !f.enterSecret(known.Node(), out) {
+		n := f.table.EnterOnce(at, entry.attr)
+		n.view = entry.view
+		f.fillEntry(at, n, entry.attr, out)
+		if n.ID == madeUp { // Programs tell directories apart by their numbers.
+			out.Ino = n.Number
+			f.table.Tell(n, out.Attr)
+		}
+	}
+	out.SetEntryTimeout(forever)
+}
+
+// refuseListing is for a directory without a backing. A listing of only some of its names would hide the others in silence.
+func (f *fileSystem) refuseListing(n *node) fuse.Status {
+	if n.view.task != nil {
+		f.tasks.noteRefused(n.view.task, n.view.path)
+	}
+	return fuse.EACCES
+}

@@ -1,0 +1,253 @@
+package pin
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/pin/namespace"
+	"github.com/realmfs/realmfs/internal/realm"
+)
+
+type kind int
+
+const (
+	unnamed kind = iota // The top of a mount, if the user has not named it. It shows only the ways to the items below.
+	pinned
+	live
+	link       // A symbolic link on the way to a named directory.
+	otherMount // It is mounted below the top, and stays as it is.
+)
+
+// item is something that the command finds at a path.
+type item struct {
+	kind   kind
+	path   string
+	detail string   // A snapshot's name, or a link's target.
+	dir    *os.File // Of one that is pinned or live.
+	inner  []*item  // Those for which this is the nearest item above.
+}
+
+// mount is a realmfs mount in which some directory is named.
+type mount struct {
+	point string
+	top   *item
+	task  *control.Task
+}
+
+// layout is what a task is to see, and the binds that show it.
+type layout struct {
+	task   Task
+	opened []*os.File
+	mounts []*mount // One comes before those below it.
+	binds  []namespace.Bind
+	madeUp []namespace.Bind // Those of binds whose sources the mounts have made for the task.
+}
+
+// newLayout returns a layout that must be closed, even after an error.
+func newLayout(t Task) (*layout, error) {
+	l := &layout{task: t}
+	var items []*item
+	for _, tree := range t.Trees {
+		dir, resolved, links, err := openDirectory(tree.Path)
+		if err != nil {
+			return l, fmt.Errorf("%q: %w", tree.Path, err)
+		}
+		named := &item{kind: pinned, path: resolved, detail: tree.Snapshot, dir: dir}
+		if tree.Live {
+			named.kind = live
+		}
+		l.opened, items = append(l.opened, dir), append(append(items, links...), named)
+		if strings.Contains(resolved+"/", "/"+realm.SnapDir+"/") {
+			return l, fmt.Errorf("%q is in a snapshot: name the live directory, as DIR@SNAPSHOT", tree.Path)
+		}
+	}
+	table, err := visibleMounts() // Opening a directory may have had it mounted.
+	if err == nil {
+		err = l.arrange(items, table)
+	}
+	for _, m := range l.mounts {
+		if err == nil {
+			err = l.show(m, m.top)
+		}
+	}
+	return l, err
+}
+
+func (l *layout) close() {
+	for _, dir := range l.opened {
+		_ = dir.Close()
+	}
+}
+
+// arrange begins a task at each mount that has a named directory, and nests the items of each.
+func (l *layout) arrange(items []*item, table []*mountinfo.Info) error {
+	slices.SortFunc(table, func(a, b *mountinfo.Info) int { return cmp.Compare(b.Mountpoint, a.Mountpoint) }) // The innermost comes first.
+	owned := map[*mountinfo.Info][]*item{}
+	assign := func(it *item, candidates []*mountinfo.Info) (fileSystem string) {
+		i := slices.IndexFunc(candidates, func(m *mountinfo.Info) bool { return isWithin(it.path, m.Mountpoint) })
+		if i < 0 {
+			return ""
+		}
+		owned[candidates[i]] = append(owned[candidates[i]], it)
+		return candidates[i].FSType
+	}
+	for _, it := range items {
+		if assign(it, table) != fileSystemType && it.dir != nil {
+			return fmt.Errorf("%q: %w", it.path, control.ErrNotMounted)
+		}
+	}
+	for i, m := range table {
+		assign(&item{kind: otherMount, path: m.Mountpoint}, table[i+1:])
+	}
+	for _, info := range slices.Backward(table) {
+		own := owned[info]
+		first := slices.IndexFunc(own, func(it *item) bool { return it.dir != nil })
+		if first < 0 {
+			continue
+		}
+		task, err := control.BeginTask(own[first].dir)
+		if err != nil {
+			return fmt.Errorf("%q: %w", info.Mountpoint, err)
+		}
+		top, err := nest(info.Mountpoint, own)
+		if err != nil {
+			return err
+		}
+		l.mounts = append(l.mounts, &mount{info.Mountpoint, top, task})
+	}
+	return nil
+}
+
+// nest returns the item at a mount point, with all the others below it.
+func nest(point string, items []*item) (*item, error) {
+	slices.SortStableFunc(items, func(a, b *item) int { return cmp.Compare(a.path, b.path) })
+	top := &item{kind: unnamed, path: point}
+	if items[0].path == point {
+		top = items[0]
+	}
+	for _, it := range items {
+		switch outer := top.nearest(it.path); {
+		case outer.path == it.path && (outer.kind != it.kind || outer.detail != it.detail):
+			return nil, fmt.Errorf("%q is named twice, in different ways", it.path)
+		case outer.path == it.path, outer.kind == live && it.kind == live:
+		case outer.kind == pinned && it.kind == link: // The snapshot has its own.
+		default:
+			outer.inner = append(outer.inner, it)
+		}
+	}
+	return top, nil
+}
+
+// nearest returns the innermost item that a path is within.
+func (it *item) nearest(path string) *item {
+	for _, inner := range it.inner {
+		if isWithin(path, inner.path) {
+			return inner.nearest(path)
+		}
+	}
+	return it
+}
+
+// show adds the binds for an item and for those below it.
+func (l *layout) show(m *mount, it *item) error {
+	if it.kind == link {
+		return nil
+	}
+	source, err := l.sourceOf(m, it)
+	if err != nil {
+		return fmt.Errorf("%q: %w", it.path, err)
+	}
+	bind := namespace.Bind{Source: it.path, Target: it.path, Recursive: source == "", Replaces: it == m.top}
+	if source == "" {
+		l.binds = append(l.binds, bind)
+		return nil
+	}
+	bind.Source = m.task.Path(m.point, source)
+	l.binds, l.madeUp = append(l.binds, bind), append(l.madeUp, bind)
+	for _, inner := range it.inner {
+		isNamed := slices.ContainsFunc(l.mounts, func(other *mount) bool { return other.point == inner.path })
+		if inner.kind == otherMount && it.kind == pinned && !isNamed {
+			l.task.Tell("%q is another mount, and is not pinned with %q", inner.path, it.path)
+		}
+		if err := l.show(m, inner); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sourceOf has the mount make the directory that is bound at an item's path. It returns "" if what is there now will do.
+func (l *layout) sourceOf(m *mount, it *item) (source string, err error) {
+	backing := control.Backing{Live: it.kind == live}
+	switch {
+	case it.kind == otherMount, it.kind == live && !slices.ContainsFunc(it.inner, func(inner *item) bool { return inner.kind != otherMount }):
+		return "", nil
+	case it.kind == pinned:
+		if backing.Pinned, err = l.pin(m, it); err != nil {
+			return "", err
+		}
+		// A view would start with nothing cached, so it is only for a snapshot that lacks a mount point.
+		top := m.task.Path(m.point, backing.Pinned)
+		if !slices.ContainsFunc(it.inner, func(inner *item) bool { return !isPlainDirectory(top + "/" + relative(inner.path, it.path)) }) {
+			return backing.Pinned, nil
+		}
+	}
+	source, err = m.task.NewView(it.dir, it.path, backing)
+	for _, inner := range it.inner {
+		entry := control.ViewEntry{Path: []byte(relative(inner.path, it.path)), Here: inner.dir != nil}
+		if inner.kind == link {
+			entry.Target = []byte(inner.detail)
+		}
+		if err == nil {
+			err = m.task.AddToView(inner.dir, source, entry)
+		}
+	}
+	return source, err
+}
+
+func (l *layout) pin(m *mount, it *item) (source string, _ error) {
+	if it.detail == "" {
+		return m.task.Pin(it.dir, 0)
+	}
+	snapshot, err := l.task.FindSnapshot(control.Subject{Dir: it.path}, it.detail)
+	if errors.Is(err, syscall.ENOENT) {
+		return "", fmt.Errorf("it is in no snapshot called %q; 'realmfs snapshot list' shows those that it is in", it.detail)
+	} else if err != nil {
+		return "", err
+	}
+	return m.task.Pin(it.dir, snapshot.Sequence)
+}
+
+// isPlainDirectory reports whether a path leads to a directory, by no symbolic link.
+func isPlainDirectory(path string) bool {
+	fd, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS})
+	return err == nil && unix.Close(fd) == nil
+}
+
+// workingDirectory returns the path by which the command must find its working directory again, or "" if no bind affects that.
+func (l *layout) workingDirectory() (string, error) {
+	dir, err := syscall.Getwd()
+	if err != nil { // It may be a live directory that has been replaced.
+		return "", fmt.Errorf("the working directory has no path: %w", err)
+	}
+	for _, m := range slices.Backward(l.mounts) {
+		if !isWithin(dir, m.point) {
+			continue
+		}
+		outer := m.top.nearest(dir)
+		if outer.kind == unnamed && !slices.ContainsFunc(outer.inner, func(it *item) bool { return isWithin(it.path, dir) }) {
+			return "", fmt.Errorf("the working directory %q is neither pinned nor live: add . or --live . or start elsewhere", dir)
+		}
+		return dir, nil
+	}
+	return "", nil
+}

@@ -1,0 +1,99 @@
+package pin
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	fileSystemType = "fuse.realmfs"
+	maxLinks       = 40 // As many as Linux follows in one path.
+)
+
+// isWithin reports whether a clean, absolute path is at or below another.
+func isWithin(below, above string) bool {
+	return above == "/" || strings.HasPrefix(below+"/", above+"/")
+}
+
+// relative returns the way from a directory to a path within it.
+func relative(below, above string) string { return strings.TrimPrefix(below[len(above):], "/") }
+
+// visibleMounts returns the mounts that no other covers.
+func visibleMounts() ([]*mountinfo.Info, error) {
+	all, err := mountinfo.GetMounts(nil)
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the table of mounts: %w", err)
+	}
+	byID, mountedOn := map[int]*mountinfo.Info{}, map[int][]*mountinfo.Info{}
+	for _, m := range all {
+		if byID[m.ID] = m; m.Parent != m.ID {
+			mountedOn[m.Parent] = append(mountedOn[m.Parent], m)
+		}
+	}
+	return slices.DeleteFunc(all, func(m *mountinfo.Info) bool {
+		for way, at := m, m; at != nil; way, at = at, byID[at.Parent] {
+			if slices.ContainsFunc(mountedOn[at.ID], func(other *mountinfo.Info) bool {
+				return other != way && other.Mountpoint != "/" && isWithin(way.Mountpoint, other.Mountpoint)
+			}) {
+				return true
+			} else if at.Parent == at.ID {
+				break
+			}
+		}
+		return false
+	}), nil
+}
+
+// openDirectory also returns the directory's path without symbolic links, and the links that the given path has passed.
+// Those agree with each other even if a link is switched, or a directory renamed, meanwhile.
+func openDirectory(given string) (dir *os.File, resolved string, links []*item, err error) {
+	if !path.IsAbs(given) {
+		working, err := syscall.Getwd()
+		if err != nil {
+			return nil, "", nil, err
+		}
+		given = working + "/" + given
+	}
+	how := &unix.OpenHow{Flags: unix.O_RDONLY | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS}
+	fd, err := unix.Openat2(unix.AT_FDCWD, given, how)
+	if errors.Is(err, unix.ELOOP) { // Each step of this walk may cost a round trip, so it is not the first try.
+		if given, links, err = followLinks(given); err == nil {
+			fd, err = unix.Openat2(unix.AT_FDCWD, given, how)
+		}
+	}
+	if err != nil {
+		return nil, "", nil, err
+	}
+	return os.NewFile(uintptr(fd), given), path.Clean(given), links, nil
+}
+
+func followLinks(absolute string) (resolved string, links []*item, _ error) {
+	resolved = "/"
+	for rest := absolute; rest != ""; {
+		var name string
+		name, rest, _ = strings.Cut(rest, "/")
+		next := path.Join(resolved, name)
+		target, err := os.Readlink(next)
+		switch {
+		case errors.Is(err, syscall.EINVAL):
+			resolved = next
+			continue
+		case err != nil:
+			return "", nil, errors.Unwrap(err)
+		case len(links) == maxLinks:
+			return "", nil, syscall.ELOOP
+		case path.IsAbs(target):
+			resolved = "/"
+		}
+		links, rest = append(links, &item{kind: link, path: next, detail: target}), target+"/"+rest
+	}
+	return resolved, links, nil
+}

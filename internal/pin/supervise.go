@@ -1,0 +1,118 @@
+package pin
+
+import (
+	"errors"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// leftoverNotice is how long processes may outlive the command before the user is told what the wait is for.
+const leftoverNotice = 5 * time.Second
+
+// passedOn leaves out what the process was started to ignore, as by nohup, so that the command ignores that too.
+var passedOn = slices.DeleteFunc([]os.Signal{
+	syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGABRT, syscall.SIGUSR1, syscall.SIGUSR2,
+	syscall.SIGALRM, syscall.SIGXCPU, syscall.SIGPWR, syscall.SIGWINCH, syscall.SIGTSTP, syscall.SIGCONT,
+}, signal.Ignored)
+
+// supervisor passes signals on to a command, and waits for it and for the processes that it leaves behind.
+// Those become this process's children. One goroutine both reaps and signals, so no signal goes to a reused id.
+type supervisor struct {
+	tell           func(format string, args ...any)
+	signals, exits chan os.Signal
+
+	command int // 0 once it has ended.
+	status  syscall.WaitStatus
+	// ending is the latest signal that asked the task to end. Each process that is left behind gets it once.
+	ending syscall.Signal
+	told   map[int]bool
+}
+
+func newSupervisor(tell func(string, ...any)) *supervisor {
+	s := &supervisor{tell: tell, signals: make(chan os.Signal, 2*len(passedOn)), exits: make(chan os.Signal, 1)}
+	signal.Notify(s.signals, passedOn...)
+	signal.Notify(s.exits, syscall.SIGCHLD)
+	return s
+}
+
+// close lets signals end this process again.
+func (s *supervisor) close() { signal.Reset(syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM) }
+
+func (s *supervisor) await(command int) syscall.WaitStatus {
+	var notice <-chan time.Time
+	for s.command = command; s.reap(); {
+		if s.command == 0 {
+			s.endLeftovers()
+			if notice == nil {
+				notice = time.After(leftoverNotice)
+			}
+		}
+		select {
+		case <-s.exits:
+		case received := <-s.signals:
+			s.passOn(received.(syscall.Signal))
+		case <-notice:
+			s.tell("the command has ended; waiting for the processes that it left behind: %v", children())
+		}
+	}
+	return s.status
+}
+
+// reap reports whether any child is left.
+func (s *supervisor) reap() bool {
+	for {
+		var status syscall.WaitStatus
+		switch pid, err := syscall.Wait4(-1, &status, syscall.WNOHANG, nil); {
+		case errors.Is(err, syscall.ECHILD):
+			return false
+		case pid == 0:
+			return true
+		case pid == s.command:
+			s.command, s.status = 0, status
+		}
+	}
+}
+
+// passOn ignores errors: a process may have changed its user.
+func (s *supervisor) passOn(received syscall.Signal) {
+	ends := slices.Contains([]syscall.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGKILL}, received)
+	if ends {
+		s.ending, s.told = received, map[int]bool{}
+	}
+	if s.command != 0 {
+		_ = syscall.Kill(s.command, received)
+	} else if !ends {
+		for _, pid := range children() {
+			_ = syscall.Kill(pid, received)
+		}
+	}
+	if received == syscall.SIGTSTP { // A shell waits for its own child to stop.
+		_ = syscall.Kill(os.Getpid(), syscall.SIGSTOP)
+	}
+}
+
+func (s *supervisor) endLeftovers() {
+	if s.ending == 0 {
+		return
+	}
+	for _, pid := range children() {
+		if !s.told[pid] {
+			s.told[pid], _ = true, syscall.Kill(pid, s.ending)
+		}
+	}
+}
+
+func children() (pids []int) {
+	all, _ := procfs.AllProcs()
+	for _, process := range all {
+		if stat, err := process.Stat(); err == nil && stat.PPID == os.Getpid() {
+			pids = append(pids, process.PID)
+		}
+	}
+	return pids
+}
