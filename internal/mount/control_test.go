@@ -39,7 +39,7 @@ func (m sharedMount) in(dir string) controlled {
 	m.ok(err)
 	r := &request{fileSystem: &fileSystem{client: m.Client}, ctx: m.Context(), node: newTable().Permanent(client.Attr{Node: id})}
 	r.caller.Uid, r.caller.Gid = uint32(os.Geteuid())+1, 1000
-	return controlled{r}
+	return controlled{request: r}
 }
 
 func (m sharedMount) snapshot(dir, name string) uint64 {

@@ -10,7 +10,7 @@ import (
 // A directory may be bound read-only below a writable one, whose snapshots then hold it too.
 func TestAWritableWayIntoASnapshotProvesNothingOfTheLiveDirectory(t *testing.T) {
 	live := client.Node{Ino: 7}
-	r := controlled{&request{fileSystem: &fileSystem{}, node: newTable().Permanent(client.Attr{Node: live})}}
+	r := controlled{request: &request{fileSystem: &fileSystem{}, node: newTable().Permanent(client.Attr{Node: live})}}
 	for through, want := range map[client.Node]bool{{Ino: 7, SnapDir: true}: true, {Ino: 7, Snapshot: 3}: false, {Ino: 8, SnapDir: true}: false} {
 		r.proofs.add(0, through, control.Claim{Writable: true, Token: 1})
 		if got := r.UseProof(1); got != want {
