@@ -105,9 +105,9 @@ func TestSubtreesOfAnySizeShowExactlyTheSnapshot(t *testing.T) {
 
 func TestASubtreeThatEndsAmongNamesOfOtherTimesHidesNothing(t *testing.T) {
 	runWith(t, sim.Options{CacheBytes: 200 << 10}, func(w *world) {
-		files := w.publish("a", "z")
+		files := w.publish("z")
 		w.mkdir(w.b, "show/.snap/early")
-		for i := range 1100 {
+		for i := range 520 {
 			w.ok(w.b.FS().Symlink(w.ctx, "a", fmt.Sprint("show/later", i)))
 		}
 		w.holdsTree("show/.snap/early", files)
@@ -133,5 +133,17 @@ func TestASilentShardDelaysOnlyItsOwnPartOfASnapshot(t *testing.T) {
 			return simnet.Fate{DropRequest: slices.Contains(silent, request.Inos[0])}
 		})
 		w.within(100*time.Millisecond, func() { w.holds(w.a, ".snap/s/f", []byte("f")) })
+	})
+}
+
+func TestASubtreeThatIsCutForItsSizeHidesNothing(t *testing.T) {
+	run(t, func(w *world) {
+		files := w.publish(assetNames(1, 40)...)
+		for name := range files {
+			w.ok(w.b.SetXattr(w.ctx, w.stat(w.b, "show/"+name).Node, "user.notes", make([]byte, 32<<10), 0))
+		}
+		w.mkdir(w.b, "show/.snap/s")
+		w.holdsTree("show/.snap/s", files)
+		w.equal("further pages", w.a.Counters().Calls["list"], 1)
 	})
 }
