@@ -74,7 +74,7 @@ func (l *listing) fetch(r *request, attrs bool) error {
 // the listing, which is true only of a directory that was removed before its first page. One in
 // a deleted snapshot was not empty, and a mount with subtrees cannot tell removed from moved out.
 func (l *listing) failure(r *request, err error) fuse.Status {
-	if isGone(err) && (len(l.entries) > 0 || r.node.ID.Snapshot != 0 || r.client.HasSubtrees()) {
+	if r.lostPin(err) || isGone(err) && (len(l.entries) > 0 || r.node.ID.Snapshot != 0 || r.client.HasSubtrees()) {
 		return fuse.Status(syscall.ESTALE)
 	}
 	return r.status(err)
@@ -84,6 +84,9 @@ func (l *listing) failure(r *request, err error) fuse.Status {
 // must show the directory as it is when it is read. The kernel may keep the listings of a snapshot.
 func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	n := f.table.Node(in.NodeId)
+	if n.ID == madeUp {
+		return f.refuseListing(n)
+	}
 	if f.table.Open(n, false); n.ID.Snapshot != 0 {
 		out.OpenFlags = fuse.FOPEN_CACHE_DIR | fuse.FOPEN_KEEP_CACHE
 	}
@@ -109,8 +112,8 @@ func (f *fileSystem) readDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 		l.names, l.entries, l.more = nil, nil, true
 	}
 	// The kernel would have to look up a live name again before using it, so only the
-	// entries of a snapshot are worth offering.
-	offering := plus && r.node.ID.Snapshot != 0
+	// entries of a snapshot are worth offering. In a view they could displace a mount point.
+	offering := plus && r.node.ID.Snapshot != 0 && r.node.view == nil
 	for l.more && in.Offset >= uint64(len(l.entries)) {
 		if err := l.fetch(&r, offering); err != nil {
 			return l.failure(&r, err)
@@ -139,6 +142,7 @@ func (f *fileSystem) readDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 func (f *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
 	f.table.Release(f.table.Node(in.NodeId), false)
 	f.dirs.take(in.Fh)
+	f.releaseTask(in.Fh)
 }
 
 // FsyncDir has only earlier writes to wait for: changes to names are durable
