@@ -890,6 +890,13 @@ This one also looks at each store. Its faults, timing and limits are the same: a
 
 `TestIndexElsewhere` is new: `TestFaults` with the stores' indexes outside their data directories. The engine's `rig.check`, which its fault tests call, now also compares the catalog of segments with one made afresh.
 No test's faults, timing, limits or seeds have changed.
+## Backups
+
+| Change | Why | Why it is as strict |
+|---|---|---|
+| `studio.clear` of `TestRecoveries` calls a new `removeAll` | `TestBackups` deletes everything while a backup holds the space | The same steps run in the same order. |
+| `TestEachRoleMayCallTheseMethodsOnly` tries methods up to 4,095, and an administrator may call three more | The calls of backups have higher numbers | It tries more, and still demands the exact list. |
+| The planted bugs `r16-copies-are-not-counted` and `schedules-stop-at-failover` | The lines around them have moved | Each makes the same mistake. |
 ## Leases that a client keeps
 
 `TestOwnChanges` is a new simulation, and eleven planted bugs are new (`kept-*.patch`). The planted bug `own-change-keeps-the-cache` was written anew, and now names that test,
@@ -908,6 +915,10 @@ Three seeds in five of every seeded simulation now set `AlwaysKeepLeases`. That 
 - `TestSmallFilesAreReadAheadOnlyInTheOrderOfTheListing` pinned a rule that is gone. `TestSmallFilesAreFetchedWithTheirNeighbours` pins the new counts, and keeps the check that a rewritten neighbour shows its new bytes.
   `TestScatteredReadsFetchFewNeighbours` now bounds the waste.
 - The hostile client's tests also send `Subtree`.
+## A lost leader
+
+- The simulated network now tells the metas when a node is killed as a process (`simnet.Refusing`), as closed sockets do. The news travels like any message, so it can be lost or late.
+  It takes random draws, so a seed's later losses and delays differ from before. No limit, workload or judge has changed.
 ## Joined writes
 
 `client/joined_writes_test.go` is new. It repeats the late answer to a create and the exact quota with writes that the log has joined, and checks their marks.

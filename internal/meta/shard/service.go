@@ -110,6 +110,7 @@ func handle[Q, R any](d *Dispatcher, method wire.Method[Q, R], answer func(*lead
 			return nil, err
 		}
 		s.prefetch(request)
+		l.noteClaim(ctx, request, header)
 		reply, err := answer(l, ctx, request)
 		if err == nil {
 			l.sign(reply)

@@ -58,6 +58,7 @@ type leader struct {
 	spare     uint64 // See placement.Spare.
 	metas     roster.Health
 	saves     latency.History
+	backup    backupWriter
 
 	stuckShare, flushShare share.Ledger // These count stuck and flushes. Guarded by mu.
 
@@ -88,7 +89,8 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		stuckShare: share.Ledger{Common: maxSessions}, flushShare: share.Ledger{Own: ownFlushes, Common: commonFlushes},
 		flushes: map[[2]uint64]flushWait{}, health: map[uint32]placement.Health{}, metas: roster.Health{},
 	}
-	for l.beginReign() != nil || l.adoptRoster() != nil || l.adoptSecret() != nil || l.haltIfForced() != nil || l.raiseLevel() != nil {
+	for l.beginReign() != nil || l.adoptRestoredRoster() != nil || l.adoptRoster() != nil ||
+		l.adoptSecret() != nil || l.haltIfForced() != nil || l.raiseLevel() != nil {
 		if wire.Sleep(ctx, tick) != nil {
 			return
 		}
@@ -107,6 +109,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		l.tendCrews()
 		l.driveRestores()
 		clock.Tick(ctx, l.currentSchedules())
+		l.abandonSilentBackup()
 		l.forgetEvents()
 		l.activity.Sweep(time.Now())
 		l.snapshotTerms.sweep()
@@ -145,6 +148,7 @@ func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, e
 	}
 	err := l.browseAfter(ctx, glance, func(state pebble.Reader) {
 		then := &Machine{totals: kv.Get[pb.TimelineTotals](state, totalsKey)}
+		status.Backups = then.backupsFor(wire.Caller(ctx))
 		then.loadRestores(state)
 		status.Restores = l.describeRestores(state, then.restores, wire.Caller(ctx))
 		then.describeRecovery(state, wire.Caller(ctx), status)
