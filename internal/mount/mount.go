@@ -78,6 +78,7 @@ type fileSystem struct {
 	table  *table
 	moves  *moves
 	self   *self
+	tasks  *tasks
 	desk   control.Desk
 	proofs proofs
 	files  handles[client.File]
@@ -117,6 +118,7 @@ func Run(ctx context.Context, config Config) error {
 		ctx:           serving,
 		dir:           dir,
 		log:           config.Log,
+		tasks:         newTasks(),
 		moves:         newMoves(),
 		markers:       make(chan struct{}, maxMarkers),
 	}
@@ -195,15 +197,16 @@ type handles[T any] struct {
 	open map[uint64]*T
 }
 
-func (h *handles[T]) add(value *T) uint64 {
+// add returns a new number that has some of its highest bits set.
+func (h *handles[T]) add(value *T, flags uint64) uint64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.open == nil {
 		h.open = map[uint64]*T{}
 	}
 	h.last++
-	h.open[h.last] = value
-	return h.last
+	h.open[h.last|flags] = value
+	return h.last | flags
 }
 
 func (h *handles[T]) get(number uint64) *T {

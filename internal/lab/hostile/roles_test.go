@@ -60,6 +60,7 @@ func TestEachRoleMayCallTheseMethodsOnly(t *testing.T) {
 	administrator := append(slices.Clone(supervisor),
 		wire.Judge.ID, wire.Named.ID, wire.Audit.ID, wire.Inventory.ID, scrub, compareReplicas, forceRecovery, wire.Reset.ID, wire.Arrange.ID, wire.ArrangeStores.ID, wire.SetQuota.ID,
 		wire.AcceptRecovery.ID, wire.AbortRestore.ID, wire.Crossings.ID, wire.Locate.ID, wire.GiveUp.ID)
+	administrator = append(administrator, wire.ChangeBackups.ID, wire.StoreNote.ID, wire.ReadCut.ID)
 	inStudio(t, func(s *studio) {
 		reader := s.holder(credential.Render)
 		reader.ReadOnly = true

@@ -28,7 +28,7 @@ var mayImport = map[string][]string{
 
 	// Servers reach the network only through what they are given, so that they
 	// also run in a simulation. They know nothing of the client.
-	"internal/meta/replica":          {"internal/process/durable", "internal/meta/kv"},
+	"internal/meta/replica":          {"internal/process/machine", "internal/process/durable", "internal/meta/kv"},
 	"internal/process/durable":       nil,
 	"internal/process/cache":         nil,
 	"internal/meta/share":            nil,
@@ -38,9 +38,10 @@ var mayImport = map[string][]string{
 	"internal/meta/timeline/restore": {"internal/snapshot/compare"},
 	"internal/meta/timeline/mend":    nil,
 	"internal/meta/timeline":         {"internal/meta/timeline/mend", "internal/meta/timeline/restore", "internal/snapshot/compare", "internal/snapshot/schedule", "internal/meta/replica", "internal/meta/kv", "internal/meta/saved", "internal/meta/share"},
-	"internal/meta/shard":            {"internal/process/cache", "internal/meta/replica", "internal/meta/kv", "internal/meta/saved", "internal/meta/share"},
+	"internal/meta/shard":            {"internal/process/machine", "internal/process/cache", "internal/meta/replica", "internal/meta/kv", "internal/meta/saved", "internal/meta/share"},
 	"internal/meta":                  {"internal/meta/kv", "internal/meta/replica", "internal/meta/timeline", "internal/meta/shard"},
-	"internal/store":                 {"internal/process/cache", "internal/process/durable"},
+	"internal/store":                 {"internal/process/machine", "internal/process/cache", "internal/process/durable"},
+	"internal/meta/backup":           {"internal/meta/replica", "internal/process/durable"},
 
 	"internal/snapshot/frames":  {"client", "internal/snapshot/compare"},
 	"internal/snapshot/compare": nil,
@@ -49,6 +50,7 @@ var mayImport = map[string][]string{
 	"client":                    {"internal/process/cache", "internal/snapshot/compare", "internal/process/private", "internal/snapshot/schedule", "internal/wire/transport"},
 	"internal/mount/control":    {"client", "internal/process/machine", "internal/snapshot/frames"},
 	"internal/mount":            {"client", "internal/mount/control", "internal/snapshot/frames"},
+	"internal/pin":              {"client", "internal/mount/control"},
 	"internal/console":          {"client", "internal/admin", "internal/process/cache", "internal/snapshot/frames"},
 	"internal/admin":            {"internal/meta/timeline/mend", "internal/meta/replica"},
 	"internal/cli/monitor":      {"client", "internal/meta/replica"},
@@ -67,8 +69,9 @@ var mayImport = map[string][]string{
 	"internal/cli": {
 		"client", "internal/admin", "internal/mount/control", "internal/lab", "internal/lab/history", "internal/local",
 		"internal/console", "internal/snapshot/frames", "internal/meta", "internal/cli/monitor", "internal/mount", "internal/store",
+		"internal/meta/backup",
 		"internal/cli/fstab", "internal/snapshot/schedule", "internal/process/tuning", "internal/wire/transport",
-		"internal/snapshot/copier", "internal/snapshot/send",
+		"internal/snapshot/copier", "internal/snapshot/send", "internal/pin",
 	},
 	"cmd":   {"internal/cli"},
 	"tools": nil,

@@ -109,6 +109,8 @@ func handle[Q, R any](d *Dispatcher, method wire.Method[Q, R], answer func(*lead
 		if err := l.guardSession(ctx, header); err != nil {
 			return nil, err
 		}
+		s.prefetch(request)
+		l.noteClaim(ctx, request, header)
 		reply, err := answer(l, ctx, request)
 		if err == nil {
 			l.sign(reply)
