@@ -213,6 +213,9 @@ func (s *server) receiveCall(c *caller, h header, bill *bill) error {
 	}
 	if wire.IsBrief(h.method) {
 		answer()
+		if c.reader.Buffered() == 0 {
+			c.socket.poll(sspin)
+		}
 	} else {
 		s.start(answer)
 	}
