@@ -95,9 +95,6 @@ func (c *Client) majoritiesOf(shards []realm.Shard, turn int) (nodes []string) {
 
 // callAll returns each node's reply, or nil for one that gave none.
 func (c *Client) callAll(ctx context.Context, nodes []string, request *pb.RenewAtOnceRequest) []*pb.RenewAtOnceReply {
-	if r := wire.RenewAtOnce.CallAll(ctx, c.router.Node, nodes, request); r != nil {
-		return r
-	}
 	replies := make([]*pb.RenewAtOnceReply, len(nodes))
 	call := func(i int) { replies[i], _ = wire.RenewAtOnce.Call(ctx, c.router.Node, nodes[i], request) }
 	var others sync.WaitGroup

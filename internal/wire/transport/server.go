@@ -213,9 +213,6 @@ func (s *server) receiveCall(c *caller, h header, bill *bill) error {
 	}
 	if wire.IsBrief(h.method) {
 		answer()
-		if c.reader.Buffered() == 0 {
-			c.socket.poll(sspin)
-		}
 	} else {
 		s.start(answer)
 	}
