@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/realmfs/realmfs/client/internal/tree"
@@ -61,7 +60,7 @@ func (h treeHost) RenewAtOnce(ctx context.Context, shards []realm.Shard, renewed
 	defer cancel()
 	turn := cut.failures
 	c.mu.Unlock()
-	replies := c.callAll(brief, c.majoritiesOf(shards, turn), request)
+	replies := wire.RenewAtOnce.CallAll(brief, c.router.Node, c.majoritiesOf(shards, turn), request)
 	c.mu.Lock()
 	if slices.Contains(replies, nil) && ctx.Err() == nil {
 		cut.failures, cut.restsUntil = turn+1, time.Now().Add(shortCutRest)
@@ -91,17 +90,4 @@ func (c *Client) majoritiesOf(shards []realm.Shard, turn int) (nodes []string) {
 		}
 	}
 	return nodes
-}
-
-// callAll returns each node's reply, or nil for one that gave none.
-func (c *Client) callAll(ctx context.Context, nodes []string, request *pb.RenewAtOnceRequest) []*pb.RenewAtOnceReply {
-	replies := make([]*pb.RenewAtOnceReply, len(nodes))
-	call := func(i int) { replies[i], _ = wire.RenewAtOnce.Call(ctx, c.router.Node, nodes[i], request) }
-	var others sync.WaitGroup
-	for i := 1; i < len(nodes); i++ {
-		others.Go(func() { call(i) })
-	}
-	call(0)
-	others.Wait()
-	return replies
 }

@@ -1,7 +1,7 @@
 // Package transport is the wire.Network of real processes: calls multiplexed as
 // frames over TCP.
 //
-// It keeps one connection for each peer and lane, and one for memos. Each is dialled by
+// It keeps one connection for each peer and lane, one for memos and one for CallAll. Each is dialled by
 // the first call that needs it and closed when idle. A call to a peer that
 // refuses connections fails at once, and is never queued or repeated here:
 // callers know better where else to turn. A call to a paused peer waits until
@@ -64,6 +64,7 @@ type Network struct {
 	// Served counts the calls and memos that have reached a listener's handler.
 	Served wire.Tally
 
+	direct     directCaller
 	onHangup   atomic.Pointer[func(address string)]
 	lookupHost func(ctx context.Context, host string) ([]string, error)
 
@@ -77,12 +78,14 @@ var _ interface {
 	wire.Revoker
 	wire.Consulter
 	wire.HangupReporter
+	wire.Broadcaster
 } = (*Network)(nil)
 
 type peer struct {
 	address string
 	lane    wire.Lane
 	memos   bool
+	direct  bool // See direct.go.
 	// A client's heartbeats have a connection of their own, since a server may pace its other calls.
 	// Their probes have another: those are paced too, but must not stand behind all the rest.
 	heartbeats, probes bool
@@ -96,7 +99,8 @@ type link struct {
 	end     context.CancelCauseFunc
 	// firstLookup is set if the dial has had to wait for the first look-up of its host.
 	firstLookup atomic.Pointer[lookup]
-	sent        uint64 // How many requests have had their turn. The turn guards it.
+	sent        uint64      // How many requests have had their turn. The turn guards it.
+	welcomed    atomic.Bool // Set once a direct link is ready.
 
 	mu       sync.Mutex
 	last     uint64 // The number of the newest call.
@@ -314,6 +318,10 @@ func (n *Network) run(to peer, l *link) {
 		return
 	}
 	n.running.Go(func() {
+		if to.direct {
+			l.awaitWelcome()
+			return
+		}
 		err := l.receive()
 		l.end(err)
 		if report := n.onHangup.Load(); report != nil && to.memos && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)) {

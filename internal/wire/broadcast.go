@@ -1,0 +1,48 @@
+package wire
+
+import (
+	"context"
+	"sync"
+)
+
+// Broadcaster is a Network with a faster way to make one brief call (see IsBrief) to several nodes.
+type Broadcaster interface {
+	// CallAll returns nil for each node that has not answered by the context's deadline. It may go on
+	// until then even if the context is cancelled. If it does not accept the call, it has sent nothing.
+	CallAll(ctx context.Context, addresses []string, request Request) (replies []*Reply, accepted bool)
+}
+
+// CallAll makes one attempt at a brief call to some nodes, side by side. It returns nil for each one that fails.
+func (m Method[Q, R]) CallAll(ctx context.Context, n *Node, addresses []string, request *Q) []*R {
+	replies := make([]*R, len(addresses))
+	if !m.broadcast(ctx, n, addresses, request, replies) {
+		var calls sync.WaitGroup
+		for i, address := range addresses {
+			calls.Go(func() { replies[i], _ = m.Call(ctx, n, address, request) })
+		}
+		calls.Wait()
+	}
+	return replies
+}
+
+func (m Method[Q, R]) broadcast(ctx context.Context, n *Node, addresses []string, request *Q, replies []*R) (accepted bool) {
+	network, ok := n.network.(Broadcaster)
+	if !ok {
+		return false
+	}
+	message, err := encode(request)
+	if err != nil {
+		return false
+	}
+	answers, accepted := network.CallAll(ctx, addresses, Request{Method: m.ID, Cluster: n.Cluster(), Message: message})
+	for i, answer := range answers {
+		switch n.Sent.Add(m.ID); {
+		case answer == nil:
+		case answer.Failed:
+			n.noteFailure(decodeFailure(answer.Message))
+		default:
+			replies[i], _ = decode[R](answer.Message)
+		}
+	}
+	return accepted
+}
