@@ -129,6 +129,7 @@ type Client struct {
 
 	tree      *tree.Tree[*inode]
 	interests map[realm.Shard]*interest
+	pins      pins
 	shortCut  shortCut
 }
 
@@ -146,6 +147,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	c := &Client{
 		config: config, poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
 		holdUps:   map[*File]*holdUp{},
+		pins:      pins{bySequence: map[uint64]*heldPin{}},
 		interests: map[realm.Shard]*interest{},
 	}
 	c.tree = newTree(c)

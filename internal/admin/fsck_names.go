@@ -25,6 +25,9 @@ func (f *fsck) checkNames(ctx context.Context, position uint64) error {
 	if err := f.checkCatalog(ctx); err != nil {
 		return fmt.Errorf("checking the snapshots: %w", err)
 	}
+	if err := f.checkPins(ctx); err != nil {
+		return fmt.Errorf("checking the pins: %w", err)
+	}
 	return nil
 }
 

@@ -45,6 +45,7 @@ type Report struct {
 	Cluster string `json:"cluster"`
 
 	Snapshots *uint64 `json:"snapshots"` // Nil if the timeline did not answer.
+	Pins      uint64  `json:"pins"`      // The hidden snapshots of tasks, which are not among those.
 	// TrimBacklog counts what waits to be trimmed or freed, staged versions too.
 	// Each shard or store that did not answer adds 1, so that 0 can be believed.
 	TrimBacklog uint64 `json:"trim_backlog"`
@@ -440,6 +441,7 @@ func (s *survey) askTimeline(ctx context.Context) *placement.Map {
 		return nil
 	}
 	cluster := new(placement.Map).With(a.reply.Map)
+	s.Pins = a.reply.Pins
 	s.Snapshots, s.Clients, s.Position, s.ReplicaGroups = &a.reply.Snapshots, a.reply.Sessions, a.reply.Position, len(cluster.Groups)
 	if len(cluster.Groups) == 0 {
 		s.Ill(Trouble{

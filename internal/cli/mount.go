@@ -73,6 +73,7 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 		}
 		return nil
 	})
+	flags.Func("snapshot", "show only one directory, as a snapshot has it; `PATH@NAME` starts at the top of the file system", m.setSnapshot)
 	registerCredential(cmd, &connect.Credential)
 	flags.Var((*byteCount)(&connect.CacheBytes), "cache", "memory for cached file data and inodes, besides the kernel's (default 128M, or up to a 16th of the memory while that is spare)")
 	flags.StringVar(&connect.CacheDir, "cache-dir", "", "also keep file data that was read in `DIR`, on a local disk, where it outlasts the mount")
@@ -116,6 +117,8 @@ type mounter struct {
 	keepTrying bool
 	background bool
 
+	snapshotDir, snapshotName string // Empty for the live tree.
+
 	connected atomic.Pointer[client.Client]
 }
 
@@ -142,8 +145,11 @@ func (m *mounter) serve(ctx context.Context) error {
 	m.connect.Name = fmt.Sprintf("%s pid %d %s", host, os.Getpid(), m.config.Dir)
 	cacheMayGrow := m.connect.CacheBytes == 0
 	m.connect.CacheBytes, m.config.TableBytes = divideCache(cmp.Or(m.connect.CacheBytes, client.DefaultCacheBytes))
-	clients := make(chan *client.Client, 1)
+	clients := make(chan mount.Connection, 1)
 	m.config.Client = clients
+	if m.snapshotName != "" {
+		m.config.Options = append(m.config.Options, "ro")
+	}
 
 	var tending sync.WaitGroup
 	mounted, unmounted := context.WithCancel(ctx)
@@ -201,17 +207,32 @@ func divideCache(cache int64) (data, table int64) {
 	return cache - table - min(cache/8, names), table
 }
 
-func (m *mounter) try(ctx context.Context, clients chan<- *client.Client) error {
+func (m *mounter) try(ctx context.Context, clients chan<- mount.Connection) error {
 	c, err := client.Connect(ctx, m.connect)
-	if err == nil {
-		m.connected.Store(c)
-		clients <- c
+	if err != nil {
+		return err
+	}
+	top := client.Root
+	if m.snapshotName != "" {
+		if top, err = mount.FindTop(ctx, c, m.snapshotDir, m.snapshotName, m.config.Log); err != nil {
+			return errors.Join(err, c.Close(ctx))
+		}
+	}
+	m.connected.Store(c)
+	clients <- mount.Connection{Client: c, Top: top}
+	return nil
+}
+
+func (m *mounter) setSnapshot(word string) (err error) {
+	m.snapshotDir, m.snapshotName, err = splitSnapshot(word)
+	if err == nil && (m.snapshotDir == "" || m.snapshotName == "") {
+		err = errors.New("give a path from the top of the file system and a snapshot's name, as in /show/assets@v12")
 	}
 	return err
 }
 
 // persist outlasts refusals too, since nobody is there to mount again.
-func (m *mounter) persist(ctx context.Context, clients chan<- *client.Client) {
+func (m *mounter) persist(ctx context.Context, clients chan<- mount.Connection) {
 	for {
 		attempt, cancel := context.WithTimeout(ctx, time.Minute)
 		err := m.try(attempt, clients)

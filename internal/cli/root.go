@@ -79,7 +79,7 @@ func newRoot() *cobra.Command {
 	add("Snapshots:", newSnapshot(), newPin(), newConsole())
 	add("Moving data in and out:", newSync())
 	add("The processes of a cluster:", newInit(), newMeta(), newStore(), newMount())
-	add("Looking after a cluster:", newStatus(), newFsck(), newQuota(), newClients(), newAudit(), newCredential(),
+	add("Looking after a cluster:", newStatus(), newFsck(), newQuota(), newClients(), newPins(), newAudit(), newCredential(),
 		newShards(), newMetas(), newStores(), newForceRecovery(), newAcceptRecovery())
 	add("Measuring and testing:", newBench(), newFarm(), newTorture())
 	root.AddCommand(newVersion())

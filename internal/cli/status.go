@@ -149,6 +149,9 @@ func printStatus(out io.Writer, r *admin.Report, cluster *local.Cluster, all boo
 		least = "at least "
 	}
 	say("\nCluster\t%s", cmp.Or(r.Cluster, "not founded yet"))
+	if r.Pins > 0 {
+		snapshots += fmt.Sprintf(", and %d hidden for tasks ('realmfs pins')", r.Pins)
+	}
 	say("Snapshots\t%s", snapshots)
 	say("Clients\t%s", clients)
 	say("Inodes\t%s%d, and %d old records for snapshots", least, r.Inodes, r.OldRecords)

@@ -24,11 +24,16 @@ func (r controlled) BeginTask() (token uint64, gate string, _ error) {
 	return t.token, r.tasks.gateName(t.uid), nil
 }
 
-func (r controlled) Pin(token, sequence uint64) (name string, _ error) {
-	id, err := r.pinned(sequence)
+func (r controlled) Pin(token, sequence uint64) (name string, err error) {
+	id, release, err := r.pinned(sequence)
 	if err != nil {
 		return "", err
 	}
+	defer func() {
+		if err != nil {
+			release()
+		}
+	}()
 	attr, err := r.client.Stat(r.ctx, id, client.Recent)
 	if err != nil {
 		return "", err
@@ -38,18 +43,27 @@ func (r controlled) Pin(token, sequence uint64) (name string, _ error) {
 		if err := t.charge(1); err != nil {
 			return err
 		}
-		t.sources[name] = source{attr: attr}
+		if r.tasks.hasMostPinsLocked(t.uid, id.Snapshot) {
+			return syscall.EDQUOT
+		}
+		t.sources[name], t.releases = source{attr: attr}, append(t.releases, release)
 		return nil
 	})
 }
 
-// pinned returns the directory in a snapshot, if the caller could walk there by way of .snap.
-func (r controlled) pinned(sequence uint64) (client.Node, error) {
-	if _, err := r.dir(fuse.X_OK); err != nil {
-		return client.Node{}, err
+// pinned returns the directory in a snapshot. For the present state it is enough that the caller has opened
+// the directory. For a named snapshot the caller must be able to walk there by way of .snap.
+func (r controlled) pinned(sequence uint64) (id client.Node, release func(), err error) {
+	switch {
+	case sequence == 0 && r.node.ID.Snapshot != 0: // A pinned command runs 'realmfs pin' itself.
+		return r.node.ID, func() {}, nil
+	case sequence == 0:
+		return r.client.Pin(r.ctx, r.node.ID)
 	}
-	_, err := r.snapshot(sequence)
-	return client.Node{Snapshot: sequence, Ino: r.node.ID.Ino}, err
+	if _, err = r.dir(fuse.X_OK); err == nil {
+		_, err = r.snapshot(sequence)
+	}
+	return client.Node{Snapshot: sequence, Ino: r.node.ID.Ino}, func() {}, err
 }
 
 func (r controlled) NewView(token uint64, at string, backing control.Backing) (name string, _ error) {

@@ -18,8 +18,12 @@ type lobby struct {
 	open chan struct{} // Closed once the client is set.
 }
 
-func (l *lobby) admit(c *client.Client) {
-	l.client = c
+func (l *lobby) admit(connection Connection) {
+	c := connection.Client
+	l.client, l.top = c, connection.Top
+	if l.top != client.Root {
+		l.table.SetRoot(l.top)
+	}
 	c.OnFlush(l.saveMappedWrites)
 	close(l.open)
 }

@@ -53,7 +53,7 @@ type Config struct {
 	Mounted func() error
 
 	// Client delivers one client. If that is still to come, calls wait for it.
-	Client <-chan *client.Client
+	Client <-chan Connection
 	Dir    string
 	Source string // What the table of mounts shows; "realmfs" if empty.
 	// Options are further mount options, such as "suid". Without any, the mount
@@ -73,6 +73,7 @@ type fileSystem struct {
 	ctx    context.Context // Ends with the mount.
 	dir    string          // Where it is mounted.
 	client *client.Client
+	top    client.Node // It is set with the client.
 	kernel *device.Device
 	log    *slog.Logger
 	table  *table

@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/wire"
 )
 
 const (
@@ -35,11 +36,12 @@ type task struct {
 	token  uint64
 	losses uint64 // The client's count when the task began.
 
-	sources map[string]source
-	entries int
-	refused []string
-	bereft  bool    // It has been refused something because one of its snapshots is gone.
-	shown   []place // Where the kernel has been given its views.
+	sources  map[string]source
+	releases []func() // Of its pins.
+	entries  int
+	refused  []string
+	bereft   bool    // It has been refused something because one of its snapshots is gone.
+	shown    []place // Where the kernel has been given its views.
 }
 
 // source is a directory that a task binds: a view, or else a directory in a snapshot.
@@ -117,6 +119,19 @@ func (all *tasks) source(uid uint32, at place) (source, bool) {
 	return source{}, false
 }
 
+// hasMostPinsLocked reports whether a user's tasks read so many snapshots besides this one that they must leave the rest to other users.
+func (all *tasks) hasMostPinsLocked(uid uint32, snapshot uint64) bool {
+	others := map[uint64]bool{}
+	for _, t := range all.byHandle {
+		for _, s := range t.sources {
+			if t.uid == uid && s.view == nil && s.attr.Node.Snapshot != snapshot {
+				others[s.attr.Node.Snapshot] = true
+			}
+		}
+	}
+	return len(others) >= wire.MaxSessionPins/2
+}
+
 // noteGone fails the tasks that have pinned a snapshot, and reports whether there are any.
 func (all *tasks) noteGone(snapshot uint64) (pinned bool) {
 	all.mu.Lock()
@@ -147,9 +162,9 @@ func (t *task) charge(entries int) error {
 	return nil
 }
 
-// lostPin reports whether an error says that a task's snapshot is gone. The task must not take that for a missing file.
+// lostPin reports whether an error says that a task's snapshot, or the whole mount's, is gone. No program must take that for a missing file.
 func (r *request) lostPin(err error) bool {
-	return r.node.ID.Snapshot != 0 && client.Errno(err) == syscall.ESTALE && r.tasks.noteGone(r.node.ID.Snapshot)
+	return r.node.ID.Snapshot != 0 && client.Errno(err) == syscall.ESTALE && (r.tasks.noteGone(r.node.ID.Snapshot) || r.top.Snapshot != 0)
 }
 
 // releaseTask ends the task that a directory's handle stands for, if any. A process that outlives it finds its views empty.
@@ -159,6 +174,9 @@ func (f *fileSystem) releaseTask(handle uint64) {
 		return
 	}
 	f.kernel.Relieve()
+	for _, release := range t.releases {
+		release()
+	}
 	for _, at := range t.shown {
 		f.kernel.EntryNotify(at.Dir.Number, at.Name)
 	}

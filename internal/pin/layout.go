@@ -17,6 +17,9 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
+var errTooMany = errors.New("this user, machine or credential has pinned too many different states: " +
+	"pin fewer and larger directories, keep outputs out of them, or give the whole job one snapshot, as DIR@SNAPSHOT")
+
 type kind int
 
 const (
@@ -192,7 +195,9 @@ func (l *layout) sourceOf(m *mount, it *item) (source string, err error) {
 	case it.kind == otherMount, it.kind == live && !slices.ContainsFunc(it.inner, func(inner *item) bool { return inner.kind != otherMount }):
 		return "", nil
 	case it.kind == pinned:
-		if backing.Pinned, err = l.pin(m, it); err != nil {
+		if backing.Pinned, err = l.pin(m, it); errors.Is(err, syscall.EDQUOT) {
+			return "", errTooMany
+		} else if err != nil {
 			return "", err
 		}
 		// A view would start with nothing cached, so it is only for a snapshot that lacks a mount point.

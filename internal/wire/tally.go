@@ -13,6 +13,7 @@ var methodNames = map[uint16]string{
 	Restore.ID: "restore", Roster.ID: "roster", Lookup.ID: "lookup", Stat.ID: "stat",
 	List.ID: "list", Renew.ID: "renew", RenewAtOnce.ID: "renew_at_once", Snapshots.ID: "snapshots", Acquire.ID: "acquire",
 	Attend.ID: "attend", Commit.ID: "commit", ShardStatus.ID: "shard_status", Finished.ID: "finished",
+	FindPin.ID: "find_pin", HoldPins.ID: "hold_pins",
 	Quotas.ID: "quotas", ChangedInodes.ID: "changed_inodes", ChangedEntries.ID: "changed_entries", Exclusive.ID: "exclusive",
 	Glance.ID: "glance", Subtree.ID: "subtree",
 	Write.ID: "write", Read.ID: "read", Ping.ID: "ping", StoreStatus.ID: "store_status", Ping.ID: "ping",

@@ -37,6 +37,7 @@ var fieldLimits = map[protoreflect.FullName]int{
 	"realmfs.CommitRequest.steps":        MaxSteps,
 	"realmfs.GlanceRequest.inos":         MaxFilesPerGlance,
 	"realmfs.Header.surrendered":         8 * MaxSteps,
+	"realmfs.HoldPinsRequest.sequences":  MaxSessionPins,
 	"realmfs.Relayed.message":            MaxMessage,
 	"realmfs.Remover.checked":            2,
 	"realmfs.RenewAtOnceRequest.headers": MaxShardsAtOnce,

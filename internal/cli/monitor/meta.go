@@ -86,6 +86,7 @@ func (m meta) measureShard(ctx context.Context, s sheet, shard uint32) {
 func (m meta) measureCluster(ctx context.Context, s sheet) {
 	if status, err := wire.TimelineStatus.Call(ctx, m.node, m.address, &pb.Empty{}); err == nil {
 		s.gauge("cluster_snapshots", "Live snapshots.", status.Snapshots)
+		s.gauge("cluster_pins", "Hidden snapshots that tasks read.", status.Pins)
 		s.gauge("cluster_clients", "Open sessions.", status.Sessions)
 		s.flag("cluster_settled", "Whether every replica group is where it should be.", status.Settled)
 		s.flag("cluster_recovery_pending", "Whether the stores delete nothing, because no operator has accepted a recovery.", status.Recovery.GetPending())

@@ -175,6 +175,8 @@ func TestAbsurdRequestsTakeLittleTimeAndMemory(t *testing.T) {
 		exaggerate(b, wire.RenewAtOnce, "")
 		exaggerate(b, wire.Glance, "")
 		exaggerate(b, wire.ConfirmSnapshot, "")
+		exaggerate(b, wire.FindPin, "")
+		exaggerate(b, wire.HoldPins, "")
 		exaggerate(b, wire.List, "")
 		exaggerate(b, wire.Subtree, "")
 		exaggerate(b, wire.Snapshots, "")

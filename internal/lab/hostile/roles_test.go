@@ -52,12 +52,12 @@ func TestEachRoleMayCallTheseMethodsOnly(t *testing.T) {
 		wire.OpenSession.ID, wire.EndSession.ID, wire.Heartbeat.ID, wire.Attend.ID, wire.Commit.ID, wire.RenewAtOnce.ID,
 		wire.Lookup.ID, wire.Stat.ID, wire.List.ID, wire.Renew.ID, wire.Glance.ID, wire.ConfirmSnapshot.ID, wire.Read.ID, wire.Quotas.ID, wire.Losses.ID,
 		wire.Snapshots.ID, wire.Schedules.ID, wire.Exclusive.ID, wire.Spread.ID, wire.ChangedInodes.ID, wire.ChangedEntries.ID,
-		wire.Subtree.ID,
+		wire.Subtree.ID, wire.FindPin.ID, wire.HoldPins.ID,
 	}
 	render := append(slices.Clone(reading), wire.Acquire.ID, wire.Write.ID, wire.Ping.ID, wire.Reserve.ID, wire.Prospect.ID, wire.Finished.ID, wire.CreateSnapshot.ID)
 	supervisor := append(slices.Clone(render),
 		wire.DeleteSnapshot.ID, wire.Keep.ID, wire.Restore.ID, wire.Arrival.ID, wire.Sessions.ID, wire.Catalog.ID, wire.SaveTimes.ID, wire.Deeds.ID)
-	administrator := append(slices.Clone(supervisor),
+	administrator := append(slices.Clone(supervisor), wire.Pins.ID, wire.BreakPin.ID,
 		wire.Judge.ID, wire.Named.ID, wire.Audit.ID, wire.Inventory.ID, scrub, compareReplicas, forceRecovery, wire.Reset.ID, wire.Arrange.ID, wire.ArrangeStores.ID, wire.SetQuota.ID,
 		wire.AcceptRecovery.ID, wire.AbortRestore.ID, wire.Crossings.ID, wire.Locate.ID, wire.GiveUp.ID)
 	inStudio(t, func(s *studio) {

@@ -450,7 +450,7 @@ func (p *snapshotsPage) fill(s scope) error {
 			break
 		}
 		judged, request.After = judged+1, snapshot.Sequence
-		if !s.hasDir(dir, realm.Position(snapshot.Sequence)) {
+		if snapshot.Hidden != nil || !s.hasDir(dir, realm.Position(snapshot.Sequence)) {
 			continue
 		}
 		if reply.More = p.size >= snapshotPageBytes || request.Limit != 0 && len(reply.Snapshots) == int(request.Limit); reply.More {

@@ -46,7 +46,7 @@ func limitsOf(ctx context.Context) *pb.Holder {
 
 // hasDir reports whether a directory is inside now, or was in a live snapshot. A
 // directory's own snapshots go wherever it goes; those of an ancestor show only what
-// was inside then.
+// was inside then. A pin also stays with those who could read its directory when it was taken.
 func (s scope) hasDir(dir realm.Ino, at realm.Position) bool {
 	if s.all() {
 		return true
@@ -55,11 +55,19 @@ func (s scope) hasDir(dir realm.Ino, at realm.Position) bool {
 		if slices.Contains(s.Subtrees, dir) {
 			return true
 		}
-		if uint64(dir) == s.Snapshot(at).GetDir() {
+		if snapshot := s.Snapshot(at); uint64(dir) == snapshot.GetDir() {
+			if s.hasAny(snapshot.Hidden.GetWithin()) {
+				return true
+			}
 			at = realm.Live
 		}
 	}
 	return false
+}
+
+// hasAny reports whether one of some directories is the top of a subtree.
+func (s scope) hasAny(dirs []uint64) bool {
+	return slices.ContainsFunc(dirs, func(dir uint64) bool { return slices.Contains(s.Subtrees, realm.Ino(dir)) })
 }
 
 // has reports whether an inode, which may be nil, is inside. One link is enough.
@@ -67,7 +75,7 @@ func (s scope) has(inode *pb.Inode, at realm.Position) bool {
 	switch ino := realm.Ino(inode.GetIno()); {
 	case s.all():
 		return true
-	case at == realm.Live && slices.ContainsFunc(inode.GetAncestors(), func(dir uint64) bool { return slices.Contains(s.Subtrees, realm.Ino(dir)) }):
+	case at == realm.Live && s.hasAny(inode.GetAncestors()):
 		return true
 	case ino.IsDir():
 		return s.hasDir(ino, at)

@@ -64,7 +64,8 @@ type leader struct {
 	sightings map[uint32]sighting // Guarded by mu.
 	told      map[uint32]uint64   // The last index of this reign that each store has got. Guarded by mu.
 
-	pacer         placement.Pacer // Only tendMap uses it.
+	pacer         placement.Pacer                 // Only tendMap uses it.
+	pinWaits      map[realm.Session]time.Duration // Only expirePins uses it.
 	drivers       drivers
 	credentials   expiringCredentials
 	snapshotTerms *snapshotTerms
@@ -101,6 +102,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	for wire.Sleep(ctx, tick) == nil {
 		l.tendRecovery()
 		l.fenceSilent()
+		l.expirePins()
 		l.tendMap()
 		l.tendCrews()
 		l.driveRestores()
@@ -139,6 +141,7 @@ func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, e
 		m := l.machine
 		cluster = m.cluster
 		status = &pb.TimelineStatus{Position: m.totals.Position, Snapshots: m.totals.Snapshots, Sessions: uint64(len(m.sessions))}
+		status.Pins = uint64(len(m.pins.snapshots))
 	}
 	err := l.browseAfter(ctx, glance, func(state pebble.Reader) {
 		then := &Machine{totals: kv.Get[pb.TimelineTotals](state, totalsKey)}

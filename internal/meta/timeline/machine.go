@@ -15,6 +15,8 @@
 //	e position           pb.Event, until every shard has applied it
 //	d dir                pb.TimelineDir
 //	n dir name           pb.Snapshot
+//	p sequence           pb.Snapshot: a pin
+//	k session            pb.PinHolds
 //	s session            pb.TimelineSession
 //	t session ticket     pb.SnapshotOutcome
 //	j store              the nonce of its last join
@@ -59,6 +61,8 @@ var (
 	eventKeys    = prefix.Byte('e')
 	dirKeys      = prefix.Byte('d')
 	snapshotKeys = prefix.Byte('n')
+	pinKeys      = prefix.Byte('p')
+	pinHoldKeys  = prefix.Byte('k')
 	sessionKeys  = prefix.Byte('s')
 	ticketKeys   = prefix.Byte('t')
 	joinKeys     = prefix.Byte('j')
@@ -99,6 +103,7 @@ type Machine struct {
 	nonces    map[uint64]realm.Session
 	cluster   *placement.Map
 	secret    []byte
+	pins      *pinTable
 	fenced    []*pb.Event
 	restores  map[uint64]*pb.Restore
 	schedules []*pb.Schedule // Replaced, never changed.
@@ -123,6 +128,7 @@ func (m *Machine) Load(state pebble.Reader) error {
 	m.secret = nil
 	kv.Read(state, secretKey, func(secret []byte) { m.secret = bytes.Clone(secret) })
 	m.halted.Store(m.recovering())
+	m.pins = loadPins(state)
 	m.loadRestores(state)
 	m.loadSchedules(state)
 	return nil
@@ -206,6 +212,12 @@ func (u update) apply(command *pb.TimelineCommand) any {
 		return u.once(what.Keep.Ticket, func() *pb.SnapshotOutcome { return u.keep(what.Keep) })
 	case *pb.TimelineCommand_Quota:
 		return u.once(what.Quota.Ticket, func() *pb.SnapshotOutcome { return u.setQuota(what.Quota.Quota) })
+	case *pb.TimelineCommand_HoldPins:
+		return u.holdPins(what.HoldPins)
+	case *pb.TimelineCommand_ReleasePins:
+		u.releasePins(realm.Session(what.ReleasePins))
+	case *pb.TimelineCommand_BreakPin:
+		u.breakPin(what.BreakPin)
 	case *pb.TimelineCommand_Chore:
 		return u.chore(what.Chore)
 	case *pb.TimelineCommand_Decide:

@@ -199,6 +199,10 @@ func (u update) beginEra(begin *pb.RecoveryStep_Begin) {
 
 func (u update) mend(batch *pb.Mend) {
 	for _, snapshot := range batch.Deleted {
+		if snapshot.Hidden != nil {
+			u.forgetPin(snapshot)
+			continue
+		}
 		kv.Delete(u.state, snapshotKeys.Uint(snapshot.Dir).Bytes(snapshot.Name))
 		u.totals.Snapshots--
 	}
@@ -416,8 +420,10 @@ func (l *leader) mendGroups(standings []*pb.ShardStanding) error {
 	job := &mend.Job{Router: l.router, Standings: standings, Commit: l.commitMend}
 	l.group.View(func(state pebble.Reader) {
 		job.Timeline = mend.Timeline{Era: l.machine.era(), Position: l.machine.totals.Position, Dirs: l.allDirs, Dir: l.dir}
-		for _, value := range kv.Under(state, snapshotKeys) {
-			job.Timeline.Snapshots = append(job.Timeline.Snapshots, kv.Decode[pb.Snapshot](value))
+		for _, keys := range []kv.Key{snapshotKeys, pinKeys} {
+			for _, value := range kv.Under(state, keys) {
+				job.Timeline.Snapshots = append(job.Timeline.Snapshots, kv.Decode[pb.Snapshot](value))
+			}
 		}
 		job.Timeline.Dismissed = dismissed(state)
 	})

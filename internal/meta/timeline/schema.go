@@ -11,6 +11,8 @@ var Schema = kv.Schema{
 	"e": {Message: &pb.Event{}},
 	"d": {Message: &pb.TimelineDir{}},
 	"n": {Message: &pb.Snapshot{}},
+	"p": {Message: &pb.Snapshot{}},
+	"k": {Message: &pb.PinHolds{}},
 	"s": {Message: &pb.TimelineSession{}},
 	"t": {Message: &pb.SnapshotOutcome{}},
 	"m": {Message: &pb.MapChange{}},

@@ -68,7 +68,7 @@ func sow(page *pb.Seed, key kv.Key, value []byte) bool {
 		if dir := kv.Decode[pb.TimelineDir](value); dir.Parent != 0 {
 			page.Dirs = append(page.Dirs, &pb.Decision_Move{Dir: key.LastUint(), Parent: dir.Parent, Name: dir.Name})
 		}
-	case bytes.HasPrefix(key, snapshotKeys):
+	case bytes.HasPrefix(key, snapshotKeys), bytes.HasPrefix(key, pinKeys):
 		page.Snapshots = append(page.Snapshots, kv.Decode[pb.Snapshot](value))
 	case bytes.HasPrefix(key, sessionKeys):
 		session := kv.Decode[pb.TimelineSession](value)

@@ -89,6 +89,7 @@ func (u update) end(request *pb.EndSessionRequest) *pb.EndSessionReply {
 		}
 		event := &pb.Event{What: &pb.Event_Ended{Ended: request.Session}}
 		u.emit(event)
+		u.endHolds(realm.Session(request.Session), request.Reason != "")
 		if request.Reason != "" {
 			u.fenced = append(u.fenced[max(0, len(u.fenced)+1-maxFenced):], event)
 		}

@@ -85,6 +85,13 @@ func NewTable[N Node[N]](newNode func(client.Attr) N) *Table[N] {
 	}
 }
 
+// SetRoot makes the root stand for another directory. It must precede every use of the root's ID.
+func (t *Table[N]) SetRoot(id client.Node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.byNumber[fuse.FUSE_ROOT_ID].inode().ID = id
+}
+
 // Node returns the node that a request names. The kernel must not have forgotten it.
 func (t *Table[N]) Node(number uint64) N {
 	t.mu.Lock()

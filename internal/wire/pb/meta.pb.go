@@ -1401,6 +1401,9 @@ type TimelineCommand struct {
 	//	*TimelineCommand_Chore
 	//	*TimelineCommand_Secret
 	//	*TimelineCommand_Quota
+	//	*TimelineCommand_HoldPins
+	//	*TimelineCommand_ReleasePins
+	//	*TimelineCommand_BreakPin
 	//	*TimelineCommand_Recovery
 	//	*TimelineCommand_AbortRestore
 	//	*TimelineCommand_DiscardRestore
@@ -1606,6 +1609,33 @@ func (x *TimelineCommand) GetQuota() *SetQuotaRequest {
 	return nil
 }
 
+func (x *TimelineCommand) GetHoldPins() *HoldPinsRequest {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_HoldPins); ok {
+			return x.HoldPins
+		}
+	}
+	return nil
+}
+
+func (x *TimelineCommand) GetReleasePins() uint64 {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_ReleasePins); ok {
+			return x.ReleasePins
+		}
+	}
+	return 0
+}
+
+func (x *TimelineCommand) GetBreakPin() uint64 {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_BreakPin); ok {
+			return x.BreakPin
+		}
+	}
+	return 0
+}
+
 func (x *TimelineCommand) GetRecovery() *RecoveryStep {
 	if x != nil {
 		if x, ok := x.What.(*TimelineCommand_Recovery); ok {
@@ -1719,6 +1749,18 @@ type TimelineCommand_Quota struct {
 	Quota *SetQuotaRequest `protobuf:"bytes,80,opt,name=quota,proto3,oneof"`
 }
 
+type TimelineCommand_HoldPins struct {
+	HoldPins *HoldPinsRequest `protobuf:"bytes,320,opt,name=hold_pins,json=holdPins,proto3,oneof"`
+}
+
+type TimelineCommand_ReleasePins struct {
+	ReleasePins uint64 `protobuf:"varint,321,opt,name=release_pins,json=releasePins,proto3,oneof"` // Those of this session. Ignored unless it has ended.
+}
+
+type TimelineCommand_BreakPin struct {
+	BreakPin uint64 `protobuf:"varint,322,opt,name=break_pin,json=breakPin,proto3,oneof"`
+}
+
 type TimelineCommand_Recovery struct {
 	Recovery *RecoveryStep `protobuf:"bytes,140,opt,name=recovery,proto3,oneof"`
 }
@@ -1770,6 +1812,12 @@ func (*TimelineCommand_Chore) isTimelineCommand_What() {}
 func (*TimelineCommand_Secret) isTimelineCommand_What() {}
 
 func (*TimelineCommand_Quota) isTimelineCommand_What() {}
+
+func (*TimelineCommand_HoldPins) isTimelineCommand_What() {}
+
+func (*TimelineCommand_ReleasePins) isTimelineCommand_What() {}
+
+func (*TimelineCommand_BreakPin) isTimelineCommand_What() {}
 
 func (*TimelineCommand_Recovery) isTimelineCommand_What() {}
 
@@ -5448,7 +5496,8 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\arealmfs\x1a\rkeeping.proto\x1a\vquota.proto\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\xa3\x04\n" +
+	"meta.proto\x12\arealmfs\x1a\rkeeping.proto\x1a\n" +
+	"pins.proto\x1a\vquota.proto\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\xa3\x04\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12-\n" +
@@ -5573,7 +5622,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"I\n" +
 	"\fFlushRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
-	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\xd1\b\n" +
+	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\xd1\t\n" +
 	"\x0fTimelineCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12'\n" +
 	"\x06caller\x18F \x01(\v2\x0f.realmfs.HolderR\x06caller\x121\n" +
@@ -5592,7 +5641,10 @@ const file_meta_proto_rawDesc = "" +
 	"\bsighting\x18\x94\x01 \x01(\v2\x16.realmfs.ShardSightingH\x00R\bsighting\x12&\n" +
 	"\x05chore\x183 \x01(\v2\x0e.realmfs.ChoreH\x00R\x05chore\x12\x18\n" +
 	"\x06secret\x18G \x01(\fH\x00R\x06secret\x120\n" +
-	"\x05quota\x18P \x01(\v2\x18.realmfs.SetQuotaRequestH\x00R\x05quota\x124\n" +
+	"\x05quota\x18P \x01(\v2\x18.realmfs.SetQuotaRequestH\x00R\x05quota\x128\n" +
+	"\thold_pins\x18\xc0\x02 \x01(\v2\x18.realmfs.HoldPinsRequestH\x00R\bholdPins\x12$\n" +
+	"\frelease_pins\x18\xc1\x02 \x01(\x04H\x00R\vreleasePins\x12\x1e\n" +
+	"\tbreak_pin\x18\xc2\x02 \x01(\x04H\x00R\bbreakPin\x124\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x15.realmfs.RecoveryStepH\x00R\brecovery\x12%\n" +
 	"\rabort_restore\x18x \x01(\x04H\x00R\fabortRestore\x12)\n" +
 	"\x0fdiscard_restore\x18y \x01(\x04H\x00R\x0ediscardRestore\x12*\n" +
@@ -5963,21 +6015,22 @@ var file_meta_proto_goTypes = []any{
 	(*KeepRequest)(nil),                    // 79: realmfs.KeepRequest
 	(*Chore)(nil),                          // 80: realmfs.Chore
 	(*SetQuotaRequest)(nil),                // 81: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 82: realmfs.Cluster
-	(*Recovery)(nil),                       // 83: realmfs.Recovery
-	(*Session)(nil),                        // 84: realmfs.Session
-	(*Place)(nil),                          // 85: realmfs.Place
-	(*Schedule)(nil),                       // 86: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 87: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 88: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 89: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 90: realmfs.LossRequest
-	(*Mark)(nil),                           // 91: realmfs.Mark
-	(*Outcome)(nil),                        // 92: realmfs.Outcome
-	(*Empty)(nil),                          // 93: realmfs.Empty
-	(*TreeEdit)(nil),                       // 94: realmfs.TreeEdit
-	(*Lock)(nil),                           // 95: realmfs.Lock
-	(*Entry)(nil),                          // 96: realmfs.Entry
+	(*HoldPinsRequest)(nil),                // 82: realmfs.HoldPinsRequest
+	(*Cluster)(nil),                        // 83: realmfs.Cluster
+	(*Recovery)(nil),                       // 84: realmfs.Recovery
+	(*Session)(nil),                        // 85: realmfs.Session
+	(*Place)(nil),                          // 86: realmfs.Place
+	(*Schedule)(nil),                       // 87: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 88: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 89: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 90: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 91: realmfs.LossRequest
+	(*Mark)(nil),                           // 92: realmfs.Mark
+	(*Outcome)(nil),                        // 93: realmfs.Outcome
+	(*Empty)(nil),                          // 94: realmfs.Empty
+	(*TreeEdit)(nil),                       // 95: realmfs.TreeEdit
+	(*Lock)(nil),                           // 96: realmfs.Lock
+	(*Entry)(nil),                          // 97: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
 	61,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
@@ -6034,90 +6087,91 @@ var file_meta_proto_depIdxs = []int32{
 	17,  // 51: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
 	80,  // 52: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
 	81,  // 53: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	28,  // 54: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	82,  // 55: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	70,  // 56: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	83,  // 57: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	84,  // 58: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	5,   // 59: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	48,  // 60: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	49,  // 61: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	65,  // 62: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	61,  // 63: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
-	14,  // 64: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	61,  // 65: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
-	85,  // 66: realmfs.RestoreRecord.source:type_name -> realmfs.Place
-	85,  // 67: realmfs.RestoreRecord.target:type_name -> realmfs.Place
-	14,  // 68: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
-	61,  // 69: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
-	61,  // 70: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	14,  // 71: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	86,  // 72: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	61,  // 73: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
-	71,  // 74: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	12,  // 75: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	87,  // 76: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	8,   // 77: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	51,  // 78: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	53,  // 79: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	54,  // 80: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	88,  // 81: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	70,  // 82: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	89,  // 83: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	55,  // 84: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	90,  // 85: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	90,  // 86: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	91,  // 87: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	45,  // 88: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	57,  // 89: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
-	5,   // 90: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	92,  // 91: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	60,  // 92: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	59,  // 93: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	58,  // 94: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	30,  // 95: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	93,  // 96: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	64,  // 97: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	70,  // 98: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	70,  // 99: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	62,  // 100: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	63,  // 101: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	94,  // 102: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	61,  // 103: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	61,  // 104: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	31,  // 105: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	40,  // 106: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	7,   // 107: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	61,  // 108: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	67,  // 109: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	69,  // 110: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	62,  // 111: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	65,  // 112: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	69,  // 113: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 114: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	42,  // 115: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	67,  // 116: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	40,  // 117: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	61,  // 118: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	95,  // 119: realmfs.Locks.locks:type_name -> realmfs.Lock
-	67,  // 120: realmfs.Remains.inode:type_name -> realmfs.Inode
-	71,  // 121: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	96,  // 122: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	5,   // 123: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	62,  // 124: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	50,  // 125: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	52,  // 126: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	56,  // 127: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	14,  // 128: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	62,  // 129: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	65,  // 130: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	85,  // 131: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	31,  // 132: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	133, // [133:133] is the sub-list for method output_type
-	133, // [133:133] is the sub-list for method input_type
-	133, // [133:133] is the sub-list for extension type_name
-	133, // [133:133] is the sub-list for extension extendee
-	0,   // [0:133] is the sub-list for field type_name
+	82,  // 54: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
+	28,  // 55: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	83,  // 56: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	70,  // 57: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	84,  // 58: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	85,  // 59: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	5,   // 60: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	48,  // 61: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	49,  // 62: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	65,  // 63: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	61,  // 64: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	14,  // 65: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
+	61,  // 66: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
+	86,  // 67: realmfs.RestoreRecord.source:type_name -> realmfs.Place
+	86,  // 68: realmfs.RestoreRecord.target:type_name -> realmfs.Place
+	14,  // 69: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
+	61,  // 70: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
+	61,  // 71: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	14,  // 72: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	87,  // 73: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	61,  // 74: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
+	71,  // 75: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	12,  // 76: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	88,  // 77: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	8,   // 78: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	51,  // 79: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	53,  // 80: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	54,  // 81: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	89,  // 82: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	70,  // 83: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	90,  // 84: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	55,  // 85: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	91,  // 86: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	91,  // 87: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	92,  // 88: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	45,  // 89: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	57,  // 90: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	5,   // 91: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	93,  // 92: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	60,  // 93: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	59,  // 94: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	58,  // 95: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	30,  // 96: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	94,  // 97: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	64,  // 98: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	70,  // 99: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	70,  // 100: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	62,  // 101: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	63,  // 102: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	95,  // 103: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	61,  // 104: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	61,  // 105: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	31,  // 106: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	40,  // 107: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 108: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	61,  // 109: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	67,  // 110: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	69,  // 111: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	62,  // 112: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	65,  // 113: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	69,  // 114: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 115: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	42,  // 116: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	67,  // 117: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	40,  // 118: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	61,  // 119: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	96,  // 120: realmfs.Locks.locks:type_name -> realmfs.Lock
+	67,  // 121: realmfs.Remains.inode:type_name -> realmfs.Inode
+	71,  // 122: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	97,  // 123: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	5,   // 124: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	62,  // 125: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	50,  // 126: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	52,  // 127: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	56,  // 128: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	14,  // 129: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	62,  // 130: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	65,  // 131: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	86,  // 132: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	31,  // 133: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	134, // [134:134] is the sub-list for method output_type
+	134, // [134:134] is the sub-list for method input_type
+	134, // [134:134] is the sub-list for extension type_name
+	134, // [134:134] is the sub-list for extension extendee
+	0,   // [0:134] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -6126,6 +6180,7 @@ func file_meta_proto_init() {
 		return
 	}
 	file_keeping_proto_init()
+	file_pins_proto_init()
 	file_quota_proto_init()
 	file_restore_proto_init()
 	file_shard_proto_init()
@@ -6162,6 +6217,9 @@ func file_meta_proto_init() {
 		(*TimelineCommand_Chore)(nil),
 		(*TimelineCommand_Secret)(nil),
 		(*TimelineCommand_Quota)(nil),
+		(*TimelineCommand_HoldPins)(nil),
+		(*TimelineCommand_ReleasePins)(nil),
+		(*TimelineCommand_BreakPin)(nil),
 		(*TimelineCommand_Recovery)(nil),
 		(*TimelineCommand_AbortRestore)(nil),
 		(*TimelineCommand_DiscardRestore)(nil),

@@ -1424,6 +1424,7 @@ type TimelineStatus struct {
 	state               protoimpl.MessageState    `protogen:"open.v1"`
 	Position            uint64                    `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Snapshots           uint64                    `protobuf:"varint,2,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Pins                uint64                    `protobuf:"varint,320,opt,name=pins,proto3" json:"pins,omitempty"` // They are not among the snapshots.
 	Sessions            uint64                    `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	Map                 *MapChange                `protobuf:"bytes,4,opt,name=map,proto3" json:"map,omitempty"`             // The whole map.
 	Settled             bool                      `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"`    // The placement needs no further change.
@@ -1478,6 +1479,13 @@ func (x *TimelineStatus) GetPosition() uint64 {
 func (x *TimelineStatus) GetSnapshots() uint64 {
 	if x != nil {
 		return x.Snapshots
+	}
+	return 0
+}
+
+func (x *TimelineStatus) GetPins() uint64 {
+	if x != nil {
+		return x.Pins
 	}
 	return 0
 }
@@ -2490,10 +2498,11 @@ const file_timeline_proto_rawDesc = "" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"K\n" +
 	"\fVouchRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12%\n" +
-	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\x84\x06\n" +
+	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\x99\x06\n" +
 	"\x0eTimelineStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
-	"\tsnapshots\x18\x02 \x01(\x04R\tsnapshots\x12\x1a\n" +
+	"\tsnapshots\x18\x02 \x01(\x04R\tsnapshots\x12\x13\n" +
+	"\x04pins\x18\xc0\x02 \x01(\x04R\x04pins\x12\x1a\n" +
 	"\bsessions\x18\x03 \x01(\x04R\bsessions\x12$\n" +
 	"\x03map\x18\x04 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x18\n" +
 	"\asettled\x18\x05 \x01(\bR\asettled\x127\n" +

@@ -137,7 +137,7 @@ func (x Recovery_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Recovery_Stage.Descriptor instead.
 func (Recovery_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{18, 0}
+	return file_types_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Empty struct {
@@ -964,6 +964,7 @@ type Snapshot struct {
 	RescueOf      uint64                 `protobuf:"varint,330,opt,name=rescue_of,json=rescueOf,proto3" json:"rescue_of,omitempty"`             // The number of the rollback that the recovery then repeated.
 	RemainsSince  uint64                 `protobuf:"varint,331,opt,name=remains_since,json=remainsSince,proto3" json:"remains_since,omitempty"` // The era in which a recovery last found a part of this rescue lost.
 	Origin        uint64                 `protobuf:"fixed64,220,opt,name=origin,proto3" json:"origin,omitempty"`                                // Names the snapshot of which it is a copy, or is 0. Only clients read it.
+	Hidden        *Hidden                `protobuf:"bytes,320,opt,name=hidden,proto3" json:"hidden,omitempty"`                                  // Set if it is a pin, which no .snap shows.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1089,6 +1090,67 @@ func (x *Snapshot) GetOrigin() uint64 {
 	return 0
 }
 
+func (x *Snapshot) GetHidden() *Hidden {
+	if x != nil {
+		return x.Hidden
+	}
+	return nil
+}
+
+type Hidden struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Credential string                 `protobuf:"bytes,1,opt,name=credential,proto3" json:"credential,omitempty"` // The name of the one that took it.
+	// Its directory and those above, when it was taken; of a deep one, only the highest. A
+	// credential for one of them goes on reading it if the directory is moved away or removed.
+	Within        []uint64 `protobuf:"varint,2,rep,packed,name=within,proto3" json:"within,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hidden) Reset() {
+	*x = Hidden{}
+	mi := &file_types_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hidden) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hidden) ProtoMessage() {}
+
+func (x *Hidden) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hidden.ProtoReflect.Descriptor instead.
+func (*Hidden) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Hidden) GetCredential() string {
+	if x != nil {
+		return x.Credential
+	}
+	return ""
+}
+
+func (x *Hidden) GetWithin() []uint64 {
+	if x != nil {
+		return x.Within
+	}
+	return nil
+}
+
 type Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
@@ -1098,7 +1160,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_types_proto_msgTypes[10]
+	mi := &file_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1172,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[10]
+	mi := &file_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1185,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{10}
+	return file_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Hold) GetUid() uint32 {
@@ -1148,7 +1210,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_types_proto_msgTypes[11]
+	mi := &file_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1222,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[11]
+	mi := &file_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1235,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{11}
+	return file_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Holder) GetName() string {
@@ -1229,7 +1291,7 @@ type ExpiringCredential struct {
 
 func (x *ExpiringCredential) Reset() {
 	*x = ExpiringCredential{}
-	mi := &file_types_proto_msgTypes[12]
+	mi := &file_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1303,7 @@ func (x *ExpiringCredential) String() string {
 func (*ExpiringCredential) ProtoMessage() {}
 
 func (x *ExpiringCredential) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[12]
+	mi := &file_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1316,7 @@ func (x *ExpiringCredential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiringCredential.ProtoReflect.Descriptor instead.
 func (*ExpiringCredential) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{12}
+	return file_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExpiringCredential) GetName() string {
@@ -1290,7 +1352,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_types_proto_msgTypes[13]
+	mi := &file_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1364,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[13]
+	mi := &file_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1377,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{13}
+	return file_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Session) GetId() uint64 {
@@ -1373,7 +1435,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_types_proto_msgTypes[14]
+	mi := &file_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1447,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[14]
+	mi := &file_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1460,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{14}
+	return file_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Store) GetId() uint32 {
@@ -1523,7 +1585,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_types_proto_msgTypes[15]
+	mi := &file_types_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1597,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[15]
+	mi := &file_types_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1610,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{15}
+	return file_types_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Group) GetId() uint32 {
@@ -1606,7 +1668,7 @@ type MapChange struct {
 
 func (x *MapChange) Reset() {
 	*x = MapChange{}
-	mi := &file_types_proto_msgTypes[16]
+	mi := &file_types_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1680,7 @@ func (x *MapChange) String() string {
 func (*MapChange) ProtoMessage() {}
 
 func (x *MapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[16]
+	mi := &file_types_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1693,7 @@ func (x *MapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapChange.ProtoReflect.Descriptor instead.
 func (*MapChange) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{16}
+	return file_types_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MapChange) GetPosition() uint64 {
@@ -1676,7 +1738,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_types_proto_msgTypes[17]
+	mi := &file_types_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1750,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[17]
+	mi := &file_types_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1763,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{17}
+	return file_types_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Cluster) GetId() uint64 {
@@ -1791,7 +1853,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_types_proto_msgTypes[18]
+	mi := &file_types_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1865,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[18]
+	mi := &file_types_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1878,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{18}
+	return file_types_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Recovery) GetEra() uint64 {
@@ -1885,7 +1947,7 @@ type LogPoint struct {
 
 func (x *LogPoint) Reset() {
 	*x = LogPoint{}
-	mi := &file_types_proto_msgTypes[19]
+	mi := &file_types_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +1959,7 @@ func (x *LogPoint) String() string {
 func (*LogPoint) ProtoMessage() {}
 
 func (x *LogPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[19]
+	mi := &file_types_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +1972,7 @@ func (x *LogPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPoint.ProtoReflect.Descriptor instead.
 func (*LogPoint) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{19}
+	return file_types_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogPoint) GetEra() uint64 {
@@ -1972,7 +2034,7 @@ type LogPoints struct {
 
 func (x *LogPoints) Reset() {
 	*x = LogPoints{}
-	mi := &file_types_proto_msgTypes[20]
+	mi := &file_types_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2046,7 @@ func (x *LogPoints) String() string {
 func (*LogPoints) ProtoMessage() {}
 
 func (x *LogPoints) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[20]
+	mi := &file_types_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2059,7 @@ func (x *LogPoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPoints.ProtoReflect.Descriptor instead.
 func (*LogPoints) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{20}
+	return file_types_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LogPoints) GetGroups() map[uint32]*LogPoint {
@@ -2019,7 +2081,7 @@ type Crew struct {
 
 func (x *Crew) Reset() {
 	*x = Crew{}
-	mi := &file_types_proto_msgTypes[21]
+	mi := &file_types_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2093,7 @@ func (x *Crew) String() string {
 func (*Crew) ProtoMessage() {}
 
 func (x *Crew) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[21]
+	mi := &file_types_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2106,7 @@ func (x *Crew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Crew.ProtoReflect.Descriptor instead.
 func (*Crew) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{21}
+	return file_types_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Crew) GetSeats() []*Seat {
@@ -2081,7 +2143,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_types_proto_msgTypes[22]
+	mi := &file_types_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2155,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[22]
+	mi := &file_types_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2168,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{22}
+	return file_types_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Seat) GetAddress() string {
@@ -2155,7 +2217,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_types_proto_msgTypes[23]
+	mi := &file_types_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2229,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[23]
+	mi := &file_types_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2242,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{23}
+	return file_types_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Quota) GetDir() uint64 {
@@ -2268,7 +2330,7 @@ type RestoreTrace struct {
 
 func (x *RestoreTrace) Reset() {
 	*x = RestoreTrace{}
-	mi := &file_types_proto_msgTypes[24]
+	mi := &file_types_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2342,7 @@ func (x *RestoreTrace) String() string {
 func (*RestoreTrace) ProtoMessage() {}
 
 func (x *RestoreTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[24]
+	mi := &file_types_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2355,7 @@ func (x *RestoreTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTrace.ProtoReflect.Descriptor instead.
 func (*RestoreTrace) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{24}
+	return file_types_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RestoreTrace) GetNumber() uint64 {
@@ -2428,7 +2490,7 @@ type Inode_Cut struct {
 
 func (x *Inode_Cut) Reset() {
 	*x = Inode_Cut{}
-	mi := &file_types_proto_msgTypes[25]
+	mi := &file_types_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2502,7 @@ func (x *Inode_Cut) String() string {
 func (*Inode_Cut) ProtoMessage() {}
 
 func (x *Inode_Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[25]
+	mi := &file_types_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2549,7 @@ type Group_Displaced struct {
 
 func (x *Group_Displaced) Reset() {
 	*x = Group_Displaced{}
-	mi := &file_types_proto_msgTypes[26]
+	mi := &file_types_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2561,7 @@ func (x *Group_Displaced) String() string {
 func (*Group_Displaced) ProtoMessage() {}
 
 func (x *Group_Displaced) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[26]
+	mi := &file_types_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2574,7 @@ func (x *Group_Displaced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group_Displaced.ProtoReflect.Descriptor instead.
 func (*Group_Displaced) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{15, 0}
+	return file_types_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Group_Displaced) GetStore() uint32 {
@@ -2630,7 +2692,7 @@ const file_types_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\"-\n" +
 	"\x05Place\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\xf7\x02\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\xa1\x03\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
@@ -2645,7 +2707,13 @@ const file_types_proto_rawDesc = "" +
 	"\x06rescue\x18\x93\x01 \x01(\bR\x06rescue\x12\x1c\n" +
 	"\trescue_of\x18\xca\x02 \x01(\x04R\brescueOf\x12$\n" +
 	"\rremains_since\x18\xcb\x02 \x01(\x04R\fremainsSince\x12\x17\n" +
-	"\x06origin\x18\xdc\x01 \x01(\x06R\x06origin\"\x18\n" +
+	"\x06origin\x18\xdc\x01 \x01(\x06R\x06origin\x12(\n" +
+	"\x06hidden\x18\xc0\x02 \x01(\v2\x0f.realmfs.HiddenR\x06hidden\"@\n" +
+	"\x06Hidden\x12\x1e\n" +
+	"\n" +
+	"credential\x18\x01 \x01(\tR\n" +
+	"credential\x12\x16\n" +
+	"\x06within\x18\x02 \x03(\x04R\x06within\"\x18\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\"\x9d\x01\n" +
 	"\x06Holder\x12\x12\n" +
@@ -2785,7 +2853,7 @@ func file_types_proto_rawDescGZIP() []byte {
 }
 
 var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_types_proto_goTypes = []any{
 	(Failure_Code)(0),          // 0: realmfs.Failure.Code
 	(Recovery_Stage)(0),        // 1: realmfs.Recovery.Stage
@@ -2799,51 +2867,53 @@ var file_types_proto_goTypes = []any{
 	(*Entry)(nil),              // 9: realmfs.Entry
 	(*Place)(nil),              // 10: realmfs.Place
 	(*Snapshot)(nil),           // 11: realmfs.Snapshot
-	(*Hold)(nil),               // 12: realmfs.Hold
-	(*Holder)(nil),             // 13: realmfs.Holder
-	(*ExpiringCredential)(nil), // 14: realmfs.ExpiringCredential
-	(*Session)(nil),            // 15: realmfs.Session
-	(*Store)(nil),              // 16: realmfs.Store
-	(*Group)(nil),              // 17: realmfs.Group
-	(*MapChange)(nil),          // 18: realmfs.MapChange
-	(*Cluster)(nil),            // 19: realmfs.Cluster
-	(*Recovery)(nil),           // 20: realmfs.Recovery
-	(*LogPoint)(nil),           // 21: realmfs.LogPoint
-	(*LogPoints)(nil),          // 22: realmfs.LogPoints
-	(*Crew)(nil),               // 23: realmfs.Crew
-	(*Seat)(nil),               // 24: realmfs.Seat
-	(*Quota)(nil),              // 25: realmfs.Quota
-	(*RestoreTrace)(nil),       // 26: realmfs.RestoreTrace
-	(*Inode_Cut)(nil),          // 27: realmfs.Inode.Cut
-	(*Group_Displaced)(nil),    // 28: realmfs.Group.Displaced
-	nil,                        // 29: realmfs.LogPoints.GroupsEntry
+	(*Hidden)(nil),             // 12: realmfs.Hidden
+	(*Hold)(nil),               // 13: realmfs.Hold
+	(*Holder)(nil),             // 14: realmfs.Holder
+	(*ExpiringCredential)(nil), // 15: realmfs.ExpiringCredential
+	(*Session)(nil),            // 16: realmfs.Session
+	(*Store)(nil),              // 17: realmfs.Store
+	(*Group)(nil),              // 18: realmfs.Group
+	(*MapChange)(nil),          // 19: realmfs.MapChange
+	(*Cluster)(nil),            // 20: realmfs.Cluster
+	(*Recovery)(nil),           // 21: realmfs.Recovery
+	(*LogPoint)(nil),           // 22: realmfs.LogPoint
+	(*LogPoints)(nil),          // 23: realmfs.LogPoints
+	(*Crew)(nil),               // 24: realmfs.Crew
+	(*Seat)(nil),               // 25: realmfs.Seat
+	(*Quota)(nil),              // 26: realmfs.Quota
+	(*RestoreTrace)(nil),       // 27: realmfs.RestoreTrace
+	(*Inode_Cut)(nil),          // 28: realmfs.Inode.Cut
+	(*Group_Displaced)(nil),    // 29: realmfs.Group.Displaced
+	nil,                        // 30: realmfs.LogPoints.GroupsEntry
 }
 var file_types_proto_depIdxs = []int32{
 	0,  // 0: realmfs.Failure.code:type_name -> realmfs.Failure.Code
 	5,  // 1: realmfs.Object.version:type_name -> realmfs.Version
 	7,  // 2: realmfs.Inode.xattrs:type_name -> realmfs.Xattr
 	4,  // 3: realmfs.Inode.context:type_name -> realmfs.Context
-	27, // 4: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
-	12, // 5: realmfs.Snapshot.hold:type_name -> realmfs.Hold
-	12, // 6: realmfs.Snapshot.later_holds:type_name -> realmfs.Hold
-	13, // 7: realmfs.Session.holder:type_name -> realmfs.Holder
-	28, // 8: realmfs.Group.displaced:type_name -> realmfs.Group.Displaced
-	16, // 9: realmfs.MapChange.stores:type_name -> realmfs.Store
-	17, // 10: realmfs.MapChange.groups:type_name -> realmfs.Group
-	23, // 11: realmfs.Cluster.crews:type_name -> realmfs.Crew
-	1,  // 12: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
-	29, // 13: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
-	24, // 14: realmfs.Crew.seats:type_name -> realmfs.Seat
-	10, // 15: realmfs.RestoreTrace.target:type_name -> realmfs.Place
-	11, // 16: realmfs.RestoreTrace.undo:type_name -> realmfs.Snapshot
-	11, // 17: realmfs.RestoreTrace.rescues:type_name -> realmfs.Snapshot
-	10, // 18: realmfs.RestoreTrace.set_aside_from:type_name -> realmfs.Place
-	21, // 19: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	28, // 4: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
+	13, // 5: realmfs.Snapshot.hold:type_name -> realmfs.Hold
+	13, // 6: realmfs.Snapshot.later_holds:type_name -> realmfs.Hold
+	12, // 7: realmfs.Snapshot.hidden:type_name -> realmfs.Hidden
+	14, // 8: realmfs.Session.holder:type_name -> realmfs.Holder
+	29, // 9: realmfs.Group.displaced:type_name -> realmfs.Group.Displaced
+	17, // 10: realmfs.MapChange.stores:type_name -> realmfs.Store
+	18, // 11: realmfs.MapChange.groups:type_name -> realmfs.Group
+	24, // 12: realmfs.Cluster.crews:type_name -> realmfs.Crew
+	1,  // 13: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
+	30, // 14: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
+	25, // 15: realmfs.Crew.seats:type_name -> realmfs.Seat
+	10, // 16: realmfs.RestoreTrace.target:type_name -> realmfs.Place
+	11, // 17: realmfs.RestoreTrace.undo:type_name -> realmfs.Snapshot
+	11, // 18: realmfs.RestoreTrace.rescues:type_name -> realmfs.Snapshot
+	10, // 19: realmfs.RestoreTrace.set_aside_from:type_name -> realmfs.Place
+	22, // 20: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }
@@ -2857,7 +2927,7 @@ func file_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_types_proto_rawDesc), len(file_types_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -156,12 +156,12 @@ func (a audit) checkInodes() {
 	}
 }
 
-// checkSnapshots makes sure that each snapshot can be reached through its directory.
+// checkSnapshots makes sure that each snapshot can be reached through its directory. A pin may outlive that.
 func (a audit) checkSnapshots() {
 	for _, sequence := range slices.Sorted(maps.Keys(a.snapshots)) {
 		snapshot := a.snapshots[sequence]
 		dir := realm.Ino(snapshot.Dir)
-		if dir.Shard() == a.shard && (a.Inode(dir, realm.Live).GetLinks() == 0 || a.Inode(dir, sequence) == nil) {
+		if dir.Shard() == a.shard && (a.Inode(dir, realm.Live).GetLinks() == 0 && snapshot.Hidden == nil || a.Inode(dir, sequence) == nil) {
 			a.problem("snapshot %d, called %q, is of directory %d, which is gone", sequence, snapshot.Name, dir)
 		}
 	}

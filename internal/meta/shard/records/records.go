@@ -24,6 +24,7 @@
 //	a dir born name          empty: a version of the entry, written in a directory that a snapshot held
 //	L snapshot               empty: an inode with several links has been filed under it
 //	R snapshot               its reach: the newest other snapshot that has held an inode filed under it
+//	u dir                    its newest hidden snapshot, while nothing below it has changed
 package records
 
 import (
@@ -61,6 +62,8 @@ const (
 	addedKeys    = 'a'
 	linkedKeys   = 'L'
 	reachKeys    = 'R'
+
+	unchangedKeys = 'u'
 )
 
 // oldShift turns a kind into the first byte of its old versions' keys.
@@ -73,8 +76,9 @@ type Records struct {
 	table     realm.Table
 	snapshots map[realm.Position]*pb.Snapshot
 	named     map[snapshotName]realm.Position
-	filed     map[realm.Position]uint64 // Deleted snapshots included.
-	deleted   []realm.Position          // Those that wait for trimming, ascending.
+	filed     map[realm.Position]uint64    // Deleted snapshots included.
+	deleted   []realm.Position             // Those that wait for trimming, ascending.
+	unchanged map[realm.Ino]realm.Position // See unchanged.go.
 
 	recent recent
 	kept   int // Old versions made since Load.
@@ -88,7 +92,10 @@ func Load(state pebble.Reader, prefix kv.Key, shard realm.Shard) *Records {
 	r := &Records{
 		prefix: prefix, shard: shard,
 		snapshots: map[realm.Position]*pb.Snapshot{}, filed: map[realm.Position]uint64{}, links: map[realm.Ino]link{},
-		named: map[snapshotName]realm.Position{},
+		named: map[snapshotName]realm.Position{}, unchanged: map[realm.Ino]realm.Position{},
+	}
+	for key, value := range kv.Under(state, prefix.Byte(unchangedKeys)) {
+		r.unchanged[realm.Ino(key.LastUint())] = realm.Position(kv.Key(value).UintAt(0))
 	}
 	for _, value := range kv.Under(state, prefix.Byte(snapshotKeys)) {
 		r.remember(kv.Decode[pb.Snapshot](value))

@@ -18,6 +18,9 @@ const ordinaryTrim = 16 << 10
 func (w *Writer) CreateSnapshot(snapshot *pb.Snapshot) {
 	w.remember(snapshot)
 	w.StoreSnapshot(snapshot)
+	if snapshot.Hidden != nil {
+		w.markUnchanged(snapshot)
+	}
 	// A recovery can bring back one that has yet to be trimmed.
 	if i, found := slices.BinarySearch(w.deleted, realm.Position(snapshot.Sequence)); found && w.Level >= level.One {
 		w.deleted = slices.Delete(w.deleted, i, i+1)
@@ -40,7 +43,11 @@ func (w *Writer) AmendSnapshot(snapshot *pb.Snapshot) {
 
 // DeleteSnapshot leaves what is filed under the snapshot for Trim.
 func (w *Writer) DeleteSnapshot(sequence realm.Position) {
-	w.table.Remove(sequence, realm.Ino(w.snapshots[sequence].Dir))
+	dir := realm.Ino(w.snapshots[sequence].Dir)
+	if w.unchanged[dir] == sequence {
+		w.unmark(dir)
+	}
+	w.table.Remove(sequence, dir)
 	delete(w.named, nameOf(w.snapshots[sequence]))
 	delete(w.snapshots, sequence)
 	kv.Delete(w.batch, w.prefix.Byte(snapshotKeys).Uint(uint64(sequence)))

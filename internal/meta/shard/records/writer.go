@@ -27,7 +27,8 @@ type Writer struct {
 
 	recounted      []realm.Position
 	found          searches
-	objectSearches int // Their part of the work.
+	unmarked       map[realm.Ino]bool // Where noteChange has climbed from, once it has met a file with several links.
+	objectSearches int                // Their part of the work.
 }
 
 // Write returns a writer to a batch that agrees with r.
@@ -105,6 +106,7 @@ func (w *Writer) Edit(ino realm.Ino) *pb.Inode {
 	if holder := w.liveHolder(inode, v); holder != 0 {
 		w.keep(inodeKind, idOf(ino), v, holder)
 		w.noteLinks(inode, holder)
+		w.noteChange(inode)
 		inode.Context = w.Context(holder)
 	}
 	return inode

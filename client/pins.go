@@ -1,0 +1,177 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+const (
+	// PinLinger is how long a client holds a pin that it no longer uses, so that the next task finds it cached.
+	PinLinger = 30 * time.Second
+	// pinRetry is the pause while a rollback or a clone keeps a pin from being taken.
+	pinRetry = 50 * time.Millisecond
+)
+
+// pins is what a client holds of the cluster's hidden snapshots (R19). Client.mu guards it.
+type pins struct {
+	bySequence map[uint64]*heldPin
+	sending    bool // A request is under way. Each lists all the pins, so they go one at a time.
+	sent       signal
+	number     uint64   // Of the latest request.
+	holder     *session // The latest in which one was answered.
+	untold     bool     // The timeline's list may differ from bySequence.
+	tending    bool     // tendPins runs.
+}
+
+type heldPin struct {
+	dir      uint64
+	users    int
+	lastUsed time.Time
+}
+
+// Pin returns a directory in a hidden snapshot, which has all that any client had confirmed before the call. All who pin
+// a directory share one snapshot for as long as nothing in it changes. It stays until they have all called release,
+// unless an administrator breaks it or this client has no session for wire.PinGrace. Reads then give ESTALE.
+//
+// It needs only the right to read. The error is EDQUOT if the client, or its credential, holds too many.
+func (c *Client) Pin(ctx context.Context, dir Node) (pinned Node, release func(), _ error) {
+	if !dir.IsDir() {
+		return Node{}, nil, syscall.ENOTDIR
+	} else if dir.ReadOnly() {
+		return Node{}, nil, syscall.EINVAL
+	}
+	c.awaitFinished(ctx) // The word of a close would otherwise change the tree just afterwards.
+	choice, err := ask(ctx, c, wire.FindPin, realm.Timeline, &pb.FindPinRequest{Dir: dir.Ino})
+	if err != nil {
+		return Node{}, nil, err
+	}
+	sequence, release, err := c.usePin(ctx, choice)
+	for errors.Is(err, syscall.EAGAIN) {
+		_ = wire.Sleep(ctx, pinRetry) // The next try notices that ctx has ended.
+		sequence, release, err = c.usePin(ctx, choice)
+	}
+	if err != nil {
+		return Node{}, nil, err
+	}
+	if sequence != choice.Unchanged { // This waits until its shards have it, so that no later write gets in (R2).
+		if _, err := ask(ctx, c, wire.FindPin, realm.Timeline, &pb.FindPinRequest{Dir: dir.Ino}); err != nil {
+			release()
+			return Node{}, nil, err
+		}
+	}
+	return Node{Snapshot: sequence, Ino: dir.Ino}, release, nil
+}
+
+// usePin counts a user of a pin that the choice allows. It takes Client.mu.
+func (c *Client) usePin(ctx context.Context, choice *pb.PinChoice) (sequence uint64, release func(), _ error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for {
+		s, err := c.admitLocked(ctx)
+		if err != nil {
+			return 0, nil, err
+		}
+		if sequence := c.pins.chosen(choice); sequence != 0 && c.pins.holder == s {
+			pin := c.pins.bySequence[sequence]
+			pin.users++
+			return sequence, sync.OnceFunc(func() {
+				c.mu.Lock()
+				defer c.mu.Unlock()
+				pin.users, pin.lastUsed = pin.users-1, time.Now()
+			}), nil
+		}
+		if c.pins.sending {
+			err = c.await(ctx, c.pins.sent.next())
+		} else {
+			err = c.sendPinsLocked(ctx, s, choice)
+		}
+		if err != nil {
+			return 0, nil, err
+		}
+	}
+}
+
+// chosen returns the newest that a choice allows, or 0.
+func (p *pins) chosen(choice *pb.PinChoice) (newest uint64) {
+	for sequence, pin := range p.bySequence {
+		if pin.dir == choice.Dir && (sequence > choice.Position || sequence == choice.Unchanged) {
+			newest = max(newest, sequence)
+		}
+	}
+	return newest
+}
+
+// dropIdle lets go of the unused pins that pass a test.
+func (p *pins) dropIdle(test func(sequence uint64, pin *heldPin) bool) {
+	for sequence, pin := range p.bySequence {
+		if pin.users == 0 && test(sequence, pin) {
+			delete(p.bySequence, sequence)
+			p.untold = true
+		}
+	}
+}
+
+// sendPinsLocked tells the timeline what the client holds, and takes one more pin unless take is nil. No other request may be under way.
+func (c *Client) sendPinsLocked(ctx context.Context, s *session, take *pb.PinChoice) error {
+	p := &c.pins
+	if take != nil { // No later task will choose an outdated pin, and none that only lingers may keep this one out.
+		full := len(p.bySequence) >= wire.MaxSessionPins
+		p.dropIdle(func(sequence uint64, pin *heldPin) bool {
+			return full || pin.dir == take.Dir && sequence != take.Unchanged
+		})
+	}
+	p.number++
+	request := &pb.HoldPinsRequest{
+		Ticket:    &pb.Ticket{Session: uint64(s.id), Pass: s.pass, Number: p.number, Oldest: p.number},
+		Sequences: slices.Sorted(maps.Keys(p.bySequence)), Take: take,
+	}
+	if p.holder != nil && p.holder != s {
+		request.Former = &pb.Ticket{Session: uint64(p.holder.id), Pass: p.holder.pass}
+	}
+	p.sending, p.untold, p.tending = true, false, p.tending || c.spawn(c.tendPins)
+	c.mu.Unlock()
+	holds, err := ask(ctx, c, wire.HoldPins, realm.Timeline, request)
+	c.mu.Lock()
+	p.sending, p.untold = false, p.untold || err != nil
+	p.sent.raise()
+	if wire.Is(err, pb.Failure_FENCED) {
+		c.loseLocked(s, err)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	p.holder = s
+	maps.DeleteFunc(p.bySequence, func(sequence uint64, _ *heldPin) bool { return !slices.Contains(holds.Sequences, sequence) })
+	if holds.Errno != 0 {
+		return syscall.Errno(holds.Errno)
+	}
+	if holds.Taken != 0 && p.bySequence[holds.Taken] == nil {
+		p.bySequence[holds.Taken] = &heldPin{dir: take.GetDir(), lastUsed: time.Now()}
+	}
+	return nil
+}
+
+// tendPins lets go of idle pins, and has each new session take the others over. It ends when none is left, and takes Client.mu.
+func (c *Client) tendPins() {
+	for p, tending := &c.pins, true; tending && wire.Sleep(c.ctx, wire.HeartbeatEvery) == nil; {
+		c.mu.Lock()
+		p.dropIdle(func(sequence uint64, pin *heldPin) bool {
+			return time.Since(pin.lastUsed) >= PinLinger || p.chosen(&pb.PinChoice{Dir: pin.dir, Position: sequence}) != 0
+		})
+		if s := c.session; !p.sending && !s.ended && (p.untold || p.holder != s) {
+			_ = c.sendPinsLocked(s.ctx, s, nil) // After a failure the list stays untold.
+		}
+		p.tending = p.sending || p.untold || len(p.bySequence) > 0
+		tending = p.tending
+		c.mu.Unlock()
+	}
+}
