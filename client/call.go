@@ -164,6 +164,7 @@ func inquireLocked[Q, R any](
 // beginQuery returns a read about a node and its header, just before it is sent. The caller must call finish.
 func (c *Client) beginQuery(node Node, pin bool) (tree.Query, *pb.Header) {
 	c.counters.MetaReads++
+	c.meter.Add(c.dirOfLocked(node), oneCall)
 	q := c.tree.NewQuery(node.id())
 	header := c.header(q.Shard, c.session)
 	if node.Snapshot == 0 && !c.session.ended {

@@ -55,7 +55,7 @@ func brokenByPart(r records.Reader, part *pb.Part) (broken []wire.ReadLease) {
 // nextEdits returns the edits that one command can apply.
 func nextEdits(job *pb.Restore, request *pb.EditsRequest) []*pb.Edit {
 	edits := request.Edits[min(max(job.GetApplied(), request.First)-request.First, uint64(len(request.Edits))):]
-	return edits[:min(len(edits), editBudget)]
+	return edits[:min(len(edits), budgetOf(request))]
 }
 
 func brokenByEdits(r records.Reader, edits []*pb.Edit) (broken []wire.ReadLease) {
@@ -204,7 +204,7 @@ type grants struct {
 // beginGrants starts the caller's term, if it asks for leases. The leader is known to be current.
 func (l *leader) beginGrants(header *pb.Header, at realm.Position) grants {
 	m, session := l.machine, realm.Session(header.Session)
-	if header.Leases == nil || at != realm.Live || m.sessions[session] == nil {
+	if header.Leases == nil || at != realm.Live || m.sessions[session] == nil || !header.Leases.Termless && !l.terms.Extend(session) {
 		return grants{}
 	}
 	return grants{l, l.readLeases.Begin(session, m.credentialOf(session), header.Leases, m.totals.Index), header.Leases.Termless}

@@ -16,6 +16,7 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/snapshot/schedule"
 	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/activity"
 	"github.com/realmfs/realmfs/internal/wire/latency"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"
@@ -57,6 +58,7 @@ type leader struct {
 	spare     uint64 // See placement.Spare.
 	metas     roster.Health
 	saves     latency.History
+	backup    backupWriter
 
 	stuckShare, flushShare share.Ledger // These count stuck and flushes. Guarded by mu.
 
@@ -64,13 +66,15 @@ type leader struct {
 	sightings map[uint32]sighting // Guarded by mu.
 	told      map[uint32]uint64   // The last index of this reign that each store has got. Guarded by mu.
 
-	pacer         placement.Pacer                 // Only tendMap uses it.
-	pinWaits      map[realm.Session]time.Duration // Only expirePins uses it.
+	pacer         placement.Pacer // Only tendMap uses it.
+	activity      activity.Board
 	drivers       drivers
 	credentials   expiringCredentials
 	snapshotTerms *snapshotTerms
 	browsing      sync.Map       // From a credential's serial to its turns in browse.
 	expiries      sync.WaitGroup // Deletions by schedules that wait for promises to run out.
+
+	pinWaits map[realm.Session]time.Duration // Only expirePins uses it.
 
 	shardLost      atomic.Bool            // Some shard has said that it needs a recovery.
 	recoveryAwaits atomic.Pointer[string] // For people, while one is under way.
@@ -87,7 +91,8 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		stuckShare: share.Ledger{Common: maxSessions}, flushShare: share.Ledger{Own: ownFlushes, Common: commonFlushes},
 		flushes: map[[2]uint64]flushWait{}, health: map[uint32]placement.Health{}, metas: roster.Health{},
 	}
-	for l.beginReign() != nil || l.adoptRoster() != nil || l.adoptSecret() != nil || l.haltIfForced() != nil || l.raiseLevel() != nil {
+	for l.beginReign() != nil || l.adoptRestoredRoster() != nil || l.adoptRoster() != nil ||
+		l.adoptSecret() != nil || l.haltIfForced() != nil || l.raiseLevel() != nil {
 		if wire.Sleep(ctx, tick) != nil {
 			return
 		}
@@ -107,7 +112,9 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		l.tendCrews()
 		l.driveRestores()
 		clock.Tick(ctx, l.currentSchedules())
+		l.abandonSilentBackup()
 		l.forgetEvents()
+		l.activity.Sweep(time.Now())
 		l.snapshotTerms.sweep()
 	}
 }
@@ -145,6 +152,7 @@ func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, e
 	}
 	err := l.browseAfter(ctx, glance, func(state pebble.Reader) {
 		then := &Machine{totals: kv.Get[pb.TimelineTotals](state, totalsKey)}
+		status.Backups = then.backupsFor(wire.Caller(ctx))
 		then.loadRestores(state)
 		status.Restores = l.describeRestores(state, then.restores, wire.Caller(ctx))
 		then.describeRecovery(state, wire.Caller(ctx), status)

@@ -140,7 +140,9 @@ type Header struct {
 	Era    uint64      `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`    // That the session's client knows of. In any other the answer is FENCED.
 	Leases *LeaseClaim `protobuf:"bytes,6,opt,name=leases,proto3" json:"leases,omitempty"` // Set in a read or a poll of a session that uses read leases. A change has only the tick.
 	// In a change: the read leases that the session has stopped using until it is answered.
-	Surrendered   []uint64  `protobuf:"varint,7,rep,packed,name=surrendered,proto3" json:"surrendered,omitempty"`
+	Surrendered []uint64 `protobuf:"varint,7,rep,packed,name=surrendered,proto3" json:"surrendered,omitempty"`
+	// Of these, it has stopped using only what the change alters. They stay granted at this shard.
+	Kept          []uint64  `protobuf:"varint,340,rep,packed,name=kept,proto3" json:"kept,omitempty"`
 	Seen          *LogPoint `protobuf:"bytes,147,opt,name=seen,proto3" json:"seen,omitempty"` // The latest in the shard's replies to this caller.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -228,6 +230,13 @@ func (x *Header) GetLeases() *LeaseClaim {
 func (x *Header) GetSurrendered() []uint64 {
 	if x != nil {
 		return x.Surrendered
+	}
+	return nil
+}
+
+func (x *Header) GetKept() []uint64 {
+	if x != nil {
+		return x.Kept
 	}
 	return nil
 }
@@ -3771,7 +3780,8 @@ type ShardStatus struct {
 	Leases         uint64 `protobuf:"varint,8,opt,name=leases,proto3" json:"leases,omitempty"`                                         // And marks.
 	Undecided      uint64 `protobuf:"varint,9,opt,name=undecided,proto3" json:"undecided,omitempty"`                                   // Operations across shards that hold locks here.
 	ReadLeases     uint64 `protobuf:"varint,10,opt,name=read_leases,json=readLeases,proto3" json:"read_leases,omitempty"`
-	GivenUp        uint64 `protobuf:"varint,180,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"` // Versions that an operator has given up for lost.
+	GivenUp        uint64 `protobuf:"varint,180,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`             // Versions that an operator has given up for lost.
+	BackupBytes    uint64 `protobuf:"varint,380,opt,name=backup_bytes,json=backupBytes,proto3" json:"backup_bytes,omitempty"` // Of the file data that only backups need, one copy counted.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3893,6 +3903,13 @@ func (x *ShardStatus) GetReadLeases() uint64 {
 func (x *ShardStatus) GetGivenUp() uint64 {
 	if x != nil {
 		return x.GivenUp
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetBackupBytes() uint64 {
+	if x != nil {
+		return x.BackupBytes
 	}
 	return 0
 }
@@ -4882,7 +4899,7 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\arealmfs\x1a\vtypes.proto\"\x84\x02\n" +
+	"\vshard.proto\x12\arealmfs\x1a\vtypes.proto\"\x99\x02\n" +
 	"\x06Header\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
@@ -4891,7 +4908,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x04pass\x18\x05 \x01(\fR\x04pass\x12\x11\n" +
 	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12+\n" +
 	"\x06leases\x18\x06 \x01(\v2\x13.realmfs.LeaseClaimR\x06leases\x12 \n" +
-	"\vsurrendered\x18\a \x03(\x04R\vsurrendered\x12&\n" +
+	"\vsurrendered\x18\a \x03(\x04R\vsurrendered\x12\x13\n" +
+	"\x04kept\x18\xd4\x02 \x03(\x04R\x04kept\x12&\n" +
 	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\x7f\n" +
 	"\n" +
 	"LeaseClaim\x12\x12\n" +
@@ -5210,7 +5228,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x0eReleasingReply\x12\x12\n" +
 	"\x04soon\x18\x01 \x01(\bR\x04soon\"=\n" +
 	"\x12ShardStatusRequest\x12'\n" +
-	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\xb2\x03\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\xd6\x03\n" +
 	"\vShardStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06inodes\x18\x02 \x01(\x04R\x06inodes\x12\x1f\n" +
@@ -5230,7 +5248,8 @@ const file_shard_proto_rawDesc = "" +
 	"\vread_leases\x18\n" +
 	" \x01(\x04R\n" +
 	"readLeases\x12\x1a\n" +
-	"\bgiven_up\x18\xb4\x01 \x01(\x04R\agivenUp\"7\n" +
+	"\bgiven_up\x18\xb4\x01 \x01(\x04R\agivenUp\x12\"\n" +
+	"\fbackup_bytes\x18\xfc\x02 \x01(\x04R\vbackupBytes\"7\n" +
 	"\fAuditRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"z\n" +
 	"\n" +

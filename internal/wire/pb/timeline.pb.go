@@ -319,13 +319,14 @@ type HeartbeatRequest struct {
 	MapPosition uint64                 `protobuf:"varint,2,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
 	// Set, with the ended session, by a client that refuses changes until its
 	// losses are reported. The answer is then not FENCED.
-	Stuck         bool     `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`
-	Client        string   `protobuf:"bytes,130,opt,name=client,proto3" json:"client,omitempty"`                  // With `stuck`: as in OpenSessionRequest, which the timeline has forgotten.
-	HoldUps       []string `protobuf:"bytes,270,rep,name=hold_ups,json=holdUps,proto3" json:"hold_ups,omitempty"` // With `stuck`: the files concerned, in words for an operator.
-	Resets        uint64   `protobuf:"varint,271,opt,name=resets,proto3" json:"resets,omitempty"`                 // With `stuck`: how many the client has carried out, so that none counts twice. With no `hold_ups`, the client only confirms one.
-	Pass          []byte   `protobuf:"bytes,4,opt,name=pass,proto3" json:"pass,omitempty"`
-	Saves         []byte   `protobuf:"bytes,50,opt,name=saves,proto3" json:"saves,omitempty"` // Since the last heartbeat, one byte each (see package latency).
-	RosterVersion uint64   `protobuf:"varint,10,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	Stuck         bool      `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	Client        string    `protobuf:"bytes,130,opt,name=client,proto3" json:"client,omitempty"`                  // With `stuck`: as in OpenSessionRequest, which the timeline has forgotten.
+	HoldUps       []string  `protobuf:"bytes,270,rep,name=hold_ups,json=holdUps,proto3" json:"hold_ups,omitempty"` // With `stuck`: the files concerned, in words for an operator.
+	Resets        uint64    `protobuf:"varint,271,opt,name=resets,proto3" json:"resets,omitempty"`                 // With `stuck`: how many the client has carried out, so that none counts twice. With no `hold_ups`, the client only confirms one.
+	Pass          []byte    `protobuf:"bytes,4,opt,name=pass,proto3" json:"pass,omitempty"`
+	Saves         []byte    `protobuf:"bytes,50,opt,name=saves,proto3" json:"saves,omitempty"`        // Since the last heartbeat, one byte each (see package latency).
+	Activity      *Activity `protobuf:"bytes,300,opt,name=activity,proto3" json:"activity,omitempty"` // Not set by a client that is idle.
+	RosterVersion uint64    `protobuf:"varint,10,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +413,13 @@ func (x *HeartbeatRequest) GetPass() []byte {
 func (x *HeartbeatRequest) GetSaves() []byte {
 	if x != nil {
 		return x.Saves
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetActivity() *Activity {
+	if x != nil {
+		return x.Activity
 	}
 	return nil
 }
@@ -1106,6 +1114,7 @@ type JoinReply struct {
 	Recovery      *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Restores      uint64                 `protobuf:"varint,240,opt,name=restores,proto3" json:"restores,omitempty"` // The highest number that a rollback or a clone has had.
 	Point         *LogPoint              `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
+	Backups       *Backups               `protobuf:"bytes,380,opt,name=backups,proto3" json:"backups,omitempty"` // For the store to note on its disk.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1192,6 +1201,13 @@ func (x *JoinReply) GetRestores() uint64 {
 func (x *JoinReply) GetPoint() *LogPoint {
 	if x != nil {
 		return x.Point
+	}
+	return nil
+}
+
+func (x *JoinReply) GetBackups() *Backups {
+	if x != nil {
+		return x.Backups
 	}
 	return nil
 }
@@ -1284,6 +1300,7 @@ type ReportReply struct {
 	Recovery      *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Restores      uint64                 `protobuf:"varint,240,opt,name=restores,proto3" json:"restores,omitempty"` // As in JoinReply.
 	Point         *LogPoint              `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
+	Backups       *Backups               `protobuf:"bytes,380,opt,name=backups,proto3" json:"backups,omitempty"` // As in JoinReply.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1367,6 +1384,13 @@ func (x *ReportReply) GetPoint() *LogPoint {
 	return nil
 }
 
+func (x *ReportReply) GetBackups() *Backups {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
+}
+
 // VouchRequest is answered only if the timeline still has all that a store has heard from it.
 type VouchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1435,6 +1459,7 @@ type TimelineStatus struct {
 	Stopped             []*TimelineStatus_Restore `protobuf:"bytes,240,rep,name=stopped,proto3" json:"stopped,omitempty"`                                                       // The rollbacks and clones that the recovery has found, and may be half done.
 	UnlistedStopped     uint64                    `protobuf:"varint,330,opt,name=unlisted_stopped,json=unlistedStopped,proto3" json:"unlisted_stopped,omitempty"`               // How many more there are.
 	OutAfterNanoseconds int64                     `protobuf:"varint,200,opt,name=out_after_nanoseconds,json=outAfterNanoseconds,proto3" json:"out_after_nanoseconds,omitempty"` // The silence after which this leader takes a store out.
+	Backups             *Backups                  `protobuf:"bytes,380,opt,name=backups,proto3" json:"backups,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1558,6 +1583,13 @@ func (x *TimelineStatus) GetOutAfterNanoseconds() int64 {
 		return x.OutAfterNanoseconds
 	}
 	return 0
+}
+
+func (x *TimelineStatus) GetBackups() *Backups {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
 }
 
 // AcceptRecoveryRequest lets the stores delete again, and is answered with the Recovery.
@@ -2382,7 +2414,7 @@ var File_timeline_proto protoreflect.FileDescriptor
 
 const file_timeline_proto_rawDesc = "" +
 	"\n" +
-	"\x0etimeline.proto\x12\arealmfs\x1a\vstore.proto\x1a\vtypes.proto\"B\n" +
+	"\x0etimeline.proto\x12\arealmfs\x1a\x0eactivity.proto\x1a\fbackup.proto\x1a\vstore.proto\x1a\vtypes.proto\"B\n" +
 	"\x12OpenSessionRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"p\n" +
@@ -2397,7 +2429,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\x04pass\x18\x03 \x01(\fR\x04pass\x12!\n" +
 	"\fawait_shards\x18x \x01(\bR\vawaitShards\"-\n" +
 	"\x0fEndSessionReply\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\x84\x02\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\xb4\x02\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12!\n" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12\x14\n" +
@@ -2406,7 +2438,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\bhold_ups\x18\x8e\x02 \x03(\tR\aholdUps\x12\x17\n" +
 	"\x06resets\x18\x8f\x02 \x01(\x04R\x06resets\x12\x12\n" +
 	"\x04pass\x18\x04 \x01(\fR\x04pass\x12\x14\n" +
-	"\x05saves\x182 \x01(\fR\x05saves\x12%\n" +
+	"\x05saves\x182 \x01(\fR\x05saves\x12.\n" +
+	"\bactivity\x18\xac\x02 \x01(\v2\x11.realmfs.ActivityR\bactivity\x12%\n" +
 	"\x0eroster_version\x18\n" +
 	" \x01(\x04R\rrosterVersion\"\xcd\x02\n" +
 	"\x0eHeartbeatReply\x12$\n" +
@@ -2470,7 +2503,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12\x13\n" +
 	"\x04held\x18\x8d\x01 \x03(\rR\x04held\x12\x1b\n" +
 	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\x12&\n" +
-	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\x9c\x02\n" +
+	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xc9\x02\n" +
 	"\tJoinReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12$\n" +
@@ -2479,14 +2512,15 @@ const file_timeline_proto_rawDesc = "" +
 	"\x06secret\x18F \x01(\fR\x06secret\x12.\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12\x1b\n" +
 	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\x12(\n" +
-	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xd2\x01\n" +
+	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x12+\n" +
+	"\abackups\x18\xfc\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\"\xd2\x01\n" +
 	"\rReportRequest\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.realmfs.StoreStatusR\x06status\x12!\n" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12!\n" +
 	"\ffenced_after\x18\x03 \x01(\x04R\vfencedAfter\x12%\n" +
 	"\x0eroster_version\x18\n" +
 	" \x01(\x04R\rrosterVersion\x12&\n" +
-	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\x88\x02\n" +
+	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xb5\x02\n" +
 	"\vReportReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x16\n" +
@@ -2495,10 +2529,11 @@ const file_timeline_proto_rawDesc = "" +
 	" \x01(\v2\x10.realmfs.ClusterR\x06roster\x12.\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12\x1b\n" +
 	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\x12(\n" +
-	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"K\n" +
+	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x12+\n" +
+	"\abackups\x18\xfc\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\"K\n" +
 	"\fVouchRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12%\n" +
-	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\x99\x06\n" +
+	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xc6\x06\n" +
 	"\x0eTimelineStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x01(\x04R\tsnapshots\x12\x13\n" +
@@ -2512,7 +2547,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\x0frecovery_awaits\x18\x8d\x01 \x01(\tR\x0erecoveryAwaits\x12:\n" +
 	"\astopped\x18\xf0\x01 \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\astopped\x12*\n" +
 	"\x10unlisted_stopped\x18\xca\x02 \x01(\x04R\x0funlistedStopped\x123\n" +
-	"\x15out_after_nanoseconds\x18\xc8\x01 \x01(\x03R\x13outAfterNanoseconds\x1a\xe6\x01\n" +
+	"\x15out_after_nanoseconds\x18\xc8\x01 \x01(\x03R\x13outAfterNanoseconds\x12+\n" +
+	"\abackups\x18\xfc\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\x1a\xe6\x01\n" +
 	"\aRestore\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05clone\x18\x02 \x01(\bR\x05clone\x12\x12\n" +
@@ -2623,51 +2659,57 @@ var file_timeline_proto_goTypes = []any{
 	(*ConfirmSnapshotReply)(nil),   // 28: realmfs.ConfirmSnapshotReply
 	(*SessionsReply_State)(nil),    // 29: realmfs.SessionsReply.State
 	(*TimelineStatus_Restore)(nil), // 30: realmfs.TimelineStatus.Restore
-	(*MapChange)(nil),              // 31: realmfs.MapChange
-	(*Cluster)(nil),                // 32: realmfs.Cluster
-	(*Snapshot)(nil),               // 33: realmfs.Snapshot
-	(*LogPoint)(nil),               // 34: realmfs.LogPoint
-	(*Recovery)(nil),               // 35: realmfs.Recovery
-	(*StoreStatus)(nil),            // 36: realmfs.StoreStatus
-	(*ExpiringCredential)(nil),     // 37: realmfs.ExpiringCredential
-	(*Seat)(nil),                   // 38: realmfs.Seat
-	(*Session)(nil),                // 39: realmfs.Session
+	(*Activity)(nil),               // 31: realmfs.Activity
+	(*MapChange)(nil),              // 32: realmfs.MapChange
+	(*Cluster)(nil),                // 33: realmfs.Cluster
+	(*Snapshot)(nil),               // 34: realmfs.Snapshot
+	(*LogPoint)(nil),               // 35: realmfs.LogPoint
+	(*Recovery)(nil),               // 36: realmfs.Recovery
+	(*Backups)(nil),                // 37: realmfs.Backups
+	(*StoreStatus)(nil),            // 38: realmfs.StoreStatus
+	(*ExpiringCredential)(nil),     // 39: realmfs.ExpiringCredential
+	(*Seat)(nil),                   // 40: realmfs.Seat
+	(*Session)(nil),                // 41: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
-	31, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
-	32, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
-	29, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
-	10, // 3: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	33, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
-	10, // 5: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	33, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	33, // 7: realmfs.SnapshotReply.earlier:type_name -> realmfs.Snapshot
-	34, // 8: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
-	31, // 9: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	32, // 10: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	35, // 11: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	34, // 12: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
-	36, // 13: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	34, // 14: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
-	31, // 15: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	32, // 16: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	35, // 17: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	34, // 18: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
-	34, // 19: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
-	31, // 20: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	37, // 21: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
-	30, // 22: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	35, // 23: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	30, // 24: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	32, // 25: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	38, // 26: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
-	0,  // 27: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	39, // 28: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	31, // 0: realmfs.HeartbeatRequest.activity:type_name -> realmfs.Activity
+	32, // 1: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
+	33, // 2: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
+	29, // 3: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
+	10, // 4: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
+	34, // 5: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
+	10, // 6: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
+	34, // 7: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
+	34, // 8: realmfs.SnapshotReply.earlier:type_name -> realmfs.Snapshot
+	35, // 9: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
+	32, // 10: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	33, // 11: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	36, // 12: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	35, // 13: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
+	37, // 14: realmfs.JoinReply.backups:type_name -> realmfs.Backups
+	38, // 15: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	35, // 16: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
+	32, // 17: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	33, // 18: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	36, // 19: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	35, // 20: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
+	37, // 21: realmfs.ReportReply.backups:type_name -> realmfs.Backups
+	35, // 22: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
+	32, // 23: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	39, // 24: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
+	30, // 25: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	36, // 26: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	30, // 27: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	37, // 28: realmfs.TimelineStatus.backups:type_name -> realmfs.Backups
+	33, // 29: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	40, // 30: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
+	0,  // 31: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
+	41, // 32: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_timeline_proto_init() }
@@ -2675,6 +2717,8 @@ func file_timeline_proto_init() {
 	if File_timeline_proto != nil {
 		return
 	}
+	file_activity_proto_init()
+	file_backup_proto_init()
 	file_store_proto_init()
 	file_types_proto_init()
 	file_timeline_proto_msgTypes[9].OneofWrappers = []any{}

@@ -73,9 +73,9 @@ func TestPinnedTasks(t *testing.T) {
 		first.finish(0, "")
 		before, err := control.Counters(assets + "/..")
 		check(t, err)
-		check(t, cluster.Pause(local.Node{Role: local.Meta}))
+		check(t, cluster.Pause(cluster.Nodes(local.Meta)[0]))
 		second.do(line, "texture")
-		check(t, cluster.Resume(local.Node{Role: local.Meta}))
+		check(t, cluster.Resume(cluster.Nodes(local.Meta)[0]))
 		second.finish(0, "")
 		if after, err := control.Counters(assets + "/.."); err != nil || after.Calls["read"] != before.Calls["read"] || after.Calls["hold_pins"] != 1 {
 			t.Errorf("the calls have gone from %v to %v, %v", before.Calls, after.Calls, err)

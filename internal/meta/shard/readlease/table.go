@@ -52,8 +52,7 @@ const (
 // Table is safe for concurrent use.
 type Table struct {
 	term uint64 // Raft's.
-	// openAt is when every term that an earlier leader started has ended.
-	openAt time.Time
+	hold
 
 	mu       sync.Mutex
 	serial   uint64 // Of the newest holder.
@@ -147,7 +146,7 @@ type activity struct {
 func New(term uint64) *Table {
 	t := &Table{
 		term: term, holders: map[realm.Session]*holder{}, shares: share.Ledger{Own: ownLeases, Common: commonLeases},
-		granted: map[wire.ReadLease]*grantees{}, changing: map[wire.ReadLease]*activity{},
+		granted: map[wire.ReadLease]*grantees{}, changing: map[wire.ReadLease]*activity{}, hold: hold{lifted: make(chan struct{})},
 	}
 	if term > 1 {
 		t.openAt = time.Now().Add(wire.LeaseTerm)
@@ -403,13 +402,15 @@ type Changer struct {
 	// change has been answered. So nobody waits to hear that from it.
 	Surrendered []uint64
 	Tick        uint64
+	// Kept are leases that the session keeps true by itself, so that they are not recalled from it.
+	Kept []uint64
 	// MayPostpone says that the session would rather offer the change again than have it wait for a late holder.
 	MayPostpone bool
 }
 
 // ChangerOf returns the Changer that a request's header describes.
 func ChangerOf(session uint64, header *pb.Header) Changer {
-	return Changer{Session: realm.Session(session), Surrendered: header.Surrendered, Tick: header.Leases.GetTick()}
+	return Changer{Session: realm.Session(session), Surrendered: header.Surrendered, Tick: header.Leases.GetTick(), Kept: header.Kept}
 }
 
 func (c Changer) surrenders(lease wire.ReadLease) bool {
@@ -423,6 +424,9 @@ func (t *Table) Recall(who Changer, leases []wire.ReadLease, index uint64) *Chan
 	change, now := &Change{table: t, session: who.Session, leases: leases}, time.Now()
 	for _, lease := range leases {
 		for _, h := range t.granted[lease].all() {
+			if h.session == who.Session && slices.Contains(who.Kept, uint64(lease)) {
+				continue
+			}
 			grantedAt := h.leases[lease]
 			r := t.recallLocked(h, lease, index, now)
 			// A late repeat of the request must not pass off a newer grant as surrendered.
@@ -499,8 +503,8 @@ func (r *recall) isOver(now time.Time) bool {
 // Wait returns once no session can use the change's leases, which takes one term at most.
 func (c *Change) Wait(ctx context.Context) error {
 	began := time.Now()
-	if opening := c.table.openAt.Sub(began); opening > 0 && len(c.leases) > 0 {
-		if err := wire.Sleep(ctx, opening); err != nil {
+	if len(c.leases) > 0 {
+		if err := c.table.wait(ctx); err != nil {
 			return err
 		}
 	}
