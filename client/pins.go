@@ -42,15 +42,19 @@ type heldPin struct {
 // a directory share one snapshot for as long as nothing in it changes. It stays until they have all called release,
 // unless an administrator breaks it or this client has no session for wire.PinGrace. Reads then give ESTALE.
 //
+// The caller may name the inodes of directories that it will not read. Changes in those then do not end the sharing, and
+// the snapshot may show an old state of them.
+//
 // It needs only the right to read. The error is EDQUOT if the client, or its credential, holds too many.
-func (c *Client) Pin(ctx context.Context, dir Node) (pinned Node, release func(), _ error) {
+func (c *Client) Pin(ctx context.Context, dir Node, except ...uint64) (pinned Node, release func(), _ error) {
 	if !dir.IsDir() {
 		return Node{}, nil, syscall.ENOTDIR
 	} else if dir.ReadOnly() {
 		return Node{}, nil, syscall.EINVAL
 	}
 	c.awaitFinished(ctx) // The word of a close would otherwise change the tree just afterwards.
-	choice, err := ask(ctx, c, wire.FindPin, realm.Timeline, &pb.FindPinRequest{Dir: dir.Ino})
+	find := &pb.FindPinRequest{Dir: dir.Ino, Except: except[:min(len(except), wire.MaxPinExceptions)]}
+	choice, err := ask(ctx, c, wire.FindPin, realm.Timeline, find)
 	if err != nil {
 		return Node{}, nil, err
 	}
@@ -63,7 +67,7 @@ func (c *Client) Pin(ctx context.Context, dir Node) (pinned Node, release func()
 		return Node{}, nil, err
 	}
 	if sequence != choice.Unchanged { // This waits until its shards have it, so that no later write gets in (R2).
-		if _, err := ask(ctx, c, wire.FindPin, realm.Timeline, &pb.FindPinRequest{Dir: dir.Ino}); err != nil {
+		if _, err := ask(ctx, c, wire.FindPin, realm.Timeline, find); err != nil {
 			release()
 			return Node{}, nil, err
 		}

@@ -918,3 +918,9 @@ Three seeds in five of every seeded simulation now set `AlwaysKeepLeases`. That 
 
 `client/joined_writes_test.go` is new. It repeats the late answer to a create and the exact quota with writes that the log has joined, and checks their marks.
 The planted bug `p2-split-interleaved-writes` follows the renaming of `maxRuns` to `MaxRuns`, and is otherwise the same.
+
+## Pins
+
+- `TestPins` is a new seeded simulation, on the trees and faults of `TestLeases`, which is unchanged. `pins_test.go` has the directed cases, and `testdata/pin-*.patch` their planted bugs.
+- The test of roles admits `FindPin` and `HoldPins` for every role, and `Pins` and `BreakPin` for administrators. The hostile client also sends the first two.
+- The stand-in cluster of the tests of `fsck` answers `Pins` with an empty list.

@@ -128,6 +128,7 @@ func (s *scene) newMeta(i int) *wire.Node {
 	serve(node, wire.Audit, func(*pb.AuditRequest) *pb.AuditReply { return &pb.AuditReply{Problems: s.audit} })
 	serve(node, wire.Locate, func(*pb.LocateRequest) *pb.LocateReply { return &pb.LocateReply{} })
 	serve(node, wire.Crossings, func(*pb.CrossingsRequest) *pb.CrossingsReply { return &pb.CrossingsReply{} })
+	serve(node, wire.Pins, func(*pb.PinsRequest) *pb.PinsReply { return &pb.PinsReply{} })
 	serve(node, wire.Catalog, func(*pb.CatalogRequest) *pb.CatalogReply { return &pb.CatalogReply{} })
 	serve(node, wire.Named, func(request *pb.NamedRequest) *pb.NamedReply {
 		versions := page(s.named, request.After)

@@ -24,8 +24,8 @@ func (r controlled) BeginTask() (token uint64, gate string, _ error) {
 	return t.token, r.tasks.gateName(t.uid), nil
 }
 
-func (r controlled) Pin(token, sequence uint64) (name string, err error) {
-	id, release, err := r.pinned(sequence)
+func (r controlled) Pin(token, sequence uint64, covered []uint64) (name string, err error) {
+	id, release, err := r.pinned(sequence, covered)
 	if err != nil {
 		return "", err
 	}
@@ -53,12 +53,12 @@ func (r controlled) Pin(token, sequence uint64) (name string, err error) {
 
 // pinned returns the directory in a snapshot. For the present state it is enough that the caller has opened
 // the directory. For a named snapshot the caller must be able to walk there by way of .snap.
-func (r controlled) pinned(sequence uint64) (id client.Node, release func(), err error) {
+func (r controlled) pinned(sequence uint64, covered []uint64) (id client.Node, release func(), err error) {
 	switch {
 	case sequence == 0 && r.node.ID.Snapshot != 0: // A pinned command runs 'realmfs pin' itself.
 		return r.node.ID, func() {}, nil
 	case sequence == 0:
-		return r.client.Pin(r.ctx, r.node.ID)
+		return r.client.Pin(r.ctx, r.node.ID, covered...)
 	}
 	if _, err = r.dir(fuse.X_OK); err == nil {
 		_, err = r.snapshot(sequence)

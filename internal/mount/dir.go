@@ -67,6 +67,9 @@ func (l *listing) fetch(r *request, attrs bool) error {
 		l.add(e.Name, e.Node, e.Type)
 	}
 	l.page, l.more = page.Entries, page.More
+	if !l.more && r.node.view != nil {
+		l.addViewEntries(r.tasks, r.node.view)
+	}
 	return nil
 }
 

@@ -1,7 +1,9 @@
 package mount
 
 import (
+	"maps"
 	"path"
+	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -117,6 +119,22 @@ func (f *fileSystem) enterFixed(at place, entry source, out *fuse.EntryOut) {
 		}
 	}
 	out.SetEntryTimeout(forever)
+}
+
+// addViewEntries completes the listing of a view's backing with the names that only the view has.
+func (l *listing) addViewEntries(all *tasks, dir *view) {
+	kinds := map[string]uint32{}
+	all.mu.Lock()
+	for name, child := range dir.children {
+		kinds[name] = child.attr.Mode & syscall.S_IFMT
+	}
+	all.mu.Unlock()
+	for index := range l.entries {
+		delete(kinds, l.entry(index).Name)
+	}
+	for _, name := range slices.Sorted(maps.Keys(kinds)) {
+		l.add(name, madeUp, kinds[name])
+	}
 }
 
 // refuseListing is for a directory without a backing. A listing of only some of its names would hide the others in silence.

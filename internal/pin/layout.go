@@ -221,7 +221,7 @@ func (l *layout) sourceOf(m *mount, it *item) (source string, err error) {
 
 func (l *layout) pin(m *mount, it *item) (source string, _ error) {
 	if it.detail == "" {
-		return m.task.Pin(it.dir, 0)
+		return m.task.Pin(it.dir, 0, it.covered()...)
 	}
 	snapshot, err := l.task.FindSnapshot(control.Subject{Dir: it.path}, it.detail)
 	if errors.Is(err, syscall.ENOENT) {
@@ -230,6 +230,17 @@ func (l *layout) pin(m *mount, it *item) (source string, _ error) {
 		return "", err
 	}
 	return m.task.Pin(it.dir, snapshot.Sequence)
+}
+
+// covered returns the inode numbers of the named directories that take the place of parts of this one.
+func (it *item) covered() (inos []uint64) {
+	for _, inner := range it.inner {
+		var stat unix.Statx_t
+		if inner.dir != nil && unix.Statx(int(inner.dir.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat) == nil {
+			inos = append(inos, stat.Ino)
+		}
+	}
+	return inos
 }
 
 // isPlainDirectory reports whether a path leads to a directory, by no symbolic link.

@@ -84,9 +84,11 @@ func (s *supervisor) passOn(received syscall.Signal) {
 	if ends {
 		s.ending, s.told = received, map[int]bool{}
 	}
-	if s.command != 0 {
+	switch {
+	case comesFromTerminal(received):
+	case s.command != 0:
 		_ = syscall.Kill(s.command, received)
-	} else if !ends {
+	case !ends:
 		for _, pid := range children() {
 			_ = syscall.Kill(pid, received)
 		}
@@ -94,6 +96,20 @@ func (s *supervisor) passOn(received syscall.Signal) {
 	if received == syscall.SIGTSTP { // A shell waits for its own child to stop.
 		_ = syscall.Kill(os.Getpid(), syscall.SIGSTOP)
 	}
+}
+
+// comesFromTerminal reports whether a signal is one that a terminal sends to its whole foreground group, and this process is in
+// that group. The command then has it already, and many programs take a second Ctrl-C as the order to abort.
+func comesFromTerminal(received syscall.Signal) bool {
+	if !slices.Contains([]syscall.Signal{syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTSTP, syscall.SIGWINCH}, received) {
+		return false
+	}
+	self, err := procfs.Self()
+	if err != nil {
+		return false
+	}
+	stat, err := self.Stat()
+	return err == nil && stat.TPGID == stat.PGRP
 }
 
 func (s *supervisor) endLeftovers() {

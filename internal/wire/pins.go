@@ -10,6 +10,8 @@ const (
 	// MaxSessionPins and MaxCredentialPins bound the different pins that one session, and all those of one credential, may hold.
 	MaxSessionPins    = 256
 	MaxCredentialPins = 4096
+	// MaxPinExceptions bounds the directories whose changes one pin disregards.
+	MaxPinExceptions = 16
 	// PinGrace is how long the pins of a fenced session stay. Only time in which the timeline works counts.
 	PinGrace = time.Hour
 )

@@ -39,6 +39,8 @@ var fieldLimits = map[protoreflect.FullName]int{
 	"realmfs.Header.kept":               8 * MaxSteps,
 	"realmfs.Header.surrendered":        8 * MaxSteps,
 	"realmfs.HoldPinsRequest.sequences": MaxSessionPins,
+	"realmfs.FindPinRequest.except":     MaxPinExceptions,
+	"realmfs.PinChoice.except":          MaxPinExceptions,
 	"realmfs.Relayed.message":           MaxMessage,
 	"realmfs.Remover.checked":           2,
 	"realmfs.RenewAtOnceRequest.shards": MaxShardsAtOnce,

@@ -269,3 +269,31 @@ func TestARecoveryKeepsWholePinsAndSharesNone(t *testing.T) {
 		s.wantSound()
 	})
 }
+
+func TestAPinDisregardsOnlyWhatItsTasksDoNotRead(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.write("x/asset", "old", "x/out/shot/frame", "first")
+		s.must(s.a.Link(s.ctx, "x/asset", "x/out/linked"))
+		around := func() client.Node {
+			time.Sleep(time.Second)
+			pinned, _, err := s.boss.Pin(s.ctx, s.dir("x").Dir, s.dir("x/out").Dir.Ino)
+			s.must(err)
+			return pinned
+		}
+		first := around()
+		s.write("x/out/shot/frame", "again", "x/out/next/frame", "second")
+		if around() != first {
+			t.Error("saves have ended the sharing")
+		}
+		for links := range 20 {
+			s.must(s.a.Link(s.ctx, "x/asset", fmt.Sprint("x/out/link", links)))
+			before := around()
+			if s.write("x/out/linked", "new"); around() == before {
+				t.Fatalf("a change through one of %d links has gone unnoticed", links+3)
+			}
+		}
+		s.write("x/out/shot/frame", "last")
+		whole, _ := s.pin(s.boss, "x")
+		s.must(s.seen(whole).differ(s.look("x"), true))
+	})
+}

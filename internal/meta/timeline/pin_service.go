@@ -25,7 +25,7 @@ func (l *leader) findPin(ctx context.Context, request *pb.FindPinRequest) (*pb.P
 	if err := l.group.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	choice := &pb.PinChoice{Dir: request.Dir}
+	choice := &pb.PinChoice{Dir: request.Dir, Except: request.Except}
 	var newest *pb.Snapshot
 	var era uint64
 	var allowed bool
@@ -37,6 +37,9 @@ func (l *leader) findPin(ctx context.Context, request *pb.FindPinRequest) (*pb.P
 		return nil, wire.Refused(syscall.EACCES)
 	} else if newest.GetSequence() <= era { // A recovery changes trees in ways of its own.
 		return choice, nil
+	}
+	if slices.ContainsFunc(newest.Hidden.Except, func(dir uint64) bool { return !slices.Contains(request.Except, dir) }) {
+		return choice, nil // The shards have not watched all that this caller reads.
 	}
 	// Another shard can have got a part of the tree only by a change at one of these.
 	var calls errgroup.Group

@@ -30,7 +30,7 @@ func (u update) holdPins(request *pb.HoldPinsRequest) any {
 		return wire.Refused(syscall.EDQUOT)
 	}
 	holds := &pb.PinHolds{Number: request.Ticket.Number, Credential: credential}
-	for _, sequence := range request.Sequences {
+	for _, sequence := range slices.Compact(slices.Sorted(slices.Values(request.Sequences))) {
 		if u.pins.credentials[credential][sequence] > 0 { // Only taking a pin checks rights and limits.
 			holds.Sequences = append(holds.Sequences, sequence)
 		}
@@ -66,13 +66,13 @@ func (u update) takePin(choice *pb.PinChoice, holds *pb.PinHolds) (*pb.Snapshot,
 	case u.delaysSnapshotOf(choice.Dir):
 		return nil, syscall.EAGAIN
 	}
-	return u.createPin(choice.Dir), 0
+	return u.createPin(choice.Dir, choice.Except), 0
 }
 
-func (u update) createPin(dir uint64) *pb.Snapshot {
+func (u update) createPin(dir uint64, except []uint64) *pb.Snapshot {
 	pin := &pb.Snapshot{Sequence: u.next(), Dir: dir, Created: u.time, Shards: readDir(u.state, dir).Shards}
 	pin.Name = fmt.Append(nil, "_pin-", pin.Sequence) // No named snapshot can be called so.
-	pin.Hidden = &pb.Hidden{Credential: u.caller.GetName()}
+	pin.Hidden = &pb.Hidden{Credential: u.caller.GetName(), Except: except}
 	for ino := range u.upward(dir) {
 		pin.Hidden.Within = append(pin.Hidden.Within, ino)
 	}

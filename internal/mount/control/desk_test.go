@@ -153,7 +153,7 @@ func FuzzDeskAnswersOrGivesAnErrno(f *testing.F) {
 }
 
 func (visitor) BeginTask() (uint64, string, error)              { return 0, "", syscall.ENOSYS }
-func (visitor) Pin(uint64, uint64) (string, error)              { return "", syscall.ENOSYS }
+func (visitor) Pin(uint64, uint64, []uint64) (string, error)    { return "", syscall.ENOSYS }
 func (visitor) NewView(uint64, string, Backing) (string, error) { return "", syscall.ENOSYS }
 func (visitor) AddToView(uint64, string, ViewEntry) error       { return syscall.ENOSYS }
 func (visitor) EndTask(uint64) (Verdict, error)                 { return Verdict{}, syscall.ENOSYS }

@@ -48,7 +48,7 @@ type taskFields struct {
 // TaskHost is the part of a Directory that serves tasks. The methods of Task describe it.
 type TaskHost interface {
 	BeginTask() (token uint64, gate string, err error)
-	Pin(token, sequence uint64) (source string, err error)
+	Pin(token, sequence uint64, covered []uint64) (source string, err error)
 	NewView(token uint64, at string, backing Backing) (source string, err error)
 	AddToView(token uint64, source string, entry ViewEntry) error
 	EndTask(token uint64) (Verdict, error)
@@ -59,7 +59,7 @@ func serveTask(in message, out *message, host TaskHost) (err error) {
 	case opBeginTask:
 		out.Token, out.Task.Source, err = host.BeginTask()
 	case opPin:
-		out.Task.Source, err = host.Pin(in.Token, in.From)
+		out.Task.Source, err = host.Pin(in.Token, in.From, in.Numbers)
 	case opNewView:
 		out.Task.Source, err = host.NewView(in.Token, string(in.Path), in.Task.Backing)
 	case opAddToView:
@@ -89,10 +89,11 @@ func BeginTask(anchor *os.File) (*Task, error) {
 // Path returns where the task's user finds a source, given the mount point.
 func (t *Task) Path(mountPoint, source string) string { return path.Join(mountPoint, t.gate, source) }
 
-// Pin returns a source that shows a directory in a snapshot. The sequence 0 stands for its present state.
+// Pin returns a source that shows a directory in a snapshot. The sequence 0 stands for its present state, in which
+// the covered directories do not matter (see client.Client.Pin).
 // Tasks of one user get the same source for the same snapshot, so they share what the kernel has cached of it.
-func (t *Task) Pin(dir *os.File, sequence uint64) (source string, err error) {
-	in := message{Operation: opPin, From: sequence}
+func (t *Task) Pin(dir *os.File, sequence uint64, covered ...uint64) (source string, err error) {
+	in := message{Operation: opPin, From: sequence, Numbers: covered[:min(len(covered), maxSequences)]}
 	if sequence != 0 {
 		in.Proof, _ = prove(dir, false)
 	}

@@ -26,6 +26,7 @@ const (
 type FindPinRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dir           uint64                 `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
+	Except        []uint64               `protobuf:"varint,2,rep,packed,name=except,proto3" json:"except,omitempty"` // Directories below it whose state does not matter.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,12 +68,20 @@ func (x *FindPinRequest) GetDir() uint64 {
 	return 0
 }
 
+func (x *FindPinRequest) GetExcept() []uint64 {
+	if x != nil {
+		return x.Except
+	}
+	return nil
+}
+
 // PinChoice says which pins of a directory have all that was confirmed before it was asked for.
 type PinChoice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dir           uint64                 `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
-	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`   // Any with a higher sequence has,
-	Unchanged     uint64                 `protobuf:"varint,3,opt,name=unchanged,proto3" json:"unchanged,omitempty"` // and so has the one with this sequence, unless it is 0.
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`    // Any with a higher sequence has,
+	Unchanged     uint64                 `protobuf:"varint,3,opt,name=unchanged,proto3" json:"unchanged,omitempty"`  // and so has the one with this sequence, unless it is 0.
+	Except        []uint64               `protobuf:"varint,4,rep,packed,name=except,proto3" json:"except,omitempty"` // As in the request.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +135,13 @@ func (x *PinChoice) GetUnchanged() uint64 {
 		return x.Unchanged
 	}
 	return 0
+}
+
+func (x *PinChoice) GetExcept() []uint64 {
+	if x != nil {
+		return x.Except
+	}
+	return nil
 }
 
 // HoldPinsRequest lists all that a session holds, so it can be repeated, and needs no earlier one to have arrived.
@@ -583,13 +599,15 @@ var File_pins_proto protoreflect.FileDescriptor
 const file_pins_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"pins.proto\x12\arealmfs\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\"\n" +
+	"pins.proto\x12\arealmfs\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\":\n" +
 	"\x0eFindPinRequest\x12\x10\n" +
-	"\x03dir\x18\x01 \x01(\x04R\x03dir\"W\n" +
+	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x16\n" +
+	"\x06except\x18\x02 \x03(\x04R\x06except\"o\n" +
 	"\tPinChoice\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1c\n" +
-	"\tunchanged\x18\x03 \x01(\x04R\tunchanged\"\xa9\x01\n" +
+	"\tunchanged\x18\x03 \x01(\x04R\tunchanged\x12\x16\n" +
+	"\x06except\x18\x04 \x03(\x04R\x06except\"\xa9\x01\n" +
 	"\x0fHoldPinsRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\x12&\n" +

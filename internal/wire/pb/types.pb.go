@@ -1103,6 +1103,7 @@ type Hidden struct {
 	// Its directory and those above, when it was taken; of a deep one, only the highest. A
 	// credential for one of them goes on reading it if the directory is moved away or removed.
 	Within        []uint64 `protobuf:"varint,2,rep,packed,name=within,proto3" json:"within,omitempty"`
+	Except        []uint64 `protobuf:"varint,3,rep,packed,name=except,proto3" json:"except,omitempty"` // Its tasks do not read these directories, so changes in them do not end its sharing.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1147,6 +1148,13 @@ func (x *Hidden) GetCredential() string {
 func (x *Hidden) GetWithin() []uint64 {
 	if x != nil {
 		return x.Within
+	}
+	return nil
+}
+
+func (x *Hidden) GetExcept() []uint64 {
+	if x != nil {
+		return x.Except
 	}
 	return nil
 }
@@ -2724,12 +2732,13 @@ const file_types_proto_rawDesc = "" +
 	"\trescue_of\x18\xca\x02 \x01(\x04R\brescueOf\x12$\n" +
 	"\rremains_since\x18\xcb\x02 \x01(\x04R\fremainsSince\x12\x17\n" +
 	"\x06origin\x18\xdc\x01 \x01(\x06R\x06origin\x12(\n" +
-	"\x06hidden\x18\xc0\x02 \x01(\v2\x0f.realmfs.HiddenR\x06hidden\"@\n" +
+	"\x06hidden\x18\xc0\x02 \x01(\v2\x0f.realmfs.HiddenR\x06hidden\"X\n" +
 	"\x06Hidden\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\tR\n" +
 	"credential\x12\x16\n" +
-	"\x06within\x18\x02 \x03(\x04R\x06within\"\x18\n" +
+	"\x06within\x18\x02 \x03(\x04R\x06within\x12\x16\n" +
+	"\x06except\x18\x03 \x03(\x04R\x06except\"\x18\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\"\x9d\x01\n" +
 	"\x06Holder\x12\x12\n" +

@@ -1,6 +1,8 @@
 package records
 
 import (
+	"slices"
+
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -36,17 +38,39 @@ func (w *Writer) noteChange(inode *pb.Inode) {
 	if len(w.unchanged) == 0 {
 		return
 	}
-	dirs := inode.Parents
-	if realm.Ino(inode.Ino).IsDir() {
-		dirs = []uint64{inode.Ino}
-	} else if len(dirs) > 1 && w.unmarked == nil {
+	switch ino := realm.Ino(inode.Ino); {
+	case ino.IsDir():
+		w.unmarkAbove(ino)
+	case len(inode.Parents) > fewLinks:
+		w.unmarkAllAbove(inode.Parents)
+	default:
+		for _, parent := range inode.Parents {
+			w.unmarkAbove(realm.Ino(parent))
+		}
+	}
+}
+
+// unmarkAbove spares the marks of snapshots that disregard a directory on its way.
+func (w *Writer) unmarkAbove(dir realm.Ino) {
+	way := make([]uint64, 0, 16)
+	isOnTheWay := func(except uint64) bool { return slices.Contains(way, except) }
+	for ; dir != 0; dir = w.Parent(dir, realm.Live) {
+		if sequence := w.unchanged[dir]; sequence != 0 && !slices.ContainsFunc(w.snapshots[sequence].GetHidden().GetExcept(), isOnTheWay) {
+			w.unmark(dir)
+		}
+		way = append(way, uint64(dir))
+	}
+}
+
+// unmarkAllAbove is for a file with many links. It spares no mark, so that a command need climb from each directory only once.
+func (w *Writer) unmarkAllAbove(dirs []uint64) {
+	if w.unmarked == nil {
 		w.unmarked = map[realm.Ino]bool{}
 	}
 	for _, start := range dirs {
 		for dir := realm.Ino(start); dir != 0 && !w.unmarked[dir]; dir = w.Parent(dir, realm.Live) {
-			if w.unmark(dir); w.unmarked != nil {
-				w.unmarked[dir] = true
-			}
+			w.unmark(dir)
+			w.unmarked[dir] = true
 		}
 	}
 }

@@ -27,7 +27,7 @@ type Writer struct {
 
 	recounted      []realm.Position
 	found          searches
-	unmarked       map[realm.Ino]bool // Where noteChange has climbed from, once it has met a file with several links.
+	unmarked       map[realm.Ino]bool // Where unmarkAllAbove has climbed from.
 	objectSearches int                // Their part of the work.
 }
 

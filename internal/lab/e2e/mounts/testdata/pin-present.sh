@@ -19,6 +19,12 @@ for text in two three; do
 done
 is late realmfs pin "$A/assets" -- sh -c 'rm -r "$B/assets" && cat "$A/assets/sub/t"'
 
+# Saves in a live directory leave the pin around it shared, but not with a task that would read them from it.
+mkdir -p "$A/show/renders"
+for frame in 1 2 3; do realmfs pin "$A/show" --live "$A/show/renders" -- cp "$A/other/unread" "$A/show/renders/$frame"; done
+is 1 wc -l < <(pins "$A/show")
+is unread realmfs pin "$A/show" -- cat "$A/show/renders/3"
+
 # Mounts share a pin, which an administrator can see and break. The next task then takes another.
 number=$(realmfs pin "$B/other" -- stat -c %i "$B/other")
 is "$number" realmfs pin "$A/other" -- stat -c %i "$A/other"

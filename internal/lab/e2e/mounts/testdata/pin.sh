@@ -39,6 +39,7 @@ is made cat "$B/assets/made"
 mkdir -p "$A/assets/cache/sim"
 is old realmfs pin "$A@all" --live "$A/assets/cache/sim" -- sh -c 'ls -lR "$A" >/dev/null; cat "$A/assets/tex/t"; echo 1 >"$A/assets/cache/sim/1"'
 is 1 cat "$B/assets/cache/sim/1"
+is "$A/assets/cache/sim/1" realmfs pin "$A@all" --live "$A/assets/cache/sim" -- find "$A" -name 1
 
 # A link on the way stays as it was, and the command is found among the pinned files.
 export SWITCH='ln -sfn v2 "$B/software/current"; "$A/software/current/tool"; ln -sfn v1 "$B/software/current"'
