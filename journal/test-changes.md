@@ -910,6 +910,11 @@ Three seeds in five of every seeded simulation now set `AlwaysKeepLeases`. That 
 - `TestAStepFromARemovedDirectoryAsksTheShard` makes the same reads in a walk, since `LookupAfterStat` is gone.
 - The hostile client's tests also send `RenewAtOnce`, and the test of roles tries methods up to 4,095.
 
+## Cold reads
+
+- `TestSmallFilesAreReadAheadOnlyInTheOrderOfTheListing` pinned a rule that is gone. `TestSmallFilesAreFetchedWithTheirNeighbours` pins the new counts, and keeps the check that a rewritten neighbour shows its new bytes.
+  `TestScatteredReadsFetchFewNeighbours` now bounds the waste.
+- The hostile client's tests also send `Subtree`.
 ## A lost leader
 
 - The simulated network now tells the metas when a node is killed as a process (`simnet.Refusing`), as closed sockets do. The news travels like any message, so it can be lost or late.
