@@ -21,7 +21,7 @@ is late realmfs pin "$A/assets" -- sh -c 'rm -r "$B/assets" && cat "$A/assets/su
 
 # Saves in a live directory leave the pin around it shared, but not with a task that would read them from it.
 mkdir -p "$A/show/renders"
-for frame in 1 2 3; do realmfs pin "$A/show" --live "$A/show/renders" -- cp "$A/other/unread" "$A/show/renders/$frame"; done
+for frame in 1 2 3; do realmfs pin "$A/show" --live "$A/show/renders" -- cp "$B/other/unread" "$A/show/renders/$frame"; done
 is 1 wc -l < <(pins "$A/show")
 is unread realmfs pin "$A/show" -- cat "$A/show/renders/3"
 
