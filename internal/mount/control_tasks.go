@@ -80,7 +80,8 @@ func (r controlled) NewView(token uint64, at string, backing control.Backing) (n
 			return err
 		}
 		top := newView(t, at)
-		switch pinned, found := t.sources[backing.Pinned]; {
+		pinned, found := t.sources[backing.Pinned]
+		switch top.isBacked = backing.Live || found; {
 		case backing.Live:
 			t.sources[name] = source{live, top}
 		case found:

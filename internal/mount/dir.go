@@ -51,7 +51,7 @@ func (l *listing) fetch(r *request, attrs bool) error {
 	if len(l.entries) > dots {
 		after = l.entry(len(l.entries) - 1).Name
 	}
-	page, err := r.client.List(r.ctx, r.node.ID, after, 0, attrs)
+	page, err := r.list(after, attrs)
 	if err != nil {
 		return err
 	}
@@ -87,8 +87,8 @@ func (l *listing) failure(r *request, err error) fuse.Status {
 // must show the directory as it is when it is read. The kernel may keep the listings of a snapshot.
 func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	n := f.table.Node(in.NodeId)
-	if n.ID == madeUp {
-		return f.refuseListing(n)
+	if f.tasks.refusesListing(n) {
+		return fuse.EACCES
 	}
 	if f.table.Open(n, false); n.ID.Snapshot != 0 {
 		out.OpenFlags = fuse.FOPEN_CACHE_DIR | fuse.FOPEN_KEEP_CACHE

@@ -30,6 +30,7 @@ type view struct {
 	attr     client.Attr // What it shows if it has no backing.
 	target   []byte      // Of a link.
 	children map[string]*view
+	isBacked bool // The view's top has a backing. It never changes.
 }
 
 func newView(t *task, at string) *view {
@@ -40,6 +41,7 @@ func newView(t *task, at string) *view {
 func (v *view) child(name string) *view {
 	if v.children[name] == nil {
 		v.children[name] = newView(v.task, path.Join(v.path, name))
+		v.children[name].isBacked = v.isBacked
 	}
 	return v.children[name]
 }
@@ -137,10 +139,25 @@ func (l *listing) addViewEntries(all *tasks, dir *view) {
 	}
 }
 
-// refuseListing is for a directory without a backing. A listing of only some of its names would hide the others in silence.
-func (f *fileSystem) refuseListing(n *node) fuse.Status {
-	if n.view.task != nil {
-		f.tasks.noteRefused(n.view.task, n.view.path)
+// refusesListing is true of a made-up directory, since a listing of only some of the real one's names would hide the others
+// in silence. The exception is on the way to a mount point, and is absent from the backing above, so it has no others.
+func (all *tasks) refusesListing(n *node) bool {
+	if n.ID != madeUp {
+		return false
 	}
-	return fuse.EACCES
+	all.mu.Lock()
+	isWhole := n.view.isBacked && len(n.view.children) > 0
+	all.mu.Unlock()
+	if !isWhole && n.view.task != nil {
+		all.noteRefused(n.view.task, n.view.path)
+	}
+	return !isWhole
+}
+
+// list returns a page of the request's directory, without the names that a view adds.
+func (r *request) list(after string, attrs bool) (client.Page, error) {
+	if r.node.ID == madeUp {
+		return client.Page{Dir: client.Attr{Node: madeUp}, Parent: madeUp}, nil
+	}
+	return r.client.List(r.ctx, r.node.ID, after, 0, attrs)
 }

@@ -12,13 +12,14 @@ import (
 
 func TestASessionAndACredentialHaveAShareOfPins(t *testing.T) {
 	u, _ := cloner(t)
+	var foreign uint64 // Another credential's pin, which each request claims to hold.
 	// hoard opens a session, which takes new pins until it is refused, and is then fenced.
 	hoard := func(serial uint64) (session uint64, holds *pb.PinHolds) {
 		u.caller = &pb.Holder{Serial: serial}
 		session = u.open(&pb.OpenSessionRequest{Nonce: u.next()}).(*pb.OpenSessionReply).Session
 		for holds = (&pb.PinHolds{}); holds.Errno == 0 && holds.Number <= wire.MaxSessionPins; {
 			holds = u.holdPins(&pb.HoldPinsRequest{
-				Ticket: &pb.Ticket{Session: session, Number: holds.Number + 1}, Sequences: append(holds.Sequences, u.totals.LastSnapshot),
+				Ticket: &pb.Ticket{Session: session, Number: holds.Number + 1}, Sequences: append(holds.Sequences, foreign),
 				Take: &pb.PinChoice{Dir: top, Position: u.totals.Position},
 			}).(*pb.PinHolds)
 		}
@@ -36,6 +37,7 @@ func TestASessionAndACredentialHaveAShareOfPins(t *testing.T) {
 		t.Fatalf("one credential has %d pins", count)
 	}
 	_, others := hoard(8)
+	foreign = others.Sequences[1]
 	if _, holds := hoard(7); len(others.Sequences) != wire.MaxSessionPins || len(holds.Sequences) != 0 {
 		t.Errorf("another credential gets %d, and the first then holds %d of those", len(others.Sequences), len(holds.Sequences))
 	}
