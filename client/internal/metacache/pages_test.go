@@ -11,7 +11,7 @@ import (
 func TestADirectoryThatOutgrowsTheCacheIsNotFetchedWithoutEnd(t *testing.T) {
 	c, dir, pages := New(1<<20, 0), ID{Snapshot: 1, Ino: uint64(realm.Root)}, 0
 	for miss := range 1000 {
-		if after, worthIt := c.NextPage(dir); worthIt {
+		if after, worthIt := c.NextPage(dir, ""); worthIt {
 			page := &pb.ListReply{Dir: &pb.Inode{Ino: dir.Ino, Links: 1}, More: true}
 			for i := range 512 {
 				page.Entries = append(page.Entries, &pb.Entry{Name: fmt.Appendf(nil, "%04d%04d", pages, i)})
