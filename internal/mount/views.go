@@ -1,7 +1,9 @@
 package mount
 
 import (
+	"maps"
 	"path"
+	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -28,6 +30,7 @@ type view struct {
 	attr     client.Attr // What it shows if it has no backing.
 	target   []byte      // Of a link.
 	children map[string]*view
+	isBacked bool // The view's top has a backing. It never changes.
 }
 
 func newView(t *task, at string) *view {
@@ -38,6 +41,7 @@ func newView(t *task, at string) *view {
 func (v *view) child(name string) *view {
 	if v.children[name] == nil {
 		v.children[name] = newView(v.task, path.Join(v.path, name))
+		v.children[name].isBacked = v.isBacked
 	}
 	return v.children[name]
 }
@@ -119,10 +123,41 @@ func (f *fileSystem) enterFixed(at place, entry source, out *fuse.EntryOut) {
 	out.SetEntryTimeout(forever)
 }
 
-// refuseListing is for a directory without a backing. A listing of only some of its names would hide the others in silence.
-func (f *fileSystem) refuseListing(n *node) fuse.Status {
-	if n.view.task != nil {
-		f.tasks.noteRefused(n.view.task, n.view.path)
+// addViewEntries completes the listing of a view's backing with the names that only the view has.
+func (l *listing) addViewEntries(all *tasks, dir *view) {
+	kinds := map[string]uint32{}
+	all.mu.Lock()
+	for name, child := range dir.children {
+		kinds[name] = child.attr.Mode & syscall.S_IFMT
 	}
-	return fuse.EACCES
+	all.mu.Unlock()
+	for index := range l.entries {
+		delete(kinds, l.entry(index).Name)
+	}
+	for _, name := range slices.Sorted(maps.Keys(kinds)) {
+		l.add(name, madeUp, kinds[name])
+	}
+}
+
+// refusesListing is true of a made-up directory, since a listing of only some of the real one's names would hide the others
+// in silence. The exception is on the way to a mount point, and is absent from the backing above, so it has no others.
+func (all *tasks) refusesListing(n *node) bool {
+	if n.ID != madeUp {
+		return false
+	}
+	all.mu.Lock()
+	isWhole := n.view.isBacked && len(n.view.children) > 0
+	all.mu.Unlock()
+	if !isWhole && n.view.task != nil {
+		all.noteRefused(n.view.task, n.view.path)
+	}
+	return !isWhole
+}
+
+// list returns a page of the request's directory, without the names that a view adds.
+func (r *request) list(after string, attrs bool) (client.Page, error) {
+	if r.node.ID == madeUp {
+		return client.Page{Dir: client.Attr{Node: madeUp}, Parent: madeUp}, nil
+	}
+	return r.client.List(r.ctx, r.node.ID, after, 0, attrs)
 }
