@@ -100,6 +100,11 @@ func TestAWalkSharesNoRenewalThatWasSentBeforeIt(t *testing.T) {
 }
 
 func TestAWalkThatFindsAPublishedDirectoryFindsItsFiles(t *testing.T) {
+	t.Run("at the shard", func(t *testing.T) { walkFindsPublishedFiles(t, false) })
+	t.Run("in the cache", func(t *testing.T) { walkFindsPublishedFiles(t, true) })
+}
+
+func walkFindsPublishedFiles(t *testing.T, nameIsCached bool) {
 	runWithoutTerms(t, 3, func(w *world) {
 		draft := w.dirOnAnotherShard("draft")
 		w.hideRecalls()
@@ -109,7 +114,27 @@ func TestAWalkThatFindsAPublishedDirectoryFindsItsFiles(t *testing.T) {
 		w.fails(second(w.a.FS().Stat(walk, draft+"/frame")), syscall.ENOENT) // Both shards have now answered it.
 		w.ok(w.b.FS().Symlink(w.ctx, "target", draft+"/frame"))
 		w.ok(w.b.FS().Rename(w.ctx, draft, "published", 0))
+		if nameIsCached { // Another thread lists the top, and hears nothing of the other shard.
+			time.Sleep(quiet)
+			w.ok(second(w.a.List(w.ctx, client.Root, "", 0, false)))
+		}
 		w.ok(second(w.a.FS().Stat(walk, "published/frame")))
+	})
+}
+
+func TestAWalkNeedNotFetchABusyDirectoryTwice(t *testing.T) {
+	runWithoutTerms(t, 1, func(w *world) {
+		w.hideRecalls()
+		for i := range uint32(20) {
+			w.mkdir(w.b, fmt.Sprint(i))
+			before := w.a.Counters().Calls["stat"]
+			for range 3 {
+				if links := w.stat(w.a, "").Links; links != 3+i {
+					t.Fatalf("with %d directories in it, the top has %d links", i+1, links)
+				}
+			}
+			w.atMost("stats after one change", w.a.Counters().Calls["stat"]-before, 1)
+		}
 	})
 }
 

@@ -155,6 +155,9 @@ func (r *request) stat() (client.Attr, error) {
 		return r.statInPlace(ctx)
 	} else if r.node.ID.SnapDir { // Its mode and owner are its directory's, and must be the latest too.
 		return r.client.Lookup(ctx, client.Place{Dir: client.Node{Ino: r.node.ID.Ino}, Name: realm.SnapDir})
+	} else if r.node.ID == client.Root && r.needsWalk() {
+		attr, _, err := r.client.StatDir(ctx, client.Root, client.Latest)
+		return attr, err
 	}
 	return withinMaxAge(r, func(fresh client.Freshness) (client.Attr, error) { return r.client.Stat(ctx, r.node.ID, fresh) })
 }

@@ -68,6 +68,8 @@ type holding struct {
 	bytes int64
 	use   *list.Element
 
+	trueSince uint64 // A tick by which all of it had become true.
+
 	// names were learnt one by one, or changed by this client. They overrule listed. Nil stands for an absent name.
 	names map[string]*pb.Entry
 	// listed has the directory's first entries in order, or those of the window. If complete, it reaches the last.

@@ -38,6 +38,7 @@ func (a Answer) holding(lease wire.ReadLease) *holding {
 	h := c.find(a.tree, lease)
 	if h == nil {
 		h = &holding{key: holdingKey{a.tree, lease}}
+		h.trueSince = c.filledAt(a.tree.shard)
 		h.use = c.recent.PushFront(h)
 		if c.holdings[a.tree] == nil {
 			c.holdings[a.tree] = map[wire.ReadLease]*holding{}
@@ -144,6 +145,9 @@ func (a Answer) File(file File) {
 	known := a.cache.files[id]
 	if known != nil && known.holding == h && (known.Mapped || !file.Mapped) {
 		return
+	}
+	if !id.IsDir() { // It may have been written until just now.
+		h.trueSince = a.cache.filledAt(a.tree.shard)
 	}
 	a.cache.forgetFile(id)
 	if h.files == nil {

@@ -48,13 +48,20 @@ func (c *Cache) AnsweredSince(shard realm.Shard, tick uint64) bool {
 	return c.term(shard).answered > tick
 }
 
-// NoteFilled follows an answer that has brought records. Filled returns its tick.
+// NoteFilled follows an answer that has brought records.
 func (c *Cache) NoteFilled(shard realm.Shard, tick uint64) { c.term(shard).filled = tick }
 
-// Filled returns a tick by which all that the cache has from a source had become true.
-func (c *Cache) Filled(source Source) uint64 {
+func (c *Cache) filledAt(source Source) uint64 {
+	if source == Forever {
+		return 0
+	}
+	return c.term(source).filled
+}
+
+// TrueSince returns a tick by which the record that the cache has last given out had become true.
+func (c *Cache) TrueSince(source Source) uint64 {
 	if t := c.terms[source]; t != nil {
-		return t.filled
+		return max(c.recent.Front().Value.(*holding).trueSince, t.edited)
 	}
 	return 0
 }

@@ -71,10 +71,10 @@ func (t *Tree[I]) mayUse(r reading, source metacache.Source) bool {
 	return t.cache.AnsweredSince(source, r.walk.since)
 }
 
-// noteUse follows a read's use of what the cache has from a source.
+// noteUse follows a read's use of the record that the cache has last given out.
 func (t *Tree[I]) noteUse(r reading, source metacache.Source) {
 	t.noteCrossing(r.walk, source)
-	r.walk.noteStep(source, t.cache.Filled(source))
+	r.walk.noteStep(source, t.cache.TrueSince(source))
 	if r.walk != nil && t.cache.IsUneven(source) {
 		r.walk.shard = 0 // The next read needs a later answer, even at this shard.
 	}

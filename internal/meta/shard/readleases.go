@@ -250,6 +250,16 @@ func (g grants) dir(s scope, dir *pb.Inode) bool {
 	return g.contents(s, dir.Ino)
 }
 
+// busyDir lets a caller without a term keep the record of a directory that keeps changing, which it needs in many of its calls.
+// It comes after the answer's other grants, since listings of such a directory would not be worth their cost.
+func (g grants) busyDir(s scope, dir *pb.Inode) {
+	if ino, lease := realm.Ino(dir.Ino), wire.ContentsLease(dir.Ino); g.termless && ino.IsDir() && dir.Links > 0 {
+		g.answer.Insist(lease, func() bool {
+			return s.hasDir(ino, realm.Live) && g.leader.ctx.Err() == nil && !g.leader.machine.willBreak(s.Reader, lease)
+		})
+	}
+}
+
 // child grants the lease for an inode that a name has led to, and reports whether it covers all of it.
 func (g grants) child(s scope, inode *pb.Inode) bool {
 	cover, linked := wire.CoverOf(inode)

@@ -250,6 +250,7 @@ func (l *leader) stat(ctx context.Context, request *pb.StatRequest) (reply *pb.S
 		if request.Listings {
 			reply.Listings = l.listingsFrom(s, g, at, ino, 0)
 		}
+		g.busyDir(s, reply.Inode)
 		reply.Objects = objects(r, reply.Inode, request.FirstObject, request.Objects, at)
 		return l.guests.pin(ctx, request.Header, ino, at)
 	})

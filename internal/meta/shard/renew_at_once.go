@@ -29,9 +29,10 @@ func (d *Dispatcher) renewAtOnce(ctx context.Context, request *pb.RenewAtOnceReq
 	return reply, nil
 }
 
-// mayRenewAtOnce is false where a Renew would wait or fail. This leader may have been deposed, so it must start no term.
+// mayRenewAtOnce is false where a Renew would fail. This leader may have been deposed, so it must start no term.
+// It need not have reached the caller's position, since no event changes what a lease covers.
 func (l *leader) mayRenewAtOnce(ctx context.Context, header *pb.Header) bool {
-	return header.GetLeases().GetTermless() && l.group.Leading() == nil && l.position.Load() >= max(header.Position, header.Session, 1) &&
+	return header.GetLeases().GetTermless() && l.group.Leading() == nil && l.position.Load() >= max(header.Session, 1) &&
 		l.machine.checkEra(wire.Renew.ID, header) == nil && l.guardSession(ctx, &pb.Header{Session: header.Session, Pass: header.Pass}) == nil
 }
 

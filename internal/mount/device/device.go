@@ -161,7 +161,7 @@ func (d *Device) work(inbox *buffer) {
 // isBrief reports whether a request can often be answered from memory, with little work.
 func isBrief(request []byte) bool {
 	switch as[fuse.InHeader](request).Opcode {
-	case opLookup, opGetAttr, opReadLink, opGetXattr, opOpen, opFlush, opOpenDir, opReadDir, opReadDirPlus:
+	case opInit, opLookup, opGetAttr, opReadLink, opGetXattr, opOpen, opFlush, opOpenDir, opReadDir, opReadDirPlus:
 		return true
 	case opRelease:
 		return !mayDropPages(request)

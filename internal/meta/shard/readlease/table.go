@@ -162,6 +162,7 @@ type Answer struct {
 	latest  uint64 // The holder's, before anything was read.
 	noTerm  bool
 	crowded bool
+	insists bool
 	granted []wire.ReadLease
 	decided map[wire.ReadLease]bool // Whether each lease that has been asked for was granted.
 }
@@ -223,6 +224,16 @@ func (a *Answer) Grant(lease wire.ReadLease, allowed func() bool) bool {
 	return granted
 }
 
+// Insist is Grant for a holder without a term, who may have a lease straight after a change, since the next one will not wait for it.
+// It overrules a refusal, so no command may have been applied since the answer's first record was read.
+func (a *Answer) Insist(lease wire.ReadLease, allowed func() bool) {
+	if a != nil && !a.decided[lease] {
+		delete(a.decided, lease)
+		a.insists = true
+		a.Grant(lease, allowed)
+	}
+}
+
 func (a *Answer) add(lease wire.ReadLease) bool {
 	t, h := a.table, a.holder
 	t.mu.Lock()
@@ -234,7 +245,7 @@ func (a *Answer) add(lease wire.ReadLease) bool {
 	if recent.isReserved() {
 		return false
 	}
-	if !recent.isQuietFor(h.session) && !recent.relents(h.session) {
+	if !recent.isQuietFor(h.session) && !recent.relents(h.session) && (!a.insists || recent.changes > 0) {
 		return false
 	}
 	if _, has := h.leases[lease]; !has {
