@@ -21,6 +21,9 @@ An idle mount has 5.9 MB of its own memory, where it had 5.7.
 Metadata grows too, to a quarter of the cache. A directory that outgrew it used to be dropped whole, and fetched again a page for every two names:
 499 pages for 1,000 lookups in the test. Pages are now fetched ahead only until the directory has half of the cache.
 
+A scan of a file that is larger than the cache would push a task's software out, and gain nothing itself. Once such a scan has read a quarter of the
+cache's size, what it has passed is dropped first.
+
 ## Streams
 
 **The slowdown that was none.** [One comparison](comparing-with-peers.md) had a cold read of 120 MiB at 199 ms, against 138 for 5a6ff27, as medians of three.

@@ -102,8 +102,23 @@ func (r *Reader) Plan(file File, request Request) (plan *Plan, missing uint64) {
 		if plan.window = r.link.window(); len(file.Changes) == 0 {
 			plan.lookAhead(file, min(2*request.run, r.maxAheadBytes())/realm.ObjectSize)
 		}
+		r.dropBehind(file, request)
 	}
 	return plan, 0
+}
+
+// dropBehind keeps a long scan of a file that is larger than the cache from pushing everything else out.
+// What it has passed goes first, since a second scan would not find that any more.
+func (r *Reader) dropBehind(file File, request Request) {
+	const lag = 2 // The kernel's reads come a little out of order.
+	if file.Size <= uint64(r.memory.Limit()) || request.run <= r.maxAheadBytes() {
+		return
+	}
+	for index := max(request.offset/realm.ObjectSize, lag); index < min(request.offset+request.length, file.Size)/realm.ObjectSize; index++ {
+		if object, _ := file.Objects.Get(index - lag); object != nil {
+			r.memory.Demote(wholeKey(object))
+		}
+	}
 }
 
 // maxAheadBytes keeps what is read ahead from pushing everything else out of the cache.

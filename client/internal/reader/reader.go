@@ -163,10 +163,12 @@ type rangeKey struct {
 
 type cachedRange = cache.Piece[rangeKey, []byte]
 
-// hasWhole reports whether all of an object is in memory, or on its way.
-func (r *Reader) hasWhole(object *pb.Object) bool {
-	return r.memory.Find(rangeKey{KeyOf(object.Version), 0, realm.ObjectSize}) != nil
+func wholeKey(object *pb.Object) rangeKey {
+	return rangeKey{KeyOf(object.Version), 0, realm.ObjectSize}
 }
+
+// hasWhole reports whether all of an object is in memory, or on its way.
+func (r *Reader) hasWhole(object *pb.Object) bool { return r.memory.Find(wholeKey(object)) != nil }
 
 // fetchBlocks returns the pieces that hold a range of an object, in order. They are fetched side by side.
 // Once the blocks of an object have cost as much time as all of it would, it is fetched too, for later reads.

@@ -139,3 +139,18 @@ func TestCloseEndsTheReadsThatWait(t *testing.T) {
 		}
 	})
 }
+
+func TestAScanOfAFileLargerThanTheCacheSparesOtherData(t *testing.T) {
+	withFixture(t, 16<<20, func(t *testing.T, f *fixture) {
+		library := &pb.Object{Length: 100, Version: &pb.Version{Number: 99}}
+		<-f.fetch(library, 0, realm.ObjectSize).Done
+		for offset := uint64(0); offset < f.file.Size; offset += kernelRead {
+			if _, err := f.read(t.Context(), offset, kernelRead); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if !f.hasWhole(library) || f.fetched.Load() != int64(f.file.Size)+100 {
+			t.Errorf("the scan fetched %d bytes, and kept the library: %v", f.fetched.Load(), f.hasWhole(library))
+		}
+	})
+}

@@ -79,6 +79,15 @@ func (c *Cache[K, V]) Fill(piece *Piece[K, V], data V, size int, err error) {
 	c.shrinkTo(c.limit)
 }
 
+// Demote makes a piece the next to be dropped, if it is here.
+func (c *Cache[K, V]) Demote(key K) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if piece := c.pieces[key]; piece != nil && piece.place != nil {
+		c.recent.MoveToBack(piece.place)
+	}
+}
+
 // Limit returns how much the cache may hold.
 func (c *Cache[K, V]) Limit() int64 {
 	c.mu.Lock()
