@@ -64,4 +64,5 @@ and a read of one of those earns eight fetches. In tests, 200 files in random or
 ## Wrong guesses
 
 - That the audit of the fault test without leases was slow for its cold snapshots. With subtrees it still took 100 s. It names every file by a path from the live top.
+- That a reply could end in the middle of a directory. The cache then gave a short page of a small directory, which is allowed, but which `TestRecoveries` (seeds 15 and 23) and other callers had never met. Listings now come whole or not at all.
 - That a test of a paused listing would catch its planted bug. It had a name before the pause, so another rule marked the page as cut.

@@ -143,7 +143,7 @@ func TestCloseEndsTheReadsThatWait(t *testing.T) {
 func TestAScanOfAFileLargerThanTheCacheSparesOtherData(t *testing.T) {
 	withFixture(t, 16<<20, func(t *testing.T, f *fixture) {
 		library := &pb.Object{Length: 100, Version: &pb.Version{Number: 99}}
-		<-f.fetch(library, 0, realm.ObjectSize).Done
+		<-f.fetch(&Plan{}, library, 0, realm.ObjectSize).Done
 		for offset := uint64(0); offset < f.file.Size; offset += kernelRead {
 			if _, err := f.read(t.Context(), offset, kernelRead); err != nil {
 				t.Fatal(err)

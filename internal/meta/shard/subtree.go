@@ -105,7 +105,7 @@ func (w *subtreeWalk) room() int {
 	return int(min(w.request.Entries, wire.MaxSubtreeEntries)) - int(w.work()/entryWork)
 }
 
-// addListing leaves out a directory whose names do not all fit, unless the caller needs it.
+// addListing adds all of a directory or nothing. A part would reach programs as a short page of a small directory.
 func (w *subtreeWalk) addListing(dir *pb.Inode, needed bool) {
 	limit := w.room()
 	if !needed {
@@ -115,19 +115,18 @@ func (w *subtreeWalk) addListing(dir *pb.Inode, needed bool) {
 	resume := w.scope.List(realm.Ino(dir.Ino), nil, w.at, limit, page)
 	for resume != nil {
 		if w.skips++; w.room() <= 0 {
-			break
+			return
 		}
 		resume = w.scope.List(realm.Ino(dir.Ino), resume, w.at, limit, page)
 	}
-	if page.More = page.More || resume != nil; page.More && !needed {
+	if page.More {
 		w.skips++
 		return
 	}
 	w.bytes += proto.Size(page)
-	for i, entry := range page.Entries {
+	for _, entry := range page.Entries {
 		if w.room() <= 0 {
-			page.Entries, page.More = page.Entries[:i], true
-			break
+			return
 		}
 		w.addInode(entry.Ino, page)
 	}

@@ -31,7 +31,7 @@ type SubtreeRequest struct {
 	Snapshot uint64                 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // Not 0.
 	Inos     []uint64               `protobuf:"varint,3,rep,packed,name=inos,proto3" json:"inos,omitempty"`  // At most wire.MaxSubtreeEntries.
 	Entries  uint32                 `protobuf:"varint,4,opt,name=entries,proto3" json:"entries,omitempty"`   // About how many to send, up to wire.MaxSubtreeEntries.
-	// The caller is waiting for the listing of the first inode, and wants its first page even if there are more.
+	// The caller is waiting for the listing of the first inode, so that may take all the entries.
 	Needed        bool `protobuf:"varint,5,opt,name=needed,proto3" json:"needed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -105,7 +105,7 @@ func (x *SubtreeRequest) GetNeeded() bool {
 type SubtreeReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Listings      []*ListReply           `protobuf:"bytes,2,rep,name=listings,proto3" json:"listings,omitempty"` // Each begins at its directory's first name.
+	Listings      []*ListReply           `protobuf:"bytes,2,rep,name=listings,proto3" json:"listings,omitempty"` // Each is whole.
 	Asked         *ListReply             `protobuf:"bytes,3,opt,name=asked,proto3" json:"asked,omitempty"`       // The inodes that the request named, with their maps. It has no directory and no entries.
 	Crowded       bool                   `protobuf:"varint,4,opt,name=crowded,proto3" json:"crowded,omitempty"`  // As in LookupReply.
 	Point         *LogPoint              `protobuf:"bytes,5,opt,name=point,proto3" json:"point,omitempty"`
