@@ -144,6 +144,6 @@ func TestASubtreeThatIsCutForItsSizeHidesNothing(t *testing.T) {
 		}
 		w.mkdir(w.b, "show/.snap/s")
 		w.holdsTree("show/.snap/s", files)
-		w.equal("ordinary pages", w.a.Counters().Calls["list"], 2)
+		w.equal("ordinary pages", w.a.Counters().Calls["list"], 1)
 	})
 }
