@@ -187,7 +187,7 @@ func (s *store) admitWrite(ctx context.Context, request *pb.WriteRequest) error 
 func (s *store) stageForCaller(ctx context.Context, w *engine.Write) error {
 	light := *w
 	light.OnlyIfLight = true
-	if err := s.stage(&light); !errors.Is(err, engine.ErrHeavy) {
+	if err := s.stageMetered(ctx, &light); !errors.Is(err, engine.ErrHeavy) {
 		return err
 	}
 	if err := wire.Charge(ctx, wire.Cost{Bulk: int(w.Length)}); err != nil {
@@ -198,6 +198,11 @@ func (s *store) stageForCaller(ctx context.Context, w *engine.Write) error {
 		return err
 	}
 	defer give()
+	return s.stageMetered(ctx, w)
+}
+
+func (s *store) stageMetered(ctx context.Context, w *engine.Write) error {
+	defer wire.Writing(ctx, len(w.Data))()
 	return s.stage(w)
 }
 

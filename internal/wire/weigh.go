@@ -70,7 +70,21 @@ type Meter interface {
 	Charge(context.Context, Cost) error
 }
 
+// DiskMeter is a Meter that also wants to know how well a store's disk keeps up.
+type DiskMeter interface {
+	// Writing says that bytes wait for the disk until done is called.
+	Writing(bytes int) (done func())
+}
+
 type meterKey struct{}
+
+// Writing is DiskMeter.Writing for the handler of a call in the Bulk lane.
+func Writing(ctx context.Context, bytes int) (done func()) {
+	if meter, ok := ctx.Value(meterKey{}).(DiskMeter); ok {
+		return meter.Writing(bytes)
+	}
+	return func() {}
+}
 
 // Charge lets the handler of a call that has Work, or is in the Bulk lane, bill its caller for work that the request did not show.
 func Charge(ctx context.Context, cost Cost) error {

@@ -102,6 +102,7 @@ type budget struct {
 	shares   map[uint64]*share // By the serial number of the credential.
 	accounts map[accountKey]*account
 	swept    time.Time
+	price    writePrice
 
 	// The last two modest accounts that saved, the latest first. So one is always
 	// another than the account that asks.
@@ -269,13 +270,13 @@ func (a *account) saveUp(now time.Time) {
 func (a *account) byteWork(message, bulk int, now time.Time) time.Duration {
 	a.saveUp(now)
 	cheap := min(bulk, burstBytes-a.burst)
-	if a.held[clientBulk].bytes > burstQueue {
+	if max(a.held[clientBulk].bytes, a.budget.price.queued) > burstQueue {
 		cheap = 0
 	}
 	if a.othersSave(now) {
 		a.burst += cheap
 	}
-	return time.Duration(message)*messageByteWork + time.Duration(bulk-cheap+cheap/burstDiscount)*bulkByteWork
+	return time.Duration(message)*messageByteWork + a.budget.price.of(bulk-cheap+cheap/burstDiscount)
 }
 
 // pace waits until the account may send a frame whose header has been read.
@@ -348,7 +349,7 @@ func (b *bill) Charge(ctx context.Context, cost wire.Cost) error {
 	if err == nil && wait > 0 && wire.Sleep(ctx, wait) != nil {
 		// The caller will try again, and would never catch up if it paid for every try.
 		// File data comes back at its lowest price, so cancelling earns nothing.
-		_, _ = b.add(wire.Cost{Work: -cost.Work - time.Duration(cost.Bulk)*bulkByteWork/burstDiscount})
+		_, _ = b.add(wire.Cost{Work: -cost.Work - time.Duration(cost.Bulk>>maxHalvings)*bulkByteWork/burstDiscount})
 		return wire.ErrOverloaded
 	}
 	return err
