@@ -66,7 +66,8 @@ type Config struct {
 	CacheDir      string
 	CacheDirBytes int64 // The most that it may hold; 0 for 10 GiB.
 	// ForwardAbove is the size above which a write leaves the client once, and the stores pass
-	// it on. A smaller one is sent to all three of its stores. It is 0 for 256 KiB.
+	// it on. A smaller one is sent to all three of its stores. It is 0 for 256 KiB, or up to 1 MiB for a
+	// small frame that is being closed, if the link has proved fast enough.
 	ForwardAbove int
 	// ReadLeases is the operator's word that this machine's clocks run on while it is paused.
 	// Without it the client takes read leases only if it finds that it is on no hypervisor.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
@@ -13,8 +14,11 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// oneGroup has three stores, and clients that need receipts.
-var oneGroup = sim.Options{Stores: 3, Clients: credential.Holder{Role: credential.Render}}
+// oneGroup has three stores, and clients that need receipts. They forward every large write, although the simulated link is fast.
+var oneGroup = sim.Options{
+	Stores: 3, Clients: credential.Holder{Role: credential.Render},
+	Configure: func(config *client.Config) { config.ForwardAbove = 256 << 10 },
+}
 
 // countBulk counts the file data that client a sends, and leaves each call's fate to a hook, if there is one.
 func (w *world) countBulk(hook simnet.Hook) *atomic.Int64 {
@@ -78,6 +82,33 @@ func TestAFrameLeavesItsClientOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASmallFrameNeedsNoForwarderOnAFastLink(t *testing.T) {
+	runWith(t, sim.Options{Stores: 3}, func(w *world) {
+		var pings, transfer atomic.Int64
+		sent := w.countBulk(func(call simnet.Call) simnet.Fate {
+			if call.From == "a" && call.Request.Method == wire.Ping.ID {
+				pings.Add(1)
+			}
+			return delayed(time.Duration(transfer.Load() * int64(len(call.Request.Bulk))))
+		})
+		copiesAndPings := func(earlierSaves, size int) []int64 {
+			for range earlierSaves + 1 {
+				time.Sleep(100 * time.Millisecond)
+				sent.Store(0)
+				pings.Store(0)
+				w.save(w.a, "frame", noise(1, size))
+			}
+			time.Sleep(100 * time.Millisecond)
+			return []int64{sent.Load() / int64(size), min(pings.Load(), 1)}
+		}
+		w.equal("the first frame", copiesAndPings(0, mib/2), []int{1, 1})
+		w.equal("the second", copiesAndPings(0, mib/2), []int{3, 0})
+		w.equal("a larger one", copiesAndPings(0, 2*mib+mib/2), []int{1, 1})
+		transfer.Store(int64(4 * time.Millisecond))
+		w.equal("once the link has slowed to 1 Gbit/s", copiesAndPings(16, mib/2), []int{1, 1})
+	})
 }
 
 func TestAPausedStoreIsNotChosenToForward(t *testing.T) {

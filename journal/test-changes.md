@@ -885,3 +885,8 @@ beside forks, it staged 226 parts of 520,192 or 1,040,384 bytes. Every write was
 This test and `TestUpStatusDownAndUpAgain` now demand at least those bytes at the first healthy answer, more only beside a backlog, and exactly those in the end.
 A surplus can therefore hide a copy that is missing for a moment. Reading this change also showed that a store could report no backlog while it still counted bytes that it was dropping, which is fixed.
 This one also looks at each store. Its faults, timing and limits are the same: a first version waited for the trim before the faults, and a second reader found that this lost coverage.
+
+## The forwarders' tests name their threshold
+
+A client now sends every copy of a small frame itself if its link is fast, and the simulated link is. `TestASlowForwarderIsUsedOnce` then met no slow forwarder in most runs, and failed with 0 slow saves.
+The clients in `client/forward_test.go` now set `ForwardAbove` to the old default, which switches that off. Their workloads and limits are as before. `TestASmallFrameNeedsNoForwarderOnAFastLink` covers the default.

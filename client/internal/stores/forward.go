@@ -118,8 +118,26 @@ func (p *Pool) candidates(v *view, group *pb.Group) (all, fresh []*pb.Store) {
 	return all, slices.DeleteFunc(slices.Clone(all), stale)
 }
 
-// chooseForwarder returns nil if no member is fit, and the client must send every copy.
-func (p *Pool) chooseForwarder(ctx context.Context, v *view, group *pb.Group) *pb.Store {
+// hasTimeForCopies reports whether the link takes the large writes under way as quickly as 1 Gbit/s takes forwardAbove.
+// Sending every copy is then faster than a ping and a hop, and no single store can delay the write.
+func (p *Pool) hasTimeForCopies() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.link.carries(p.largeBytes, time.Duration(p.forwardAbove)*byteTime)
+}
+
+func (p *Pool) noteSpeed(bytes int, took time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.link.note(bytes, took)
+}
+
+// chooseForwarder returns nil if the client is to send every copy, as it must if no member is fit.
+func (s *sending) chooseForwarder(ctx context.Context, v *view, group *pb.Group) *pb.Store {
+	p := s.pool
+	if s.awaited && p.heedsLink && p.hasTimeForCopies() {
+		return nil
+	}
 	all, fresh := p.candidates(v, group)
 	if len(fresh) > 0 {
 		return fresh[rand.IntN(len(fresh))]
@@ -228,8 +246,9 @@ func (s *sending) deliver(ctx context.Context, store uint32, address string) (*p
 	write := func(ctx context.Context, request *pb.WriteRequest, bulk [][]byte) (*pb.WriteReply, error) {
 		began := time.Now()
 		reply, _, err := wire.Write.CallBulk(ctx, p.node, address, request, bulk)
-		if err == nil {
-			s.ample.CompareAndSwap(nil, new(began.Add(outpacedBy*time.Since(began))))
+		took := time.Since(began)
+		if first := err == nil && s.ample.CompareAndSwap(nil, new(began.Add(outpacedBy*took))); first && s.bytes > p.forwardAbove {
+			p.noteSpeed(s.bytes, took)
 		}
 		// An answer after the quorum may come from a store that is about to stall again.
 		if err == nil && f != nil && f.open.Err() == nil {

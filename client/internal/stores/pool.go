@@ -57,6 +57,7 @@ type Pool struct {
 	seed      uint64
 	// forwardAbove is the size of the largest write that goes to every member of its group.
 	forwardAbove  int
+	heedsLink     bool // A fast link allows exceptions to that. See hasTimeForCopies.
 	current       atomic.Pointer[view]
 	reads, writes wire.Flow
 	staging       wire.Line // It follows the calls of all writes.
@@ -73,7 +74,8 @@ type Pool struct {
 	hopes map[versionKey]time.Duration // See lastHope.
 
 	records    map[uint32]record // By store.
-	largeBytes int               // Of the writes above forwardAbove that have no quorum yet.
+	link       linkSpeed
+	largeBytes int // Of the writes above forwardAbove that have no quorum yet.
 
 	hotFor      int    // How many more reads go through the proxy, unless one is hot.
 	proxyChoice uint64 // The proxy's place in this client's random sequence of stores.
@@ -100,7 +102,7 @@ func NewPool(ctx context.Context, node *wire.Node, refresh func(), launching fun
 	p := &Pool{
 		ctx: ctx, node: node, launching: launching, refresh: refresh, seed: rand.Uint64(),
 		suspects: map[uint32]time.Time{}, behind: map[uint32]int{},
-		records: map[uint32]record{}, forwardAbove: cmp.Or(forwardAbove, defaultForwardAbove),
+		records: map[uint32]record{}, forwardAbove: cmp.Or(forwardAbove, defaultForwardAbove), heedsLink: forwardAbove == 0,
 	}
 	p.current.Store(&view{Map: &placement.Map{}})
 	return p

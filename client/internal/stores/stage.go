@@ -63,6 +63,9 @@ type Write struct {
 	// or is sent again, knows of the snapshots that were taken meanwhile.
 	Context func() *pb.Context
 
+	// Awaited says that a commit waits for this write, and for no other of its file.
+	Awaited bool
+
 	// If Earlier is set, the same contents are also that version, overlaid with
 	// Since. That is tried first.
 	Earlier *Staged
@@ -202,7 +205,7 @@ func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, group *p
 		Object: &pb.Object{Index: w.Index, Version: request.Version, Length: request.Length, Sequence: request.Context.GetSequence()},
 		ended:  make(map[uint32]chan struct{}, placement.Replicas),
 	}
-	out := &sending{pool: p, transfer: transfer, staged: staged, earlier: plan.Earlier, request: request, bulk: bulk, bytes: plan.Extents.Bytes()}
+	out := &sending{pool: p, transfer: transfer, staged: staged, earlier: plan.Earlier, request: request, bulk: bulk, bytes: plan.Extents.Bytes(), awaited: w.Awaited}
 	return out, out.run(ctx, v, group, patience)
 }
 
@@ -283,6 +286,7 @@ type sending struct {
 	request  *pb.WriteRequest
 	bulk     [][]byte
 	bytes    int
+	awaited  bool
 
 	forwarding *forwarding // Nil if every member gets the bytes from this client.
 
@@ -307,7 +311,7 @@ func (s *sending) run(ctx context.Context, v *view, group *pb.Group, patience ti
 	calls, cancel := context.WithCancel(s.transfer.Follow(p.ctx)) // The third may outlive the write.
 	if s.bytes > p.forwardAbove && len(s.request.Extents) == 1 && s.earlier == nil {
 		defer p.countLarge(s.bytes)()
-		if forwarder := p.chooseForwarder(ctx, v, group); forwarder != nil {
+		if forwarder := s.chooseForwarder(ctx, v, group); forwarder != nil {
 			s.forwarding = s.startForwarding(calls, forwarder)
 			defer s.forwarding.settle()
 		}

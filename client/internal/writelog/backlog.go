@@ -1,16 +1,5 @@
 package writelog
 
-import "time"
-
-// Every close waits for all that was written before it, so writers are held
-// to a window of unstaged bytes that drains in about drainTime.
-const (
-	drainTime     = 8 * time.Millisecond
-	minWindow     = 3 << 20
-	initialWindow = 8 << 20
-	maxWindow     = 32 << 20
-)
-
 // backlog measures what has been accepted and is not yet committed.
 type backlog struct {
 	// dirty is the sum of the costs of all changes in the log. Once it has reached
@@ -19,21 +8,9 @@ type backlog struct {
 	// unstaged is the sum of the bytes of the running jobs. Once it has reached window,
 	// only files without a running job find room.
 	unstaged int64
-	window   int64 // Stays between minWindow and maxWindow.
+	window   window
 	// arriving is the sum of the footprints of the jobs whose writes may yet reach a store.
 	arriving int64
-}
-
-// staged notes the end of a job, and steers the window by how long it took.
-func (b *backlog) staged(bytes int64, took time.Duration) {
-	if b.unstaged >= b.window/2 {
-		if took > drainTime {
-			b.window = max(b.window-bytes/2, minWindow)
-		} else {
-			b.window = min(b.window+bytes/4, maxWindow)
-		}
-	}
-	b.unstaged -= bytes
 }
 
 func (l *Log) charge(cost int64) {
@@ -67,7 +44,7 @@ func (l *Log) HasRoom(inode Inode, author Handle, splits bool) bool {
 		return false // Split writes that overlap could put off a cut for ever, so new ones wait for it.
 	}
 	// The window holds back the files that fill it, not a frame beside them.
-	return l.backlog.unstaged < l.backlog.window || !inode.Uncommitted().Staging()
+	return l.backlog.unstaged < l.backlog.window.bytes || !inode.Uncommitted().Staging()
 }
 
 // longestSplitWrite returns an empty one if there is none.

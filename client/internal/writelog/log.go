@@ -88,7 +88,7 @@ type Log struct {
 func New(host Host, maxDirty int64) *Log {
 	return &Log{
 		host: host, splitWrites: map[Handle]*splitWrite{}, abandoned: map[realm.Shard]uint64{},
-		backlog: backlog{maxDirty: maxDirty, window: initialWindow},
+		backlog: backlog{maxDirty: maxDirty, window: window{bytes: initialWindow}},
 	}
 }
 
@@ -118,6 +118,9 @@ func (s *stretch) long() bool {
 // Append puts operations or barriers at the end of the log, and cuts it.
 func (l *Log) Append(entries ...*Entry) {
 	l.open.followers = append(l.open.followers, entries...)
+	if l.backlog.unstaged >= minWindow {
+		l.backlog.window.waitedFor = time.Now()
+	}
 	if l.Cut(); l.open.obstacle != nil {
 		l.stageAhead()
 	}

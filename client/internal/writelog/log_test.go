@@ -229,3 +229,49 @@ func TestAnEndedLogTellsWhatMayHaveBeenApplied(t *testing.T) {
 		h.equal("changes, dirty bytes and commits", []int{len(f.changes), int(h.DirtyBytes()), len(h.commits)}, []int{0, 0, 1})
 	})
 }
+
+func TestOnlyAStreamThatIsAloneGetsTheWholeWindow(t *testing.T) {
+	run(t, func(h *host) {
+		stream, finished := newFile(1), 0
+		h.Log = writelog.New(h, 1<<40)
+		object := [][]byte{make([]byte, mib)}
+		round := func(meanwhile func()) (objects int) { // Each takes as long as a spinning disk's sync.
+			for h.HasRoom(stream, stream, false) {
+				h.Write(stream, stream, uint64(len(h.jobs)+1)*mib, object[0], object)
+			}
+			meanwhile()
+			h.pass(20 * time.Millisecond)
+			for objects = len(h.jobs) - finished; finished < len(h.jobs); finished++ {
+				h.finish(finished)
+			}
+			return objects
+		}
+		after := func(rounds int, meanwhile func()) (objects int) {
+			for range rounds {
+				objects = round(meanwhile)
+			}
+			return objects
+		}
+		h.equal("objects in the window of a lone stream", after(10, func() {}), 32)
+		h.equal("objects in the window beside other calls", after(10, func() { h.chmod(2) }), 3)
+	})
+}
+
+// unclearRun is a run whose marker is still on its way.
+type unclearRun struct{}
+
+func (unclearRun) FindEnd()                                {}
+func (unclearRun) Progress() writelog.Progress             { return writelog.Unclear }
+func (unclearRun) LatestCall() (writelog.Progress, uint64) { return writelog.Unclear, 0 }
+
+func TestACloseStagesAheadUnlessTheWriteGoesOn(t *testing.T) {
+	for patience, jobs := range map[time.Duration]int{0: 1, time.Second: 0} {
+		run(t, func(h *host) {
+			f := newFile(1)
+			h.WritePiece(writelog.Piece{Inode: f, Handle: f, Call: unclearRun{}, More: true, Patience: patience}, 0, make([]byte, 1000), nil)
+			h.KeepsLease(f, false)
+			h.Append(writelog.NewBarrier())
+			h.equal("jobs", len(h.jobs), jobs)
+		})
+	}
+}

@@ -73,7 +73,7 @@ type Piece struct {
 	Bytes  int
 	Append bool // The piece goes to the file's end, wherever Offset points.
 	More   bool // The write may continue in the handle's next request.
-	// Patience is the silence after which a hidden write clearly won't.
+	// Patience is the silence after which a hidden write clearly won't. It is zero if this piece is probably the last.
 	Patience time.Duration
 }
 
@@ -90,10 +90,11 @@ type splitWrite struct {
 	// tied says that the file has had another change since, so that the pieces cannot be taken out.
 	tied bool
 
-	last   bool // The last piece has been logged, and is about to be answered.
-	busy   bool // The next piece has come, so silence means nothing.
-	queued bool // That piece waits for a longer write to end.
-	wanted bool // Somebody waits for its file's lease, or for its memory.
+	expectsMore bool // The latest piece is unlikely to be the last.
+	last        bool // The last piece has been logged, and is about to be answered.
+	busy        bool // The next piece has come, so silence means nothing.
+	queued      bool // That piece waits for a longer write to end.
+	wanted      bool // Somebody waits for its file's lease, or for its memory.
 	// recalled is since when another client has waited for that lease, or zero.
 	recalled time.Time
 
@@ -180,6 +181,7 @@ func (l *Log) WritePiece(p Piece, offset uint64, data []byte, copies [][]byte) *
 	w.tied, w.cost, w.next = tied, w.cost+l.open.cost-cost, offset+uint64(len(data))
 	w.start, w.shift = min(w.start, offset), offset-p.Offset
 	w.caller, w.last, w.busy, w.queued = p.Caller, !p.More, false, false
+	w.expectsMore = p.Patience > 0
 	// The pause that is running began before this piece.
 	w.patience, w.silence = patience, max(time.Until(w.due), 0)-w.pause
 	return ch

@@ -79,7 +79,10 @@ func (l *Log) stageAhead() {
 	if _, isRun := l.open.obstacle.call.(Run); !isRun {
 		return
 	}
-	mayWriteOn := func(author Handle) bool { w := l.splitWrites[author]; return w != nil && (w.busy || !w.wanted) }
+	mayWriteOn := func(author Handle) bool {
+		w := l.splitWrites[author]
+		return w != nil && (w.busy || w.expectsMore || !w.wanted)
+	}
 	for _, ch := range l.open.changes {
 		if slices.ContainsFunc(ch.Authors, mayWriteOn) {
 			continue
@@ -122,6 +125,7 @@ func (l *Log) startJob(ch *Change, index uint64) {
 		Inode: ch.Inode, Write: stores.Write{Shard: ch.span.Shard, Index: index, Extents: slices.Clone(patch.All)},
 		change: ch, floor: l.host.LastVersion() + 1, bytes: int64(patch.All.Bytes()), started: time.Now(), done: make(chan struct{}),
 	}
+	j.Write.Awaited = len(ch.Patches) == 1 && (ch.sealed || l.open.cutWanted)
 	if ch.NeedsBase(index) {
 		j.Write.Keep = oplog.Share(ch.Kept, index)
 	}
@@ -145,7 +149,8 @@ func (l *Log) startJob(ch *Change, index uint64) {
 func (l *Log) Staged(j *Job, staged *stores.Staged) {
 	j.staged = staged
 	close(j.done)
-	l.backlog.staged(j.bytes, time.Since(j.started))
+	l.backlog.window.staged(j.bytes, l.backlog.unstaged, time.Since(j.started))
+	l.backlog.unstaged -= j.bytes
 	l.arrived(j)
 	l.host.Progressed()
 	if staged == nil || staged.Abandoned || j.dropped || j.Earlier != nil {
