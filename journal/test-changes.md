@@ -890,3 +890,10 @@ This one also looks at each store. Its faults, timing and limits are the same: a
 
 A client now sends every copy of a small frame itself if its link is fast, and the simulated link is. `TestASlowForwarderIsUsedOnce` then met no slow forwarder in most runs, and failed with 0 slow saves.
 The clients in `client/forward_test.go` now set `ForwardAbove` to the old default, which switches that off. Their workloads and limits are as before. `TestASmallFrameNeedsNoForwarderOnAFastLink` covers the default.
+## Leases without a term
+
+- A client that trusts no clock now has a cache, and the witness of `TestLeases` is such a client. It gets a cache of one byte, which the renewal before each use empties, so it still reads everything from the shards.
+  The test's readers, faults, judge and random draws are the same. Its body moved into `library.run`, which the new `TestLeasesWithoutTerms` shares. Slow answers now include `RenewAtOnce`.
+- `TestAStatWithoutLeasesAsksOnceForEachStep` demanded 20 to 30 reads for 20 steps. `TestACallWithoutClocksAsksEachShardOnce` replaces it, and allows 7 on four shards.
+- `TestAStepFromARemovedDirectoryAsksTheShard` makes the same reads in a walk, since `LookupAfterStat` is gone.
+- The hostile client's tests also send `RenewAtOnce`, and the test of roles tries methods up to 4,095.
