@@ -271,6 +271,7 @@ func (f *File) confirmLocked(ctx context.Context, done bool) error {
 		return err
 	}
 	c.reviewLocked(n)
+	c.session.log.EndTurn(n)
 	if c.session.log.InSplitWrite(f) {
 		writes-- // Another thread's write() may be under way, and then the barrier passes it.
 	}

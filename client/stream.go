@@ -63,3 +63,16 @@ func (f *File) yieldLocked(ctx context.Context, bytes int) error {
 	_ = wire.Sleep(ctx, min(restFactor*time.Since(began), maxRest))
 	return interrupted(ctx)
 }
+
+// maxTurnWait bounds the wait of a file that others keep overtaking.
+const maxTurnWait = 50 * time.Millisecond
+
+// awaitTurnLocked holds back the beginning of a file while a small frame is being written (writelog/turn.go). It gives up Client.mu meanwhile.
+func (f *File) awaitTurnLocked(ctx context.Context, caller uint64, beginsFile bool) {
+	c := f.client
+	for began := time.Now(); c.session.log.MustAwaitTurn(f.inode, caller, beginsFile && time.Since(began) < maxTurnWait); {
+		if c.await(ctx, c.changed.next()) != nil {
+			return // Admission notices that too, if it has to wait.
+		}
+	}
+}

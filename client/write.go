@@ -156,6 +156,7 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 			err = tell(err)
 		}
 	}()
+	f.awaitTurnLocked(ctx, w.Caller, n.size() == 0 && !w.WriteBack)
 	if err := f.yieldLocked(ctx, len(w.Data)); err != nil {
 		return 0, err
 	}
@@ -249,6 +250,7 @@ func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.session.log.EndSplitWritesTo(f.inode)
+	f.awaitTurnLocked(ctx, 0, size == 0)
 	change := admission{file: f, write: &Write{}, sizeAfter: func(uint64) uint64 { return size }}
 	err := change.await(ctx, toResize)
 	if err == nil && (mayShorten || size > f.inode.size()) {

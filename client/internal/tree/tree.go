@@ -53,9 +53,9 @@ type Tree[I HostInode] struct {
 	*Table[I]
 	subtrees subtrees
 
-	host   Host
-	config Config
-	cache  *metacache.Cache
+	host     Host
+	config   Config
+	cache    *metacache.Cache
 	renewals map[realm.Shard]*renewals
 }
 

@@ -72,6 +72,8 @@ type Log struct {
 	queue []*Entry
 	// splitWrites has the write() calls that may continue. Their pieces are all in the open stretch.
 	splitWrites map[Handle]*splitWrite
+	// turn is nil unless a file has it (turn.go). No file has while a cut is wanted.
+	turn *turn
 
 	// commits is the number of the latest commit.
 	commits uint64
@@ -100,7 +102,7 @@ type stretch struct {
 	releases []Inode
 	// followers enter the queue behind the changes and releases.
 	followers []*Entry
-	// cutWanted says that a split write has put off a cut. The other two lists are empty without it.
+	// cutWanted says that a split write has put off a cut. The other two lists are empty without it, but for followers during a turn.
 	cutWanted bool
 	obstacle  *splitWrite // One that has, and whose timer tries again.
 
@@ -120,6 +122,9 @@ func (l *Log) Append(entries ...*Entry) {
 	l.open.followers = append(l.open.followers, entries...)
 	if l.backlog.unstaged >= minWindow {
 		l.backlog.window.waitedFor = time.Now()
+	}
+	if l.turnPutsOffCut() {
+		return
 	}
 	if l.Cut(); l.open.obstacle != nil {
 		l.stageAhead()
@@ -153,6 +158,7 @@ func (l *Log) isCutDue() bool { return l.open.long() || l.open.cost >= l.backlog
 
 // Cut moves the open stretch to the queue, as soon as that would divide no split write.
 func (l *Log) Cut() {
+	l.forgetTurn()
 	l.open.cutWanted = true
 	if l.ended {
 		return
@@ -243,6 +249,7 @@ func (l *Log) Changes() iter.Seq[*Change] {
 // The host must cancel the jobs and commits that are running.
 func (l *Log) End(unknown, unsent error) {
 	l.ended = true
+	l.forgetTurn()
 	if l.tender != nil {
 		l.tender.Stop()
 	}

@@ -270,6 +270,7 @@ func TestACloseStagesAheadUnlessTheWriteGoesOn(t *testing.T) {
 			f := newFile(1)
 			h.WritePiece(writelog.Piece{Inode: f, Handle: f, Call: unclearRun{}, More: true, Patience: patience}, 0, make([]byte, 1000), nil)
 			h.KeepsLease(f, false)
+			h.EndTurn(f)
 			h.Append(writelog.NewBarrier())
 			h.equal("jobs", len(h.jobs), jobs)
 		})

@@ -167,6 +167,7 @@ func (l *Log) PieceArrived(p Piece) {
 
 // WritePiece is Write for a piece that has arrived. The offset is where it truly goes.
 func (l *Log) WritePiece(p Piece, offset uint64, data []byte, copies [][]byte) *Change {
+	l.offerTurn(p)
 	w, patience := l.splitWrites[p.Handle], cmp.Or(p.Patience, defaultPatience)
 	if w == nil && !p.More {
 		return l.Write(p.Inode, p.Handle, offset, data, copies)

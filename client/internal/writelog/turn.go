@@ -1,0 +1,82 @@
+package writelog
+
+import "time"
+
+// Saves that overlap on one mount are much dearer than saves in a row. Interleaved writes must be committed in
+// one step, often across shards (P2), and each create or rename cuts the other frames in two.
+//
+// So a file that is being written from empty has the turn, for as long as a small frame takes. Meanwhile other new
+// files wait with their first write, and operations wait for the cut that its close will bring. That only orders
+// calls that have not returned, so no promise depends on it. journal/taking-turns.md has the measurements.
+
+const (
+	// A turn ends once its file has had no write for turnSilence, and after maxTurn or maxTurnBytes at the latest.
+	turnSilence  = 2 * time.Millisecond
+	maxTurn      = 15 * time.Millisecond
+	maxTurnBytes = 2 << 20
+)
+
+type turn struct {
+	inode  Inode
+	handle Handle
+	caller uint64 // 0 if it is not known.
+	began  time.Time
+	timer  *time.Timer
+}
+
+// offerTurn precedes the logging of a piece. Only the kernel's writes get turns, since the library's follow each other in microseconds.
+func (l *Log) offerTurn(p Piece) {
+	if _, isRun := p.Call.(Run); !isRun || !p.More || l.turn != nil || l.open.cutWanted || Size(p.Inode) > 0 {
+		return
+	}
+	t := &turn{inode: p.Inode, handle: p.Handle, caller: p.Caller, began: time.Now()}
+	t.timer = l.host.After(turnSilence, func() { l.reviewTurn(t) })
+	l.turn = t
+}
+
+func (l *Log) reviewTurn(t *turn) {
+	switch {
+	case l.turn != t:
+	case time.Since(l.open.latest) >= turnSilence || time.Since(t.began) >= maxTurn || Size(t.inode) > maxTurnBytes:
+		l.EndTurn(t.inode)
+	default:
+		t.timer.Reset(turnSilence)
+	}
+}
+
+// turnPutsOffCut is false if the file's run has ended, as it has when an operation is on that very file.
+func (l *Log) turnPutsOffCut() bool {
+	return l.turn != nil && l.InSplitWrite(l.turn.handle) && l.splitWrites[l.turn.handle].progress() != Returned
+}
+
+// MustAwaitTurn reports whether a change that begins a file anew should wait for Host.Progressed.
+// Any other change to another file ends the turn, and so does one by the turn's own thread.
+func (l *Log) MustAwaitTurn(inode Inode, caller uint64, beginsFile bool) bool {
+	t := l.turn
+	if t == nil || t.inode == inode {
+		return false
+	}
+	if beginsFile && (caller == 0 || caller != t.caller) {
+		return true
+	}
+	l.EndTurn(t.inode)
+	return false
+}
+
+// EndTurn ends a file's turn, if it has it, and makes the cut that has been put off.
+func (l *Log) EndTurn(inode Inode) {
+	if l.turn == nil || l.turn.inode != inode {
+		return
+	}
+	if l.forgetTurn(); len(l.open.followers) > 0 {
+		l.Cut()
+	}
+}
+
+func (l *Log) forgetTurn() {
+	if l.turn != nil {
+		l.turn.timer.Stop()
+		l.turn = nil
+		l.host.Progressed()
+	}
+}

@@ -1,0 +1,69 @@
+package writelog_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/client/internal/writelog"
+)
+
+// promptRun is a run whose marker comes back at once.
+type promptRun struct{ ended bool }
+
+func (r *promptRun) FindEnd() { r.ended = true }
+
+func (r *promptRun) Progress() writelog.Progress {
+	if r.ended {
+		return writelog.Returned
+	}
+	return writelog.Unclear
+}
+
+func (r *promptRun) LatestCall() (writelog.Progress, uint64) { return r.Progress(), 0 }
+
+func (h *host) extend(f *file, r *promptRun) {
+	p := writelog.Piece{Inode: f, Handle: f, Caller: 1, Call: r, More: true, Offset: writelog.Size(f)}
+	h.PieceArrived(p)
+	h.WritePiece(p, p.Offset, make([]byte, 1000), nil)
+}
+
+func TestAnOperationWaitsForTheCloseOfASmallFrame(t *testing.T) {
+	run(t, func(h *host) {
+		frame, next, r := newFile(1), newFile(2), new(promptRun)
+		h.extend(frame, r)
+		h.chmod(1)
+		h.equal("the next frame waits", h.MustAwaitTurn(next, 2, true), true)
+		h.extend(frame, r)
+		h.equal("a marker was sent", r.ended, false)
+		h.EndSplitWritesBy(1)
+		h.Release(frame)
+		h.equal("the next frame waits", h.MustAwaitTurn(next, 2, true), false)
+		h.finish(0)
+		h.equal("jobs, and steps in the commit", []int{len(h.jobs), len(h.commits[0].Steps)}, []int{1, 2})
+	})
+}
+
+func TestATurnAlwaysEndsSoon(t *testing.T) {
+	for name, meanwhile := range map[string]func(*host, *file, *promptRun){
+		"its writer pauses":        func(h *host, _ *file, _ *promptRun) { h.pass(2500 * time.Microsecond) },
+		"its writer begins a file": func(h *host, _ *file, _ *promptRun) { h.MustAwaitTurn(newFile(2), 1, true) },
+		"an older file is written": func(h *host, _ *file, _ *promptRun) { h.MustAwaitTurn(newFile(2), 2, false) },
+		"its writer never stops": func(h *host, f *file, r *promptRun) {
+			for range 25 {
+				h.pass(700 * time.Microsecond)
+				h.extend(f, r)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(h *host) {
+				frame, r := newFile(1), new(promptRun)
+				h.extend(frame, r)
+				h.chmod(1)
+				meanwhile(h, frame, r)
+				h.equal("the cut has begun", r.ended, true)
+				h.equal("the next frame waits", h.MustAwaitTurn(newFile(3), 3, true), false)
+			})
+		})
+	}
+}
