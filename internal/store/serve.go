@@ -201,6 +201,10 @@ func (s *store) stageForCaller(ctx context.Context, w *engine.Write) error {
 	return s.stageMetered(ctx, w)
 }
 
+func (s *store) gatherLoop(ctx context.Context) {
+	s.engine.GatherPatched(ctx, func(id engine.ID, err error) { s.noteDamage(id, err) })
+}
+
 func (s *store) stageMetered(ctx context.Context, w *engine.Write) error {
 	defer wire.Writing(ctx, len(w.Data))()
 	return s.stage(w)

@@ -184,6 +184,7 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 			loops.Go(func() error { s.repairLoop(ctx, in); return nil })
 		}
 		loops.Go(func() error { s.reachLoop(ctx, config.Advertise); return nil })
+		loops.Go(func() error { s.gatherLoop(ctx); return nil })
 		loops.Go(func() error { s.probeLoop(ctx, dir); return nil })
 		loops.Go(func() error { s.witnessLoop(ctx, dir); return nil })
 		return s.reportLoop(ctx, config, dir)

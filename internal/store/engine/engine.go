@@ -95,6 +95,7 @@ type Engine struct {
 	recorded recorded
 	keeper   keeper
 	lacking  lacking
+	patched  chan ID         // See GatherPatched.
 	stopped  context.Context // Its cause is the first failure.
 	fail     context.CancelCauseFunc
 
@@ -166,6 +167,7 @@ func Open(ctx context.Context, config Config) (*Engine, error) {
 
 func open(ctx context.Context, config Config) (*Engine, error) {
 	e := &Engine{config: config, segments: map[segmentID]*segment{}, catalog: newCatalog(), groupSizes: map[uint32]int64{}, trash: newTrash()}
+	e.patched = make(chan ID, 16)
 	e.stopped, e.fail = context.WithCancelCause(context.Background())
 	defer context.AfterFunc(ctx, func() { e.fail(ctx.Err()) })()
 	rebuild, err := e.prepareRebuild()

@@ -160,6 +160,7 @@ func (e *Engine) writeOn(base *layout, w *Write) error {
 		return ErrNoSpace
 	}
 	defer e.space.admitted(int64(a.size()))
+	defer e.notePatched(w.ID, len(shared), len(l.extents))
 	return e.append(a)
 }
 
