@@ -1,0 +1,38 @@
+# The way of a save's bytes
+
+Figures are from six cores of a noisy virtual machine with one disk, unless they say otherwise.
+
+## A small frame needs no forwarder
+
+A frame of 256 KiB to 1 MiB left at its close, after a ping, by way of a [forwarder](forwarding.md). That threshold suits 1 Gbit/s. The client now keeps the speeds of its last 16 large writes, up to the first confirmation.
+If one of them shows that the link takes all its large writes under way in 2 ms, a frame of one object that somebody waits for goes to all three stores. That saves three pings, two calls and a hop, and no single store can delay it.
+
+| Option | Why not |
+|---|---|
+| Ping while the frame is being written | It hides the ping alone, and must choose the group before the write. |
+| Send the bytes into the stores' memory as they are written | It could hide the transfer, about 0.2 ms for 400 KB. But each piece wakes a thread in every store, which is what costs most here, and stores would hold memory for writes that may never come. Whole objects leave early as it is. |
+
+## A lone stream's window
+
+The window shrank to 3 MiB wherever staging took over 8 ms, as with spinning disks or a long round trip. That rule now applies only for a second after somebody has had to wait behind the window.
+Otherwise a job may take 100 ms more than the fastest. With 20 ms for each staging, the window is now 32 MiB. A fixed window of 32 MiB would be simpler, but on a link of 10 Mbit/s the first save would wait 27 s for it.
+
+## A much patched object
+
+Every 64th patch or so writes its object out whole, and read the pieces first, one seek at a time. The store now reads them four patches earlier, in the background. 900 patches of 4 KiB with fsync, two runs in turn:
+the p99.5 fell from 24 and 31 ms to 12 and 16, with a p50 of about 4.
+
+The rewrite itself stays in that patch. One in the background would lose the race against a client that patches without a pause, since each new version shares the old pieces again.
+
+## The stores' CPU for a stream
+
+It is 5.6 to 5.9 s a GiB, and the profile is flat: sending to the two peers 22%, receiving 13%, the disk's calls 11%, Go's scheduler and monitor 17%, copies 7%, CRCs 6%. Tried alone, two runs each, and not kept:
+
+| | s a GiB | Why not |
+|---|---|---|
+| Reno in place of this machine's BBR | 5.1, 5.3 | That is the operator's choice, and it matters more on a real network. |
+| `SO_RCVLOWAT` while a large frame arrives | 5.5, 5.5 | It is barely outside the noise, and hides the progress of a slow link. |
+| One Go processor (one run) | 5.3 | The stream was 14% slower. |
+| `GOGC=400` (one run) | 5.9 | No gain. |
+
+Lending the forwarder's buffer to its two replies would save 5% at most. We did not build it, since no Network has shared buffers.
