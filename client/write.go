@@ -197,6 +197,7 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		ch.DropPrivileges(privilegesToDrop(ctx))
 		ch.Mapped = ch.Mapped || w.WriteBack
 		f.noteChangeLocked(s, was)
+		f.countWriteLocked(len(w.Data))
 		c.splitWrites.Store(int64(s.log.SplitWrites()))
 		s.log.CutIfLong()
 	}

@@ -57,7 +57,8 @@ type File struct {
 
 // Plan is a read as of one moment. Carrying it out needs no more metadata.
 type Plan struct {
-	Length int // How many bytes the read gives.
+	Dir    uint64 // See Config.Count.
+	Length int    // How many bytes the read gives.
 
 	parts  []part
 	stream bool

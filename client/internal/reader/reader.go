@@ -27,6 +27,8 @@ type Config struct {
 	Fetch       func(ctx context.Context, version *pb.Version, offset, length, least int) ([]byte, error)
 	MemoryBytes int64
 	Disk        *diskcache.Cache // Nil for none. The Reader closes it.
+	// Count, if set, is told the size of each such fetch, with the Plan.Dir of the read that began it.
+	Count func(dir uint64, bytes int)
 	// Cluster and Era are part of each key on the disk, which other clusters' clients may have used.
 	Cluster, Era func() uint64
 }
@@ -88,16 +90,16 @@ func (r *Reader) Read(ctx context.Context, plan *Plan, p []byte) error {
 	pieces := make([]*cachedRange, len(plan.ahead))
 	asked := 0
 	for _, object := range plan.neighbours {
-		r.fetch(object, 0, realm.ObjectSize)
+		r.fetch(plan, object, 0, realm.ObjectSize)
 	}
 	for i, part := range plan.parts {
 		for ; plan.stream && asked < min(len(plan.ahead), i+1+int(plan.window)); asked++ {
 			if object := plan.ahead[asked]; object != nil {
-				pieces[asked] = r.fetch(object, 0, realm.ObjectSize)
+				pieces[asked] = r.fetch(plan, object, 0, realm.ObjectSize)
 			}
 		}
 		buffer := p[:part.To-part.From]
-		if err := r.readPart(ctx, part, pieces[i], buffer); err != nil {
+		if err := r.readPart(ctx, plan, part, pieces[i], buffer); err != nil {
 			return err
 		}
 		p, pieces[i] = p[len(buffer):], nil
@@ -106,13 +108,13 @@ func (r *Reader) Read(ctx context.Context, plan *Plan, p []byte) error {
 }
 
 // readPart takes the committed bytes from whole, or from blocks if that is nil.
-func (r *Reader) readPart(ctx context.Context, part part, whole *cachedRange, buffer []byte) error {
+func (r *Reader) readPart(ctx context.Context, plan *Plan, part part, whole *cachedRange, buffer []byte) error {
 	filled, committed := 0, min(part.To, part.Keep)-part.From
 	var pieces []*cachedRange
 	if whole != nil {
 		pieces = []*cachedRange{whole}
 	} else if part.base != nil {
-		pieces = r.fetchBlocks(part.base, part.From, part.From+committed)
+		pieces = r.fetchBlocks(plan, part.base, part.From, part.From+committed)
 	}
 	for _, piece := range pieces {
 		if err := await(ctx, piece); err != nil {
@@ -168,17 +170,17 @@ func (r *Reader) hasWhole(object *pb.Object) bool {
 
 // fetchBlocks returns the pieces that hold a range of an object, in order. They are fetched side by side.
 // Once the blocks of an object have cost as much time as all of it would, it is fetched too, for later reads.
-func (r *Reader) fetchBlocks(object *pb.Object, from, to int) (pieces []*cachedRange) {
+func (r *Reader) fetchBlocks(plan *Plan, object *pb.Object, from, to int) (pieces []*cachedRange) {
 	first := from - from%blockSize
 	cached := object.Length > smallFile && r.countBlocks(object, first, to) == (to-first+blockSize-1)/blockSize
 	if !cached && (object.Length <= smallFile || r.hasWhole(object)) {
-		return []*cachedRange{r.fetch(object, 0, realm.ObjectSize)}
+		return []*cachedRange{r.fetch(plan, object, 0, realm.ObjectSize)}
 	}
 	if !cached && r.countBlocks(object, 0, int(object.Length)) >= r.link.blocksPerObject() {
-		r.fetch(object, 0, realm.ObjectSize)
+		r.fetch(plan, object, 0, realm.ObjectSize)
 	}
 	for at := first; at < to; at += blockSize {
-		pieces = append(pieces, r.fetch(object, at, blockSize))
+		pieces = append(pieces, r.fetch(plan, object, at, blockSize))
 	}
 	return pieces
 }
@@ -195,7 +197,7 @@ func (r *Reader) countBlocks(object *pb.Object, first, to int) (count int) {
 
 // fetch returns a range of a version, which may still be on its way. Others may
 // come to wait for it too, so the fetch outlives its caller.
-func (r *Reader) fetch(object *pb.Object, offset, length int) *cachedRange {
+func (r *Reader) fetch(plan *Plan, object *pb.Object, offset, length int) *cachedRange {
 	piece, isNew := r.memory.Claim(rangeKey{KeyOf(object.Version), offset, length})
 	if !isNew {
 		r.hits.Add(1)
@@ -210,7 +212,7 @@ func (r *Reader) fetch(object *pb.Object, offset, length int) *cachedRange {
 	}
 	r.fetches.Go(func() {
 		end := r.link.begin(min(length, int(object.Length)-offset))
-		data, err := r.load(object, offset, length)
+		data, err := r.load(plan.Dir, object, offset, length)
 		end(err == nil)
 		r.memory.Fill(piece, data, cap(data), err)
 	})
@@ -218,9 +220,14 @@ func (r *Reader) fetch(object *pb.Object, offset, length int) *cachedRange {
 }
 
 // load gets a range of a version from the cache on disk, or else from the stores.
-func (r *Reader) load(object *pb.Object, offset, length int) ([]byte, error) {
+func (r *Reader) load(dir uint64, object *pb.Object, offset, length int) ([]byte, error) {
 	v, least, disk := object.Version, min(length, int(object.Length)-offset), r.config.Disk
-	fromStores := func() ([]byte, error) { return r.config.Fetch(r.ctx, v, offset, length, least) }
+	fromStores := func() ([]byte, error) {
+		if r.config.Count != nil {
+			r.config.Count(dir, max(least, 0))
+		}
+		return r.config.Fetch(r.ctx, v, offset, length, least)
+	}
 	if disk == nil {
 		return fromStores()
 	}
