@@ -8,7 +8,7 @@ One data commit in four crossed shards, which takes four to six times as long. S
 
 | Option | Why not |
 |---|---|
-| Cheaper cuts | A marker is a quarter of a cut's cost at most. The extra commits remain. |
+| Cheaper cuts | The extra stagings and commits would remain. |
 | Only writes take turns, as [once before](slowest-saves.md) | Creates and renames still cut the frame that is being written. |
 | Sleep until the other burst is likely to be over | We [took that out](beside-a-stream.md#three-guesses-that-went). A turn ends at the close itself, so nobody sleeps on after it. |
 
