@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"strings"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -12,12 +11,10 @@ import (
 
 const (
 	// zerosAhead is how far a write-ahead log is filled beyond its end.
-	zerosAhead = 1 << 20
-	// walBuffer is the most that is written in one call.
-	walBuffer = 1 << 20
+	zerosAhead = 128 << 10
+	// walBlock is the most that Pebble writes in one call.
+	walBlock = 32 << 10
 )
-
-var zeros = sync.OnceValue(func() []byte { return durable.Pages(zerosAhead) })
 
 // walFS makes the syncs of Pebble's write-ahead logs cheaper, where they are real files.
 type walFS struct{ vfs.FS }
@@ -41,55 +38,51 @@ func asWAL(path string, file vfs.File, err error) (vfs.File, error) {
 		_ = file.Close() // The first error tells more.
 		return nil, err
 	}
-	durable.BypassCache(file)
-	return &walFile{File: file, size: info.Size(), tail: durable.Pages(walBuffer)[:0]}, nil
+	return &walFile{File: file, size: info.Size()}, nil
 }
 
-// walFile is written from start to end, by one goroutine at a time. It gathers the bytes until
-// Pebble asks for a sync, which is then a single direct write of whole pages.
+// walFile is written from start to end, by one goroutine at a time.
 type walFile struct {
 	vfs.File
-	size   int64
-	offset int64  // Of tail in the file. It is that of a page.
-	tail   []byte // The last page that is not full, and all that follows it.
-	dirty  bool   // The disk lacks some of tail.
+	written, size int64
+	synced        bool // All that is written is.
 }
 
-func (f *walFile) Write(p []byte) (written int, err error) {
-	for written < len(p) && err == nil {
-		n := min(len(p)-written, walBuffer-len(f.tail))
-		f.tail, f.dirty, written = append(f.tail, p[written:written+n]...), true, written+n
-		if len(f.tail) == walBuffer {
-			err = f.SyncData()
-		}
+// Write also syncs unless it fills a block, since Pebble asks for that next. The thread
+// then gives up its processor only once.
+func (f *walFile) Write(p []byte) (int, error) {
+	f.written, f.synced = f.written+int64(len(p)), false
+	if f.written%walBlock == 0 || f.written > f.size {
+		return f.File.Write(p)
 	}
-	return written, err
+	if err := f.sync(p); err != nil {
+		return 0, err
+	}
+	return len(p), nil
 }
 
 // SyncData must also write the inode if the file has grown, which is one more wait for
-// the disk. So it then adds zeros, and the next few thousand syncs only overwrite.
+// the disk. So it then adds zeros, and the next few hundred syncs only overwrite.
 // Pebble takes zeros for the end, as it does what is left in a file that it reuses.
 func (f *walFile) SyncData() error {
-	if !f.dirty {
+	if f.synced {
 		return nil
 	}
-	pages := f.tail[:(len(f.tail)+durable.PageSize-1)/durable.PageSize*durable.PageSize]
-	clear(pages[len(f.tail):])
-	if err := durable.WriteThrough(f.File, pages, f.offset); err != nil {
-		return err
+	if f.written > f.size {
+		// A page at a time, or the kernel would cache them, and dirty them, as one.
+		var page [4 << 10]byte
+		for f.size = f.written; f.size < f.written+zerosAhead; {
+			n, err := f.WriteAt(page[f.size%int64(len(page)):], f.size)
+			if f.size += int64(n); err != nil {
+				break // The log does without.
+			}
+		}
 	}
-	if end := f.offset + int64(len(pages)); end > f.size {
-		// A full disk refuses the zeros, and the log does without.
-		_ = durable.WriteThrough(f.File, zeros(), end)
-		f.size = end + zerosAhead
-	}
-	full := len(f.tail) / durable.PageSize * durable.PageSize
-	f.tail, f.offset, f.dirty = append(f.tail[:0], f.tail[full:]...), f.offset+int64(full), false
-	return nil
+	return f.sync()
 }
 
-func (f *walFile) Sync() error { return errors.Join(f.SyncData(), f.File.Sync()) }
-
-func (f *walFile) SyncTo(int64) (whole bool, err error) { return true, f.SyncData() }
-
-func (f *walFile) Close() error { return errors.Join(f.SyncData(), f.File.Close()) }
+func (f *walFile) sync(pieces ...[]byte) error {
+	err := errors.Join(durable.Append(f.File, pieces...))
+	f.synced = err == nil
+	return err
+}

@@ -47,23 +47,10 @@ type FS struct {
 	files map[string]*tracked
 }
 
-// tracked is a file that is written from start to end. Only what has been synced is
-// checked, since the rest may not have reached the kernel.
+// tracked is a file that is written from start to end.
 type tracked struct {
 	vfs.File
-	written, synced atomic.Uint64 // The length in the upper half, and the CRC-32 in the lower.
-}
-
-func (t *tracked) Sync() error     { return t.sync(t.File.Sync) }
-func (t *tracked) SyncData() error { return t.sync(t.File.SyncData) }
-
-func (t *tracked) sync(call func() error) error {
-	written := t.written.Load()
-	err := call()
-	if err == nil {
-		t.synced.Store(written)
-	}
-	return err
+	written atomic.Uint64 // The length in the upper half, and the CRC-32 in the lower.
 }
 
 func (t *tracked) Write(p []byte) (int, error) {
@@ -139,7 +126,7 @@ func (f *FS) CheckWritten(ctx context.Context) error {
 	files := maps.Clone(f.files)
 	f.mu.Unlock()
 	for _, path := range slices.Sorted(maps.Keys(files)) {
-		written := files[path].synced.Load()
+		written := files[path].written.Load()
 		current := func() bool {
 			f.mu.Lock()
 			defer f.mu.Unlock()
