@@ -169,12 +169,12 @@ func (n *node) serveDiscovery(endpoint *wire.Node) {
 		_, err := n.host.Cluster(ctx)
 		return n.host.Roster(), err
 	})
-	wire.Leader.Handle(endpoint, func(_ context.Context, header *pb.Header) (*pb.Empty, error) {
+	wire.Leader.Handle(endpoint, func(ctx context.Context, header *pb.Header) (*pb.Empty, error) {
 		group := n.host.Group(realm.Shard(header.Shard))
 		if group == nil {
 			return nil, wire.NotLeader("")
 		}
-		return &pb.Empty{}, group.Leading()
+		return &pb.Empty{}, group.LeadingSoon(ctx)
 	})
 }
 

@@ -302,10 +302,13 @@ func (g *Group) noteRole() {
 		g.reign.ctx, g.reign.end = context.WithCancel(h.life)
 		h.log.Info("leading", "group", g.id, "term", g.reign.term)
 	}
-	g.leader.Store(status.Lead)
+	if g.leader.Swap(status.Lead) != 0 {
+		g.electedBy = h.ticks + 2
+	}
 	if status.Lead != 0 {
 		g.leaderTerm.Store(status.GetTerm())
 		g.elections = 0
+		g.expectElection(false)
 		return
 	}
 	g.leaderTerm.Store(0)

@@ -26,6 +26,8 @@ type Group struct {
 
 	leaderTerm atomic.Uint64 // The Raft term, or 0 while no leader is known.
 
+	election atomic.Pointer[chan struct{}] // Set while one is expected, and closed afterwards.
+
 	mu         sync.RWMutex  // Guards the machine, and:
 	state      *kv.State     // Its part of the state. Replacing it takes writeTurn too.
 	applied    uint64        // Written by the applier alone.

@@ -1,6 +1,14 @@
 package replica
 
-import "go.etcd.io/raft/v3"
+import (
+	"context"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+// doubtTicks is the least silence that an idle leader's slower heartbeats do not explain.
+const doubtTicks = 3
 
 // Raft's followers wait for a random time before they campaign, so that they do not split the vote.
 // Here they all campaign as soon as they have lost the leader, and meetRival settles who goes on.
@@ -24,13 +32,39 @@ func (h *Host) noteSilences() {
 			h.replaceLeader(l.peer)
 		}
 	}
+	for _, g := range h.groups {
+		l := h.linkTo(memberOf(g.leader.Load()))
+		g.expectElection(l != nil && h.ticks-l.heard >= doubtTicks || g.leader.Load() == 0 && h.ticks < g.electedBy)
+	}
+}
+
+func (g *Group) expectElection(expected bool) {
+	switch pending := g.election.Load(); {
+	case expected && pending == nil:
+		g.election.Store(new(make(chan struct{})))
+	case !expected && pending != nil:
+		g.election.Store(nil)
+		close(*pending)
+	}
+}
+
+// LeadingSoon is Leading, but waits up to a tick if an election is about to end. Whoever
+// searches for the leader then hears of it at once, and not at its next round of probes.
+func (g *Group) LeadingSoon(ctx context.Context) error {
+	if pending := g.election.Load(); pending != nil {
+		select {
+		case <-*pending:
+		case <-time.After(tickEvery):
+		case <-ctx.Done():
+		}
+	}
+	return g.Leading()
 }
 
 // replaceLeader campaigns in the groups that a peer leads.
 func (h *Host) replaceLeader(peer member) {
 	for _, g := range h.groups {
 		if g.drain(); g.leader.Load() == peer.raftID() {
-			g.electedBy = h.ticks + 2
 			g.campaign()
 			g.drain()
 		}

@@ -59,3 +59,26 @@ func TestOneBrokenConnectionDeposesNoLeader(t *testing.T) {
 		}
 	})
 }
+
+func TestAProbeWaitsForAnElectionThatIsAboutToEnd(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		c.up()
+		leader := c.commit(0, "before")
+		c.crash(leader)
+		told := make(chan bool, c.seats) // Whether a probe that was sent too early has found the leader.
+		for _, m := range []int{(leader + 1) % 3, (leader + 2) % 3} {
+			go func() {
+				g, err := c.node(m).groups[0], errStopped
+				for lost := member(leader).raftID(); g.leader.Load() == 0 || g.leader.Load() == lost; {
+					if err = g.LeadingSoon(c.t.Context()); g.election.Load() == nil {
+						time.Sleep(time.Millisecond)
+					}
+				}
+				told <- err == nil
+			}()
+		}
+		if first, second := <-told, <-told; first == second {
+			t.Errorf("the two probes found a leader: %v and %v", first, second)
+		}
+	})
+}
