@@ -23,6 +23,8 @@ Without the random wait all followers stand together, and two things went wrong 
 
 Both rules last for one tick. Otherwise a member with the best log and too few links could keep the others from electing anybody.
 
+Clients probe for a new leader every 100 ms. A follower that expects an election keeps such a probe for up to a tick, and answers as the election ends.
+
 `realmfs status` right after a kill now met the election, and called both survivors waiting. A member says so only after two ticks.
 
 ## The hold for old leases

@@ -923,3 +923,7 @@ Three seeds in five of every seeded simulation now set `AlwaysKeepLeases`. That 
 
 `client/joined_writes_test.go` is new. It repeats the late answer to a create and the exact quota with writes that the log has joined, and checks their marks.
 The planted bug `p2-split-interleaved-writes` follows the renaming of `maxRuns` to `MaxRuns`, and is otherwise the same.
+
+## The archived log
+
+- `TestRandomFaultsWithAnArchive` and the other tests in `replay_test.go` are new. Tests that set a short log get no archive, so they still exercise state transfers as before.

@@ -59,6 +59,7 @@ func (m meta) measure(ctx context.Context, s sheet) {
 		g.flag("group_leader", "Whether this node leads a Raft group. Group 0 is the timeline, and the rest are shards.", leads)
 		g.flag("group_disagrees", "Whether this node's records of the group differ from those of other replicas.", group.Disagreement != nil)
 		g.gauge("group_term", "The Raft term, which rises with each election.", group.Term)
+		g.gauge("group_archived_log_bytes", "Older log that this node keeps on its disk for a member that lacks it.", group.ArchiveBytes)
 		g.counter("group_applied_entries", "Entries of the group's log that this node has applied.", group.Applied)
 		if leads && realm.Shard(group.Group) == realm.Timeline {
 			leading.Go(func() { m.measureCluster(ctx, s) })

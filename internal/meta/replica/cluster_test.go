@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -88,6 +89,8 @@ type cluster struct {
 	groups int
 	disks  []*vfs.MemFS
 	adjust func(m int, config *Config)
+
+	keepLogBytes, archiveBytes uint64
 	// Unless this is set, the first member starts with a request to found every time. The other guards must then hold alone.
 	noRequests bool
 
@@ -160,7 +163,7 @@ func (c *cluster) config(m int) (Config, []*ledger) {
 	config := Config{
 		Node: wire.NewNode(c.net.Node(c.names[m])), FS: c.disks[m], Dir: "/data/meta",
 		Self: c.names[m], Founding: founding(c.t, c.groups, c.names[:c.seats]...), Log: log, ReplaceAfter: 5 * time.Minute,
-		Contacts: c.names[:c.seats], KeepLogBytes: 2 << 10, tableBytes: 1 << 10,
+		Contacts: c.names[:c.seats], KeepLogBytes: cmp.Or(c.keepLogBytes, 2<<10), archiveBytes: c.archiveBytes, tableBytes: 1 << 10,
 	}
 	if m >= c.seats {
 		config.Founding = nil

@@ -36,6 +36,9 @@ type consensus struct {
 	touched bool
 
 	preferred member // Who should lead.
+	// everywhere is an entry that every member's log has reached, as some leader has told.
+	// It only rises, since a new leader knows nothing of a member that is away.
+	everywhere uint64
 
 	// While recovering, the member takes its log to reach floor when it votes,
 	// and does not campaign.
@@ -77,6 +80,7 @@ type reign struct {
 	readsMade uint64       // How many batches there have been.
 
 	transfers  uint64 // The members to which the state is on its way.
+	replays    uint64 // Those of them that get the archive instead.
 	probed     uint64 // The members that have been probed in this tick.
 	lastCommit uint64 // As of the last tick.
 	wasCurrent bool   // Likewise.
@@ -171,6 +175,7 @@ func (g *Group) tick() {
 	g.drain()
 	if g.reign != nil {
 		g.reign.probed = 0
+		g.noteEverywhere()
 		g.raft.Tick()
 		g.drain()
 		g.balance()
@@ -236,16 +241,6 @@ func (g *Group) eachLiveFollower(visit func(member, tracker.Progress)) {
 			visit(l.peer, progress)
 		}
 	})
-}
-
-// dispensable is the index up to which nobody needs the log, once the state is
-// flushed. Holding it for live followers lets a long state transfer catch up.
-func (g *Group) dispensable() uint64 {
-	index := g.log.applied.index
-	if g.reign != nil && g.log.size() < maxLogBytes {
-		g.eachLiveFollower(func(_ member, progress tracker.Progress) { index = min(index, progress.Match) })
-	}
-	return max(index, g.log.base)
 }
 
 // settle does all that the group can do without waiting.

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/realmfs/realmfs/internal/meta/replica/archive"
 	"github.com/realmfs/realmfs/internal/meta/replica/scrub"
 	"github.com/realmfs/realmfs/internal/process/durable"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -29,6 +30,7 @@ type disk struct {
 
 	log          *pebble.DB
 	state        *pebble.DB
+	archive      *archive.Archive
 	tableOptions sstable.WriterOptions // For tables that the state can take in.
 	readOptions  sstable.ReaderOptions
 
@@ -64,6 +66,9 @@ func openDisk(life context.Context, config Config, w *watchdog, fail func(error)
 	if err := errors.Join(d.fs.RemoveAll(d.path(incomingDir)), makeDir(d.fs, d.path(incomingDir))); err != nil {
 		return nil, err
 	}
+	if err := d.openArchive(config); err != nil {
+		return nil, err
+	}
 
 	// The log is written once and seldom read, and soon deleted.
 	options := d.options(config.Log)
@@ -96,6 +101,25 @@ func openDisk(life context.Context, config Config, w *watchdog, fail func(error)
 	}
 	d.tableOptions, d.readOptions = options.MakeWriterOptions(0, d.state.TableFormat()), options.MakeReaderOptions()
 	return d, nil
+}
+
+// openArchive keeps the archive's files from the scrub, since rot in them is no reason to start afresh.
+// It removes those of other tenures: a recovery may have changed the history while this node had no seat.
+func (d *disk) openArchive(config Config) error {
+	own := fmt.Sprint(d.identity.Load().Tenure)
+	if err := errors.Join(makeDir(d.fs, d.path(archiveDir)), makeDir(d.fs, d.path(archiveDir, own))); err != nil {
+		return err
+	}
+	tenures, err := d.fs.List(d.path(archiveDir))
+	for _, tenure := range tenures {
+		if tenure != own {
+			err = errors.Join(err, d.fs.RemoveAll(d.path(archiveDir, tenure)))
+		}
+	}
+	if err == nil {
+		d.archive, err = archive.Open(d.fs.FS, d.path(archiveDir, own), config.archiveBytes)
+	}
+	return err
 }
 
 func (d *disk) path(names ...string) string {

@@ -53,11 +53,12 @@ var (
 	// yet to be repaired.
 	Scrub = wire.Method[pb.Empty, pb.Empty]{ID: 15, Who: wire.Inspectors}
 
-	sendBatch = wire.Memo[pb.RaftBatch]{ID: 12, Who: wire.Servers}
-	sendPoll  = wire.Method[pb.PollRequest, pb.PollReply]{ID: 13, Who: wire.Servers}
-	sendChunk = wire.Method[pb.StateChunk, pb.Empty]{ID: 14, Who: wire.Servers, Lane: wire.Bulk}
-	askLegacy = wire.Method[pb.LegacyRequest, pb.Legacy]{ID: 16, Who: wire.Servers}
-	askPiece  = wire.Method[pb.LegacyPieceRequest, pb.LegacyPiece]{ID: 17, Who: wire.Servers, Lane: wire.Bulk}
+	sendBatch  = wire.Memo[pb.RaftBatch]{ID: 12, Who: wire.Servers}
+	sendPoll   = wire.Method[pb.PollRequest, pb.PollReply]{ID: 13, Who: wire.Servers}
+	sendChunk  = wire.Method[pb.StateChunk, pb.Empty]{ID: 14, Who: wire.Servers, Lane: wire.Bulk}
+	sendReplay = wire.Method[pb.ReplayRequest, pb.ReplayReply]{ID: 3600, Who: wire.Servers, Lane: wire.Bulk}
+	askLegacy  = wire.Method[pb.LegacyRequest, pb.Legacy]{ID: 16, Who: wire.Servers}
+	askPiece   = wire.Method[pb.LegacyPieceRequest, pb.LegacyPiece]{ID: 17, Who: wire.Servers, Lane: wire.Bulk}
 )
 
 // Machine is what a group replicates.
@@ -92,7 +93,7 @@ type Config struct {
 	Machine func(*Group) Machine
 	Log     *slog.Logger
 	// KeepLogBytes is how much applied log a group keeps for members that lag,
-	// to spare them a state transfer. The default is 4 MiB.
+	// to spare them a state transfer. By default it is 4 MiB, and older log is archived (truncation.go).
 	KeepLogBytes uint64
 	// ReplaceAfter is how long an heir tries to fetch its seat's data, before it asks to do without.
 	ReplaceAfter time.Duration
@@ -100,8 +101,9 @@ type Config struct {
 	// begin the process anew. If it returns, a machine that made the read panics.
 	Restart func(reason error)
 
-	tableBytes uint64 // In place of maxTableBytes, so that a test can fill several.
-	sliceBytes uint64 // Likewise.
+	tableBytes   uint64 // In place of maxTableBytes, so that a test can fill several.
+	sliceBytes   uint64 // Likewise.
+	archiveBytes uint64 // The archive's limit, if KeepLogBytes is set.
 }
 
 // member is a place in the crew.
@@ -170,7 +172,7 @@ type Host struct {
 	polls       uint64        // How often askers has changed.
 	challenge   uint64
 	gapTimer    bool // A call of skipGaps is on its way.
-	flushing    bool
+	truncating  bool
 }
 
 var errStopped = errors.New("the meta node is stopping")
@@ -182,7 +184,7 @@ func Open(config Config) (*Host, error) {
 		config.Log = slog.Default()
 	}
 	if config.KeepLogBytes == 0 {
-		config.KeepLogBytes = 4 << 20
+		config.KeepLogBytes, config.archiveBytes = 4<<20, maxArchiveBytes
 	}
 	lock, err := lockDir(config.FS, config.Dir)
 	if err != nil {
@@ -205,6 +207,7 @@ func Open(config Config) (*Host, error) {
 	sendBatch.Handle(config.Node, h.receiveBatch)
 	sendPoll.Handle(config.Node, h.answerPoll)
 	sendChunk.Handle(config.Node, h.receiveChunk)
+	sendReplay.Handle(config.Node, h.receiveReplay)
 	askLegacy.Handle(config.Node, h.answerLegacy)
 	askPiece.Handle(config.Node, h.answerPiece)
 	h.serveComparisons()

@@ -27,6 +27,7 @@ import (
 //	raft/log/       the Raft log of all groups (log.go)
 //	raft/synced     how far the log is known to be durable (stamp.go)
 //	raft/state/     their state (apply.go)
+//	raft/archive/N/ older log of tenure N, while some member lacks it (truncation.go)
 //	raft/incoming/  state transfers under way; emptied at each start
 //	raft/former-N/  the first four as they were when tenure N ended (drain_source.go)
 //	raft/inherited/ a copy of another node's, until it takes their place (drain_target.go)
@@ -50,6 +51,7 @@ const (
 	damagedFile    = "DAMAGED"
 	unreadableFile = "UNREADABLE"
 	incomingDir    = "incoming"
+	archiveDir     = "archive"
 
 	maxFileBytes = 256 << 20 // More than the largest write-ahead log.
 )

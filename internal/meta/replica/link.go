@@ -91,6 +91,9 @@ func (l *link) enqueue(g *Group, m *raftpb.Message) {
 	for _, e := range m.Entries {
 		out.Entries = append(out.Entries, &pb.RaftMessage_Entry{Term: e.GetTerm(), Command: e.Data})
 	}
+	if m.GetType() == raftpb.MsgHeartbeat {
+		out.Everywhere = g.everywhere
+	}
 	urgency := l.weigh(out)
 	if m.GetType() == raftpb.MsgApp {
 		l.commits = slices.DeleteFunc(l.commits, func(earlier *pb.RaftMessage) bool { return earlier.Group == out.Group })
@@ -352,6 +355,7 @@ func (g *Group) receive(from member, in *pb.RaftMessage) {
 		if in.Term >= g.log.term && in.Commit > g.log.last().index {
 			return
 		}
+		g.everywhere = max(g.everywhere, min(in.Everywhere, in.Commit))
 	case raftpb.MsgHeartbeatResp:
 		if len(in.Context) > 0 && (g.reign == nil || binary.LittleEndian.Uint64(in.Context) > g.reign.readsMade) {
 			return

@@ -128,7 +128,7 @@ func (l *groupLog) load(applied entryID) error {
 	return nil
 }
 
-// scan visits the stored entries in [from, to).
+// scan visits the stored entries in [from, to). It may be called outside the loop.
 func (l *groupLog) scan(from, to uint64, visit func(term uint64, command []byte)) error {
 	it, err := l.writer.db.NewIter(&pebble.IterOptions{LowerBound: l.key(from), UpperBound: l.key(to)})
 	if err != nil {
@@ -201,18 +201,27 @@ func (l *groupLog) restart(base entryID) {
 	l.slots, l.tail, l.applied = []slot{{term: base.term}}, nil, base
 }
 
-// truncate drops the entries up to an index, except for the last keep bytes of
-// them. The state must be durable that far.
-func (l *groupLog) truncate(upTo, keep uint64) {
+// keeping returns the last entry that can be cut off, so that keep bytes remain before upTo.
+func (l *groupLog) keeping(upTo, keep uint64) uint64 {
+	if upTo <= l.base {
+		return l.base
+	}
+	return l.base + uint64(sort.Search(int(upTo-l.base), func(i int) bool { return l.bytes(l.base+uint64(i)+1, upTo) < keep }))
+}
+
+// lastSynced returns the entry up to which the disk holds what the log shows.
+func (l *groupLog) lastSynced() uint64 {
+	synced := sort.Search(len(l.tail), func(i int) bool { return l.tail[i].write > l.writer.synced })
+	return l.last().index - uint64(len(l.tail)-synced)
+}
+
+// truncate drops the entries up to an index. The state must be durable that far.
+func (l *groupLog) truncate(upTo uint64) {
 	if upTo <= l.base {
 		return
 	}
-	n := sort.Search(int(upTo-l.base), func(i int) bool { return l.bytes(l.base+uint64(i)+1, upTo) < keep })
-	if n == 0 {
-		return
-	}
-	base := entryID{l.slots[n].term, l.base + uint64(n)}
-	l.cutOff(base, base.index+1)
+	n := upTo - l.base
+	l.cutOff(entryID{l.slots[n].term, upTo}, upTo+1)
 	l.slots = slices.Clone(l.slots[n:])
 	l.tail = l.tail[max(0, len(l.tail)-(len(l.slots)-1)):]
 }

@@ -24,8 +24,6 @@ const (
 	maxTurns = 2
 	// maxBacklog is how much log may wait for the disk before no more is taken.
 	maxBacklog = 32 << 20
-	// maxLogBytes is how far a group's log may grow for a follower's sake.
-	maxLogBytes = 1 << 30
 )
 
 // post hands work to the loop. The loop is no goroutine but a baton: whoever posts
@@ -241,34 +239,4 @@ func (h *Host) logSynced() {
 			g.touch()
 		}
 	}
-}
-
-// truncateLogs flushes the state when some log has grown long, and then cuts
-// every log down to what it should keep.
-func (h *Host) truncateLogs() {
-	keep := h.config.KeepLogBytes
-	due := false
-	for _, g := range h.groups {
-		due = due || g.log.size() > 2*keep && g.log.bytes(g.log.base, g.dispensable()) > 2*keep
-	}
-	if !due || h.flushing {
-		return
-	}
-	h.flushing = true
-	groups, flushed := slices.Clone(h.groups), make([]uint64, len(h.groups))
-	for i, g := range h.groups {
-		flushed[i] = g.log.applied.index
-	}
-	h.workers.Go(func() {
-		if err := h.flush(h.life, groups...); err != nil {
-			h.stop(fmt.Errorf("flushing the state: %w", err))
-			return
-		}
-		h.report(func() {
-			h.flushing = false
-			for i, g := range groups {
-				g.log.truncate(min(flushed[i], g.dispensable()), keep)
-			}
-		})
-	})
 }

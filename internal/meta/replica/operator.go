@@ -44,6 +44,7 @@ func (g *Group) status() *pb.MetaStatus_Group {
 	status := &pb.MetaStatus_Group{
 		Group: uint32(g.id), Role: "candidate", Leader: g.leaderAddress(), Term: g.log.term,
 		Applied: g.log.applied.index, Commit: g.log.applied.index, LogBytes: g.log.size(), Disagreement: g.disagreement(),
+		ArchiveBytes: h.disk.archive.Bytes(g.id),
 	}
 	if g.raft != nil {
 		status.Commit = g.raft.BasicStatus().GetCommit()

@@ -16,12 +16,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/realmfs/realmfs/internal/meta/kv"
+	"github.com/realmfs/realmfs/internal/meta/replica/archive"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// A follower that the log no longer reaches gets the group's whole span of the
+// A follower that neither the log nor the archive (replay.go) reaches gets the group's whole span of the
 // state, a chunk at a time. It writes them to tables, which replace its own span
 // in one durable step, and only then tells Raft. The state holds nothing but
 // committed commands, so that step is right whoever leads by then.
@@ -41,20 +42,33 @@ func (g *Group) startTransfer(to member) {
 		return
 	}
 	r.transfers |= to.bit()
+	r.replays |= to.bit()
 	h.workers.Go(func() {
 		outcome := raft.SnapshotFinish
-		if err := g.sendState(r.ctx, h.address(to), r.term); err != nil {
+		if err := g.bringUpToDate(r, to); err != nil {
 			outcome = raft.SnapshotFailure
 			h.log.Warn("a state transfer failed", "group", g.id, "to", h.address(to), "error", err)
 		}
 		h.report(func() {
 			r.transfers &^= to.bit()
+			r.replays &^= to.bit()
 			if g.reign == r {
 				g.raft.ReportSnapshot(to.raftID(), outcome)
 				g.touch()
 			}
 		})
 	})
+}
+
+func (g *Group) bringUpToDate(r *reign, to member) error {
+	h := g.host
+	err := g.replay(r, to)
+	if !errors.Is(err, archive.ErrMissing) {
+		return err
+	}
+	h.log.Info("sending the whole state", "group", g.id, "to", h.address(to), "reason", err)
+	h.report(func() { r.replays &^= to.bit() })
+	return g.sendState(r.ctx, h.address(to), r.term)
 }
 
 func (g *Group) sendState(ctx context.Context, address string, term uint64) (err error) {
@@ -92,24 +106,25 @@ func (g *Group) sendState(ctx context.Context, address string, term uint64) (err
 			return err // Or a part of the state would pass for all of it.
 		}
 		chunk.Last = !more
-		if err := h.deliverChunk(ctx, address, chunk); err != nil {
+		if _, err := deliver(ctx, h, sendChunk, address, chunk); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (h *Host) deliverChunk(ctx context.Context, address string, chunk *pb.StateChunk) (err error) {
+// deliver makes a call that is safe to repeat, a few times if need be.
+func deliver[Q, R any](ctx context.Context, h *Host, method wire.Method[Q, R], address string, request *Q) (reply *R, err error) {
 	var backoff wire.Backoff
 	for n := range chunkAttempts {
 		attempt, cancel := wire.WithSilenceLimit(ctx, chunkTimeout<<n)
-		_, err = sendChunk.Call(attempt, h.config.Node, address, chunk)
+		reply, err = method.Call(attempt, h.config.Node, address, request)
 		cancel()
 		if !wire.Is(err, pb.Failure_UNAVAILABLE) || backoff.Wait(ctx) != nil {
 			break
 		}
 	}
-	return err
+	return reply, err
 }
 
 // incoming is a transfer that is being received.

@@ -378,7 +378,8 @@ type RaftMessage struct {
 	Reject        bool                   `protobuf:"varint,7,opt,name=reject,proto3" json:"reject,omitempty"`
 	RejectHint    uint64                 `protobuf:"varint,8,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Context       []byte                 `protobuf:"bytes,9,opt,name=context,proto3" json:"context,omitempty"`
-	Entries       []*RaftMessage_Entry   `protobuf:"bytes,10,rep,name=entries,proto3" json:"entries,omitempty"` // From index + 1 on.
+	Entries       []*RaftMessage_Entry   `protobuf:"bytes,10,rep,name=entries,proto3" json:"entries,omitempty"`         // From index + 1 on.
+	Everywhere    uint64                 `protobuf:"varint,360,opt,name=everywhere,proto3" json:"everywhere,omitempty"` // In a heartbeat: every member's log has reached this entry.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +484,134 @@ func (x *RaftMessage) GetEntries() []*RaftMessage_Entry {
 	return nil
 }
 
+func (x *RaftMessage) GetEverywhere() uint64 {
+	if x != nil {
+		return x.Everywhere
+	}
+	return 0
+}
+
+// ReplayRequest brings a follower committed entries from its leader's archive.
+type ReplayRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Era           *Era                   `protobuf:"bytes,2,opt,name=era,proto3" json:"era,omitempty"`
+	Tenure        uint64                 `protobuf:"varint,3,opt,name=tenure,proto3" json:"tenure,omitempty"` // The sender's.
+	Append        *RaftMessage           `protobuf:"bytes,4,opt,name=append,proto3" json:"append,omitempty"`  // Without entries it only asks.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayRequest) Reset() {
+	*x = ReplayRequest{}
+	mi := &file_replica_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayRequest) ProtoMessage() {}
+
+func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayRequest.ProtoReflect.Descriptor instead.
+func (*ReplayRequest) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReplayRequest) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+func (x *ReplayRequest) GetEra() *Era {
+	if x != nil {
+		return x.Era
+	}
+	return nil
+}
+
+func (x *ReplayRequest) GetTenure() uint64 {
+	if x != nil {
+		return x.Tenure
+	}
+	return 0
+}
+
+func (x *ReplayRequest) GetAppend() *RaftMessage {
+	if x != nil {
+		return x.Append
+	}
+	return nil
+}
+
+type ReplayReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Committed     uint64                 `protobuf:"varint,1,opt,name=committed,proto3" json:"committed,omitempty"` // The last entry that the follower knows to be committed.
+	Empty         bool                   `protobuf:"varint,2,opt,name=empty,proto3" json:"empty,omitempty"`         // Its log has never had an entry.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayReply) Reset() {
+	*x = ReplayReply{}
+	mi := &file_replica_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayReply) ProtoMessage() {}
+
+func (x *ReplayReply) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayReply.ProtoReflect.Descriptor instead.
+func (*ReplayReply) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReplayReply) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
+func (x *ReplayReply) GetEmpty() bool {
+	if x != nil {
+		return x.Empty
+	}
+	return false
+}
+
 // Poll is how a member that has started learns what it may have forgotten.
 type PollRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -498,7 +627,7 @@ type PollRequest struct {
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +639,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +652,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{4}
+	return file_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PollRequest) GetAsker() *MetaIdentity {
@@ -579,7 +708,7 @@ type PollReply struct {
 
 func (x *PollReply) Reset() {
 	*x = PollReply{}
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +720,7 @@ func (x *PollReply) String() string {
 func (*PollReply) ProtoMessage() {}
 
 func (x *PollReply) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +733,7 @@ func (x *PollReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReply.ProtoReflect.Descriptor instead.
 func (*PollReply) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{5}
+	return file_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PollReply) GetIdentity() *MetaIdentity {
@@ -648,7 +777,7 @@ type StateChunk struct {
 
 func (x *StateChunk) Reset() {
 	*x = StateChunk{}
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +789,7 @@ func (x *StateChunk) String() string {
 func (*StateChunk) ProtoMessage() {}
 
 func (x *StateChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +802,7 @@ func (x *StateChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChunk.ProtoReflect.Descriptor instead.
 func (*StateChunk) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{6}
+	return file_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StateChunk) GetCluster() uint64 {
@@ -757,7 +886,7 @@ type LegacyRequest struct {
 
 func (x *LegacyRequest) Reset() {
 	*x = LegacyRequest{}
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +898,7 @@ func (x *LegacyRequest) String() string {
 func (*LegacyRequest) ProtoMessage() {}
 
 func (x *LegacyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +911,7 @@ func (x *LegacyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyRequest.ProtoReflect.Descriptor instead.
 func (*LegacyRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7}
+	return file_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LegacyRequest) GetRoster() *Cluster {
@@ -810,7 +939,7 @@ type Legacy struct {
 
 func (x *Legacy) Reset() {
 	*x = Legacy{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +951,7 @@ func (x *Legacy) String() string {
 func (*Legacy) ProtoMessage() {}
 
 func (x *Legacy) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +964,7 @@ func (x *Legacy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Legacy.ProtoReflect.Descriptor instead.
 func (*Legacy) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8}
+	return file_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Legacy) GetFiles() []*Legacy_File {
@@ -873,7 +1002,7 @@ type LegacyPieceRequest struct {
 
 func (x *LegacyPieceRequest) Reset() {
 	*x = LegacyPieceRequest{}
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1014,7 @@ func (x *LegacyPieceRequest) String() string {
 func (*LegacyPieceRequest) ProtoMessage() {}
 
 func (x *LegacyPieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1027,7 @@ func (x *LegacyPieceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPieceRequest.ProtoReflect.Descriptor instead.
 func (*LegacyPieceRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{9}
+	return file_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LegacyPieceRequest) GetRun() uint64 {
@@ -952,7 +1081,7 @@ type LegacyPiece struct {
 
 func (x *LegacyPiece) Reset() {
 	*x = LegacyPiece{}
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1093,7 @@ func (x *LegacyPiece) String() string {
 func (*LegacyPiece) ProtoMessage() {}
 
 func (x *LegacyPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1106,7 @@ func (x *LegacyPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPiece.ProtoReflect.Descriptor instead.
 func (*LegacyPiece) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{10}
+	return file_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LegacyPiece) GetData() []byte {
@@ -1008,7 +1137,7 @@ type MetaStatus struct {
 
 func (x *MetaStatus) Reset() {
 	*x = MetaStatus{}
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1149,7 @@ func (x *MetaStatus) String() string {
 func (*MetaStatus) ProtoMessage() {}
 
 func (x *MetaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1162,7 @@ func (x *MetaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaStatus.ProtoReflect.Descriptor instead.
 func (*MetaStatus) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{11}
+	return file_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MetaStatus) GetAddress() string {
@@ -1117,7 +1246,7 @@ type ForceRecoveryRequest struct {
 
 func (x *ForceRecoveryRequest) Reset() {
 	*x = ForceRecoveryRequest{}
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1258,7 @@ func (x *ForceRecoveryRequest) String() string {
 func (*ForceRecoveryRequest) ProtoMessage() {}
 
 func (x *ForceRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1271,7 @@ func (x *ForceRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ForceRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{12}
+	return file_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ForceRecoveryRequest) GetAcceptDataLoss() bool {
@@ -1163,7 +1292,7 @@ type ForceRecoveryReply struct {
 
 func (x *ForceRecoveryReply) Reset() {
 	*x = ForceRecoveryReply{}
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1304,7 @@ func (x *ForceRecoveryReply) String() string {
 func (*ForceRecoveryReply) ProtoMessage() {}
 
 func (x *ForceRecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1317,7 @@ func (x *ForceRecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoveryReply.ProtoReflect.Descriptor instead.
 func (*ForceRecoveryReply) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{13}
+	return file_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ForceRecoveryReply) GetKept() []string {
@@ -1222,7 +1351,7 @@ type RaftMessage_Entry struct {
 
 func (x *RaftMessage_Entry) Reset() {
 	*x = RaftMessage_Entry{}
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1363,7 @@ func (x *RaftMessage_Entry) String() string {
 func (*RaftMessage_Entry) ProtoMessage() {}
 
 func (x *RaftMessage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1404,7 @@ type PollReply_Group struct {
 
 func (x *PollReply_Group) Reset() {
 	*x = PollReply_Group{}
-	mi := &file_replica_proto_msgTypes[15]
+	mi := &file_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1416,7 @@ func (x *PollReply_Group) String() string {
 func (*PollReply_Group) ProtoMessage() {}
 
 func (x *PollReply_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[15]
+	mi := &file_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1429,7 @@ func (x *PollReply_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReply_Group.ProtoReflect.Descriptor instead.
 func (*PollReply_Group) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{5, 0}
+	return file_replica_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *PollReply_Group) GetTerm() uint64 {
@@ -1334,7 +1463,7 @@ type Legacy_File struct {
 
 func (x *Legacy_File) Reset() {
 	*x = Legacy_File{}
-	mi := &file_replica_proto_msgTypes[16]
+	mi := &file_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1475,7 @@ func (x *Legacy_File) String() string {
 func (*Legacy_File) ProtoMessage() {}
 
 func (x *Legacy_File) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[16]
+	mi := &file_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1488,7 @@ func (x *Legacy_File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Legacy_File.ProtoReflect.Descriptor instead.
 func (*Legacy_File) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8, 0}
+	return file_replica_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Legacy_File) GetName() string {
@@ -1386,7 +1515,8 @@ type MetaStatus_Group struct {
 	Commit        uint64                 `protobuf:"varint,6,opt,name=commit,proto3" json:"commit,omitempty"`
 	Awaits        string                 `protobuf:"bytes,7,opt,name=awaits,proto3" json:"awaits,omitempty"` // Empty if the group has caught up and has a leader.
 	LogBytes      uint64                 `protobuf:"varint,8,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
-	Abreast       uint64                 `protobuf:"varint,9,opt,name=abreast,proto3" json:"abreast,omitempty"` // From a leader: a bit for each seat that has all that was committed a moment ago.
+	ArchiveBytes  uint64                 `protobuf:"varint,360,opt,name=archive_bytes,json=archiveBytes,proto3" json:"archive_bytes,omitempty"` // Of older log, kept on disk for members that lack it.
+	Abreast       uint64                 `protobuf:"varint,9,opt,name=abreast,proto3" json:"abreast,omitempty"`                                 // From a leader: a bit for each seat that has all that was committed a moment ago.
 	Disagreement  *Disagreement          `protobuf:"bytes,190,opt,name=disagreement,proto3" json:"disagreement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1394,7 +1524,7 @@ type MetaStatus_Group struct {
 
 func (x *MetaStatus_Group) Reset() {
 	*x = MetaStatus_Group{}
-	mi := &file_replica_proto_msgTypes[17]
+	mi := &file_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1536,7 @@ func (x *MetaStatus_Group) String() string {
 func (*MetaStatus_Group) ProtoMessage() {}
 
 func (x *MetaStatus_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[17]
+	mi := &file_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1549,7 @@ func (x *MetaStatus_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaStatus_Group.ProtoReflect.Descriptor instead.
 func (*MetaStatus_Group) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{11, 0}
+	return file_replica_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *MetaStatus_Group) GetGroup() uint32 {
@@ -1478,6 +1608,13 @@ func (x *MetaStatus_Group) GetLogBytes() uint64 {
 	return 0
 }
 
+func (x *MetaStatus_Group) GetArchiveBytes() uint64 {
+	if x != nil {
+		return x.ArchiveBytes
+	}
+	return 0
+}
+
 func (x *MetaStatus_Group) GetAbreast() uint64 {
 	if x != nil {
 		return x.Abreast
@@ -1529,7 +1666,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x05clock\x18\f \x01(\x03R\x05clock\x12\x18\n" +
 	"\ahitches\x18\r \x01(\x04R\ahitches\x12\x16\n" +
 	"\x06stalls\x18\x0e \x01(\bR\x06stalls\x12\x1b\n" +
-	"\boutvoted\x18\xbe\x01 \x03(\rR\boutvoted\"\xd4\x02\n" +
+	"\boutvoted\x18\xbe\x01 \x03(\rR\boutvoted\"\xf5\x02\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -1542,10 +1679,21 @@ const file_replica_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\t \x01(\fR\acontext\x124\n" +
 	"\aentries\x18\n" +
-	" \x03(\v2\x1a.realmfs.RaftMessage.EntryR\aentries\x1a5\n" +
+	" \x03(\v2\x1a.realmfs.RaftMessage.EntryR\aentries\x12\x1f\n" +
+	"\n" +
+	"everywhere\x18\xe8\x02 \x01(\x04R\n" +
+	"everywhere\x1a5\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
-	"\acommand\x18\x02 \x01(\fR\acommand\"\xb0\x01\n" +
+	"\acommand\x18\x02 \x01(\fR\acommand\"\x8f\x01\n" +
+	"\rReplayRequest\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1e\n" +
+	"\x03era\x18\x02 \x01(\v2\f.realmfs.EraR\x03era\x12\x16\n" +
+	"\x06tenure\x18\x03 \x01(\x04R\x06tenure\x12,\n" +
+	"\x06append\x18\x04 \x01(\v2\x14.realmfs.RaftMessageR\x06append\"A\n" +
+	"\vReplayReply\x12\x1c\n" +
+	"\tcommitted\x18\x01 \x01(\x04R\tcommitted\x12\x14\n" +
+	"\x05empty\x18\x02 \x01(\bR\x05empty\"\xb0\x01\n" +
 	"\vPollRequest\x12+\n" +
 	"\x05asker\x18\x01 \x01(\v2\x15.realmfs.MetaIdentityR\x05asker\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x16\n" +
@@ -1593,7 +1741,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x06length\x18\x05 \x01(\rR\x06length\x12\x12\n" +
 	"\x04held\x18\x06 \x01(\fR\x04held\"!\n" +
 	"\vLegacyPiece\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xc6\x04\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xec\x04\n" +
 	"\n" +
 	"MetaStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -1607,7 +1755,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x06tenure\x18\a \x01(\x04R\x06tenure\x12\x10\n" +
 	"\x03rot\x18\b \x01(\tR\x03rot\x12\x12\n" +
 	"\x04hung\x18\t \x01(\bR\x04hung\x12\x14\n" +
-	"\x05empty\x18x \x01(\bR\x05empty\x1a\x9a\x02\n" +
+	"\x05empty\x18x \x01(\bR\x05empty\x1a\xc0\x02\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -1616,7 +1764,8 @@ const file_replica_proto_rawDesc = "" +
 	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12\x16\n" +
 	"\x06commit\x18\x06 \x01(\x04R\x06commit\x12\x16\n" +
 	"\x06awaits\x18\a \x01(\tR\x06awaits\x12\x1b\n" +
-	"\tlog_bytes\x18\b \x01(\x04R\blogBytes\x12\x18\n" +
+	"\tlog_bytes\x18\b \x01(\x04R\blogBytes\x12$\n" +
+	"\rarchive_bytes\x18\xe8\x02 \x01(\x04R\farchiveBytes\x12\x18\n" +
 	"\aabreast\x18\t \x01(\x04R\aabreast\x12:\n" +
 	"\fdisagreement\x18\xbe\x01 \x01(\v2\x15.realmfs.DisagreementR\fdisagreement\"@\n" +
 	"\x14ForceRecoveryRequest\x12(\n" +
@@ -1638,50 +1787,54 @@ func file_replica_proto_rawDescGZIP() []byte {
 	return file_replica_proto_rawDescData
 }
 
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_replica_proto_goTypes = []any{
 	(*MetaIdentity)(nil),         // 0: realmfs.MetaIdentity
 	(*Era)(nil),                  // 1: realmfs.Era
 	(*RaftBatch)(nil),            // 2: realmfs.RaftBatch
 	(*RaftMessage)(nil),          // 3: realmfs.RaftMessage
-	(*PollRequest)(nil),          // 4: realmfs.PollRequest
-	(*PollReply)(nil),            // 5: realmfs.PollReply
-	(*StateChunk)(nil),           // 6: realmfs.StateChunk
-	(*LegacyRequest)(nil),        // 7: realmfs.LegacyRequest
-	(*Legacy)(nil),               // 8: realmfs.Legacy
-	(*LegacyPieceRequest)(nil),   // 9: realmfs.LegacyPieceRequest
-	(*LegacyPiece)(nil),          // 10: realmfs.LegacyPiece
-	(*MetaStatus)(nil),           // 11: realmfs.MetaStatus
-	(*ForceRecoveryRequest)(nil), // 12: realmfs.ForceRecoveryRequest
-	(*ForceRecoveryReply)(nil),   // 13: realmfs.ForceRecoveryReply
-	(*RaftMessage_Entry)(nil),    // 14: realmfs.RaftMessage.Entry
-	(*PollReply_Group)(nil),      // 15: realmfs.PollReply.Group
-	(*Legacy_File)(nil),          // 16: realmfs.Legacy.File
-	(*MetaStatus_Group)(nil),     // 17: realmfs.MetaStatus.Group
-	(*Cluster)(nil),              // 18: realmfs.Cluster
-	(*Disagreement)(nil),         // 19: realmfs.Disagreement
+	(*ReplayRequest)(nil),        // 4: realmfs.ReplayRequest
+	(*ReplayReply)(nil),          // 5: realmfs.ReplayReply
+	(*PollRequest)(nil),          // 6: realmfs.PollRequest
+	(*PollReply)(nil),            // 7: realmfs.PollReply
+	(*StateChunk)(nil),           // 8: realmfs.StateChunk
+	(*LegacyRequest)(nil),        // 9: realmfs.LegacyRequest
+	(*Legacy)(nil),               // 10: realmfs.Legacy
+	(*LegacyPieceRequest)(nil),   // 11: realmfs.LegacyPieceRequest
+	(*LegacyPiece)(nil),          // 12: realmfs.LegacyPiece
+	(*MetaStatus)(nil),           // 13: realmfs.MetaStatus
+	(*ForceRecoveryRequest)(nil), // 14: realmfs.ForceRecoveryRequest
+	(*ForceRecoveryReply)(nil),   // 15: realmfs.ForceRecoveryReply
+	(*RaftMessage_Entry)(nil),    // 16: realmfs.RaftMessage.Entry
+	(*PollReply_Group)(nil),      // 17: realmfs.PollReply.Group
+	(*Legacy_File)(nil),          // 18: realmfs.Legacy.File
+	(*MetaStatus_Group)(nil),     // 19: realmfs.MetaStatus.Group
+	(*Cluster)(nil),              // 20: realmfs.Cluster
+	(*Disagreement)(nil),         // 21: realmfs.Disagreement
 }
 var file_replica_proto_depIdxs = []int32{
-	18, // 0: realmfs.MetaIdentity.roster:type_name -> realmfs.Cluster
+	20, // 0: realmfs.MetaIdentity.roster:type_name -> realmfs.Cluster
 	1,  // 1: realmfs.MetaIdentity.era:type_name -> realmfs.Era
 	1,  // 2: realmfs.RaftBatch.era:type_name -> realmfs.Era
 	3,  // 3: realmfs.RaftBatch.messages:type_name -> realmfs.RaftMessage
-	14, // 4: realmfs.RaftMessage.entries:type_name -> realmfs.RaftMessage.Entry
-	0,  // 5: realmfs.PollRequest.asker:type_name -> realmfs.MetaIdentity
-	0,  // 6: realmfs.PollReply.identity:type_name -> realmfs.MetaIdentity
-	15, // 7: realmfs.PollReply.groups:type_name -> realmfs.PollReply.Group
-	1,  // 8: realmfs.StateChunk.era:type_name -> realmfs.Era
-	18, // 9: realmfs.LegacyRequest.roster:type_name -> realmfs.Cluster
-	16, // 10: realmfs.Legacy.files:type_name -> realmfs.Legacy.File
-	0,  // 11: realmfs.Legacy.identity:type_name -> realmfs.MetaIdentity
-	17, // 12: realmfs.MetaStatus.groups:type_name -> realmfs.MetaStatus.Group
-	18, // 13: realmfs.MetaStatus.roster:type_name -> realmfs.Cluster
-	19, // 14: realmfs.MetaStatus.Group.disagreement:type_name -> realmfs.Disagreement
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	16, // 4: realmfs.RaftMessage.entries:type_name -> realmfs.RaftMessage.Entry
+	1,  // 5: realmfs.ReplayRequest.era:type_name -> realmfs.Era
+	3,  // 6: realmfs.ReplayRequest.append:type_name -> realmfs.RaftMessage
+	0,  // 7: realmfs.PollRequest.asker:type_name -> realmfs.MetaIdentity
+	0,  // 8: realmfs.PollReply.identity:type_name -> realmfs.MetaIdentity
+	17, // 9: realmfs.PollReply.groups:type_name -> realmfs.PollReply.Group
+	1,  // 10: realmfs.StateChunk.era:type_name -> realmfs.Era
+	20, // 11: realmfs.LegacyRequest.roster:type_name -> realmfs.Cluster
+	18, // 12: realmfs.Legacy.files:type_name -> realmfs.Legacy.File
+	0,  // 13: realmfs.Legacy.identity:type_name -> realmfs.MetaIdentity
+	19, // 14: realmfs.MetaStatus.groups:type_name -> realmfs.MetaStatus.Group
+	20, // 15: realmfs.MetaStatus.roster:type_name -> realmfs.Cluster
+	21, // 16: realmfs.MetaStatus.Group.disagreement:type_name -> realmfs.Disagreement
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1697,7 +1850,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
