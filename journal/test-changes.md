@@ -927,3 +927,8 @@ The planted bug `p2-split-interleaved-writes` follows the renaming of `maxRuns` 
 ## The archived log
 
 - `TestRandomFaultsWithAnArchive` and the other tests in `replay_test.go` are new. Tests that set a short log get no archive, so they still exercise state transfers as before.
+## Pins
+
+- `TestPins` is a new seeded simulation, on the trees and faults of `TestLeases`, which is unchanged. `pins_test.go` has the directed cases, and `testdata/pin-*.patch` their planted bugs.
+- The test of roles admits `FindPin` and `HoldPins` for every role, and `Pins` and `BreakPin` for administrators. The hostile client also sends the first two.
+- The stand-in cluster of the tests of `fsck` answers `Pins` with an empty list.
