@@ -45,3 +45,17 @@ Mounts that trust no clock have no terms, and pay nothing. The 2 s match the tim
 stopped polling costs the whole hold. So does one that is paused, and among thousands of mounts with leases there will often be a slow one.
 
 The timeline's promises about snapshots still wait out a term after each change of leader. That holds only deletions of snapshots.
+
+## Figures
+
+`realmfs bench --scenario leader-stopped --duration 1500ms` and its two siblings: 700 saves a second through 16 mounts with leases, on a quiet virtual machine with 32 cores.
+The p99 before the fault was 20 to 31 ms. The longest save during it, in ms:
+
+| The meta is | Before, one run | After, three runs | Target |
+|---|--:|--:|--:|
+| stopped | 671 | 45, 77, 41 | 3 times the p99: met in two runs |
+| killed | 1,474 | 37, 45, 41 | 5 times: met |
+| paused | 1,725 | 825, 891, 769 | 700: missed |
+
+The stopped meta shows the list's own gain, since it needs no election. The election alone had given about 540 for a killed one, in a trial on a busy machine.
+Probes did not yet wait for an election in these runs.
