@@ -897,6 +897,10 @@ No test's faults, timing, limits or seeds have changed.
 | `studio.clear` of `TestRecoveries` calls a new `removeAll` | `TestBackups` deletes everything while a backup holds the space | The same steps run in the same order. |
 | `TestEachRoleMayCallTheseMethodsOnly` tries methods up to 4,095, and an administrator may call three more | The calls of backups have higher numbers | It tries more, and still demands the exact list. |
 | The planted bugs `r16-copies-are-not-counted` and `schedules-stop-at-failover` | The lines around them have moved | Each makes the same mistake. |
+## The forwarders' tests name their threshold
+
+A client now sends every copy of a small frame itself if its link is fast, and the simulated link is. `TestASlowForwarderIsUsedOnce` then met no slow forwarder in most runs, and failed with 0 slow saves.
+The clients in `client/forward_test.go` now set `ForwardAbove` to the old default, which switches that off. Their workloads and limits are as before. `TestASmallFrameNeedsNoForwarderOnAFastLink` covers the default.
 ## Leases that a client keeps
 
 `TestOwnChanges` is a new simulation, and eleven planted bugs are new (`kept-*.patch`). The planted bug `own-change-keeps-the-cache` was written anew, and now names that test,
