@@ -14,6 +14,13 @@ const (
 // InRun reports whether this client has been making a run of changes, in any directory, within the last second.
 func (c *Cache) InRun() bool { return time.Since(c.own.inRun) < ownChangeRecent }
 
+// NoteCommit precedes a commit. One that many threads share counts as a run too, however far apart each one's changes are.
+func (c *Cache) NoteCommit(steps int) {
+	if steps >= minRun {
+		c.own.inRun = time.Now()
+	}
+}
+
 // countInRun precedes a change under a lease.
 func (o *ownChanges) countInRun(change *ownChange) {
 	if change.underWay > 0 {

@@ -21,6 +21,7 @@ func (t *Tree[I]) BeginWriting(header *pb.Header, file *pb.Inode) EndChange {
 
 // BeginCommit precedes a commit.
 func (t *Tree[I]) BeginCommit(header *pb.Header, steps []*pb.Step) EndChange {
+	t.cache.NoteCommit(len(steps))
 	broken := t.leasesBrokenBy(steps)
 	keepable, changed := t.keepable(steps, append(t.coversOfReleases(steps), broken...))
 	return t.beginChange(header, broken, t.keep(header, keepable, steps, changed))
