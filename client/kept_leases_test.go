@@ -6,6 +6,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
@@ -181,6 +182,28 @@ func TestR17ARecallOverrulesAKeptLease(t *testing.T) {
 		attr, err := w.a.Stat(w.ctx, file, client.Latest)
 		w.ok(err)
 		w.equal("mode", attr.Mode&0o777, 0o400)
+	})
+}
+
+func TestR17ManyThreadsInDirectoriesOfTheirOwnMakeARun(t *testing.T) {
+	runWith(t, sim.Options{Shards: 1}, func(w *world) {
+		var places []client.Place
+		for i := range 10 {
+			time.Sleep(200 * time.Millisecond)
+			w.ownDir(fmt.Sprint(i))
+			places = append(places, client.Place{Dir: w.stat(w.a, fmt.Sprint(i)).Node, Name: "new"})
+		}
+		var waits []func() error
+		for _, at := range places {
+			waits = append(waits, background(func() error { return second(w.a.Make(w.ctx, at, client.Spec{})) }))
+			synctest.Wait()
+		}
+		for _, made := range waits {
+			w.ok(made())
+		}
+		before := w.a.Counters().Calls["lookup"]
+		w.ok(second(w.a.Lookup(w.ctx, places[9])))
+		w.equal("lookups", w.a.Counters().Calls["lookup"], before)
 	})
 }
 

@@ -30,7 +30,7 @@ come to touch, the command lists what was recalled. Applying it works out what i
 The leader's guess can then be cheap and wrong. It is wrong for the removal of a hard link whose first link is elsewhere, which costs a second entry.
 
 **A client surrenders what its own change breaks.** It drops those leases before it sends the change and names them in it, so a save waits
-for no recall of its own. Updating the cache instead would save a lookup in a private directory, but needs rules for every way in which the update can race.
+for no recall of its own. Updating the cache instead would save a lookup in a private directory, but needs rules for every way in which the update can race. [A run of changes now does that](kept-leases.md).
 
 **A file is covered through its first link, at its own shard.** The plan left out hard links and files that had moved to another shard's
 directory, and published trees are full of both. A lease named by a shard and a directory covers them with no new kind.

@@ -68,7 +68,13 @@ behind the bytes that it is sending. We did not find it. The stores check each w
 - One directory takes 120 files a second. The kernel holds the directory's lock for a whole create, and that is a commit.
 - A large file that was interrupted starts again from its first byte.
 
-## Joined steps, built and not kept
+## Joined steps
 
-Commit 6d81dc98 joins writes that pile up on several shards into one step. In the simulation 256 threads took 26 ms in place of 87, and 4 threads 15.8 in place of 15.4. 124 seeds passed.
-But a joined step needs the timeline and all its shards, so a busy mount would wait through an election that it now rides out. That must first be measured on the main job.
+The log again joins writes that pile up on several shards (`writelog/join.go`). A joined step needs the timeline and all its shards, so we had left this out. But writes are joined only
+if they would take four commits in a row, each of which waits for the shards of those before it. Writes that interleave have always crossed shards in the same way.
+
+10,000 files of up to 32 KiB in 200 directories, all on one quiet machine with 32 cores, three runs in turn: 702, 649 and 695 files a second without it, and 1,034, 960 and 1,041 with it.
+The metas' CPU fell from 3.6 ms a file to 2.0.
+
+**We wanted 2,000.** The mount now spends 3 ms of CPU on a file, in a flat profile, and one thread at a time reads its 18 requests. On six cores, not reading files back gained a quarter.
+Opening them with `O_DSYNC`, which spares the [markers](marker.md), gained nothing.
