@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"slices"
 	"strings"
 	"syscall"
@@ -95,7 +94,6 @@ func splitSnapshot(word string) (dir, name string, _ error) {
 }
 
 func runPinned(cmd *cobra.Command, trees []pin.Tree, command []string) error {
-	signal.Reset(os.Interrupt, syscall.SIGTERM) // They end a wait for the cluster.
 	tell := func(format string, args ...any) { cmd.PrintErrf("realmfs: "+format+"\n", args...) }
 	status, err := pin.Task{Trees: trees, Command: command, FindSnapshot: findSnapshot, Tell: tell}.Run()
 	if err != nil {

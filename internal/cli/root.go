@@ -27,6 +27,12 @@ func Main(args []string) int {
 	if args[0] == namespace.HelperName {
 		return namespace.RunHelper(args[1:])
 	}
+	if len(args) > 1 && args[1] == "pin" { // Every task waits for this start, so it builds no other command. It handles signals itself.
+		root, pin := newBareRoot(), newPin()
+		polish(pin)
+		root.AddCommand(pin)
+		return execute(context.Background(), root, args)
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	// The first signal asks for a clean stop; a later one kills. Not at once,
@@ -37,6 +43,10 @@ func Main(args []string) int {
 	if filepath.Base(args[0]) == fstab.Helper {
 		root = newMountHelper()
 	}
+	return execute(ctx, root, args)
+}
+
+func execute(ctx context.Context, root *cobra.Command, args []string) int {
 	root.SetArgs(protectNegativeFrames(args[1:]))
 	root.SetOut(os.Stdout)
 	err := local.AwaitPidFile()
@@ -53,7 +63,7 @@ func Main(args []string) int {
 	return 0
 }
 
-func newRoot() *cobra.Command {
+func newBareRoot() *cobra.Command {
 	cobra.EnableCommandSorting = false
 	root := &cobra.Command{
 		Use:   "realmfs",
@@ -67,6 +77,11 @@ func newRoot() *cobra.Command {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see '%s --help')", err, cmd.CommandPath())
 	})
+	return root
+}
+
+func newRoot() *cobra.Command {
+	root := newBareRoot()
 	add := func(heading string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: heading, Title: heading})
 		for _, command := range commands {
