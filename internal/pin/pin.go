@@ -37,6 +37,7 @@ type Task struct {
 // Run returns how the command ended, once all its processes have. The error says that it did not run, in which case the status
 // is 0, or that it must not count as done. The process must have no other children, and should exit afterwards.
 func (t Task) Run() (syscall.WaitStatus, error) {
+	s := newSupervisor(t.Tell)
 	l, err := newLayout(t)
 	defer l.close()
 	if err != nil {
@@ -46,15 +47,15 @@ func (t Task) Run() (syscall.WaitStatus, error) {
 	if err != nil {
 		return 0, err
 	}
-	status, err := t.runIn(l, namespace.Plan{Binds: l.binds, Dir: dir, Command: t.Command})
+	status, err := s.run(l, namespace.Plan{Binds: l.binds, Dir: dir, Command: t.Command})
 	return status, errors.Join(err, t.confirm(l))
 }
 
-func (t Task) runIn(l *layout, plan namespace.Plan) (syscall.WaitStatus, error) {
+func (s *supervisor) run(l *layout, plan namespace.Plan) (syscall.WaitStatus, error) {
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return 0, fmt.Errorf("cannot adopt the command's processes: %w", err)
 	}
-	s := newSupervisor(t.Tell)
+	s.catchAll()
 	defer s.close()
 	pid, mounts, err := namespace.Start(plan)
 	if err != nil {

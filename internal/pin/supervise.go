@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/signal"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -25,6 +26,7 @@ var passedOn = slices.DeleteFunc([]os.Signal{
 type supervisor struct {
 	tell           func(format string, args ...any)
 	signals, exits chan os.Signal
+	catching       sync.WaitGroup
 
 	command int // 0 once it has ended.
 	status  syscall.WaitStatus
@@ -33,15 +35,28 @@ type supervisor struct {
 	told   map[int]bool
 }
 
+// newSupervisor begins to catch signals in the background, since the runtime wakes another thread for each one.
+// Until catchAll, those that people use to end a process still end this one, as during a wait for the cluster.
 func newSupervisor(tell func(string, ...any)) *supervisor {
 	s := &supervisor{tell: tell, signals: make(chan os.Signal, 2*len(passedOn)), exits: make(chan os.Signal, 1)}
-	signal.Notify(s.signals, passedOn...)
-	signal.Notify(s.exits, syscall.SIGCHLD)
+	s.catching.Go(func() {
+		signal.Notify(s.signals, slices.DeleteFunc(slices.Clone(passedOn), endsTask)...)
+		signal.Notify(s.exits, syscall.SIGCHLD)
+	})
 	return s
 }
 
-// close lets signals end this process again.
-func (s *supervisor) close() { signal.Reset(syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM) }
+func (s *supervisor) catchAll() {
+	s.catching.Wait()
+	signal.Notify(s.signals, passedOn...)
+}
+
+// close lets signals end this process again. Nothing need wait for that.
+func (s *supervisor) close() { go signal.Reset(syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM) }
+
+func endsTask(received os.Signal) bool {
+	return slices.Contains([]os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGKILL}, received)
+}
 
 func (s *supervisor) await(command int) syscall.WaitStatus {
 	var notice <-chan time.Time
@@ -80,7 +95,7 @@ func (s *supervisor) reap() bool {
 
 // passOn ignores errors: a process may have changed its user.
 func (s *supervisor) passOn(received syscall.Signal) {
-	ends := slices.Contains([]syscall.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGKILL}, received)
+	ends := endsTask(received)
 	if ends {
 		s.ending, s.told = received, map[int]bool{}
 	}
