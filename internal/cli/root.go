@@ -19,14 +19,10 @@ import (
 
 	"github.com/realmfs/realmfs/internal/cli/fstab"
 	"github.com/realmfs/realmfs/internal/local"
-	"github.com/realmfs/realmfs/internal/pin/namespace"
 )
 
 // Main runs the command line, the program's name included, and returns the exit code.
 func Main(args []string) int {
-	if args[0] == namespace.HelperName {
-		return namespace.RunHelper(args[1:])
-	}
 	if len(args) > 1 && args[1] == "pin" { // Every task waits for this start, so it builds no other command. It handles signals itself.
 		root, pin := newBareRoot(), newPin()
 		polish(pin)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -13,8 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// HelperName is the name under which Start runs the program again. The program must then call RunHelper.
-const HelperName = "realmfs-pin-helper"
+// helperName is the name under which Start runs the program again.
+const helperName = "realmfs-pin-helper"
 
 // order is what a helper is sent through its socket. It answers with the descriptor of its table of mounts.
 type order struct {
@@ -34,7 +33,7 @@ func startHelper(plan Plan) (pid int, mounts *os.File, err error) {
 	defer socket.Close()
 	attributes, bounding := childAttributes(), boundingSet()
 	if err = enterUserNamespace(attributes.Sys, bounding); err == nil {
-		pid, err = syscall.ForkExec("/proc/self/exe", []string{HelperName, strconv.Itoa(ends[1])}, attributes)
+		pid, err = syscall.ForkExec("/proc/self/exe", []string{helperName, strconv.Itoa(ends[1])}, attributes)
 	}
 	if err := errors.Join(err, unix.Close(ends[1])); err != nil {
 		return 0, nil, forbidden(err)
@@ -102,12 +101,15 @@ func receiveFile(socket int) *os.File {
 	return nil
 }
 
-// RunHelper takes the arguments after HelperName. It returns only if the command cannot be run, with the exit status.
-func RunHelper(args []string) int {
-	runtime.LockOSThread() // Each thread has capabilities of its own.
-	err := becomeCommand(strings.Join(args, " "))
-	fmt.Fprintln(os.Stderr, "realmfs:", err)
-	return StatusOf(err)
+// init runs the helper, and then never returns. Packages are initialised as soon as their imports are, so
+// this spares it the tables and the regular expressions of most of the program. It runs locked to
+// the first thread, which is the one that has been told to die with its parent.
+func init() {
+	if len(os.Args) == 2 && os.Args[0] == helperName {
+		err := becomeCommand(os.Args[1])
+		fmt.Fprintln(os.Stderr, "realmfs:", err)
+		os.Exit(StatusOf(err))
+	}
 }
 
 func becomeCommand(socketNumber string) error {
@@ -126,8 +128,7 @@ func becomeCommand(socketNumber string) error {
 	}
 	defer mounts.Close()
 	err = unix.Sendmsg(number, []byte{0}, unix.UnixRights(int(mounts.Fd())), nil, 0)
-	// Only the first thread has been told to die with its parent.
-	if err := errors.Join(err, socket.Close(), dropCapabilities(o.Bounding), unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0)); err != nil {
+	if err := errors.Join(err, socket.Close(), dropCapabilities(o.Bounding)); err != nil {
 		return err
 	}
 	return o.Plan.launch(func(program string) error { return syscall.Exec(program, o.Plan.Command, os.Environ()) })
