@@ -239,9 +239,13 @@ func TestAPinHasNoLaterWrite(t *testing.T) {
 func TestPinsReachAnAddedShard(t *testing.T) {
 	supervise(t, func(s supervised) {
 		task := s.Connect("task")
-		s.pin(task, "x")
-		_, _, err := admin.AddShard(s.ctx, s.Net.Node("operator"), Names(s.Metas))
-		s.must(err, task.Close(s.ctx), Await(s.ctx, s.Tidy))
+		pinned, _ := s.pin(task, "x")
+		added, _, err := admin.AddShard(s.ctx, s.Net.Node("operator"), Names(s.Metas))
+		s.must(err, s.Router.Find(s.ctx, realm.Shard(added)))
+		// It gives ENOENT for a snapshot that it does not know.
+		_, err = wire.Subtree.Ask(s.ctx, s.Router, realm.Shard(added), &pb.SubtreeRequest{Header: &pb.Header{Shard: uint32(added)}, Snapshot: pinned.Snapshot})
+		s.must(err)
+		s.must(task.Close(s.ctx), Await(s.ctx, s.Tidy))
 		s.wantPins()
 	})
 }
