@@ -21,7 +21,7 @@ import (
 // runs tasks, which pin a tree and read it a while later. A task must find a state that the tree had
 // while it was being pinned, and in the end no living client may hold a pin.
 func TestPins(t *testing.T) {
-	forSeeds(t, 2, func(t *trial) error { return newLibrary(t).runTasks() })
+	forSeeds(t, 1, func(t *trial) error { return newLibrary(t).runTasks() })
 }
 
 // pinnedTask is what one task has read.

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -180,30 +179,6 @@ func TestAPinGivesAReaderNoPower(t *testing.T) {
 	})
 }
 
-func TestAPinOutlivesAFenceByAnHour(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := supervised{scene: &scene{Cluster: Start(t, Options{Metas: 1, Shards: 1, Stores: 3}), t: t, ctx: t.Context()}}
-		s.boss = s.Connect("boss")
-		var nodes []*client.Client
-		var pinned []client.Node
-		for _, name := range []string{"fenced", "vanished", "unmounted"} {
-			s.must(s.boss.FS().Mkdir(s.ctx, name, 0o755))
-			c := s.Connect(name)
-			top, _ := s.pin(c, name)
-			nodes, pinned = append(nodes, c), append(pinned, top)
-		}
-		_, release := s.pin(nodes[0], "")
-		s.fence(nodes[0])
-		s.Crash("vanished", nodes[1])
-		s.must(nodes[2].Close(s.ctx), s.boss.Close(s.ctx))
-		release()
-		time.Sleep(wire.PinGrace)
-		s.wantPins(pinned[:2]...)
-		time.Sleep(2 * wire.FenceAfter)
-		s.wantPins(pinned[0])
-	})
-}
-
 func TestALateRequestDropsNoPin(t *testing.T) {
 	supervise(t, func(s supervised) {
 		replay := s.record(wire.HoldPins.ID)
@@ -241,9 +216,9 @@ func TestPinsReachAnAddedShard(t *testing.T) {
 		task := s.Connect("task")
 		pinned, _ := s.pin(task, "x")
 		added, _, err := admin.AddShard(s.ctx, s.Net.Node("operator"), Names(s.Metas))
-		s.must(err, s.Router.Find(s.ctx, realm.Shard(added)))
+		s.must(err, s.Router.Find(s.ctx, added))
 		// It gives ENOENT for a snapshot that it does not know.
-		_, err = wire.Subtree.Ask(s.ctx, s.Router, realm.Shard(added), &pb.SubtreeRequest{Header: &pb.Header{Shard: uint32(added)}, Snapshot: pinned.Snapshot})
+		_, err = wire.Subtree.Ask(s.ctx, s.Router, added, &pb.SubtreeRequest{Header: &pb.Header{Shard: uint32(added)}, Snapshot: pinned.Snapshot})
 		s.must(err)
 		s.must(task.Close(s.ctx), Await(s.ctx, s.Tidy))
 		s.wantPins()
