@@ -170,7 +170,8 @@ func (r *request) follow(ctx context.Context, to client.Place, patience time.Dur
 // wayTo returns relative paths that lead, one after another, from the top to a directory.
 func (r *request) wayTo(ctx context.Context, dir client.Node) (steps []string, _ error) {
 	var names []string
-	for dir != client.Root {
+	views := r.viewsAbove(r.node)
+	for dir != client.Root && views[dir] == nil {
 		_, at, err := r.client.StatDir(ctx, dir, client.Latest)
 		if err != nil {
 			return nil, err
@@ -178,6 +179,9 @@ func (r *request) wayTo(ctx context.Context, dir client.Node) (steps []string, _
 			return nil, syscall.ESTALE
 		}
 		names, dir = append(names, at.Name), at.Dir
+	}
+	if views[dir] != nil { // A task's directory must stay in its view.
+		names = append(names, r.table.NamesUpFrom(views[dir])...)
 	}
 	slices.Reverse(names)
 	for some := range slices.Chunk(names, namesPerStep) {

@@ -161,3 +161,14 @@ func (r *request) list(after string, attrs bool) (client.Page, error) {
 	}
 	return r.client.List(r.ctx, r.node.ID, after, 0, attrs)
 }
+
+// viewsAbove returns the directories of views that the kernel has a directory under, by their backings.
+func (f *fileSystem) viewsAbove(dir *node) map[client.Node]*node {
+	views := map[client.Node]*node{}
+	for depth := 0; dir != nil && depth <= realm.MaxDepth; dir, depth = f.table.Parent(dir), depth+1 {
+		if dir.view != nil {
+			views[dir.ID] = dir
+		}
+	}
+	return views
+}

@@ -21,6 +21,7 @@ import (
 const pinsPage = 256
 
 // findPin asks the shards whether a directory's newest pin still shows its present state. It changes nothing.
+// Clients also use it to wait until the shards have a new pin, so it asks them even if the pin does not suit the caller.
 func (l *leader) findPin(ctx context.Context, request *pb.FindPinRequest) (*pb.PinChoice, error) {
 	if err := l.group.Barrier(ctx); err != nil {
 		return nil, err
@@ -37,9 +38,6 @@ func (l *leader) findPin(ctx context.Context, request *pb.FindPinRequest) (*pb.P
 		return nil, wire.Refused(syscall.EACCES)
 	} else if newest.GetSequence() <= era { // A recovery changes trees in ways of its own.
 		return choice, nil
-	}
-	if slices.ContainsFunc(newest.Hidden.Except, func(dir uint64) bool { return !slices.Contains(request.Except, dir) }) {
-		return choice, nil // The shards have not watched all that this caller reads.
 	}
 	// Another shard can have got a part of the tree only by a change at one of these.
 	var calls errgroup.Group
@@ -58,7 +56,8 @@ func (l *leader) findPin(ctx context.Context, request *pb.FindPinRequest) (*pb.P
 	if err := calls.Wait(); err != nil {
 		return nil, wire.Unavailable("a shard has not said whether the tree has changed: %v", err)
 	}
-	if !changed.Load() {
+	// The shards have not watched the directories that the pin disregards, so this caller must not read them either.
+	if !changed.Load() && !slices.ContainsFunc(newest.Hidden.Except, func(dir uint64) bool { return !slices.Contains(request.Except, dir) }) {
 		choice.Unchanged = newest.Sequence
 	}
 	return choice, nil

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // Place is a name in one node of a directory.
@@ -268,6 +269,16 @@ func (t *Table[N]) Parent(dir N) (parent N) {
 		parent = names[0].dir.self
 	}
 	return parent
+}
+
+// NamesUpFrom returns the names by which the kernel was last known to reach a directory, beginning with its own.
+func (t *Table[N]) NamesUpFrom(dir N) (names []string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for i := dir.inode(); len(i.names) > 0 && len(names) <= realm.MaxDepth; i = i.names[0].dir { // Old names can form a circle.
+		names = append(names, i.names[0].name)
+	}
+	return names
 }
 
 // IsIn reports whether the kernel is sure to have a directory's node under the given parent.

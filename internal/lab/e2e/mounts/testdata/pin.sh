@@ -67,6 +67,15 @@ for outer in "--live=$A" "$A@all"; do
   mv "$B/former" "$B/assets"
 done
 
+# A working directory that another client moves stays among the task's live files.
+mkdir -p "$A"/out/{rendering/shot,done}
+beside "$A/assets@own" --live "$A"
+echo 'cd "$A/out/rendering/shot"' >&"${TASK[1]}"
+is shot ask 'ls ..'
+mv "$B/out/rendering/shot" "$B/out/done"
+is "shot $A/out/done/shot old" ask 'ls .. && env pwd -P && cat ../../../assets/tex/t'
+finish
+
 # A snapshot that is deleted gives errors that no program takes for a missing file, and fails the task.
 mkdir "$B/assets/.snap/doomed"
 beside "$A/assets@doomed"
