@@ -16,7 +16,7 @@ plant() {
   read -r package test < <(sed -n 's/^Test: //p' "$1")
   mkdir "$work/$name"
   git -C "$top" archive HEAD | tar -xC "$work/$name"
-  if ! (cd "$work/$name" && git apply - && go test -c -o tests "$package") <"$1"; then
+  if ! (cd "$work/$name" && git apply - && go test -tags heavy -c -o tests "$package") <"$1"; then
     echo "STALE   $name: it no longer applies or builds"
     return 1
   fi
