@@ -24,6 +24,7 @@ func (c *Client) enterEra(era uint64) {
 	c.heard(era)
 	if c.session != nil && uint64(c.session.id) < era {
 		c.loseLocked(c.session, wire.NewEra())
+		c.losses++ // Even what was confirmed may be gone.
 	}
 	c.tree.ResetCache()
 	c.changed.raise()

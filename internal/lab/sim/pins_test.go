@@ -240,6 +240,10 @@ func TestARecoveryKeepsWholePinsAndSharesNone(t *testing.T) {
 		s.must(err, s.acceptRecovery(s.ctx))
 		s.wantPins(kept)
 		s.must(s.seen(kept).differ(was, true))
+		time.Sleep(2 * wire.HeartbeatEvery)
+		if s.boss.Losses() == 0 {
+			t.Error("a task that has run through the recovery would count as done")
+		}
 		s.boss = s.Connect("later")
 		_, err = s.boss.Stat(s.ctx, lost, client.Latest)
 		s.wantErrno(err, syscall.ESTALE)
