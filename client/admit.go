@@ -37,12 +37,13 @@ type admission struct {
 	// What it has learnt about a condition is forgotten when it waits for a later one.
 	passedBacklog bool
 	quotaWait     quotaWait
-	placed        bool     // Write.Appends has been asked.
+	placed        bool     // The caller has been told ErrNotAtEnd.
 	checkedBases  []uint64 // By object index.
 	spaceWait     roomWait
 
-	soughtSpace  *session // The one in which it has last asked the stores for space.
-	leaseBackoff wire.Backoff
+	holdsUpWriteBack bool     // See PendingWrite.SeekRoom.
+	soughtSpace      *session // The one in which it has last asked the stores for space.
+	leaseBackoff     wire.Backoff
 }
 
 type quotaWait struct {
@@ -51,16 +52,8 @@ type quotaWait struct {
 	backoff   wire.Backoff
 }
 
-func (f *File) admitWriteLocked(ctx context.Context, w *Write) (s *session, footprint int64, err error) {
-	a := admission{file: f, write: w, sizeAfter: w.sizeAfter}
-	err = a.await(ctx, toWrite)
-	return a.session, a.footprint, err
-}
-
 // await returns once all the conditions are met.
 func (a *admission) await(ctx context.Context, conditions []condition) error {
-	a.countWaiting(1)
-	defer a.countWaiting(-1)
 	for next := 0; next < len(conditions); {
 		met, err := conditions[next](a, ctx)
 		if a.write.WriteBack && errors.Is(err, syscall.ENFILE) {
@@ -154,18 +147,15 @@ func (a *admission) quota(ctx context.Context) (met bool, err error) {
 	return false, err
 }
 
-// place settles whether the write appends.
+// place has the caller settle whether the write appends.
 func (a *admission) place(context.Context) (met bool, err error) {
 	w := a.write
-	if a.placed || w.Appends == nil || uint64(w.Offset) == a.file.inode.size() {
+	if a.placed || !w.MayAppend || uint64(w.Offset) == a.file.inode.size() {
 		return true, nil
 	}
 	a.forgetPlace()
 	a.placed = true
-	a.file.client.mu.Unlock()
-	defer a.file.client.mu.Lock()
-	w.Append, err = w.Appends()
-	return false, err
+	return false, ErrNotAtEnd
 }
 
 // base refuses a write that patches a version which has been given up, or has no copy. Once accepted, that
@@ -190,15 +180,9 @@ func (a *admission) base(ctx context.Context) (met bool, err error) {
 }
 
 // space asks that the stores are sure to have room for the write (space.go).
-func (a *admission) space(ctx context.Context) (met bool, err error) {
+func (a *admission) space(context.Context) (met bool, err error) {
 	c, n, s, w := a.file.client, a.file.inode, a.session, a.write
-	need, begun := pb.ReserveRequest_NEW, !w.WriteBack && s.log.InSplitWrite(a.file)
-	a.spaceWait.patience = roomPatience
-	if w.isPressing() {
-		need = pb.ReserveRequest_ACCEPTED // The program made its mapped writes long ago.
-	} else if begun {
-		need, a.spaceWait.patience = pb.ReserveRequest_BEGUN, begunPatience
-	}
+	need, begun := a.need()
 	a.footprint = w.footprint(n)
 	if begun && !c.coversLocked(s, pb.ReserveRequest_NEW, a.footprint) {
 		s.log.FindEnd(n) // The calls that follow must not take the space that is kept for one that has begun.
@@ -206,16 +190,34 @@ func (a *admission) space(ctx context.Context) (met bool, err error) {
 	if w.WriteBack && n.fenced > 0 || c.coversLocked(s, need, a.footprint) {
 		return true, nil
 	}
+	return false, ErrNeedsRoom
+}
+
+func (a *admission) need() (_ pb.ReserveRequest_Need, begun bool) {
+	switch begun = !a.write.WriteBack && a.session.log.InSplitWrite(a.file); {
+	case a.write.WriteBack || a.holdsUpWriteBack:
+		return pb.ReserveRequest_ACCEPTED, begun // The program made its mapped writes long ago.
+	case begun:
+		return pb.ReserveRequest_BEGUN, true
+	}
+	return pb.ReserveRequest_NEW, false
+}
+
+// seekSpace follows ErrNeedsRoom.
+func (a *admission) seekSpace(ctx context.Context) error {
+	c, s, wait := a.file.client, a.session, &a.spaceWait
+	need, begun := a.need()
+	if s.ended || c.coversLocked(s, need, a.footprint) {
+		return nil
+	}
+	if wait.patience = roomPatience; need == pb.ReserveRequest_BEGUN {
+		wait.patience = begunPatience
+	}
 	a.countWaiting(-1)
 	defer a.countWaiting(1)
 	a.forgetPlace()
 	a.checkedBases, a.soughtSpace = nil, s
-	c.reviewLocked(n) // Another client may want the lease meanwhile.
-	return false, a.seekSpace(ctx, need, begun)
-}
-
-func (a *admission) seekSpace(ctx context.Context, need pb.ReserveRequest_Need, begun bool) error {
-	c, s, wait := a.file.client, a.session, &a.spaceWait
+	c.reviewLocked(a.file.inode) // Another client may want the lease meanwhile.
 	began, queued := time.Now(), s.credit.asking
 	// A write that has begun can keep leases from others, and must not cost the session a fence (R14).
 	starved := func() bool {
@@ -223,14 +225,13 @@ func (a *admission) seekSpace(ctx context.Context, need pb.ReserveRequest_Need, 
 		began = time.Now()
 		return begun && (wait.committed || c.stores.Full()) && s.log.Starve(a.file, waited)
 	}
-	resume := c.stepAsideLocked(a.write)
 	err := c.seekRoomLocked(ctx, s, need, a.footprint, wait)
 	// It takes its turn at once, since a new write would have that while the caller takes its locks again.
 	for err == nil && queued && need == pb.ReserveRequest_BEGUN && !s.ended && !starved() && !c.coversLocked(s, need, a.footprint) {
 		queued = s.credit.asking
 		err = c.seekRoomLocked(ctx, s, need, a.footprint, wait)
 	}
-	if resume(); err == nil && starved() {
+	if err == nil && starved() {
 		return syscall.ENOSPC
 	}
 	return err

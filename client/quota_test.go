@@ -118,8 +118,8 @@ func TestAWriteThatAWriteBackWaitsForDoesNotWaitForARivalAtAQuota(t *testing.T) 
 		w.limit("show", 1024*mib, 0)
 		f, g := w.open(w.a, "show/a", create), w.open(w.b, "show/b", create)
 		w.ok(second(f.Write(w.ctx, client.Write{Data: noise(1, mib), Offset: 100 * mib, More: true, Call: unfinished{}})))
-		pressed := client.Write{Data: []byte("x"), Offset: 100 * mib, HoldsUpWriteBack: func() bool { return true }}
-		w.within(500*time.Millisecond, func() { w.ok(second(g.Write(w.ctx, pressed))) })
+		pressed := client.Write{Data: []byte("x"), Offset: 100 * mib}
+		w.within(500*time.Millisecond, func() { w.ok(w.writeAsMount(g, pressed, true, 0)) })
 		w.ok(f.Close(w.ctx))
 	})
 }

@@ -118,15 +118,28 @@ func TestAWriteThatWaitsForRoomAgainAndAgainCostsNoFence(t *testing.T) {
 	}
 }
 
+// writeAsMount is File.Write with another way to seek room.
+func (w *world) writeAsMount(f *client.File, write client.Write, holdsUpWriteBack bool, afterSeeking time.Duration) error {
+	p := f.BeginWrite(write)
+	err := p.Try(w.ctx)
+	for ; errors.Is(err, client.ErrNeedsRoom); err = p.Try(w.ctx) {
+		if err = p.SeekRoom(w.ctx, holdsUpWriteBack); err != nil {
+			break
+		}
+		time.Sleep(afterSeeking)
+	}
+	return second(p.End(err))
+}
+
 func TestAWriteThatHasBegunAsksForRoomBeforeThoseThatHaveNot(t *testing.T) {
-	begunWriteAsksFirst(t, nil)
+	begunWriteAsksFirst(t, 0)
 }
 
 func TestAWriteThatHasBegunKeepsItsTurnWhileItTakesItsLocksAgain(t *testing.T) {
-	begunWriteAsksFirst(t, func() (resume func()) { return func() { time.Sleep(time.Microsecond) } })
+	begunWriteAsksFirst(t, time.Microsecond)
 }
 
-func begunWriteAsksFirst(t *testing.T, stepAside func() (resume func())) {
+func begunWriteAsksFirst(t *testing.T, takingLocks time.Duration) {
 	cramped(t, 3, 64*mib, func(w *world) {
 		f, others := w.open(w.a, "f", create), make([]*client.File, 40)
 		for i := range others {
@@ -146,8 +159,8 @@ func begunWriteAsksFirst(t *testing.T, stepAside func() (resume func())) {
 		time.Sleep(5 * time.Second)
 		w.within(4*time.Second, func() {
 			for index := 1; index < 12; index++ {
-				piece := client.Write{Data: noise(1, mib), Offset: int64(index) * mib, More: true, Patience: time.Minute, StepAside: stepAside}
-				w.ok(second(f.Write(w.ctx, piece)))
+				piece := client.Write{Data: noise(1, mib), Offset: int64(index) * mib, More: true, Patience: time.Minute}
+				w.ok(w.writeAsMount(f, piece, false, takingLocks))
 				time.Sleep(time.Millisecond)
 			}
 		})
@@ -267,11 +280,9 @@ func TestAWriteThatHoldsUpAWriteBackGetsRoomAsThatWould(t *testing.T) {
 		f := w.open(w.a, "f", create)
 		w.fill("filler")
 		time.Sleep(5 * time.Second)
-		var heldUp atomic.Bool
-		write := client.Write{Data: noise(1, 1000), HoldsUpWriteBack: heldUp.Load}
-		w.fails(second(f.Write(w.ctx, write)), syscall.ENOSPC)
-		heldUp.Store(true)
-		w.ok(second(f.Write(w.ctx, write)))
+		write := client.Write{Data: noise(1, 1000)}
+		w.fails(w.writeAsMount(f, write, false, 0), syscall.ENOSPC)
+		w.ok(w.writeAsMount(f, write, true, 0))
 		w.ok(f.Close(w.ctx))
 		w.holds(w.b, "f", noise(1, 1000))
 	})
@@ -285,8 +296,8 @@ func TestAWriteThatHasBegunCostsNoFenceThoughItHoldsUpAWriteBack(t *testing.T) {
 		w.ok(w.piece(f, 0))
 		refuses.Store(true)
 		rival := background(func() error { return w.open(w.b, "f", os.O_WRONLY).AwaitOtherWriter(w.ctx) })
-		rest := client.Write{Data: noise(1, 4*mib), Offset: mib, More: true, HoldsUpWriteBack: func() bool { return true }}
-		w.within(15*time.Second, func() { w.fails(second(f.Write(w.ctx, rest)), syscall.ENOSPC) })
+		rest := client.Write{Data: noise(1, 4*mib), Offset: mib, More: true}
+		w.within(15*time.Second, func() { w.fails(w.writeAsMount(f, rest, true, 0), syscall.ENOSPC) })
 		w.ok(errors.Join(rival(), f.Close(w.ctx)))
 		w.holds(w.b, "f", noise(1, mib))
 	})

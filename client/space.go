@@ -106,19 +106,6 @@ type roomWait struct {
 // count adds the time since a step of the wait began. A pause of this process does not count.
 func (w *roomWait) count(began time.Time) { w.hoped += min(time.Since(began), wire.LongPoll) }
 
-// stepAsideLocked calls Write.StepAside. Its result gives up Client.mu while the caller takes its own locks again.
-func (c *Client) stepAsideLocked(w *Write) (resumeLocked func()) {
-	if w.StepAside == nil {
-		return func() {}
-	}
-	resume := w.StepAside()
-	return func() {
-		c.mu.Unlock()
-		defer c.mu.Lock()
-		resume()
-	}
-}
-
 // footprint returns the most that the write would take of each of its stores.
 func (w *Write) footprint(n *inode) int64 {
 	offset, length := uint64(w.Offset), uint64(len(w.Data))

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -134,9 +135,14 @@ func TestALongWriteToSlowStoresGetsNobodyFenced(t *testing.T) {
 		w.ok(second(f.Write(w.ctx, piece)))
 		long := background(func() (err error) {
 			defer call.returned.Store(true)
-			piece.Data, piece.Appends = []byte("x"), func() (bool, error) { time.Sleep(time.Second); return false, nil }
+			piece.Data, piece.MayAppend = []byte("x"), true
 			for piece.Offset = 32 * mib; piece.Offset < 32*mib+60 && err == nil; piece.Offset++ {
-				_, err = f.Write(w.ctx, piece)
+				p := f.BeginWrite(piece)
+				for err = p.Try(w.ctx); errors.Is(err, client.ErrNotAtEnd); err = p.Try(w.ctx) {
+					time.Sleep(time.Second)
+					p.SetAppend(false)
+				}
+				_, err = p.End(err)
 			}
 			return err
 		})

@@ -1,10 +1,8 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"slices"
 	"syscall"
 	"time"
 
@@ -41,8 +39,8 @@ type Write struct {
 	Offset int64
 	// Append puts the data at the file's true end, whoever else writes it.
 	Append bool
-	// Appends, if set, has the last word on Append, or refuses the write. It is asked only if Offset is not that end.
-	Appends func() (bool, error)
+	// MayAppend leaves Append to be decided after ErrNotAtEnd. It is only for BeginWrite.
+	MayAppend bool
 	// More says that the same write() may continue in the handle's next request.
 	// Until it has, or clearly won't, none of it is committed and the lease stays. Any
 	// other write to the file, a truncation or a Sync of it shows that it won't.
@@ -51,15 +49,6 @@ type Write struct {
 	Call Call
 	// Patience is the silence after which it clearly won't, if nothing else tells. Zero means 100 ms.
 	Patience time.Duration
-	// StepAside, if set, is called before each wait for room at the stores, and must not block. Its result is
-	// called after the wait. A write-back may take room that this write cannot, and must not be kept behind it.
-	StepAside func() (resume func())
-	// HoldsUpWriteBack is for a write that cannot step aside, and must not block. It says whether
-	// a write-back waits behind it. The write then gets room as that would.
-	HoldsUpWriteBack func() bool
-	// Insist, if set, is asked before the write is refused for lack of room or of a lease, by a quota, for its size, or for bytes that
-	// have been given up. It is told how many of its own lie within the file. If it agrees, those alone are tried once more.
-	Insist func(within int) bool
 	// Caller names the calling thread, for Returned.
 	Caller uint64
 	// Relayed says that the kernel may throw an error away, and give its caller the count
@@ -83,11 +72,6 @@ func (w *Write) sizeAfter(size uint64) uint64 {
 		return size + uint64(len(w.Data))
 	}
 	return max(size, uint64(w.Offset)+uint64(len(w.Data)))
-}
-
-// isPressing reports whether stores through a mapping, which cannot be refused, wait for the write.
-func (w *Write) isPressing() bool {
-	return w.WriteBack || w.HoldsUpWriteBack != nil && w.HoldsUpWriteBack()
 }
 
 // WriteAt writes at an offset. The data is copied, and committed later.
@@ -116,7 +100,7 @@ func (f *File) Write(ctx context.Context, w Write) (offset int64, err error) {
 			return 0, err
 		}
 		if done == 0 {
-			offset = int64(at)
+			offset = at
 		}
 	}
 	if f.synchronous && !w.WriteBack {
@@ -125,107 +109,14 @@ func (f *File) Write(ctx context.Context, w Write) (offset int64, err error) {
 	return offset, err
 }
 
-func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
-	var copies [][]byte
-	if len(w.Data) >= smallWrite {
-		// Outside the lock, and in chunks, so that a late third copy pins little.
-		for chunk := range slices.Chunk(w.Data, realm.ObjectSize) {
-			copies = append(copies, bytes.Clone(chunk))
+func (f *File) write(ctx context.Context, w Write) (offset int64, err error) {
+	p := f.BeginWrite(w)
+	for err = p.Try(ctx); errors.Is(err, ErrNeedsRoom); err = p.Try(ctx) {
+		if err = p.SeekRoom(ctx, false); err != nil {
+			break
 		}
 	}
-	c, n := f.client, f.inode
-	piece := writelog.Piece{
-		Inode: n, Handle: f, Caller: w.Caller, Offset: uint64(w.Offset), Bytes: len(w.Data),
-		Append: w.Append, More: w.More, Call: w.Call, Patience: w.Patience,
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	defer c.reviewLocked(n)
-	tell := f.reportLocked
-	if w.Relayed {
-		tell = f.tellKernelLocked
-	}
-	if w.WriteBack {
-		tell = f.refuseWriteBackLocked
-	} else { // A writeback may come between two pieces of a write().
-		c.session.log.PieceArrived(piece)
-		defer func() { c.session.log.PieceAnswered(piece, err != nil) }()
-	}
-	defer func() {
-		if !errors.Is(err, ErrOtherBasis) {
-			err = tell(err)
-		}
-	}()
-	f.awaitTurnLocked(ctx, w.Caller, n.size() == 0 && !w.WriteBack)
-	if err := f.yieldLocked(ctx, len(w.Data)); err != nil {
-		return 0, err
-	}
-	s, footprint, err := f.admitWriteLocked(ctx, &w)
-	if err == nil && w.Insist != nil && !w.Append && uint64(w.Offset)+uint64(len(w.Data)) > realm.MaxFileSize {
-		err = syscall.EFBIG // Already, since its first bytes may have covered stores.
-	}
-	if f.insistLocked(&w, err) {
-		s, footprint, err = f.admitWriteLocked(ctx, &w)
-		copies = nil
-	}
-	if offset = uint64(w.Offset); w.Append {
-		offset = n.size()
-	}
-	if err == nil && w.Within && offset+uint64(len(w.Data)) > n.size() {
-		w.Data, copies = w.Data[:max(offset, n.size())-offset], nil
-	}
-	switch {
-	case err != nil || len(w.Data) == 0:
-	case w.WriteBack && n.fenced > 0:
-		err = errFenced // The page may hold stores that were made through a fenced handle's mapping.
-	case offset+uint64(len(w.Data)) > realm.MaxFileSize:
-		err = syscall.EFBIG
-	case w.Basis != 0 && w.Basis != f.basisLocked():
-		err = ErrOtherBasis
-	default:
-		if w.WriteBack {
-			f.noteWriteBackLocked()
-		}
-		was := n.size()
-		s.credit.spent += footprint
-		var ch *writelog.Change
-		if w.WriteBack {
-			ch = s.log.WriteBack(piece, offset, w.Data, copies)
-		} else {
-			ch = s.log.WritePiece(piece, offset, w.Data, copies)
-		}
-		ch.DropPrivileges(privilegesToDrop(ctx))
-		ch.Mapped = ch.Mapped || w.WriteBack
-		f.noteChangeLocked(s, was)
-		f.countWriteLocked(len(w.Data))
-		c.splitWrites.Store(int64(s.log.SplitWrites()))
-		s.log.CutIfLong()
-	}
-	return offset, err
-}
-
-// isRefusal reports whether a write has failed by itself, so that its handle and the write-backs go on.
-func isRefusal(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.ENFILE) ||
-		errors.Is(err, syscall.EFBIG) || errors.Is(err, errGivenUp)
-}
-
-// insistLocked calls Write.Insist after a refusal, without Client.mu, and cuts the write if that agrees.
-func (f *File) insistLocked(w *Write, err error) bool {
-	if w.Insist == nil || !isRefusal(err) {
-		return false
-	}
-	within := int(min(int64(len(w.Data)), int64(f.inode.size())-w.Offset))
-	if w.Append || within <= 0 {
-		return false
-	}
-	f.client.mu.Unlock()
-	defer f.client.mu.Lock()
-	if !w.Insist(within) {
-		return false
-	}
-	w.Data = w.Data[:within]
-	return true
+	return p.End(err)
 }
 
 // noteChangeLocked follows the handle's logging of a change to a file that had the given size.

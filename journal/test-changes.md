@@ -907,3 +907,7 @@ Three seeds in five of every seeded simulation now set `AlwaysKeepLeases`. That 
 
 `client/joined_writes_test.go` is new. It repeats the late answer to a create and the exact quota with writes that the log has joined, and checks their marks.
 The planted bug `p2-split-interleaved-writes` follows the renaming of `maxRuns` to `MaxRuns`, and is otherwise the same.
+
+## A write has no callbacks
+
+Six tests in `client/room_faults_test.go`, `quota_test.go` and `split_test.go` gave `client.Write` a callback. They now take the same steps between the calls of a `PendingWrite`, with the same delays and limits.

@@ -14,7 +14,7 @@ import (
 
 var errMayAppend = fmt.Errorf("a write that may be an append would cover another mount's bytes: %w", syscall.ESTALE)
 
-// appendCheck returns client.Write.Appends for a piece that has just come, or nil if the piece is surely no append.
+// appendCheck returns what decides whether a piece that has just come is an append, or nil if it is surely none.
 func (r *request) appendCheck(in *fuse.WriteIn, mayBeginCall bool) func() (bool, error) {
 	size, resized := r.node.runs.sizeBefore(in.Offset + uint64(in.Size))
 	byDescriptor := in.Flags&syscall.O_APPEND != 0

@@ -123,7 +123,8 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, err error) {
 	piece := r.pieceOf(in, data)
 	run := r.beginPiece(in, piece.Patience == 0)
 	defer func() { run.endPiece(!piece.More || err != nil) }()
-	piece.Call, piece.Appends = run, r.appendCheck(in, !run.expectsPiece())
+	appends := r.appendCheck(in, !run.expectsPiece())
+	piece.Call, piece.MayAppend = run, appends != nil
 	if err := r.awaitMappedWritesBefore(in); err != nil {
 		return 0, err
 	}
@@ -131,31 +132,9 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, err error) {
 		r.noteMapper()
 	}
 	r.node.pages.BeginChange()
-	file, nodes := r.files.get(in.Fh), r.holdWriteBacks()
-	basis := file.Basis()
-	// A cached write's bytes are in the pages already, so a write-back that passed it would save some of them.
-	if in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
-		piece.StepAside = func() (resume func()) { // Afterwards it is as if the request had only just come.
-			for _, n := range nodes {
-				n.mapped.ResumeWriteBacks()
-			}
-			return func() { nodes, basis = r.holdWriteBacks(), file.Basis() }
-		}
-	} else {
-		piece.HoldsUpWriteBack = func() bool { return holdUpWriteBack(nodes) }
-		piece.Insist = func(within int) (agrees bool) {
-			data, agrees = r.cutIfItCoversStores(nodes, in.Offset, data, within)
-			return agrees
-		}
-	}
-	at, err := file.Write(r.ctx, piece)
-	// A killed caller gains nothing if its write is given up here: its close would wait for the write-back.
-	if piece.Insist != nil && client.Errno(err) == syscall.EINTR && r.coversStores(nodes, spans.At(in.Offset, data), false) {
-		if r.ctx, piece.Data = r.fileSystem.ctx, data; in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
-			r.dropPrivileges()
-		}
-		at, err = file.Write(r.ctx, piece)
-	}
+	d := delivery{r: r, in: in, piece: piece, appends: appends}
+	at, err := d.run()
+	data, nodes, basis := d.piece.Data, d.nodes, d.basis
 	r.node.pages.EndChange()
 	written := spans.Of(uint64(at), uint64(at)+uint64(len(data)))
 	var outdated []*node
