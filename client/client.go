@@ -128,11 +128,13 @@ type Client struct {
 
 	holdUps     map[*File]*holdUp // What keeps the client stuck.
 	lostSession *session          // The latest that was lost, under which a stuck client is listed.
+	losses      uint64            // See Losses.
 	resets      uint64            // How many it has carried out.
 	resetsSaid  uint64            // How many of those the timeline has heard of.
 
 	tree      *tree.Tree[*inode]
 	interests map[realm.Shard]*interest
+	pins      pins
 	shortCut  shortCut
 }
 
@@ -150,6 +152,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	c := &Client{
 		config: config, meter: activity.NewMeter(time.Now()), poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
 		holdUps:   map[*File]*holdUp{},
+		pins:      pins{bySequence: map[uint64]*heldPin{}},
 		interests: map[realm.Shard]*interest{},
 	}
 	c.tree = newTree(c)

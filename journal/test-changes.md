@@ -886,6 +886,17 @@ This test and `TestUpStatusDownAndUpAgain` now demand at least those bytes at th
 A surplus can therefore hide a copy that is missing for a moment. Reading this change also showed that a store could report no backlog while it still counted bytes that it was dropping, which is fixed.
 This one also looks at each store. Its faults, timing and limits are the same: a first version waited for the trim before the faults, and a second reader found that this lost coverage.
 
+## Faults with the index elsewhere
+
+`TestIndexElsewhere` is new: `TestFaults` with the stores' indexes outside their data directories. The engine's `rig.check`, which its fault tests call, now also compares the catalog of segments with one made afresh.
+No test's faults, timing, limits or seeds have changed.
+## Backups
+
+| Change | Why | Why it is as strict |
+|---|---|---|
+| `studio.clear` of `TestRecoveries` calls a new `removeAll` | `TestBackups` deletes everything while a backup holds the space | The same steps run in the same order. |
+| `TestEachRoleMayCallTheseMethodsOnly` tries methods up to 4,095, and an administrator may call three more | The calls of backups have higher numbers | It tries more, and still demands the exact list. |
+| The planted bugs `r16-copies-are-not-counted` and `schedules-stop-at-failover` | The lines around them have moved | Each makes the same mistake. |
 ## The forwarders' tests name their threshold
 
 A client now sends every copy of a small frame itself if its link is fast, and the simulated link is. `TestASlowForwarderIsUsedOnce` then met no slow forwarder in most runs, and failed with 0 slow saves.
@@ -903,6 +914,15 @@ Three seeds in five of every seeded simulation now set `AlwaysKeepLeases`. That 
 - `TestAStepFromARemovedDirectoryAsksTheShard` makes the same reads in a walk, since `LookupAfterStat` is gone.
 - The hostile client's tests also send `RenewAtOnce`, and the test of roles tries methods up to 4,095.
 
+## Cold reads
+
+- `TestSmallFilesAreReadAheadOnlyInTheOrderOfTheListing` pinned a rule that is gone. `TestSmallFilesAreFetchedWithTheirNeighbours` pins the new counts, and keeps the check that a rewritten neighbour shows its new bytes.
+  `TestScatteredReadsFetchFewNeighbours` now bounds the waste.
+- The hostile client's tests also send `Subtree`.
+## A lost leader
+
+- The simulated network now tells the metas when a node is killed as a process (`simnet.Refusing`), as closed sockets do. The news travels like any message, so it can be lost or late.
+  It takes random draws, so a seed's later losses and delays differ from before. No limit, workload or judge has changed.
 ## Joined writes
 
 `client/joined_writes_test.go` is new. It repeats the late answer to a create and the exact quota with writes that the log has joined, and checks their marks.
@@ -911,3 +931,8 @@ The planted bug `p2-split-interleaved-writes` follows the renaming of `maxRuns` 
 ## A write has no callbacks
 
 Six tests in `client/room_faults_test.go`, `quota_test.go` and `split_test.go` gave `client.Write` a callback. They now take the same steps between the calls of a `PendingWrite`, with the same delays and limits.
+## Pins
+
+- `TestPins` is a new seeded simulation, on the trees and faults of `TestLeases`, which is unchanged. `pins_test.go` has the directed cases, and `testdata/pin-*.patch` their planted bugs.
+- The test of roles admits `FindPin` and `HoldPins` for every role, and `Pins` and `BreakPin` for administrators. The hostile client also sends the first two.
+- The stand-in cluster of the tests of `fsck` answers `Pins` with an empty list.

@@ -53,7 +53,7 @@ type Config struct {
 	Mounted func() error
 
 	// Client delivers one client. If that is still to come, calls wait for it.
-	Client <-chan *client.Client
+	Client <-chan Connection
 	Dir    string
 	Source string // What the table of mounts shows; "realmfs" if empty.
 	// Options are further mount options, such as "suid". Without any, the mount
@@ -73,11 +73,13 @@ type fileSystem struct {
 	ctx    context.Context // Ends with the mount.
 	dir    string          // Where it is mounted.
 	client *client.Client
+	top    client.Node // It is set with the client.
 	kernel *device.Device
 	log    *slog.Logger
 	table  *table
 	moves  *moves
 	self   *self
+	tasks  *tasks
 	desk   control.Desk
 	proofs proofs
 	files  handles[client.File]
@@ -117,6 +119,7 @@ func Run(ctx context.Context, config Config) error {
 		ctx:           serving,
 		dir:           dir,
 		log:           config.Log,
+		tasks:         newTasks(),
 		moves:         newMoves(),
 		markers:       make(chan struct{}, maxMarkers),
 	}
@@ -195,15 +198,16 @@ type handles[T any] struct {
 	open map[uint64]*T
 }
 
-func (h *handles[T]) add(value *T) uint64 {
+// add returns a new number that has some of its highest bits set.
+func (h *handles[T]) add(value *T, flags uint64) uint64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.open == nil {
 		h.open = map[uint64]*T{}
 	}
 	h.last++
-	h.open[h.last] = value
-	return h.last
+	h.open[h.last|flags] = value
+	return h.last | flags
 }
 
 func (h *handles[T]) get(number uint64) *T {

@@ -70,13 +70,14 @@ type holding struct {
 
 	// names were learnt one by one, or changed by this client. They overrule listed. Nil stands for an absent name.
 	names map[string]*pb.Entry
-	// listed is a prefix of the directory's entries, in order, and all of them if complete.
+	// listed has the directory's first entries in order, or those of the window. If complete, it reaches the last.
 	listed   []*pb.Entry
 	complete bool
 	misses   int                 // Names learnt since the last page was added.
 	files    map[uint64]struct{} // Their keys in Cache.files.
 
-	edits edits
+	window window
+	edits  edits
 
 	placed *pb.Inode // Of a place lease: the directory, whose times may be old.
 }
@@ -131,6 +132,12 @@ func New(limit int64, termLength time.Duration) *Cache {
 // Bytes returns how much is cached.
 func (c *Cache) Bytes() int64 { return c.bytes }
 
+// SetLimit changes how much may be, and drops what no longer fits.
+func (c *Cache) SetLimit(limit int64) {
+	c.limit = limit
+	c.evict()
+}
+
 func (c *Cache) find(in tree, lease wire.ReadLease) *holding {
 	h := c.holdings[in][lease]
 	if h != nil {
@@ -169,7 +176,7 @@ func (h *holding) listedEntry(name string) (entry *pb.Entry, known bool) {
 	if found {
 		return h.listed[i], true
 	}
-	return nil, h.complete || i < len(h.listed)
+	return nil, name > h.window.after && (h.complete || i < len(h.listed))
 }
 
 func (h *holding) search(name string) (int, bool) {
@@ -203,6 +210,9 @@ func (c *Cache) Listing(dir ID, after string, limit int) (entries []*pb.Entry, m
 	if h == nil || len(h.edits.hidden) > 0 {
 		return nil, false, false
 	}
+	if after < h.window.after {
+		return nil, false, false
+	}
 	c.mergeEdits(h)
 	first, found := h.search(after)
 	if found {
@@ -220,9 +230,12 @@ const (
 )
 
 // NextPage reports whether a directory's next page, which follows the given name, is likely to
-// be worth more than asking for one more name.
-func (c *Cache) NextPage(dir ID) (after string, worthIt bool) {
+// be worth more than asking for one more missed name.
+func (c *Cache) NextPage(dir ID, missed string) (after string, worthIt bool) {
 	h := c.contents(dir)
+	if h != nil && h.window.after != "" {
+		return h.window.nextPage(missed)
+	}
 	if h == nil || h.complete || h.misses < missesPerPage {
 		return "", false
 	}
@@ -232,7 +245,7 @@ func (c *Cache) NextPage(dir ID) (after string, worthIt bool) {
 		}
 		h.misses = missesPerPage // Another thread's change may overlap the page, and then it is wasted.
 	}
-	return h.lastListed(), true
+	return h.lastListed(), h.bytes < c.limit/2 // A directory that outgrows the cache is dropped whole, and would be fetched without end.
 }
 
 // WantsListing reports whether a read in a directory should ask for its listing too. It should
@@ -245,7 +258,7 @@ func (c *Cache) WantsListing(dir ID) bool {
 
 func (h *holding) lastListed() string {
 	if len(h.listed) == 0 {
-		return ""
+		return h.window.after
 	}
 	return string(h.listed[len(h.listed)-1].Name)
 }

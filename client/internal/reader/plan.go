@@ -19,7 +19,10 @@ const (
 )
 
 // Pattern tells a handle's streaming reads from its random ones. The handle's lock guards it.
-type Pattern struct{ next, run uint64 }
+type Pattern struct {
+	next, run uint64
+	page      uint64 // The latest that PageAhead has returned.
+}
 
 // Request is one read of a handle.
 type Request struct {
@@ -36,6 +39,15 @@ func (p *Pattern) Next(offset, length uint64) Request {
 	}
 	p.next, p.run = offset+length, p.run+length
 	return Request{offset: offset, length: length, run: p.run}
+}
+
+// PageAhead returns the start of a page of the object map that a stream will soon need, once for each page.
+func (p *Pattern) PageAhead(plan *Plan) (index uint64, wanted bool) {
+	if plan.unmapped == 0 || plan.unmapped == p.page {
+		return 0, false
+	}
+	p.page = plan.unmapped
+	return p.page, true
 }
 
 func (q Request) streams() bool {
@@ -65,6 +77,8 @@ type Plan struct {
 	window uint64 // How many objects may be on their way beyond the one that is being copied.
 	// ahead is the objects to fetch: those of the parts, and then some.
 	ahead []*pb.Object
+	// unmapped is the start of the page at which the look ahead ended because the map lacks it, or 0.
+	unmapped uint64
 	// neighbours is the objects of the small files that are likely to be read next.
 	neighbours []*pb.Object
 }
@@ -88,8 +102,23 @@ func (r *Reader) Plan(file File, request Request) (plan *Plan, missing uint64) {
 		if plan.window = r.link.window(); len(file.Changes) == 0 {
 			plan.lookAhead(file, min(2*request.run, r.maxAheadBytes())/realm.ObjectSize)
 		}
+		r.dropBehind(file, request)
 	}
 	return plan, 0
+}
+
+// dropBehind keeps a long scan of a file that is larger than the cache from pushing everything else out.
+// What it has passed goes first, since a second scan would not find that any more.
+func (r *Reader) dropBehind(file File, request Request) {
+	const lag = 2 // The kernel's reads come a little out of order.
+	if file.Size <= uint64(r.memory.Limit()) || request.run <= r.maxAheadBytes() {
+		return
+	}
+	for index := max(request.offset/realm.ObjectSize, lag); index < min(request.offset+request.length, file.Size)/realm.ObjectSize; index++ {
+		if object, _ := file.Objects.Get(index - lag); object != nil {
+			r.memory.Demote(wholeKey(object))
+		}
+	}
 }
 
 // maxAheadBytes keeps what is read ahead from pushing everything else out of the cache.
@@ -122,7 +151,11 @@ func (plan *Plan) divide(file File, offset uint64) (missing uint64, known bool) 
 func (plan *Plan) lookAhead(file File, objects uint64) {
 	last := plan.parts[len(plan.parts)-1].Index
 	for i := range min(objects, plan.window) {
-		object, _ := file.Objects.Get(last + 1 + i)
+		object, known := file.Objects.Get(last + 1 + i)
+		if !known {
+			plan.unmapped = objectmap.PageStart(last + 1 + i)
+			return
+		}
 		if object != nil {
 			plan.ahead = append(plan.ahead, object)
 		}

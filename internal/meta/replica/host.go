@@ -208,6 +208,8 @@ func Open(config Config) (*Host, error) {
 	askLegacy.Handle(config.Node, h.answerLegacy)
 	askPiece.Handle(config.Node, h.answerPiece)
 	h.serveComparisons()
+	wire.ReadCut.Handle(config.Node, h.readCut)
+	config.Node.OnHangup(h.noteHangup)
 	return h, nil
 }
 
@@ -279,6 +281,7 @@ func (h *Host) Run(ctx context.Context) error {
 	h.workers.Go(h.keepMark)
 	h.workers.Go(h.watchDisk)
 	h.workers.Go(h.keepScrubbing)
+	h.workers.Go(h.keepMeasuringState)
 	h.workers.Go(h.tendSuccession)
 	if h.seats > 0 {
 		h.workers.Go(h.recoverGroups)

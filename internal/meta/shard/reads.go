@@ -450,7 +450,7 @@ func (p *snapshotsPage) fill(s scope) error {
 			break
 		}
 		judged, request.After = judged+1, snapshot.Sequence
-		if !s.hasDir(dir, realm.Position(snapshot.Sequence)) {
+		if snapshot.Hidden != nil || !s.hasDir(dir, realm.Position(snapshot.Sequence)) {
 			continue
 		}
 		if reply.More = p.size >= snapshotPageBytes || request.Limit != 0 && len(reply.Snapshots) == int(request.Limit); reply.More {
@@ -561,6 +561,8 @@ func (l *leader) status(ctx context.Context, _ *pb.ShardStatusRequest) (status *
 			Leases: uint64(len(m.leases)), Undecided: uint64(len(m.prepared)), ReadLeases: uint64(l.readLeases.Held()),
 		}
 		status.TrimBacklog += uint64(len(m.cut) + len(m.ended))
+		status.BackupBytes = r.BackupBytes()
+		status.TrimBacklog += r.UnderExpiredBackups()
 		for _, marked := range m.marks {
 			status.Leases += uint64(len(marked))
 		}

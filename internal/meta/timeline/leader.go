@@ -58,6 +58,7 @@ type leader struct {
 	spare     uint64 // See placement.Spare.
 	metas     roster.Health
 	saves     latency.History
+	backup    backupWriter
 
 	stuckShare, flushShare share.Ledger // These count stuck and flushes. Guarded by mu.
 
@@ -72,6 +73,8 @@ type leader struct {
 	snapshotTerms *snapshotTerms
 	browsing      sync.Map       // From a credential's serial to its turns in browse.
 	expiries      sync.WaitGroup // Deletions by schedules that wait for promises to run out.
+
+	pinWaits map[realm.Session]time.Duration // Only expirePins uses it.
 
 	shardLost      atomic.Bool            // Some shard has said that it needs a recovery.
 	recoveryAwaits atomic.Pointer[string] // For people, while one is under way.
@@ -88,7 +91,8 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		stuckShare: share.Ledger{Common: maxSessions}, flushShare: share.Ledger{Own: ownFlushes, Common: commonFlushes},
 		flushes: map[[2]uint64]flushWait{}, health: map[uint32]placement.Health{}, metas: roster.Health{},
 	}
-	for l.beginReign() != nil || l.adoptRoster() != nil || l.adoptSecret() != nil || l.haltIfForced() != nil || l.raiseLevel() != nil {
+	for l.beginReign() != nil || l.adoptRestoredRoster() != nil || l.adoptRoster() != nil ||
+		l.adoptSecret() != nil || l.haltIfForced() != nil || l.raiseLevel() != nil {
 		if wire.Sleep(ctx, tick) != nil {
 			return
 		}
@@ -103,10 +107,12 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	for wire.Sleep(ctx, tick) == nil {
 		l.tendRecovery()
 		l.fenceSilent()
+		l.expirePins()
 		l.tendMap()
 		l.tendCrews()
 		l.driveRestores()
 		clock.Tick(ctx, l.currentSchedules())
+		l.abandonSilentBackup()
 		l.forgetEvents()
 		l.activity.Sweep(time.Now())
 		l.snapshotTerms.sweep()
@@ -142,9 +148,11 @@ func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, e
 		m := l.machine
 		cluster = m.cluster
 		status = &pb.TimelineStatus{Position: m.totals.Position, Snapshots: m.totals.Snapshots, Sessions: uint64(len(m.sessions))}
+		status.Pins = uint64(len(m.pins.snapshots))
 	}
 	err := l.browseAfter(ctx, glance, func(state pebble.Reader) {
 		then := &Machine{totals: kv.Get[pb.TimelineTotals](state, totalsKey)}
+		status.Backups = then.backupsFor(wire.Caller(ctx))
 		then.loadRestores(state)
 		status.Restores = l.describeRestores(state, then.restores, wire.Caller(ctx))
 		then.describeRecovery(state, wire.Caller(ctx), status)

@@ -81,6 +81,7 @@ func (m *Machine) eraStart(state pebble.Reader) *pb.EraStart {
 		start.Quotas = append(start.Quotas, kv.Decode[pb.Quota](value))
 	}
 	start.Dismissed = dismissed(state)
+	start.Backups = m.totals.Backups
 	return start
 }
 
@@ -115,6 +116,7 @@ func (u update) stepRecovery(step *pb.RecoveryStep) any {
 		recovery.Stage, recovery.Era, recovery.Time = pb.Recovery_MENDING, what.Begin.Era, u.time
 		u.tryStoppedAfresh()
 		u.beginEra(what.Begin)
+		u.keepOnlyBackup(recovery.Backup)
 	case *pb.RecoveryStep_Stop:
 		job := u.restores[what.Stop]
 		if recovery.Stage == pb.Recovery_MENDING && job != nil {
@@ -164,7 +166,7 @@ func (u update) stop(job *pb.Restore) {
 // halt keeps the counts and the stopped restores of a recovery that has to begin again.
 func (u update) halt(recovery *pb.Recovery) *pb.Recovery {
 	if recovery.Stage == pb.Recovery_OVER {
-		recovery = &pb.Recovery{Era: recovery.Era}
+		recovery = &pb.Recovery{Era: recovery.Era, Backup: u.restoredBackup()}
 		kv.DeleteUnder(u.state, stoppedKeys)
 	}
 	recovery.Stage, recovery.Pending = pb.Recovery_HALTED, true
@@ -199,6 +201,10 @@ func (u update) beginEra(begin *pb.RecoveryStep_Begin) {
 
 func (u update) mend(batch *pb.Mend) {
 	for _, snapshot := range batch.Deleted {
+		if snapshot.Hidden != nil {
+			u.forgetPin(snapshot)
+			continue
+		}
 		kv.Delete(u.state, snapshotKeys.Uint(snapshot.Dir).Bytes(snapshot.Name))
 		u.totals.Snapshots--
 	}
@@ -416,8 +422,10 @@ func (l *leader) mendGroups(standings []*pb.ShardStanding) error {
 	job := &mend.Job{Router: l.router, Standings: standings, Commit: l.commitMend}
 	l.group.View(func(state pebble.Reader) {
 		job.Timeline = mend.Timeline{Era: l.machine.era(), Position: l.machine.totals.Position, Dirs: l.allDirs, Dir: l.dir}
-		for _, value := range kv.Under(state, snapshotKeys) {
-			job.Timeline.Snapshots = append(job.Timeline.Snapshots, kv.Decode[pb.Snapshot](value))
+		for _, keys := range []kv.Key{snapshotKeys, pinKeys} {
+			for _, value := range kv.Under(state, keys) {
+				job.Timeline.Snapshots = append(job.Timeline.Snapshots, kv.Decode[pb.Snapshot](value))
+			}
 		}
 		job.Timeline.Dismissed = dismissed(state)
 	})

@@ -63,6 +63,10 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.CreateSnapshot, (*leader).createSnapshot)
 	handle(s, wire.DeleteSnapshot, (*leader).deleteSnapshot)
 	handle(s, wire.ConfirmSnapshot, (*leader).confirmSnapshot)
+	handle(s, wire.FindPin, (*leader).findPin)
+	handle(s, wire.HoldPins, (*leader).holdPins)
+	handle(s, wire.Pins, (*leader).listPins)
+	handle(s, wire.BreakPin, (*leader).breakPin)
 	handle(s, wire.Join, (*leader).join)
 	handle(s, wire.Report, (*leader).report)
 	handle(s, wire.Vouch, (*leader).vouch)
@@ -84,6 +88,7 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.SaveTimes, (*leader).saveTimes)
 	handle(s, wire.Deeds, (*leader).deeds)
 	handle(s, wire.AcceptRecovery, (*leader).acceptRecovery)
+	handle(s, wire.ChangeBackups, (*leader).changeBackups)
 	handle(s, wire.Spread, (*leader).spread)
 	handle(s, wire.Arrival, (*leader).arrival)
 	return s

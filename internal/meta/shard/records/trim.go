@@ -18,6 +18,9 @@ const ordinaryTrim = 16 << 10
 func (w *Writer) CreateSnapshot(snapshot *pb.Snapshot) {
 	w.remember(snapshot)
 	w.StoreSnapshot(snapshot)
+	if snapshot.Hidden != nil {
+		w.markUnchanged(snapshot)
+	}
 	// A recovery can bring back one that has yet to be trimmed.
 	if i, found := slices.BinarySearch(w.deleted, realm.Position(snapshot.Sequence)); found && w.Level >= level.One {
 		w.deleted = slices.Delete(w.deleted, i, i+1)
@@ -40,7 +43,11 @@ func (w *Writer) AmendSnapshot(snapshot *pb.Snapshot) {
 
 // DeleteSnapshot leaves what is filed under the snapshot for Trim.
 func (w *Writer) DeleteSnapshot(sequence realm.Position) {
-	w.table.Remove(sequence, realm.Ino(w.snapshots[sequence].Dir))
+	dir := realm.Ino(w.snapshots[sequence].Dir)
+	if w.unchanged[dir] == sequence {
+		w.unmark(dir)
+	}
+	w.table.Remove(sequence, dir)
 	delete(w.named, nameOf(w.snapshots[sequence]))
 	delete(w.snapshots, sequence)
 	kv.Delete(w.batch, w.prefix.Byte(snapshotKeys).Uint(uint64(sequence)))
@@ -58,8 +65,8 @@ func (w *Writer) awaitTrim(sequence realm.Position) {
 	kv.Set(w.batch, w.prefix.Byte(deletedKeys).Uint(uint64(sequence)), nil)
 }
 
-// NeedsTrim reports whether anything is filed under a deleted snapshot.
-func (r *Records) NeedsTrim() bool { return len(r.deleted) > 0 }
+// NeedsTrim reports whether anything is filed under a deleted snapshot or an expired backup.
+func (r *Records) NeedsTrim() bool { return len(r.deleted) > 0 || r.expiredBackup() != nil }
 
 // Kept returns a count that rises by one for each new old version.
 func (r *Records) Kept() int { return r.kept }
@@ -69,13 +76,15 @@ func (r *Records) Kept() int { return r.kept }
 // Half goes to the newest of those snapshots and half to the oldest, so that one
 // great deletion does not hold back the space that retention frees meanwhile.
 // A record that is large, or takes a long search, counts as several.
+// An expired backup gets as large a budget of its own.
 func (w *Writer) Trim(budget int) {
+	w.trimBackup(budget)
 	w.trimEnd(budget/2, true)
 	w.trimEnd(budget-budget/2, false)
 }
 
 func (w *Writer) trimEnd(budget int, newest bool) {
-	for budget > 0 && w.NeedsTrim() {
+	for budget > 0 && len(w.deleted) > 0 {
 		i := 0
 		if newest {
 			i = len(w.deleted) - 1
@@ -132,9 +141,8 @@ func (w *Writer) refile(oldKey kv.Key, deleted realm.Position) {
 	kv.Delete(w.batch, oldKey)
 	switch k {
 	case objectKind:
-		version := decode[pb.Object](v).Version
-		if !w.unname(version) {
-			w.Released = append(w.Released, version)
+		if object := decode[pb.Object](v); !w.unname(object, v.born()) {
+			w.Released = append(w.Released, object.Version)
 		}
 	case entryKind:
 		kv.Delete(w.batch, w.addedKey(id, v.born()))
