@@ -48,7 +48,7 @@ func (s *store) askForwarder(ctx context.Context, request *pb.WriteRequest) ([]b
 	}
 	ask := &pb.ForwardRequest{Version: versionOf(undigested(idOf(request.Version))), Extent: request.Extents[0]}
 	size := int(ask.Extent.Length)
-	if err := wire.Charge(ctx, wire.Cost{Memory: size, Bulk: size}); err != nil {
+	if err := wire.Charge(ctx, wire.Cost{Memory: size, Bulk: size, Forwarded: true}); err != nil {
 		return nil, err
 	}
 	for deadline := time.Now().Add(wire.ForwardLimit); ; {

@@ -206,8 +206,10 @@ func (s *store) gatherLoop(ctx context.Context) {
 }
 
 func (s *store) stageMetered(ctx context.Context, w *engine.Write) error {
-	defer wire.Writing(ctx, len(w.Data))()
-	return s.stage(w)
+	done := wire.Writing(ctx, len(w.Data))
+	err := s.stage(w)
+	done(err == nil)
+	return err
 }
 
 func (s *store) stage(w *engine.Write) error {

@@ -66,6 +66,8 @@ type Cost struct {
 	Memory int           // In bytes, until the call has been answered.
 	Work   time.Duration // An estimate of the processor time.
 	Bulk   int           // Bytes of file data that the server takes in for the call, beyond those in it.
+	// Forwarded says that those are the bytes of a write, which cost less while the disk keeps up.
+	Forwarded bool
 }
 
 // Meter is how a Network learns what a call costs beyond its bytes.
@@ -78,17 +80,17 @@ type Meter interface {
 // DiskMeter is a Meter that also wants to know how well a store's disk keeps up.
 type DiskMeter interface {
 	// Writing says that bytes wait for the disk until done is called.
-	Writing(bytes int) (done func())
+	Writing(bytes int) (done func(written bool))
 }
 
 type meterKey struct{}
 
 // Writing is DiskMeter.Writing for the handler of a call in the Bulk lane.
-func Writing(ctx context.Context, bytes int) (done func()) {
+func Writing(ctx context.Context, bytes int) (done func(written bool)) {
 	if meter, ok := ctx.Value(meterKey{}).(DiskMeter); ok {
 		return meter.Writing(bytes)
 	}
-	return func() {}
+	return func(bool) {}
 }
 
 // Charge lets the handler of a call that has Work, or is in the Bulk lane, bill its caller for work that the request did not show.

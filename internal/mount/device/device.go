@@ -189,7 +189,7 @@ func (d *Device) awaitTurn() *buffer {
 // readRequest deals with FORGETs itself. They have no answer and no bound, so they could pile up.
 func (d *Device) readRequest(p []byte) (size int, errno syscall.Errno) {
 	for {
-		size, errno = d.reader.read(p)
+		size, errno = d.reader.read(d.conn, p)
 		if op := as[fuse.InHeader](p).Opcode; errno != 0 || op != opForget && op != opBatchForget {
 			return size, errno
 		}

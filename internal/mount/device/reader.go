@@ -27,14 +27,15 @@ type reader struct {
 	misses, paused int
 }
 
-func (r *reader) read(p []byte) (size int, errno syscall.Errno) {
-	try := func() bool {
+func (r *reader) read(device syscall.RawConn, p []byte) (size int, errno syscall.Errno) {
+	once := func(fd uintptr) {
 		// ENOENT is a request that was interrupted while it was being read.
 		for errno = unix.EINTR; errno == unix.EINTR || errno == unix.ENOENT; {
-			size, errno = briefCall(unix.SYS_READ, uintptr(r.waker.device), p)
+			size, errno = briefCall(unix.SYS_READ, fd, p)
 		}
-		return errno != unix.EAGAIN
 	}
+	// Control also shows the race detector that a request follows the earlier answers.
+	try := func() bool { return device.Control(once) != nil || errno != unix.EAGAIN }
 	if r.paused > 0 {
 		r.paused--
 	} else if r.mayPoll && r.poll(try) {

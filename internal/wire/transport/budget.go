@@ -267,7 +267,7 @@ func (a *account) saveUp(now time.Time) {
 }
 
 // byteWork returns the work for some bytes, and uses the allowance for them. It needs budget.mu held.
-func (a *account) byteWork(message, bulk int, now time.Time) time.Duration {
+func (a *account) byteWork(message, bulk int, written bool, now time.Time) time.Duration {
 	a.saveUp(now)
 	cheap := min(bulk, burstBytes-a.burst)
 	if max(a.held[clientBulk].bytes, a.budget.price.queued) > burstQueue {
@@ -276,7 +276,11 @@ func (a *account) byteWork(message, bulk int, now time.Time) time.Duration {
 	if a.othersSave(now) {
 		a.burst += cheap
 	}
-	return time.Duration(message)*messageByteWork + a.budget.price.of(bulk-cheap+cheap/burstDiscount)
+	var price writePrice
+	if written {
+		price = a.budget.price
+	}
+	return time.Duration(message)*messageByteWork + price.of(bulk-cheap+cheap/burstDiscount)
 }
 
 // pace waits until the account may send a frame whose header has been read.
@@ -292,7 +296,7 @@ func (a *account) pace(ctx context.Context, h header) error {
 		}
 		b.savers[0] = saver{a, now}
 	}
-	wait := a.spend(a.poolFor(h), frameWork+a.byteWork(h.message, h.bulk, now), now)
+	wait := a.spend(a.poolFor(h), frameWork+a.byteWork(h.message, h.bulk, h.method == wire.Write.ID, now), now)
 	b.mu.Unlock()
 	if wait <= 0 {
 		return nil
@@ -368,7 +372,7 @@ func (b *bill) add(cost wire.Cost) (wait time.Duration, err error) {
 	}
 	b.held += cost.Memory
 	now := time.Now()
-	return a.spend(b.pool, cost.Work+a.byteWork(0, cost.Bulk, now), now), nil
+	return a.spend(b.pool, cost.Work+a.byteWork(0, cost.Bulk, cost.Forwarded, now), now), nil
 }
 
 // chargeReply returns the reply, or lets go of it and returns a failure if there is no room

@@ -32,7 +32,6 @@ func (p *writePrice) of(bytes int) time.Duration {
 }
 
 func (p *writePrice) written(bytes int, took time.Duration) {
-	p.queued -= bytes
 	if took <= quickWrite {
 		p.halvings = min(p.halvings+float64(bytes)/halvingBytes, maxHalvings)
 	} else {
@@ -41,14 +40,16 @@ func (p *writePrice) written(bytes int, took time.Duration) {
 }
 
 // Writing implements wire.DiskMeter.
-func (b *bill) Writing(bytes int) (done func()) {
+func (b *bill) Writing(bytes int) (done func(written bool)) {
 	budget, began := b.account.budget, time.Now()
 	budget.mu.Lock()
 	defer budget.mu.Unlock()
 	budget.price.queued += bytes
-	return func() {
+	return func(written bool) {
 		budget.mu.Lock()
 		defer budget.mu.Unlock()
-		budget.price.written(bytes, time.Since(began))
+		if budget.price.queued -= bytes; written { // A refusal is quick on any disk.
+			budget.price.written(bytes, time.Since(began))
+		}
 	}
 }

@@ -25,7 +25,9 @@ func TestAStreamIsPacedOnlyWhileTheDiskIsBehind(t *testing.T) {
 				<-arrived
 				wait := max(time.Until(diskFree), 0) + diskTime
 				diskFree, longest = time.Now().Add(wait), max(longest, wait)
-				time.AfterFunc(wait, (&bill{account: node}).Writing(h.bulk))
+				done := (&bill{account: node}).Writing(h.bulk)
+				time.AfterFunc(wait, func() { done(true) })
+				(&bill{account: node}).Writing(8 * h.bulk)(false) // Refused writes earn nothing.
 			}
 			time.Sleep(time.Until(diskFree))
 			synctest.Wait()
