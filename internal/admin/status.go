@@ -79,7 +79,8 @@ type Report struct {
 	// Backups are those whose file data the stores keep, and LastBackup is the newest that is complete, or nil.
 	Backups    []BackupReport `json:"backups"`
 	LastBackup *BackupReport  `json:"last_backup"`
-	// BackupBytes is the file data that only backups need, all copies counted.
+	// BackupBytes is the file data that only backups need, all copies counted. It is too
+	// high for files that were patched in place, whose versions share blocks at the stores.
 	BackupBytes uint64 `json:"backup_bytes"`
 
 	Restores []RestoreReport `json:"restores"` // Rollbacks and clones that are under way.
