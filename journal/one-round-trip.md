@@ -19,9 +19,8 @@ A machine that may have been paused must hear from a majority during each call. 
 | A directory's whole record is needed unless procfs shows a call that returns no attributes. | A place lease does not cover times, and no clock can bound their age. |
 | A request continues its thread's walk only under the two rules of `internal/mount/walks.go`. | The kernel does not say where a call begins. |
 
-The mount's second rule has the gap [that it had before](reading-the-new-mount.md), and now more calls use it. A call must end early at a lookup, and the thread's next request must come within a second
-by the mount's clocks, from a call with the same registers that begins at that very inode. An open for writing ends early when it finds a directory, so for those the mount also checks where the call can begin.
-What is left needs the second call to enter by a bind mount or a link in `/proc`. `mkdir`, `readlink` and `open(O_PATH)` end at a lookup in ordinary use, so they take a round trip for each step.
+The mount's second rule holds for `stat`, `access`, `chdir` and an open for reading, and keeps the gap [that it had before](reading-the-new-mount.md).
+Every other call can end at the lookup of a directory, so it takes a round trip for each step.
 
 A mount in its own pid namespace sees all callers as thread 0, and only the first rule applies. It takes one round trip for each step, where it took four.
 Callers in containers on a mount of the host are visible, and are not affected.
@@ -42,7 +41,6 @@ The quiet machine has 32 virtual cores, and its figures are three runs each. The
 | The three changes for busy directories (below); an entry of a snapshot under the fault test's load | 41 ms, and 75 from a container | 22 and 46 ms |
 | All together, with the fetching of subtrees: the fault test's final reading | 58 s for 2,827 entries | 23 s for 3,396 |
 | and its slowest scan of the live tree | 2.24 s | 0.91 s |
-QUIET
 
 ## What lost
 
@@ -62,6 +60,8 @@ A warm task there takes 1.1 to 1.8 times as long as on MooseFS, which misses the
 - We expected one renewal for each call to make the final reading three times as fast. It gained a sixth, since a path crossed several shards and each request of the kernel woke two idle cores.
 - All was tuned on quiet trees, and under the fault test's load nothing had been gained. One run with TLS and all faults (seed 3701) broke Y1: reading a snapshot took 24 s, where the longest had taken 15 s before.
   A busy directory got no lease, a renewal was refused while its shard lacked the latest event, and any other thread's answer made a walk ask again. With those three mended the longest took 15.5 s.
+- The second rule at first also covered removals, renames and opens for writing, which we thought could be checked by where the call may begin. A second reader got ENOENT for a file that another mount had closed, in 6 tries of 6:
+  one call got EISDIR, and the next had the same registers and began in that directory, directly or through `/proc/self/fd`. `TestTwoCallsWithoutClocksAreNotTakenForOne` has both cases.
 - A name in `.snap` is still asked for again after each event of the timeline, so where snapshots come and go all the time it costs a call.
 
 ## A directory that outgrows the cache

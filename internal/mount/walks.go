@@ -19,6 +19,7 @@ import (
 //     same call, since the kernel checks permissions first and may keep no attributes.
 //  2. A request for attributes follows the lookup that found the node, if procfs shows one and the same call at
 //     both, and that call never ends with a lookup. The order alone proves nothing: open(O_PATH) and a later fstat look like one stat.
+//     Nor does a call that changes anything count, since the kernel may refuse it straight after a lookup.
 
 // maxWalkers bounds the threads that are remembered, each of which takes a descriptor.
 const maxWalkers = 256
@@ -94,10 +95,7 @@ func (r *request) attrContext() context.Context {
 		w.begin(r)
 	}
 	w.walk.SkipsTimes = r.node.ID.IsDir() && w.systemCall(r).ShowsNoAttributes()
-	if !w.call.MayCreate() || !r.node.ID.IsDir() { // That checks its last directory twice.
-		w.found = client.Node{}
-	}
-	r.walker, w.checked = w, r.node
+	r.walker, w.checked, w.found = w, r.node, client.Node{}
 	return w.walk.Context(r.ctx)
 }
 
@@ -114,13 +112,7 @@ func (w *walker) systemCall(r *request) caller.SystemCall {
 
 // continuesAt applies rule 2.
 func (w *walker) continuesAt(r *request) bool {
-	id, thread := r.node.ID, r.caller.Pid
-	if w.found != id || time.Since(w.used) > client.MaxAge || w.call != w.watch.SystemCall(thread) {
-		return false
-	}
-	// An open for writing does end with the lookup if it finds a directory, or under O_EXCL. The next
-	// one may have the same arguments and another path, and begin at that very directory.
-	return w.call.ChecksEveryStep() || !caller.MayStartAt(thread, w.call, inodeNumber(id))
+	return w.found == r.node.ID && time.Since(w.used) <= client.MaxAge && w.call == w.watch.SystemCall(r.caller.Pid)
 }
 
 // checkedContext returns the context for a lookup in the request's node, or for an open of it.
@@ -150,7 +142,7 @@ func (r *request) noteFound(found client.Attr) {
 	if w == nil || found.Node.Snapshot != 0 || found.Mode&syscall.S_IFMT == syscall.S_IFLNK {
 		return
 	}
-	if call := w.systemCall(r); call.ChecksEveryStep() || call.Opens() {
+	if w.systemCall(r).ChecksEveryStep() {
 		w.found = found.Node
 	}
 }

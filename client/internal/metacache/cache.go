@@ -51,6 +51,27 @@ type Source = realm.Shard
 // Forever is the source of what lies in a snapshot.
 const Forever Source = 0
 
+// Origin says where a record comes from.
+type Origin struct {
+	Source    Source
+	TrueSince uint64 // A tick by which the record had become true.
+}
+
+func (c *Cache) originOf(h *holding) Origin {
+	if h.key.tree.shard == Forever {
+		return Origin{}
+	}
+	return Origin{h.key.tree.shard, max(h.trueSince, c.term(h.key.tree.shard).edited)}
+}
+
+// OriginOf returns the origin of a result of Cache.File, which may be nil. A directory's listing has the same.
+func (c *Cache) OriginOf(file *File) Origin {
+	if file == nil {
+		return Origin{}
+	}
+	return c.originOf(file.holding)
+}
+
 // File is an inode of any type. It never changes in place.
 type File struct {
 	Inode   *pb.Inode
@@ -151,19 +172,19 @@ func (c *Cache) find(in tree, lease wire.ReadLease) *holding {
 func (c *Cache) contents(dir ID) *holding { return c.find(treeOf(dir), wire.ContentsLease(dir.Ino)) }
 
 // Name returns the inode that a name leads to, or 0 if the name is absent.
-func (c *Cache) Name(dir ID, name string) (ino uint64, from Source, known bool) {
+func (c *Cache) Name(dir ID, name string) (ino uint64, from Origin, known bool) {
 	if h := c.contents(dir); h != nil {
 		entry, known := h.entry(name)
 		if known && !h.edits.hidden[name] {
-			return entry.GetIno(), h.key.tree.shard, true
+			return entry.GetIno(), c.originOf(h), true
 		}
 	}
 	h := c.places[place{dir.Ino, name}]
 	if h == nil || dir.Snapshot != 0 {
-		return 0, 0, false
+		return 0, Origin{}, false
 	}
 	c.recent.MoveToFront(h.use)
-	return h.placed.Ino, h.key.tree.shard, true
+	return h.placed.Ino, c.originOf(h), true
 }
 
 func (h *holding) entry(name string) (entry *pb.Entry, known bool) {
@@ -185,7 +206,7 @@ func (h *holding) search(name string) (int, bool) {
 	return slices.BinarySearchFunc(h.listed, []byte(name), func(e *pb.Entry, name []byte) int { return bytes.Compare(e.Name, name) })
 }
 
-// File returns an inode that is covered whole, or nil. Its source is SourceOf(id).
+// File returns an inode that is covered whole, or nil.
 func (c *Cache) File(id ID) *File {
 	file := c.files[id]
 	if file != nil {
@@ -195,16 +216,13 @@ func (c *Cache) File(id ID) *File {
 }
 
 // Placed returns a live directory under a place lease, or nil. Its times and link count may be old.
-func (c *Cache) Placed(dir ID) *pb.Inode {
+func (c *Cache) Placed(dir ID) (*pb.Inode, Origin) {
 	h := c.find(treeOf(dir), wire.PlaceLease(dir.Ino))
 	if h == nil {
-		return nil
+		return nil, Origin{}
 	}
-	return h.placed
+	return h.placed, c.originOf(h)
 }
-
-// SourceOf returns the source of an inode, and of a directory's listing.
-func SourceOf(id ID) Source { return treeOf(id).shard }
 
 // Listing returns up to limit entries that follow a name. The caller must not change them.
 func (c *Cache) Listing(dir ID, after string, limit int) (entries []*pb.Entry, more, known bool) {

@@ -58,14 +58,6 @@ func (c *Cache) filledAt(source Source) uint64 {
 	return c.term(source).filled
 }
 
-// TrueSince returns a tick by which the record that the cache has last given out had become true.
-func (c *Cache) TrueSince(source Source) uint64 {
-	if t := c.terms[source]; t != nil {
-		return max(c.recent.Front().Value.(*holding).trueSince, t.edited)
-	}
-	return 0
-}
-
 // NoteEdited follows the answer to a change that has kept leases at a shard. Such an answer carries no recalls.
 func (c *Cache) NoteEdited(shard realm.Shard, tick uint64) {
 	t := c.term(shard)

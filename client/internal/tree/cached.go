@@ -12,16 +12,16 @@ import (
 // caller asks a shard.
 
 // consult runs find until it fails, or a read may use what it has found. It renews the leases if that is what it takes.
-func (t *Tree[I]) consult(ctx context.Context, r reading, find func() (metacache.Source, bool)) (found bool, err error) {
+func (t *Tree[I]) consult(ctx context.Context, r reading, find func() (metacache.Origin, bool)) (found bool, err error) {
 	for t.host.Err() == nil {
-		source, found := find()
+		from, found := find()
 		if !found {
 			return false, nil
-		} else if t.mayUse(r, source) {
-			t.noteUse(r, source)
+		} else if t.mayUse(r, from.Source) {
+			t.noteUse(r, from)
 			return true, nil
 		}
-		if err := t.renew(ctx, source, r.walk); err != nil {
+		if err := t.renew(ctx, from.Source, r.walk); err != nil {
 			return false, err
 		}
 	}
@@ -51,9 +51,9 @@ func (t *Tree[I]) statCached(ctx context.Context, id ID, want Intent[I]) (done b
 		return true, nil
 	}
 	var file *metacache.File
-	found, err := t.consult(ctx, began, func() (metacache.Source, bool) {
+	found, err := t.consult(ctx, began, func() (metacache.Origin, bool) {
 		file = t.cachedFile(id, want)
-		return metacache.SourceOf(id), file != nil
+		return t.cache.OriginOf(file), file != nil
 	})
 	if !found {
 		return err != nil, err
@@ -69,9 +69,9 @@ func (t *Tree[I]) lookupCached(ctx context.Context, at Name, want Intent[I]) (el
 	began := t.beginReading(ctx)
 	t.prefetch(ctx, at)
 	var ino uint64
-	found, err := t.consult(ctx, began, func() (source metacache.Source, known bool) {
-		ino, source, known = t.cache.Name(at.Dir, at.Name)
-		return source, known
+	found, err := t.consult(ctx, began, func() (from metacache.Origin, known bool) {
+		ino, from, known = t.cache.Name(at.Dir, at.Name)
+		return from, known
 	})
 	if !found {
 		return 0, err != nil, err
@@ -81,8 +81,8 @@ func (t *Tree[I]) lookupCached(ctx context.Context, at Name, want Intent[I]) (el
 	}
 	id := at.Dir.Beside(ino)
 	file := t.cachedFile(id, want)
-	if file != nil && t.mayUse(began, metacache.SourceOf(id)) {
-		t.noteUse(began, metacache.SourceOf(id))
+	if file != nil && t.mayUse(began, t.cache.OriginOf(file).Source) {
+		t.noteUse(began, t.cache.OriginOf(file))
 		return 0, true, t.deliver(ctx, id, file.Inode, file.Objects, began.Stamp, want.of(file))
 	}
 	if id.IsDir() && id.Snapshot == 0 && !want.Pin {
@@ -119,12 +119,8 @@ func (t *Tree[I]) usePlaced(ctx context.Context, dir ID, began reading, use func
 	if began.walk != nil && (!began.walk.SkipsTimes || began.walk.hasFound(dir)) {
 		return false // The whole record is needed, or is at hand.
 	}
-	var record *pb.Inode
-	leased, _ := t.consult(ctx, began, func() (metacache.Source, bool) {
-		record = t.cache.Placed(dir)
-		return dir.Shard(), record != nil
-	})
-	if !leased {
+	record, _ := t.placed(ctx, dir, began)
+	if record == nil {
 		return false
 	}
 	n := t.Inode(dir)
@@ -143,20 +139,33 @@ func (t *Tree[I]) ConfirmDir(ctx context.Context, dir ID) (isThere bool, err err
 	if n, known := t.inodes[dir]; known && began.walk.hasFound(dir) {
 		return n.committed().record.GetLinks() > 0, nil
 	}
-	return t.consult(ctx, began, func() (metacache.Source, bool) { return dir.Shard(), t.cache.Placed(dir) != nil })
+	record, err := t.placed(ctx, dir, began)
+	return record != nil, err
+}
+
+// placed returns a live directory's record under a place lease that a read may use, or nil.
+func (t *Tree[I]) placed(ctx context.Context, dir ID, began reading) (record *pb.Inode, _ error) {
+	leased, err := t.consult(ctx, began, func() (from metacache.Origin, _ bool) {
+		record, from = t.cache.Placed(dir)
+		return from, record != nil
+	})
+	if !leased {
+		return nil, err
+	}
+	return record, nil
 }
 
 // listCached returns no page unless it is done.
 func (t *Tree[I]) listCached(ctx context.Context, dir ID, after string, limit int, inodes bool) (*pb.ListReply, Stamp, error) {
 	began, page := t.beginReading(ctx), &pb.ListReply{}
-	found, err := t.consult(ctx, began, func() (source metacache.Source, known bool) {
+	found, err := t.consult(ctx, began, func() (from metacache.Origin, known bool) {
 		file := t.cache.File(dir)
 		if file == nil {
-			return 0, false
+			return from, false
 		}
 		page.Dir = file.Inode
 		page.Entries, page.More, known = t.cache.Listing(dir, after, limit)
-		return metacache.SourceOf(dir), known
+		return t.cache.OriginOf(file), known
 	})
 	if !found {
 		return nil, began.Stamp, err
@@ -164,7 +173,7 @@ func (t *Tree[I]) listCached(ctx context.Context, dir ID, after string, limit in
 	for i := 0; inodes && i < len(page.Entries); i++ {
 		id := dir.Beside(page.Entries[i].Ino)
 		file := t.cache.File(id)
-		if file != nil && t.mayUse(began, metacache.SourceOf(id)) {
+		if file != nil && t.mayUse(began, t.cache.OriginOf(file).Source) {
 			page.Inodes = append(page.Inodes, file.Inode)
 		}
 	}

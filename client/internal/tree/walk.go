@@ -71,11 +71,11 @@ func (t *Tree[I]) mayUse(r reading, source metacache.Source) bool {
 	return t.cache.AnsweredSince(source, r.walk.since)
 }
 
-// noteUse follows a read's use of the record that the cache has last given out.
-func (t *Tree[I]) noteUse(r reading, source metacache.Source) {
-	t.noteCrossing(r.walk, source)
-	r.walk.noteStep(source, t.cache.TrueSince(source))
-	if r.walk != nil && t.cache.IsUneven(source) {
+// noteUse follows a read's use of a record in the cache.
+func (t *Tree[I]) noteUse(r reading, from metacache.Origin) {
+	t.noteCrossing(r.walk, from.Source)
+	r.walk.noteStep(from.Source, from.TrueSince)
+	if r.walk != nil && t.cache.IsUneven(from.Source) {
 		r.walk.shard = 0 // The next read needs a later answer, even at this shard.
 	}
 }

@@ -61,18 +61,17 @@ func (c SystemCall) Splices() bool {
 }
 
 // ChecksEveryStep reports whether the call asks for the attributes of all that it looks up, symbolic links aside.
-// A removal or a rename asks about the directory once more instead, after its last lookup.
 func (c SystemCall) ChecksEveryStep() bool {
 	switch flags := c.Count; c.Number {
 	case unix.SYS_NEWFSTATAT:
 		return c.Offset&unix.AT_STATX_DONT_SYNC == 0
-	case unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_CHDIR, unix.SYS_UNLINKAT, unix.SYS_RENAMEAT:
+	case unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_CHDIR:
 		return true
 	case unix.SYS_STATX:
 		return flags&unix.AT_STATX_DONT_SYNC == 0 && c.Offset&unix.STATX_BASIC_STATS != 0
 	case unix.SYS_OPENAT:
 		return flags&(unix.O_PATH|unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC) == 0
-	case oldStat, oldLstat, oldAccess, oldRename, oldRmdir, oldUnlink:
+	case oldStat, oldLstat, oldAccess:
 		return runtime.GOARCH == "amd64"
 	}
 	return false
@@ -86,15 +85,13 @@ func (c SystemCall) ShowsNoAttributes() bool {
 	switch c.Number {
 	case unix.SYS_NEWFSTATAT, unix.SYS_STATX, oldStat, oldLstat:
 		return false
+	case unix.SYS_OPENAT, unix.SYS_UNLINKAT, unix.SYS_RENAMEAT:
+		return true
+	case oldRename, oldRmdir, oldUnlink:
+		return runtime.GOARCH == "amd64"
 	}
-	return c.ChecksEveryStep() || c.Opens()
+	return c.ChecksEveryStep()
 }
-
-// Opens reports whether the call is an openat that opens more than a path.
-func (c SystemCall) Opens() bool { return c.Number == unix.SYS_OPENAT && c.Count&unix.O_PATH == 0 }
-
-// MayCreate reports whether the call is an openat that makes its file if there is none.
-func (c SystemCall) MayCreate() bool { return c.Opens() && c.Count&unix.O_CREAT != 0 }
 
 // narrowPwritev2 is that call's number in a 32-bit program. No call of a 64-bit one has it.
 var narrowPwritev2 = map[string]int{"amd64": 379, "arm64": 393}

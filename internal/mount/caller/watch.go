@@ -2,7 +2,6 @@ package caller
 
 import (
 	"fmt"
-	"strconv"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -68,16 +67,4 @@ func (w *Watch) Close() {
 		_ = unix.Close(w.fd) // It was only read.
 	}
 	*w = Watch{}
-}
-
-// MayStartAt reports whether the relative paths of a thread's openat may start at the inode with this st_ino.
-// The kernel sends no request for that.
-func MayStartAt(thread uint32, call SystemCall, inode uint64) bool {
-	link := "cwd"
-	if fd := int32(call.Descriptor); fd != unix.AT_FDCWD {
-		link = "fd/" + strconv.Itoa(int(fd))
-	}
-	var stat unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, pathOf(thread, link), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
-	return err != nil || stat.Ino == inode
 }

@@ -49,12 +49,10 @@ func TestACallWithoutClocksAsksEachShardOnce(t *testing.T) {
 	check(t, os.MkdirAll(d.a+path, 0o755))
 	write(t, d.a+path+"/frame", "one")
 	awaitLeases(t, d.b, 2*shards-1, func() { check(t, unix.Fstatat(unix.AT_FDCWD, d.b+path, new(unix.Stat_t), 0)) })
-	for _, flags := range []int{unix.O_RDONLY, unix.O_WRONLY | unix.O_CREAT} {
-		awaitLeases(t, d.b, 2*shards-1, func() {
-			fd, err := unix.Open(d.b+path+"/frame", flags|unix.O_CLOEXEC, 0)
-			check(t, errors.Join(err, unix.Close(fd)))
-		})
-	}
+	awaitLeases(t, d.b, 2*shards-1, func() {
+		fd, err := unix.Open(d.b+path+"/frame", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		check(t, errors.Join(err, unix.Close(fd)))
+	})
 }
 
 // Each first call ends with its lookup of a directory, and the second begins there. They have the same arguments.
@@ -62,27 +60,30 @@ func TestTwoCallsWithoutClocksAreNotTakenForOne(t *testing.T) {
 	t.Parallel()
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	d, path := withoutLeases(t), make([]byte, 64<<10) // It is too large to move with the stack.
+	d, buffer := withoutLeases(t), make([]byte, 1<<20) // It is too large to move with the stack.
 	check(t, os.Mkdir(d.a+"/shot", 0o755))
-	top, shot := int(open(t, d.b, unix.O_PATH).Fd()), int(open(t, d.b+"/shot", unix.O_PATH).Fd())
-	start := int(open(t, d.b, unix.O_PATH).Fd())
-	openAt := func(dir int, name string, flags int) error {
-		check(t, unix.Dup3(dir, start, unix.O_CLOEXEC))
-		copy(path, name+"\x00")
-		fd, _, errno := unix.Syscall6(unix.SYS_OPENAT, uintptr(start), uintptr(unsafe.Pointer(&path[0])), uintptr(flags|unix.O_CLOEXEC), 0, 0, 0)
-		if errno != 0 {
+	shot := open(t, d.b+"/shot", unix.O_PATH).Fd()
+	for what, c := range map[string]struct{ number, flags uintptr }{
+		"path": {unix.SYS_OPENAT, unix.O_PATH | unix.O_CLOEXEC}, "write": {unix.SYS_OPENAT, unix.O_WRONLY | unix.O_CLOEXEC}, "unlink": {unix.SYS_UNLINKAT, 0},
+	} {
+		call := func(path string) unix.Errno {
+			copy(buffer, path+"\x00")
+			fd, _, errno := unix.Syscall6(c.number, shot, uintptr(unsafe.Pointer(&buffer[0])), c.flags, 0, 0, 0)
+			if errno == 0 && c.number == unix.SYS_OPENAT {
+				check(t, unix.Close(int(fd)))
+			}
 			return errno
 		}
-		return unix.Close(int(fd))
-	}
-	for name, flags := range map[string]int{"path": unix.O_PATH, "frame": unix.O_WRONLY} {
-		for range 10 { // A shard gives the lease to one who keeps asking.
-			_ = openAt(shot, name, flags)
-		}
-		_ = openAt(top, "shot", flags) // A writer gets EISDIR.
-		write(t, d.a+"/shot/"+name, "one")
-		if err := openAt(shot, name, flags); err != nil {
-			t.Errorf("%s has been made, but opening it gave %v", name, err)
+		for i, way := range []string{"", fmt.Sprintf("/proc/self/fd/%d/", shot)} {
+			name := fmt.Sprint(what, i)
+			for range 10 { // A shard gives the lease to one who keeps asking.
+				_ = call(name)
+			}
+			_ = call("../shot/") // All but the first get EISDIR.
+			write(t, d.a+"/shot/"+name, "one")
+			if errno := call(way + name); errno != 0 {
+				t.Errorf("%s has been made, but the call gave %v", way+name, errno)
+			}
 		}
 	}
 }
