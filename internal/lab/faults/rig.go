@@ -34,6 +34,7 @@ type rig struct {
 	played   []string    // The rounds so far. Only playRounds writes it.
 	resets   int         // Only resetContainedMount writes it.
 	emptied  bool
+	backup   backedUp // Zero without one. Only a round writes it.
 
 	mu     sync.Mutex
 	faults int
@@ -310,16 +311,40 @@ func (r *rig) fsck(ctx context.Context) error {
 
 func (r *rig) empty(ctx context.Context) error {
 	status, err := r.Status(ctx)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	return r.holdsOnly(ctx, status, 0)
+}
+
+// holdsOnly passes if all that was deleted has been freed, but for so many bytes.
+func (r *rig) holdsOnly(ctx context.Context, status admin.Report, bytes uint64) error {
+	switch {
 	case !status.Healthy:
 		return fmt.Errorf("not healthy: %s", strings.Join(status.Problems, "; "))
-	case status.StoredBytes != 0 || status.TrimBacklog != 0 || *status.Snapshots != 0:
+	case status.Pins != 0:
+		return errors.Join(fmt.Errorf("no task is left, yet status shows %d pins", status.Pins), r.breakAbandonedPins(ctx))
+	case status.StoredBytes != bytes || status.TrimBacklog != 0 || *status.Snapshots != 0:
 		return fmt.Errorf("everything is deleted, yet status shows %d bytes, %d snapshots and a backlog of %d",
 			status.StoredBytes, *status.Snapshots, status.TrimBacklog)
 	}
 	return nil
+}
+
+// breakAbandonedPins spares the hour for which the pins of a killed mount stay. All others must go by themselves.
+func (r *rig) breakAbandonedPins(ctx context.Context) error {
+	network, err := r.Network()
+	if err != nil {
+		return err
+	}
+	defer network.Close()
+	pins, err := admin.Pins(ctx, network, r.MetaAddresses())
+	for _, pin := range pins {
+		if err == nil && pin.Fenced > 0 {
+			_, err = admin.BreakPin(ctx, network, r.MetaAddresses(), pin.Sequence)
+		}
+	}
+	return err
 }
 
 // leader returns the meta that leads a Raft group, if that is known at once.

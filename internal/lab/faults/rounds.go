@@ -115,7 +115,9 @@ func (r *rig) playRound(card round, p *play) bool {
 	card.play(p)
 	p.lanes.Wait()
 	ended := time.Now()
-	r.played = append(r.played, card.name)
+	if p.ctx.Err() == nil { // A round that was cut short has tested nothing.
+		r.played = append(r.played, card.name)
+	}
 	if r.failure() != nil || !r.heal(p.ctx) || !r.cleanse(p.ctx) {
 		return false
 	}

@@ -57,6 +57,8 @@ type Config struct {
 	Wide bool
 	// Scenarios adds the workloads of load.Config.Scenarios.
 	Scenarios bool
+	// Tasks adds the workloads of load.Config.Tasks.
+	Tasks bool
 	// StoreDisk is the size of each store's disk in MiB, or 0 for the default.
 	StoreDisk int
 	// DiskCache gives some mounts a cache on a local disk, and damages it all the time.
@@ -72,7 +74,7 @@ func (c Config) Flags() []string {
 	}
 	switches := map[string]bool{
 		"--no-read-leases": c.NoReadLeases, "--tls": c.TLS, "--operator": c.Operator, "--crowds": c.Crowds,
-		"--wide": c.Wide, "--scenarios": c.Scenarios, "--harsh": c.Harsh, "--disk-cache": c.DiskCache,
+		"--wide": c.Wide, "--scenarios": c.Scenarios, "--tasks": c.Tasks, "--harsh": c.Harsh, "--disk-cache": c.DiskCache,
 	}
 	maps.DeleteFunc(switches, func(_ string, on bool) bool { return !on })
 	return append(flags, slices.Sorted(maps.Keys(switches))...)
@@ -205,7 +207,8 @@ func (r *rig) torture(ctx context.Context) error {
 	defer stopLoad()
 	load := r.onMounts(loading, "load", "--record", r.record("load"), "--seed", strconv.FormatUint(r.config.Seed, 10), "--duration", "0",
 		"--quotas="+strconv.FormatBool(r.config.Operator), "--crowds="+strconv.FormatBool(r.config.Crowds),
-		"--locks="+strconv.FormatBool(r.config.Harsh), "--wide="+strconv.FormatBool(r.config.Wide), "--scenarios="+strconv.FormatBool(r.config.Scenarios))
+		"--locks="+strconv.FormatBool(r.config.Harsh), "--wide="+strconv.FormatBool(r.config.Wide), "--scenarios="+strconv.FormatBool(r.config.Scenarios),
+		"--tasks="+strconv.FormatBool(r.config.Tasks))
 	if err := load.Start(); err != nil {
 		return err
 	}
@@ -276,6 +279,9 @@ func (r *rig) finish(ctx context.Context) {
 	}
 	if !audit("audit", "--record", r.record("audit")) || !r.heal(ctx) || !r.await(ctx, "P4", 0, r.fsck) ||
 		!r.await(ctx, history.Auditing, 0, r.recordDeeds) || !audit("clear") {
+		return
+	}
+	if r.backup.end != 0 && (!r.restoreBackup(ctx) || !audit("clear")) {
 		return
 	}
 	r.emptied = r.await(ctx, space, freeLimit, r.empty) && r.await(ctx, space, 0, r.fsck)

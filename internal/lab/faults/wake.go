@@ -9,7 +9,11 @@ import (
 
 // namedRounds are played only when Config.Rounds names them, so that other seeds play as before.
 func namedRounds() []round {
-	return []round{{"wake", 4, 12 * time.Second, (*play).wake}}
+	return []round{
+		{"wake", 4, 12 * time.Second, (*play).wake},
+		{"leaders", 1, 27 * time.Second, (*play).leaders},
+		{"backups", 1, 10 * time.Second, (*play).backups},
+	}
 }
 
 // wake has an operator fence a mount while it is silent, which gives in seconds what a long

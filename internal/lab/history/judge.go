@@ -192,6 +192,9 @@ func (j *judge) judgeEvent(e *Event) {
 	case e.Kind == Alarm:
 		j.violated(e.Name, e.Start, "%s", e.Data)
 		return
+	case e.Mount == Restored:
+		j.judgeRestored(e)
+		return
 	case e.End >= never:
 		return
 	case e.Kind == Peek && (e.Err == "" || e.Err == "ENOENT"):

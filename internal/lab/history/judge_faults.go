@@ -179,7 +179,7 @@ func (j *judge) judgeError(e *Event) {
 		excused = full && !slices.Contains([]Kind{Unlink, Rmdir, Delete, Retire, Close, Fsync, Review, Peek, Watch, Measure, Glance, Stat, Lanes, List, Readdir, Tally, Shrink}, e.Kind)
 	case BusError:
 		excused = killed || fenced
-	case ShortWrite:
+	case ShortWrite, TaskFailed:
 		excused = killed || fenced || full
 	}
 	if missing && e.Kind == Review {
@@ -192,6 +192,9 @@ func (j *judge) judgeError(e *Event) {
 	ids := ""
 	if promise == Errors {
 		ids = map[string]string{"ECANCELED": "S36", errnoNoSpace: "S25", "ESTALE": "S17 S38"}[e.Err]
+	}
+	if e.Promise != "" { // The scenario's own promise demanded another answer.
+		ids = cmp.Or(ids, promisesOfRules()[promise]) + " " + e.Promise
 	}
 	j.breached(breach{rule: promise, ids: ids}, e.End, "%v failed with %s, which no fault explains. %s", e, e.Err, e.Detail)
 }

@@ -13,6 +13,12 @@ import (
 // Save creates or rewrites the file Path, and closes it. Only scenarios have it.
 const Save Kind = "save"
 
+// Task starts a command under "realmfs pin" with Path pinned, or waits for its end. Only scenarios have it.
+const Task Kind = "task"
+
+// TaskFailed is the error of a Task whose exit status is not 0.
+const TaskFailed = "a failed task"
+
 // errnoOldID refuses the id of a rollback from before a forced recovery.
 const errnoOldID = "ENOTRECOVERABLE"
 
@@ -32,7 +38,7 @@ func (j *judge) judgeScenario(events []*Event) {
 		case e.ID != "" && e.Err == errnoOldID && j.recoveredBetween(events[0].Start, e.End):
 			j.report.Excused[e.Err]++
 		default:
-			j.judgeError(e)
+			j.judgeHeldFailure(e, cmp.Or(e.Opened, e.Start))
 		}
 	}
 }
@@ -51,6 +57,9 @@ func (j *judge) judgeAnswer(e *Event) {
 		if _, unreachable := j.faults.troubles(e.Flushed); j.UnknownFaults || unreachable.touches(e.Since, e.Start) {
 			return
 		}
+	}
+	if notCalm, _ := j.faults.troubles(e.Mount); e.Calm && (j.UnknownFaults || notCalm.touches(e.Start, e.End)) {
+		return
 	}
 	j.report.Checked[checkedAnswers(e.Promise)]++
 	if answer := cmp.Or(e.Err, e.Data); !slices.Contains(e.Want, answer) {

@@ -131,6 +131,8 @@ type Event struct {
 	Want    []string `json:"want,omitempty"`    // The right answers, as Data or as Err.
 	Flushed string   `json:"flushed,omitempty"` // A mount that has to be reachable from Since on, or any answer is right.
 	ID      string   `json:"id,omitempty"`      // Of a rollback that may be repeated.
+	Opened  Time     `json:"opened,omitempty"`  // When the task began that makes the call.
+	Calm    bool     `json:"calm,omitempty"`    // Any answer is right while a server or the call's mount is faulted.
 
 	// For mappings; see Lanes.
 	Least []int `json:"least,omitempty"`

@@ -57,6 +57,7 @@ func promisesOfRules() map[string]string {
 		Repair:          "O4 O15",
 		Drain:           "O12 O16 O20",
 		EarlyMount:      "O2",
+		Backups:         "O27",
 	}
 }
 
@@ -86,6 +87,7 @@ func evidence() map[string]string {
 		checkedFull:        "S42 S43",
 		checkedDeeds:       "T11",
 		checkedShutOut:     "T5 T13",
+		checkedRestored:    "O27",
 
 		CheckedRounds("storm"):           "Y1 O3",
 		CheckedRounds("blackout"):        "A6 S24",

@@ -17,7 +17,7 @@ type Part struct {
 
 // apart has the jobs of each such workload. A page fault that waits for a silent mount stops
 // a whole Go process, and a child closes every descriptor of its parent, not only one writer's.
-func apart(withScenarios bool) map[string][]job {
+func apart(withScenarios, withTasks bool) map[string][]job {
 	jobs := map[string][]job{
 		"mappings": {mapFile},
 		"children": {parentWriter, retire, clearAreas},
@@ -26,6 +26,10 @@ func apart(withScenarios bool) map[string][]job {
 		jobs["scenarios"] = slices.Repeat([]job{playing(scenarios(), 2*pace)}, 2)
 		jobs["mapped-scenarios"] = []job{playing(mappedScenarios(), 10*pace)}
 		jobs["counters"] = []job{incrementGuarded}
+	}
+	if withTasks {
+		jobs["pins"] = []job{playing(pinScenarios(), 2*pace)}
+		jobs["runs"] = []job{playing(cacheScenarios(), 2*pace)}
 	}
 	return jobs
 }
@@ -40,7 +44,7 @@ func (l *load) startParts(ctx context.Context) (wait func() error, err error) {
 		}
 		return err
 	}
-	for workload := range apart(l.Scenarios) {
+	for workload := range apart(l.Scenarios, l.Tasks) {
 		for _, m := range l.mounts {
 			each, err := l.StartPart(ctx, Part{workload, m.Name})
 			if err != nil {
@@ -56,11 +60,11 @@ func (l *load) startParts(ctx context.Context) (wait func() error, err error) {
 func RunPart(ctx context.Context, config Config, part Part) error {
 	l := newLoad(config)
 	i := slices.IndexFunc(l.mounts, func(m *mount) bool { return m.Name == part.Mount })
-	if i < 0 || apart(true)[part.Workload] == nil {
+	if i < 0 || apart(true, true)[part.Workload] == nil {
 		return fmt.Errorf("the load has no %s on %s", part.Workload, part.Mount)
 	}
 	var workers sync.WaitGroup
-	for k, job := range apart(true)[part.Workload] {
+	for k, job := range apart(true, true)[part.Workload] {
 		random := rand.New(rand.NewPCG(config.Seed, uint64(i+1)<<32|uint64(k)))
 		workers.Go(func() { l.mounts[i].repeat(ctx, job, random) })
 	}

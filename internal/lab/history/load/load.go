@@ -60,6 +60,8 @@ type Config struct {
 	// Scenarios adds the workloads of scenarios.go and guarded.go, which need a Supervisor.
 	Scenarios  bool
 	Supervisor Supervisor
+	// Tasks adds the scenarios of pins.go and runs.go. This program must be realmfs.
+	Tasks bool
 	// RenderNode names a mount, not the first, whose role lets it delete no snapshot.
 	RenderNode string
 	// Readers is how many snapshots Audit reads at once, if more than one.
@@ -304,6 +306,8 @@ func (c *client) observe(e *history.Event, call func() error) bool {
 		if errno == unix.ENOTCONN || errno == unix.ECONNABORTED {
 			c.dead.Store(true)
 		}
+	} else if errors.As(err, new(taskError)) {
+		e.Err, e.Detail = history.TaskFailed, err.Error()
 	} else if err != nil {
 		e.Err = err.Error()
 	}

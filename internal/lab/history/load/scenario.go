@@ -74,21 +74,23 @@ func (s *scenario) placeOn(c *client) place {
 // step is an event that is being prepared.
 type step struct {
 	*scenario
-	e     *history.Event
-	mount *mount
+	e      *history.Event
+	mount  *mount
+	client *client // If set, the call goes to this process, and not to the mount.
 }
 
 // step prepares a call through any mount.
 func (s *scenario) step(kind history.Kind, name string) step {
-	return step{s, &history.Event{Kind: kind, Area: s.area.name, Path: name}, pick(s.random, s.load.mounts)}
+	return step{s, &history.Event{Kind: kind, Area: s.area.name, Path: name}, pick(s.random, s.load.mounts), nil}
 }
 
 // change is step for a call that may have to wait for the area's earlier writers.
-func (s *scenario) change(kind history.Kind, name string) step {
-	t := s.step(kind, name)
-	t.e.Nodes = slices.Clone(s.writers)
-	if !slices.Contains(s.writers, t.mount.Name) {
-		s.writers = append(s.writers, t.mount.Name)
+func (s *scenario) change(kind history.Kind, name string) step { return s.step(kind, name).mayWait() }
+
+func (t step) mayWait() step {
+	t.e.Nodes = slices.Clone(t.writers)
+	if !slices.Contains(t.writers, t.mount.Name) {
+		t.writers = append(t.writers, t.mount.Name)
 	}
 	return t
 }
@@ -107,7 +109,10 @@ func (t step) ask(call func(place) (string, error)) string {
 	if t.failed.Load() {
 		return ""
 	}
-	c := t.mount.attach(t.ctx)
+	c := t.client
+	if c == nil {
+		c = t.mount.attach(t.ctx)
+	}
 	if c == nil || !c.change(t.e, func() (err error) { t.e.Data, err = call(t.placeOn(c)); return err }) && !slices.Contains(t.e.Want, t.e.Err) {
 		t.failed.Store(true)
 	}
