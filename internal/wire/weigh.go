@@ -38,6 +38,7 @@ var fieldLimits = map[protoreflect.FullName]int{
 	"realmfs.GlanceRequest.inos":        MaxFilesPerGlance,
 	"realmfs.Header.kept":               8 * MaxSteps,
 	"realmfs.Header.surrendered":        8 * MaxSteps,
+	"realmfs.HoldPinsRequest.sequences": MaxSessionPins,
 	"realmfs.Relayed.message":           MaxMessage,
 	"realmfs.Remover.checked":           2,
 	"realmfs.RenewAtOnceRequest.shards": MaxShardsAtOnce,

@@ -1417,6 +1417,9 @@ type TimelineCommand struct {
 	//	*TimelineCommand_Chore
 	//	*TimelineCommand_Secret
 	//	*TimelineCommand_Quota
+	//	*TimelineCommand_HoldPins
+	//	*TimelineCommand_ReleasePins
+	//	*TimelineCommand_BreakPin
 	//	*TimelineCommand_Recovery
 	//	*TimelineCommand_AbortRestore
 	//	*TimelineCommand_DiscardRestore
@@ -1623,6 +1626,33 @@ func (x *TimelineCommand) GetQuota() *SetQuotaRequest {
 	return nil
 }
 
+func (x *TimelineCommand) GetHoldPins() *HoldPinsRequest {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_HoldPins); ok {
+			return x.HoldPins
+		}
+	}
+	return nil
+}
+
+func (x *TimelineCommand) GetReleasePins() uint64 {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_ReleasePins); ok {
+			return x.ReleasePins
+		}
+	}
+	return 0
+}
+
+func (x *TimelineCommand) GetBreakPin() uint64 {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_BreakPin); ok {
+			return x.BreakPin
+		}
+	}
+	return 0
+}
+
 func (x *TimelineCommand) GetRecovery() *RecoveryStep {
 	if x != nil {
 		if x, ok := x.What.(*TimelineCommand_Recovery); ok {
@@ -1745,6 +1775,18 @@ type TimelineCommand_Quota struct {
 	Quota *SetQuotaRequest `protobuf:"bytes,80,opt,name=quota,proto3,oneof"`
 }
 
+type TimelineCommand_HoldPins struct {
+	HoldPins *HoldPinsRequest `protobuf:"bytes,320,opt,name=hold_pins,json=holdPins,proto3,oneof"`
+}
+
+type TimelineCommand_ReleasePins struct {
+	ReleasePins uint64 `protobuf:"varint,321,opt,name=release_pins,json=releasePins,proto3,oneof"` // Those of this session. Ignored unless it has ended.
+}
+
+type TimelineCommand_BreakPin struct {
+	BreakPin uint64 `protobuf:"varint,322,opt,name=break_pin,json=breakPin,proto3,oneof"`
+}
+
 type TimelineCommand_Recovery struct {
 	Recovery *RecoveryStep `protobuf:"bytes,140,opt,name=recovery,proto3,oneof"`
 }
@@ -1800,6 +1842,12 @@ func (*TimelineCommand_Chore) isTimelineCommand_What() {}
 func (*TimelineCommand_Secret) isTimelineCommand_What() {}
 
 func (*TimelineCommand_Quota) isTimelineCommand_What() {}
+
+func (*TimelineCommand_HoldPins) isTimelineCommand_What() {}
+
+func (*TimelineCommand_ReleasePins) isTimelineCommand_What() {}
+
+func (*TimelineCommand_BreakPin) isTimelineCommand_What() {}
 
 func (*TimelineCommand_Recovery) isTimelineCommand_What() {}
 
@@ -5589,7 +5637,8 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\arealmfs\x1a\fbackup.proto\x1a\rkeeping.proto\x1a\vquota.proto\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\xd2\x04\n" +
+	"meta.proto\x12\arealmfs\x1a\fbackup.proto\x1a\rkeeping.proto\x1a\n" +
+	"pins.proto\x1a\vquota.proto\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\xd2\x04\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12-\n" +
@@ -5715,7 +5764,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"I\n" +
 	"\fFlushRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
-	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\x84\t\n" +
+	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\x84\n" +
+	"\n" +
 	"\x0fTimelineCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12'\n" +
 	"\x06caller\x18F \x01(\v2\x0f.realmfs.HolderR\x06caller\x121\n" +
@@ -5734,7 +5784,10 @@ const file_meta_proto_rawDesc = "" +
 	"\bsighting\x18\x94\x01 \x01(\v2\x16.realmfs.ShardSightingH\x00R\bsighting\x12&\n" +
 	"\x05chore\x183 \x01(\v2\x0e.realmfs.ChoreH\x00R\x05chore\x12\x18\n" +
 	"\x06secret\x18G \x01(\fH\x00R\x06secret\x120\n" +
-	"\x05quota\x18P \x01(\v2\x18.realmfs.SetQuotaRequestH\x00R\x05quota\x124\n" +
+	"\x05quota\x18P \x01(\v2\x18.realmfs.SetQuotaRequestH\x00R\x05quota\x128\n" +
+	"\thold_pins\x18\xc0\x02 \x01(\v2\x18.realmfs.HoldPinsRequestH\x00R\bholdPins\x12$\n" +
+	"\frelease_pins\x18\xc1\x02 \x01(\x04H\x00R\vreleasePins\x12\x1e\n" +
+	"\tbreak_pin\x18\xc2\x02 \x01(\x04H\x00R\bbreakPin\x124\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x15.realmfs.RecoveryStepH\x00R\brecovery\x12%\n" +
 	"\rabort_restore\x18x \x01(\x04H\x00R\fabortRestore\x12)\n" +
 	"\x0fdiscard_restore\x18y \x01(\x04H\x00R\x0ediscardRestore\x12*\n" +
@@ -6119,22 +6172,23 @@ var file_meta_proto_goTypes = []any{
 	(*KeepRequest)(nil),                    // 81: realmfs.KeepRequest
 	(*Chore)(nil),                          // 82: realmfs.Chore
 	(*SetQuotaRequest)(nil),                // 83: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 84: realmfs.Cluster
-	(*BackupRequest)(nil),                  // 85: realmfs.BackupRequest
-	(*Recovery)(nil),                       // 86: realmfs.Recovery
-	(*Session)(nil),                        // 87: realmfs.Session
-	(*Place)(nil),                          // 88: realmfs.Place
-	(*Schedule)(nil),                       // 89: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 90: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 91: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 92: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 93: realmfs.LossRequest
-	(*Mark)(nil),                           // 94: realmfs.Mark
-	(*Outcome)(nil),                        // 95: realmfs.Outcome
-	(*Empty)(nil),                          // 96: realmfs.Empty
-	(*TreeEdit)(nil),                       // 97: realmfs.TreeEdit
-	(*Lock)(nil),                           // 98: realmfs.Lock
-	(*Entry)(nil),                          // 99: realmfs.Entry
+	(*HoldPinsRequest)(nil),                // 84: realmfs.HoldPinsRequest
+	(*Cluster)(nil),                        // 85: realmfs.Cluster
+	(*BackupRequest)(nil),                  // 86: realmfs.BackupRequest
+	(*Recovery)(nil),                       // 87: realmfs.Recovery
+	(*Session)(nil),                        // 88: realmfs.Session
+	(*Place)(nil),                          // 89: realmfs.Place
+	(*Schedule)(nil),                       // 90: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 91: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 92: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 93: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 94: realmfs.LossRequest
+	(*Mark)(nil),                           // 95: realmfs.Mark
+	(*Outcome)(nil),                        // 96: realmfs.Outcome
+	(*Empty)(nil),                          // 97: realmfs.Empty
+	(*TreeEdit)(nil),                       // 98: realmfs.TreeEdit
+	(*Lock)(nil),                           // 99: realmfs.Lock
+	(*Entry)(nil),                          // 100: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
 	62,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
@@ -6192,94 +6246,95 @@ var file_meta_proto_depIdxs = []int32{
 	17,  // 52: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
 	82,  // 53: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
 	83,  // 54: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	28,  // 55: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	84,  // 56: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	85,  // 57: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
-	72,  // 58: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	86,  // 59: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	65,  // 60: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
-	87,  // 61: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	5,   // 62: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	48,  // 63: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	49,  // 64: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	67,  // 65: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	62,  // 66: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
-	14,  // 67: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	62,  // 68: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
-	88,  // 69: realmfs.RestoreRecord.source:type_name -> realmfs.Place
-	88,  // 70: realmfs.RestoreRecord.target:type_name -> realmfs.Place
-	14,  // 71: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
-	62,  // 72: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
-	62,  // 73: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	14,  // 74: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	89,  // 75: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	62,  // 76: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
-	73,  // 77: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	12,  // 78: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	90,  // 79: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	8,   // 80: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	51,  // 81: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	53,  // 82: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	54,  // 83: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	91,  // 84: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	72,  // 85: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	92,  // 86: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	55,  // 87: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	93,  // 88: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	93,  // 89: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	56,  // 90: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
-	94,  // 91: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	45,  // 92: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	58,  // 93: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
-	5,   // 94: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	95,  // 95: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	61,  // 96: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	60,  // 97: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	59,  // 98: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	30,  // 99: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	96,  // 100: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	66,  // 101: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	72,  // 102: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	72,  // 103: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	63,  // 104: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	64,  // 105: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	65,  // 106: realmfs.EraStart.backups:type_name -> realmfs.Backups
-	97,  // 107: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	62,  // 108: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	62,  // 109: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	31,  // 110: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	40,  // 111: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	7,   // 112: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	62,  // 113: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	69,  // 114: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	71,  // 115: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	63,  // 116: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	67,  // 117: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	71,  // 118: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 119: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	42,  // 120: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	69,  // 121: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	40,  // 122: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	62,  // 123: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	98,  // 124: realmfs.Locks.locks:type_name -> realmfs.Lock
-	69,  // 125: realmfs.Remains.inode:type_name -> realmfs.Inode
-	73,  // 126: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	99,  // 127: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	5,   // 128: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	63,  // 129: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	50,  // 130: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	52,  // 131: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	57,  // 132: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	14,  // 133: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	63,  // 134: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	67,  // 135: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	88,  // 136: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	31,  // 137: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	138, // [138:138] is the sub-list for method output_type
-	138, // [138:138] is the sub-list for method input_type
-	138, // [138:138] is the sub-list for extension type_name
-	138, // [138:138] is the sub-list for extension extendee
-	0,   // [0:138] is the sub-list for field type_name
+	84,  // 55: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
+	28,  // 56: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	85,  // 57: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	86,  // 58: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
+	72,  // 59: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	87,  // 60: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	65,  // 61: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
+	88,  // 62: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	5,   // 63: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	48,  // 64: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	49,  // 65: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	67,  // 66: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	62,  // 67: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	14,  // 68: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
+	62,  // 69: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
+	89,  // 70: realmfs.RestoreRecord.source:type_name -> realmfs.Place
+	89,  // 71: realmfs.RestoreRecord.target:type_name -> realmfs.Place
+	14,  // 72: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
+	62,  // 73: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
+	62,  // 74: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	14,  // 75: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	90,  // 76: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	62,  // 77: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
+	73,  // 78: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	12,  // 79: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	91,  // 80: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	8,   // 81: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	51,  // 82: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	53,  // 83: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	54,  // 84: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	92,  // 85: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	72,  // 86: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	93,  // 87: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	55,  // 88: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	94,  // 89: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	94,  // 90: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	56,  // 91: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
+	95,  // 92: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	45,  // 93: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	58,  // 94: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	5,   // 95: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	96,  // 96: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	61,  // 97: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	60,  // 98: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	59,  // 99: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	30,  // 100: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	97,  // 101: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	66,  // 102: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	72,  // 103: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	72,  // 104: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	63,  // 105: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	64,  // 106: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	65,  // 107: realmfs.EraStart.backups:type_name -> realmfs.Backups
+	98,  // 108: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	62,  // 109: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	62,  // 110: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	31,  // 111: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	40,  // 112: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 113: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	62,  // 114: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	69,  // 115: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	71,  // 116: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	63,  // 117: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	67,  // 118: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	71,  // 119: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 120: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	42,  // 121: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	69,  // 122: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	40,  // 123: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	62,  // 124: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	99,  // 125: realmfs.Locks.locks:type_name -> realmfs.Lock
+	69,  // 126: realmfs.Remains.inode:type_name -> realmfs.Inode
+	73,  // 127: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	100, // 128: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	5,   // 129: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	63,  // 130: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	50,  // 131: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	52,  // 132: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	57,  // 133: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	14,  // 134: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	63,  // 135: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	67,  // 136: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	89,  // 137: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	31,  // 138: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	139, // [139:139] is the sub-list for method output_type
+	139, // [139:139] is the sub-list for method input_type
+	139, // [139:139] is the sub-list for extension type_name
+	139, // [139:139] is the sub-list for extension extendee
+	0,   // [0:139] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -6289,6 +6344,7 @@ func file_meta_proto_init() {
 	}
 	file_backup_proto_init()
 	file_keeping_proto_init()
+	file_pins_proto_init()
 	file_quota_proto_init()
 	file_restore_proto_init()
 	file_shard_proto_init()
@@ -6326,6 +6382,9 @@ func file_meta_proto_init() {
 		(*TimelineCommand_Chore)(nil),
 		(*TimelineCommand_Secret)(nil),
 		(*TimelineCommand_Quota)(nil),
+		(*TimelineCommand_HoldPins)(nil),
+		(*TimelineCommand_ReleasePins)(nil),
+		(*TimelineCommand_BreakPin)(nil),
 		(*TimelineCommand_Recovery)(nil),
 		(*TimelineCommand_AbortRestore)(nil),
 		(*TimelineCommand_DiscardRestore)(nil),
