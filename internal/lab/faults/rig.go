@@ -318,7 +318,7 @@ func (r *rig) empty(ctx context.Context) error {
 }
 
 // holdsOnly passes if all that was deleted has been freed, but for so many bytes.
-func (r *rig) holdsOnly(ctx context.Context, status admin.Report, bytes uint64) error {
+func (r *rig) holdsOnly(ctx context.Context, status *admin.Report, bytes uint64) error {
 	switch {
 	case !status.Healthy:
 		return fmt.Errorf("not healthy: %s", strings.Join(status.Problems, "; "))
