@@ -41,6 +41,28 @@ var scenarioStories = []tale{
 		s.inScenario(Event{Kind: Rollback, Name: "old", ID: "id"})
 		s.add(Event{Kind: Deeds, Names: slices.Repeat([]string{"rollback /" + StagesDir + "/s" + ScenarioArea + " old"}, either(bad, 2, 1))})
 	}},
+	{Errors, "a task fails though its mount was not fenced while it ran", func(s *story, bad bool) {
+		began := s.now + 1
+		s.fault(OperatorFence, 3, "mount.2")
+		s.now += 30 * second
+		s.inScenario(Event{Kind: Task, Err: TaskFailed, Opened: either(bad, s.now, began)})
+	}},
+	{"S10", "an answer is late without a fault", func(s *story, bad bool) {
+		s.fault("pause", 3, either(bad, "mount.1", "meta.0"))
+		s.inScenario(Event{Kind: Chmod, Promise: "S10", Want: []string{"allowed"}, Data: "refused", Calm: true})
+	}},
+	{Backups, "a restored backup lacks a confirmed write", func(s *story, bad bool) {
+		s.saved("a")
+		s.write("a", 1, 20)
+		if closing := s.close("a", 1); !bad {
+			closing.End += 2 * second
+		}
+		s.add(Event{Kind: Audit, Mount: Restored, Path: ".", Entries: tree("a.f1=2<10")})
+	}},
+	{Backups, "a restored backup lacks a snapshot", func(s *story, bad bool) {
+		s.snapshot("s")
+		s.add(Event{Kind: List, Mount: Restored, Path: ".", Names: either(bad, nil, []string{"s"})})
+	}},
 	{"S48", "a lock file does not guard its counter", func(s *story, bad bool) {
 		s.add(Event{Kind: Increment, Promise: "S48", Offset: 1})
 		s.add(Event{Kind: Increment, Promise: "S48", Offset: either(bad, 1, 2)})
@@ -65,6 +87,14 @@ func TestOneViolationBreaksItsPromiseAndNoOther(t *testing.T) {
 	reports[0].Excused[ExcusedResets]++
 	if got, want := Verdicts(reports), []Verdict{{"B6", 2, 1}, {"S50", 3, 0}, {"Y2", 2, 1}, {"Y3", 0, 1}}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestAnErrorBreaksThePromiseThatDemandedAnAnswer(t *testing.T) {
+	s := &story{}
+	s.inScenario(Event{Kind: Peek, Promise: "S50", Want: []string{"old"}, Err: "ENOENT"})
+	if report, err := Judge(s.events, Options{}); err != nil || !slices.Contains(report.Broken(), "S50") {
+		t.Errorf("got %v, %v", report, err)
 	}
 }
 
