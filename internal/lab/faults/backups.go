@@ -63,13 +63,16 @@ func (r *rig) restoreBackup(ctx context.Context) bool {
 		once("accept-recovery") && once("backup", "expire", number, "--yes")
 }
 
-// holdsOnlyBackup passes once the stores keep nothing else, and returns the backup's number.
+// holdsOnlyBackup passes once nothing more waits to be freed, and returns the backup's number.
 func (r *rig) holdsOnlyBackup(ctx context.Context) (number string, _ error) {
 	status, err := r.Status(ctx)
 	if err != nil || status.LastBackup == nil {
 		return "", errors.Join(errors.New("status shows no backup"), err)
 	}
-	return fmt.Sprint(status.LastBackup.Number), r.holdsOnly(ctx, status, status.BackupBytes)
+	if err = r.holdsOnly(ctx, status, status.StoredBytes); err == nil {
+		r.say("the stores keep %d bytes for the backup, and status counts %d", status.StoredBytes, status.BackupBytes)
+	}
+	return fmt.Sprint(status.LastBackup.Number), err
 }
 
 // readRestored records the tree and its snapshots as if they had been read while the backup was made.
