@@ -134,12 +134,12 @@ func (s *scenario) publishVersion(version string) {
 // pinBesidePublishes starts tasks between the changes of a library. Then it rolls the library back, and
 // removes it. Half of the tasks read nothing until then, so that their mounts have nothing cached.
 func pinBesidePublishes(s *scenario) {
-	versions := map[*task]string{}
+	versions, pinned := map[*task]string{}, pick(s.random, []string{"lib", "lib", "."})
 	begin := func(version string) {
 		for range 1 + s.random.IntN(2) {
-			k := s.step(history.Task, "lib").pin("true")
+			k := s.step(history.Task, pinned).pin("true")
 			if versions[k] = "f=" + version; s.random.IntN(2) == 0 {
-				k.read("V10", versions[k])
+				k.read("N1", versions[k])
 			}
 		}
 	}
@@ -158,11 +158,11 @@ func pinBesidePublishes(s *scenario) {
 	}
 	s.step(history.Rollback, ".").rollBack(nil)
 	begin("1")
-	s.change(history.Rmdir, "lib").want("V11", "").do(func(p place) error { return p.removeAll(p.at("lib")) })
+	s.change(history.Rmdir, "lib").want("N4", "").do(func(p place) error { return p.removeAll(p.at("lib")) })
 	rest(s.ctx, about(s.random, time.Second))
 	for k, version := range versions {
-		k.read("V11", version)
-		k.finish("V11", "")
+		k.read("N1", version)
+		k.finish("")
 		_ = k.end() // After a failed step, nothing is recorded.
 	}
 }
@@ -175,13 +175,13 @@ func pinDeletedSnapshot(s *scenario) {
 	s.save("lib/v/f", "new")
 	k := s.step(history.Task, "lib@s").pin("true")
 	if s.random.IntN(3) == 0 {
-		k.read("V11", "f=old")
+		k.read("N1", "f=old")
 	}
 	s.step(history.Delete, inSnapshot("s", "")).of("s").call(unix.Rmdir)
-	if k.read("V12", "f=old", "ESTALE", "EIO") {
-		k.finish("V12", "", history.TaskFailed)
+	if k.read("N2", "f=old", "ESTALE", "EIO") {
+		k.finish("N2", "", history.TaskFailed)
 	} else {
-		k.finish("V12", history.TaskFailed)
+		k.finish("N2", history.TaskFailed)
 	}
 	_ = k.end() // After a failed step, nothing is recorded.
 }
@@ -193,5 +193,5 @@ func pinAndRender(s *scenario) {
 	k.finish("")
 	_ = k.end() // After a failed step, nothing is recorded.
 	s.snapshot("s")
-	s.step(history.Review, inSnapshot("s", "out/f")).want("V13", "123456789").read()
+	s.step(history.Review, inSnapshot("s", "out/f")).want("N3", "123456789").read()
 }
