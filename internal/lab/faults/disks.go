@@ -45,6 +45,12 @@ type disks struct {
 	storeSize int64 // 0 means diskSize.
 }
 
+// share has a disk that is unmounted leave the namespaces of pinned tasks too, which copy this one.
+func (d *disks) share() error {
+	dir := filepath.Dir(d.cluster.DataDir(local.Node{Kind: local.Meta}))
+	return errors.Join(os.MkdirAll(dir, 0o755), tool("", "mount", "--bind", "--make-shared", dir, dir))
+}
+
 func (d *disks) image(node local.Node) string { return filepath.Join(d.dir, node.String()+".img") }
 
 // copyOf is where the one earlier copy of a disk of that kind is kept.

@@ -118,6 +118,9 @@ func (r *rig) setStarved(node local.Node, starved bool) {
 }
 
 func (r *rig) start(ctx context.Context) error {
+	if r.config.Tasks {
+		r.must(r.disks.share())
+	}
 	r.each(r.Nodes(local.Meta, local.Store), r.disks.create)
 	if err := errors.Join(r.failure(), r.network.apply()); err != nil {
 		return err
