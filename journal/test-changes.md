@@ -928,6 +928,12 @@ Three seeds in five of every seeded simulation now set `AlwaysKeepLeases`. That 
 `client/joined_writes_test.go` is new. It repeats the late answer to a create and the exact quota with writes that the log has joined, and checks their marks.
 The planted bug `p2-split-interleaved-writes` follows the renaming of `maxRuns` to `MaxRuns`, and is otherwise the same.
 
+## The archived log
+
+- `TestRandomFaultsWithAnArchive` and the other tests in `replay_test.go` are new. Tests that set a short log get no archive, so they still exercise state transfers as before.
+## A write has no callbacks
+
+Six tests in `client/room_faults_test.go`, `quota_test.go` and `split_test.go` gave `client.Write` a callback. They now take the same steps between the calls of a `PendingWrite`, with the same delays and limits.
 ## Pins
 
 - `TestPins` is a new seeded simulation, on the trees and faults of `TestLeases`, which is unchanged. `pins_test.go` has the directed cases, and `testdata/pin-*.patch` their planted bugs.

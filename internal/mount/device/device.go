@@ -161,7 +161,7 @@ func (d *Device) work(inbox *buffer) {
 // isBrief reports whether a request can often be answered from memory, with little work.
 func isBrief(request []byte) bool {
 	switch as[fuse.InHeader](request).Opcode {
-	case opLookup, opGetAttr, opReadLink, opGetXattr, opOpen, opFlush, opOpenDir, opReadDir, opReadDirPlus:
+	case opInit, opLookup, opGetAttr, opReadLink, opGetXattr, opOpen, opFlush, opOpenDir, opReadDir, opReadDirPlus:
 		return true
 	case opRelease:
 		return !mayDropPages(request)
@@ -189,7 +189,7 @@ func (d *Device) awaitTurn() *buffer {
 // readRequest deals with FORGETs itself. They have no answer and no bound, so they could pile up.
 func (d *Device) readRequest(p []byte) (size int, errno syscall.Errno) {
 	for {
-		size, errno = d.reader.read(p)
+		size, errno = d.reader.read(d.conn, p)
 		if op := as[fuse.InHeader](p).Opcode; errno != 0 || op != opForget && op != opBatchForget {
 			return size, errno
 		}
