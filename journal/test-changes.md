@@ -939,3 +939,28 @@ Six tests in `client/room_faults_test.go`, `quota_test.go` and `split_test.go` g
 - `TestPins` is a new seeded simulation, on the trees and faults of `TestLeases`, which is unchanged. `pins_test.go` has the directed cases, and `testdata/pin-*.patch` their planted bugs.
 - The test of roles admits `FindPin` and `HoldPins` for every role, and `Pins` and `BreakPin` for administrators. The hostile client also sends the first two.
 - The stand-in cluster of the tests of `fsck` answers `Pins` with an empty list.
+
+## The check of pins, runs of changes, lost leaders and backups
+
+The new workloads come only with `--tasks`, and the rounds `leaders` and `backups` only when named. So every existing test has its load, faults, limits and seeds.
+
+| Change | Why it is as strict |
+|---|---|
+| A scenario's unexplained error also counts against the promise that demanded an answer | It counted only against S18 and its like, so ENOENT in place of a file could leave that promise "held". |
+| A round that was cut short is not counted as played | It made promises count as tested. |
+| A task may fail if its mount was killed or fenced, or a disk was full, at any time since it began | Only the new scenarios have tasks. |
+| The check for leaks demands that no pin is left, and breaks those of fenced mounts | Those stay for an hour. Every other must go by itself. |
+| `giveDirectoryAway` allows a directory's new owner 2 s, while no server and not that mount is faulted | That is the limit which `TestANewOwnerCanChmodThroughAnOldDescriptor` lost. |
+
+Two earlier changes had no entry. A run counts for Y5, Y6 and A3 only if it came to its end, which is stricter. And only a forced recovery that fails counts against O22,
+where any failure to heal did. The alarms themselves are the same, and so is the exit code.
+
+## A second reading, from "Faults with the index elsewhere" to "Pins"
+
+Somebody who wrote none of them read these changes, and `verdicts.go` and `judge_scenarios.go`. No limit, seed or judge is weaker. These things are worth knowing:
+
+- The witness of `TestLeases` now reads through the code of leases, with a cache of one byte. A fault in that code could deceive the witness and the readers alike. `realmfs torture` has no such witness.
+- Three seeds in five keep leases through all changes, which no real mount does. The other two have the default.
+- The forwarders' tests got a setting after one had failed. They test what they did before, but no longer the default for small frames. The other tests of slow stores do.
+- A scenario's call that may wait for an earlier writer has no time limit at all once that mount is faulted during it, however briefly. Only a call that never returns is noticed.
+- A snapshot with `--flush` is excused in the same way by a fault of any mount.

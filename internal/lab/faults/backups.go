@@ -56,7 +56,9 @@ func (r *rig) restoreBackup(ctx context.Context) bool {
 	restored := once("backup", "restore", "--from", r.vault(), "--yes")
 	if restored {
 		r.each(r.Nodes(), func(node local.Node) error { r.revive(ctx, node); return nil })
-		restored = r.heal(ctx)
+		if restored = r.heal(ctx); !restored && ctx.Err() == nil {
+			r.alarm(history.Backups, "the restored cluster did not become healthy")
+		}
 	}
 	end()
 	return restored && r.await(ctx, history.Backups, 0, r.fsck) && r.await(ctx, history.Backups, 0, r.readRestored) &&
