@@ -954,6 +954,7 @@ The new workloads come only with `--tasks`, and the rounds `leaders` and `backup
 
 Two earlier changes had no entry. A run counts for Y5, Y6 and A3 only if it came to its end, which is stricter. And only a forced recovery that fails counts against O22,
 where any failure to heal did. The alarms themselves are the same, and so is the exit code.
+A second reader read the changes to the existing rig, load and judge, and found none weaker. The new scenarios were not part of that reading.
 
 ## A second reading, from "Faults with the index elsewhere" to "Pins"
 
