@@ -57,6 +57,7 @@ func promisesOfRules() map[string]string {
 		Repair:          "O4 O15",
 		Drain:           "O12 O16 O20",
 		EarlyMount:      "O2",
+		Backups:         "O27",
 	}
 }
 
@@ -86,6 +87,7 @@ func evidence() map[string]string {
 		checkedFull:        "S42 S43",
 		checkedDeeds:       "T11",
 		checkedShutOut:     "T5 T13",
+		checkedRestored:    "O27",
 
 		CheckedRounds("storm"):           "Y1 O3",
 		CheckedRounds("blackout"):        "A6 S24",
@@ -161,6 +163,6 @@ func Verdicts(reports []*Report) []Verdict {
 
 // compareIDs orders ids as docs/promises.md does.
 func compareIDs(a, b string) int {
-	const sections = "BSAOTVY"
+	const sections = "BSAOTVNY"
 	return cmp.Or(cmp.Compare(strings.IndexByte(sections, a[0]), strings.IndexByte(sections, b[0])), cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
 }
