@@ -38,6 +38,7 @@ The quiet machine has 32 virtual cores, and its figures are three runs each. The
 | One header for all shards, and the renewal on its caller's goroutine; quiet, a warm task | 1,616, 1,531, 1,711 ms | 1,413, 1,483, 1,392 ms |
 | The caller uses the sockets itself; a `read`, three runs | 475, 415, 593 µs | 583, 294, 446 µs |
 | and polls for the replies | | 342, 267, 193 µs |
+| Those two, with renewals answered on the connection's goroutine and all other work up to `436f6e72`; quiet, a warm task | 1,421, 1,486, 1,291 ms | 1,077, 1,039, 1,034 ms |
 | The three changes for busy directories (below); an entry of a snapshot under the fault test's load | 41 ms, and 75 from a container | 22 and 46 ms |
 | All together, with the fetching of subtrees: the fault test's final reading | 58 s for 2,827 entries | 23 s for 3,396 |
 | and its slowest scan of the live tree | 2.24 s | 0.91 s |

@@ -912,6 +912,7 @@ Three seeds in five of every seeded simulation now set `AlwaysKeepLeases`. That 
   The test's readers, faults, judge and random draws are the same. Its body moved into `library.run`, which the new `TestLeasesWithoutTerms` shares. Slow answers now include `RenewAtOnce`.
 - `TestAStatWithoutLeasesAsksOnceForEachStep` demanded 20 to 30 reads for 20 steps. `TestACallWithoutClocksAsksEachShardOnce` replaces it, and allows 7 on four shards.
 - `TestACallWithoutClocksAsksEachShardOnce` no longer counts the reads of an open for writing, which [must ask at each step](one-round-trip.md#wrong-guesses).
+- `walk-never-ends.patch` plants a mount that takes all calls of a thread for one.
 - `TestAStepFromARemovedDirectoryAsksTheShard` makes the same reads in a walk, since `LookupAfterStat` is gone.
 - The hostile client's tests also send `RenewAtOnce`, and the test of roles tries methods up to 4,095.
 
