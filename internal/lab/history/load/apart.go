@@ -29,6 +29,7 @@ func apart(withScenarios, withTasks bool) map[string][]job {
 	}
 	if withTasks {
 		jobs["pins"] = []job{playing(pinScenarios(), 2*pace)}
+		jobs["renders"] = []job{playing([]func(*scenario){pinAndRender}, pace)} // So that most faults meet one.
 		jobs["runs"] = []job{playing(cacheScenarios(), 2*pace)}
 	}
 	return jobs

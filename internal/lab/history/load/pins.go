@@ -16,9 +16,9 @@ import (
 	"github.com/realmfs/realmfs/internal/lab/history"
 )
 
-// pinScenarios lists those that run "realmfs pin". Each starts processes, and so needs one to itself.
+// pinScenarios lists those that read under "realmfs pin". Each starts processes, and so needs one to itself.
 func pinScenarios() []func(*scenario) {
-	return []func(*scenario){pinBesidePublishes, pinDeletedSnapshot, pinAndRender}
+	return []func(*scenario){pinBesidePublishes, pinDeletedSnapshot}
 }
 
 // task is a shell under "realmfs pin". It prints its process id, and waits for the end of its input.
@@ -189,7 +189,7 @@ func pinDeletedSnapshot(s *scenario) {
 // pinAndRender has a task write a frame slowly. Like most programs, it never hears what its close returns.
 func pinAndRender(s *scenario) {
 	s.makeDirs("out", "lib")
-	k := s.change(history.Task, "lib").pin(`set -e; exec >"$0/out/f"; for i in 1 2 3 4 5 6 7 8 9; do sleep 0.1; printf $i; done`)
+	k := s.step(history.Task, "lib").on(s.home.mount).pin(`set -e; exec >"$0/out/f"; for i in 1 2 3 4 5 6 7 8 9; do sleep 0.1; printf $i; done`)
 	k.finish("")
 	_ = k.end() // After a failed step, nothing is recorded.
 	s.snapshot("s")

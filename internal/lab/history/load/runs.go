@@ -89,22 +89,29 @@ func syncBesideRival(s *scenario) {
 	home, runner, rival := s.home.mount, s.newSyncer("a"), s.newSyncer("b")
 	var running sync.WaitGroup
 	var done atomic.Bool
+	var turn sync.Mutex
 	running.Go(func() {
 		for !done.Load() && !runner.failed.Load() {
+			turn.Lock()
 			name := runner.changeOne(home)
 			if runner.look(home, name); runner.random.IntN(8) == 0 {
 				runner.look(pick(runner.random, s.load.mounts), name)
 			}
+			turn.Unlock()
 		}
 	})
-	for range 3 {
-		for range 3 {
+	for range 6 {
+		for range s.random.IntN(3) {
 			rival.look(home, rival.changeOne(pick(s.random, s.load.mounts)))
 		}
-		for i := range 16 { // After a second of quiet, the mount may take a lease again.
-			rest(s.ctx, about(s.random, 2*pace))
+		for i := range 8 { // After a second of quiet, the mount may take a lease again.
+			rest(s.ctx, about(s.random, 4*pace))
 			rival.look(home, fmt.Sprint(rival.prefix, i%4))
 		}
+		turn.Lock() // A read in between could renew a lease that was wrongly kept, and so hide that.
+		runner.changeOne(home)
+		rival.look(home, rival.changeOne(pick(s.random, s.load.mounts)))
+		turn.Unlock()
 	}
 	done.Store(true)
 	running.Wait()
