@@ -54,3 +54,21 @@ A stream also fetches the next page of its object map ahead. Otherwise it would 
 3,000 tiles of a 96 MiB texture touch about 1,350 of its 1,536 blocks, and each was a round trip. Now an object is fetched whole once its blocks have cost as much time
 as that takes, and at the third block at the earliest. The tiles make 422 calls. On a slow link the rule waits for more blocks, and a lone tile always costs 64 KiB.
 The worst case is three tiles in each object, which fetch six times their blocks.
+
+## Beside MooseFS
+
+`SCALE=0.2 MOUNTS=2 scripts/compare`, on 32 cores, in ms. The tasks include their save. The ratios are of the medians.
+
+| | Local disk | MooseFS | b9fb4349 | Over MooseFS | With four processors |
+|---|--:|--:|--:|--:|--:|
+| A first task, pinned, with a VM's defaults | 12, 14, 12 | 430, 746, 523 | 198, 246, 152 | 0.38 | 135, 124, 131 |
+| The third | 8.2, 9.4, 9.9 | 342, 529, 445 | 40, 63, 48 | 0.11 | 36, 43, 36 |
+| 120 MiB, cold, with leases | 13, 13, 13 | 660, 245, 247 | 314, 236, 144 | 0.96 | 105, 119, 101 |
+| 600 tiles, likewise | 1.4, 1.2, 1.2 | 259, 366, 275 | 97, 178, 84 | 0.35 | 88, 75, 70 |
+| 300 small files, likewise | 4.7, 5.4, 5.0 | 256, 324, 256 | 402, 518, 343 | 1.57 | 404, 453, 345 |
+
+The small files' data now comes ahead of their reads. What is left of that row is the live path, at 15 requests of the kernel for a file.
+
+The last column is commit 3e7d2b0a, where a mount starts with four processors and not two. It flatters the change: the host kept the machine's CPUs
+waiting for 12 s in its runs, and for 79 s in the others. The cleaner pair under "Streams" gained a fifth. But [four once cost a save 12% more CPU](mount-costs.md),
+and we did not measure saves again, so it was not taken. It is the next thing to try.
