@@ -125,6 +125,7 @@ type Client struct {
 	spaceKnown signal // A heartbeat has set space.
 
 	writeBackMappings func(context.Context) // See OnFlush.
+	rolledBack        func(Node)            // See OnRolledBack.
 
 	holdUps     map[*File]*holdUp // What keeps the client stuck.
 	lostSession *session          // The latest that was lost, under which a stuck client is listed.

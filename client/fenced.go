@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"syscall"
 	"time"
@@ -31,6 +32,22 @@ func (c *Client) Losses() uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.losses
+}
+
+// OnRolledBack names a function that is told of each file whose writes are lost to a rollback. Losses then leaves those out.
+// It runs under the client's lock, so it must neither wait nor call the client.
+func (c *Client) OnRolledBack(tell func(file Node)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.rolledBack = tell
+}
+
+func (c *Client) noteRolledBackLocked(n *inode) {
+	if c.rolledBack == nil {
+		c.losses++
+	} else {
+		c.rolledBack(n.node)
+	}
 }
 
 // failureLocked returns why the handle has failed for good, or nil.
@@ -88,7 +105,11 @@ func (f *File) tellKernelLocked(err error) error {
 // whose stores they were. So every handle that may have made them can confirm nothing any more.
 func (f *File) refuseWriteBackLocked(err error) error {
 	if err != nil {
-		f.client.losses++
+		if errors.Is(err, errVoided) {
+			f.client.noteRolledBackLocked(f.inode)
+		} else {
+			f.client.losses++
+		}
 		f.inode.lostMappedWrites, f.inode.lostMappedWritesAt = err, f.client.tree.Stamp().Tick
 	}
 	// What a fence has cost a mapping shows only now, since the kernel had kept the stores.

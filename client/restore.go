@@ -244,7 +244,7 @@ func (c *Client) restoreInSession(ctx context.Context, dir Node, job *pb.Restore
 // had begun. Nothing has been dropped from the log, so the session goes on. But the rollback
 // overwrites those writes and its undo snapshot lacks them, so they cannot be confirmed.
 func (c *Client) overtake(ch *writelog.Change) {
-	c.losses++
+	c.noteRolledBackLocked(ch.Inode.(*inode))
 	for _, author := range ch.Authors {
 		author.(*File).lost = errVoided
 	}

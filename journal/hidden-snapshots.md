@@ -41,3 +41,4 @@ Three things did: `fsck` took a pin of a removed directory for damage, a credent
 
 - The wait until a new pin's shards have it was skipped if another task's pin, with other exceptions, was shared. A write that began just afterwards could then have been in the pin.
 - A task that ran through the restore of a backup exited with 0, though its confirmed frames may have been lost. Any recovery now fails the running tasks.
+- A recovery deleted the pins of removed directories, and counted them as lost snapshots, so a flawless restore looked like a loss. It now keeps every whole pin, and counts none.

@@ -938,6 +938,8 @@ Six tests in `client/room_faults_test.go`, `quota_test.go` and `split_test.go` g
 
 - `TestPins` is a new seeded simulation, on the trees and faults of `TestLeases`, which is unchanged. `pins_test.go` has the directed cases, and `testdata/pin-*.patch` their planted bugs.
 - The test of roles admits `FindPin` and `HoldPins` for every role, and `Pins` and `BreakPin` for administrators. The hostile client also sends the first two.
+- `TestARecoveryKeepsWholePinsAndSharesNone` first expected a recovery to delete the pin of a removed directory. It now demands that this pin stays, with its contents.
+- `TestPins` runs one fixed seed, not two, and CI runs eight. The test of the hour is heavy. Together they took 165 s under the race detector.
 - The stand-in cluster of the tests of `fsck` answers `Pins` with an empty list.
 
 ## The check of pins, runs of changes, lost leaders and backups

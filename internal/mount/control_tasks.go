@@ -14,10 +14,10 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
-func (r controlled) BeginTask() (token uint64, gate string, _ error) {
+func (r controlled) BeginTask(live []uint64) (token uint64, gate string, _ error) {
 	var random [8]byte
 	rand.Read(random[:])
-	t := &task{uid: r.caller.Uid, token: binary.BigEndian.Uint64(random[:]), losses: r.client.Losses(), sources: map[string]source{}}
+	t := &task{uid: r.caller.Uid, token: binary.BigEndian.Uint64(random[:]), losses: r.client.Losses(), live: live, sources: map[string]source{}}
 	if !r.tasks.add(r.handle, t) {
 		return 0, "", syscall.EBUSY
 	}
@@ -127,7 +127,7 @@ func (r controlled) AddToView(token uint64, name string, entry control.ViewEntry
 }
 
 // EndTask cannot tell whose a lost write was: a caller in a container has no process id here, and the
-// kernel writes pages back in nobody's name. So a loss fails every task that was running.
+// kernel writes pages back in nobody's name. So a loss fails every task that was running, unless it was a rollback's.
 func (r controlled) EndTask(token uint64) (verdict control.Verdict, _ error) {
 	if err := r.awaitMappedWrites(); err != nil {
 		return verdict, err
@@ -141,6 +141,8 @@ func (r controlled) EndTask(token uint64) (verdict control.Verdict, _ error) {
 		switch {
 		case losses != t.losses:
 			verdict.Failure = "the mount lost writes while the command ran, and they may have been the command's"
+		case t.rolledBack:
+			verdict.Failure = "a rollback cost a file in one of the command's live directories some writes"
 		case unconfirmed != nil:
 			verdict.Failure = "the command's writes cannot be confirmed: " + unconfirmed.Error()
 		case t.bereft:

@@ -25,6 +25,7 @@ func (l *lobby) admit(connection Connection) {
 		l.table.SetRoot(l.top)
 	}
 	c.OnFlush(l.saveMappedWrites)
+	c.OnRolledBack(l.failTasksWriting)
 	close(l.open)
 }
 

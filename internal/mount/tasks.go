@@ -36,6 +36,9 @@ type task struct {
 	token  uint64
 	losses uint64 // The client's count when the task began.
 
+	live       []uint64 // The directories in which it writes.
+	rolledBack bool     // A rollback has cost it writes.
+
 	sources  map[string]source
 	releases []func() // Of its pins.
 	entries  int
@@ -160,6 +163,16 @@ func (t *task) charge(entries int) error {
 		return syscall.E2BIG
 	}
 	return nil
+}
+
+// failTasksWriting follows a rollback that has cost a file some writes. It spares the tasks in whose live directories the file is known not to be.
+func (f *fileSystem) failTasksWriting(file client.Node) {
+	above, known := f.table.DirsAbove(file)
+	f.tasks.mu.Lock()
+	defer f.tasks.mu.Unlock()
+	for _, t := range f.tasks.byHandle {
+		t.rolledBack = t.rolledBack || slices.ContainsFunc(t.live, func(dir uint64) bool { return above[dir] || !known })
+	}
 }
 
 // lostPin reports whether an error says that a task's snapshot, or the whole mount's, is gone. No program must take that for a missing file.

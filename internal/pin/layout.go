@@ -117,7 +117,7 @@ func (l *layout) arrange(items []*item, table []*mountinfo.Info) error {
 		if first < 0 {
 			continue
 		}
-		task, err := control.BeginTask(own[first].dir)
+		task, err := control.BeginTask(own[first].dir, inodeNumbers(own, live))
 		if err != nil {
 			return fmt.Errorf("%q: %w", info.Mountpoint, err)
 		}
@@ -221,7 +221,7 @@ func (l *layout) sourceOf(m *mount, it *item) (source string, err error) {
 
 func (l *layout) pin(m *mount, it *item) (source string, _ error) {
 	if it.detail == "" {
-		return m.task.Pin(it.dir, 0, it.covered()...)
+		return m.task.Pin(it.dir, 0, inodeNumbers(it.inner, pinned, live)...)
 	}
 	snapshot, err := l.task.FindSnapshot(control.Subject{Dir: it.path}, it.detail)
 	if errors.Is(err, syscall.ENOENT) {
@@ -232,11 +232,11 @@ func (l *layout) pin(m *mount, it *item) (source string, _ error) {
 	return m.task.Pin(it.dir, snapshot.Sequence)
 }
 
-// covered returns the inode numbers of the named directories that take the place of parts of this one.
-func (it *item) covered() (inos []uint64) {
-	for _, inner := range it.inner {
+// inodeNumbers returns those of the named directories of some kinds. It asks no server.
+func inodeNumbers(items []*item, kinds ...kind) (inos []uint64) {
+	for _, it := range items {
 		var stat unix.Statx_t
-		if inner.dir != nil && unix.Statx(int(inner.dir.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat) == nil {
+		if slices.Contains(kinds, it.kind) && unix.Statx(int(it.dir.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat) == nil {
 			inos = append(inos, stat.Ino)
 		}
 	}

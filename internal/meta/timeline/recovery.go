@@ -129,7 +129,11 @@ func (u update) stepRecovery(step *pb.RecoveryStep) any {
 	case *pb.RecoveryStep_Mend:
 		recovery.RemovedNames += what.Mend.RemovedNames
 		recovery.FoundInodes += what.Mend.FoundInodes
-		recovery.DeletedSnapshots += uint64(len(what.Mend.Deleted))
+		for _, snapshot := range what.Mend.Deleted {
+			if snapshot.Hidden == nil { // The tasks of a pin report its loss, and are run again.
+				recovery.DeletedSnapshots++
+			}
+		}
 		u.mend(what.Mend)
 	case *pb.RecoveryStep_Finish:
 		recovery.Stage = pb.Recovery_OVER

@@ -152,7 +152,7 @@ func FuzzDeskAnswersOrGivesAnErrno(f *testing.F) {
 	})
 }
 
-func (visitor) BeginTask() (uint64, string, error)              { return 0, "", syscall.ENOSYS }
+func (visitor) BeginTask([]uint64) (uint64, string, error)      { return 0, "", syscall.ENOSYS }
 func (visitor) Pin(uint64, uint64, []uint64) (string, error)    { return "", syscall.ENOSYS }
 func (visitor) NewView(uint64, string, Backing) (string, error) { return "", syscall.ENOSYS }
 func (visitor) AddToView(uint64, string, ViewEntry) error       { return syscall.ENOSYS }

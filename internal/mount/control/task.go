@@ -39,6 +39,7 @@ type Verdict struct {
 
 // taskFields is the part of a message that only these operations use.
 type taskFields struct {
+	Live    []uint64  `json:",omitzero"`
 	Source  string    `json:",omitzero"`
 	Backing Backing   `json:",omitzero"`
 	Entry   ViewEntry `json:",omitzero"`
@@ -47,7 +48,7 @@ type taskFields struct {
 
 // TaskHost is the part of a Directory that serves tasks. The methods of Task describe it.
 type TaskHost interface {
-	BeginTask() (token uint64, gate string, err error)
+	BeginTask(live []uint64) (token uint64, gate string, err error)
 	Pin(token, sequence uint64, covered []uint64) (source string, err error)
 	NewView(token uint64, at string, backing Backing) (source string, err error)
 	AddToView(token uint64, source string, entry ViewEntry) error
@@ -57,7 +58,7 @@ type TaskHost interface {
 func serveTask(in message, out *message, host TaskHost) (err error) {
 	switch in.Operation {
 	case opBeginTask:
-		out.Token, out.Task.Source, err = host.BeginTask()
+		out.Token, out.Task.Source, err = host.BeginTask(in.Task.Live)
 	case opPin:
 		out.Task.Source, err = host.Pin(in.Token, in.From, in.Numbers)
 	case opNewView:
@@ -78,9 +79,10 @@ type Task struct {
 }
 
 // BeginTask starts a task, which lasts for as long as the given directory stays open.
-func BeginTask(anchor *os.File) (*Task, error) {
+// It takes the inode numbers of the directories in which the task writes.
+func BeginTask(anchor *os.File, live []uint64) (*Task, error) {
 	var out message
-	if err := send(anchor, message{Operation: opBeginTask}, &out); err != nil {
+	if err := send(anchor, message{Operation: opBeginTask, Task: taskFields{Live: live}}, &out); err != nil {
 		return nil, err
 	}
 	return &Task{anchor, out.Token, out.Task.Source}, nil

@@ -281,6 +281,29 @@ func (t *Table[N]) NamesUpFrom(dir N) (names []string) {
 	return names
 }
 
+// DirsAbove returns the inode numbers of all the directories through which the kernel has reached a file.
+// It reports false if no such way is left, as when this mount has removed the file.
+func (t *Table[N]) DirsAbove(file client.Node) (dirs map[uint64]bool, known bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var pending []*Inode[N]
+	for _, n := range t.open[file] {
+		pending = append(pending, n.inode())
+	}
+	if n, found := t.usual[file]; found {
+		pending = append(pending, n.inode())
+	}
+	dirs = map[uint64]bool{}
+	for seen := map[*Inode[N]]bool{}; len(pending) > 0; pending = pending[1:] {
+		for _, d := range pending[0].names {
+			if !seen[d.dir] {
+				seen[d.dir], dirs[d.dir.ID.Ino], pending = true, true, append(pending, d.dir)
+			}
+		}
+	}
+	return dirs, dirs[client.Root.Ino]
+}
+
 // IsIn reports whether the kernel is sure to have a directory's node under the given parent.
 func (t *Table[N]) IsIn(dir N, parent client.Node) bool {
 	t.mu.Lock()

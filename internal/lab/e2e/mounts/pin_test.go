@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
@@ -80,6 +81,26 @@ func TestPinnedTasks(t *testing.T) {
 		if after, err := control.Counters(assets + "/.."); err != nil || after.Calls["read"] != before.Calls["read"] || after.Calls["hold_pins"] != 1 {
 			t.Errorf("the calls have gone from %v to %v, %v", before.Calls, after.Calls, err)
 		}
+	})
+
+	t.Run("a rollback fails only the tasks that write there", func(t *testing.T) {
+		shot := cluster.MountPath(0) + "/shot"
+		check(t, os.MkdirAll(shot+"/.snap/empty", 0o755))
+		check(t, os.Mkdir(shot+"/render", 0o755))
+		inside, outside := startPinned(t, "--live", shot), startPinned(t, "--live", out)
+		inside.do(":", "")
+		outside.do(":", "")
+		w := startWriter(t, shot+"/render/frame")
+		for _, order := range []string{"half", "map", "store"} {
+			w.do(order, fine)
+		}
+		said, err := exec.CommandContext(t.Context(), labtest.Binary(t), "snapshot", "rollback", shot, "empty", "--yes").CombinedOutput()
+		if err != nil {
+			t.Fatalf("%v: %s", err, said)
+		}
+		w.do("store", syscall.ESTALE.Error())
+		inside.finish(125, "rollback")
+		outside.finish(0, "")
 	})
 
 	t.Run("a fence that loses nothing fails no task", func(t *testing.T) {

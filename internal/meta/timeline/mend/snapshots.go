@@ -88,7 +88,7 @@ func (j *Job) sortSnapshots(stays func(dir uint64) bool, held []map[uint64]*pb.S
 	}
 	for _, snapshot := range j.Timeline.Snapshots {
 		switch {
-		case stays(snapshot.Dir) && j.isWhole(snapshot, held):
+		case (stays(snapshot.Dir) || snapshot.Hidden != nil) && j.isWhole(snapshot, held): // A pin may outlive its directory.
 			kept = append(kept, snapshot)
 			delete(rescues, snapshot.Sequence)
 		case rescues[snapshot.Sequence] == nil:
