@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"syscall"
 	"time"
@@ -105,7 +104,7 @@ func (f *File) tellKernelLocked(err error) error {
 // whose stores they were. So every handle that may have made them can confirm nothing any more.
 func (f *File) refuseWriteBackLocked(err error) error {
 	if err != nil {
-		if errors.Is(err, errVoided) {
+		if Errno(err) == syscall.ESTALE { // The shard gives this too, for a file that a rollback has removed.
 			f.client.noteRolledBackLocked(f.inode)
 		} else {
 			f.client.losses++
