@@ -911,6 +911,7 @@ Three seeds in five of every seeded simulation now set `AlwaysKeepLeases`. That 
 - A client that trusts no clock now has a cache, and the witness of `TestLeases` is such a client. It gets a cache of one byte, which the renewal before each use empties, so it still reads everything from the shards.
   The test's readers, faults, judge and random draws are the same. Its body moved into `library.run`, which the new `TestLeasesWithoutTerms` shares. Slow answers now include `RenewAtOnce`.
 - `TestAStatWithoutLeasesAsksOnceForEachStep` demanded 20 to 30 reads for 20 steps. `TestACallWithoutClocksAsksEachShardOnce` replaces it, and allows 7 on four shards.
+- `TestACallWithoutClocksAsksEachShardOnce` no longer counts the reads of an open for writing, which [must ask at each step](one-round-trip.md#wrong-guesses).
 - `TestAStepFromARemovedDirectoryAsksTheShard` makes the same reads in a walk, since `LookupAfterStat` is gone.
 - The hostile client's tests also send `RenewAtOnce`, and the test of roles tries methods up to 4,095.
 
@@ -938,6 +939,8 @@ Six tests in `client/room_faults_test.go`, `quota_test.go` and `split_test.go` g
 
 - `TestPins` is a new seeded simulation, on the trees and faults of `TestLeases`, which is unchanged. `pins_test.go` has the directed cases, and `testdata/pin-*.patch` their planted bugs.
 - The test of roles admits `FindPin` and `HoldPins` for every role, and `Pins` and `BreakPin` for administrators. The hostile client also sends the first two.
+- `TestARecoveryKeepsWholePinsAndSharesNone` first expected a recovery to delete the pin of a removed directory. It now demands that this pin stays, with its contents.
+- `TestPins` runs one fixed seed, not two, and CI runs eight. The test of the hour is heavy. Together they took 165 s under the race detector.
 - The stand-in cluster of the tests of `fsck` answers `Pins` with an empty list.
 
 ## The check of pins, runs of changes, lost leaders and backups
