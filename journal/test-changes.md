@@ -945,7 +945,7 @@ Six tests in `client/room_faults_test.go`, `quota_test.go` and `split_test.go` g
 
 ## The check of pins, runs of changes, lost leaders and backups
 
-The new workloads come only with `--tasks`, and the rounds `leaders` and `backups` only when named. So every existing test has its load, faults, limits and seeds.
+The new workloads come only with `--tasks`, a lighter load only with `--light`, and the rounds `leaders` and `backups` only when named. So every existing test has its load, faults, limits and seeds.
 
 | Change | Why it is as strict |
 |---|---|

@@ -21,6 +21,7 @@ const (
 	crowdsHelp    = "also save small files in bursts, from many threads at once"
 	scenariosHelp = "also play short scenarios across the mounts, and raise counters that a lock file guards"
 	tasksHelp     = "also run pinned tasks beside publishes, and long runs of changes as rsync makes"
+	lightHelp     = "leave out most of the load, so that --scenarios and --tasks run at full speed"
 	wideHelp      = "also read files that shrink, keep descriptors open, move working directories, and make large and scattered writes"
 )
 
@@ -76,6 +77,9 @@ are kept. The subcommands are its parts, for a cluster that you run yourself.`,
 			if config.Tasks {
 				run += ", with tasks"
 			}
+			if config.Light {
+				run += ", light"
+			}
 			if config.DiskCache {
 				run += ", with a cache on disk"
 			}
@@ -111,6 +115,7 @@ func registerTorture(cmd *cobra.Command, config *faults.Config) {
 	cmd.Flags().BoolVar(&config.Wide, "wide", false, wideHelp)
 	cmd.Flags().BoolVar(&config.Scenarios, "scenarios", false, scenariosHelp)
 	cmd.Flags().BoolVar(&config.Tasks, "tasks", false, tasksHelp)
+	cmd.Flags().BoolVar(&config.Light, "light", false, lightHelp)
 	cmd.Flags().IntVar(&config.StoreDisk, "store-disk", 0, "the size of each store's disk in `MIB` (default 4096)")
 	cmd.Flags().IntVar(&config.Metas, "metas", 3, "meta processes; four are a crew and a spare")
 }
@@ -211,6 +216,7 @@ same time. A mount may be killed and mounted again meanwhile, and so may the loa
 	cmd.Flags().BoolVar(&config.Wide, "wide", false, wideHelp)
 	cmd.Flags().BoolVar(&config.Scenarios, "scenarios", false, scenariosHelp)
 	cmd.Flags().BoolVar(&config.Tasks, "tasks", false, tasksHelp)
+	cmd.Flags().BoolVar(&config.Light, "light", false, lightHelp)
 	cmd.Flags().BoolVar(&config.Locks, "locks", false, "also raise counters under advisory locks")
 	cmd.Flags().StringVar(&config.RenderNode, "render-node", "", "the `NAME` of a mount, not the first, that has a render node's role")
 	cmd.Flags().DurationVar(&duration, "duration", time.Minute, "0 means until interrupted")

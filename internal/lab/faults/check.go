@@ -15,7 +15,7 @@ import (
 func Plan(dir string, seed uint64, progress io.Writer) (runs []Config) {
 	everything := Config{TLS: true, Operator: true, Harsh: true, Crowds: true, Wide: true, Scenarios: true, Metas: 3}
 	plain := Config{Wide: true, Scenarios: true, Metas: 3}
-	tasks := Config{Tasks: true, Metas: 3}
+	tasks, light := Config{Tasks: true, Metas: 3}, Config{Tasks: true, Light: true, Metas: 3}
 	spare, twoCrews, cached, narrow := everything, everything, everything, everything
 	spare.Metas, twoCrews.Metas, cached.DiskCache = 4, 6, true
 	narrow.Wide = false // These rounds leave too little room, or too slow a link, for its large writes.
@@ -35,6 +35,7 @@ func Plan(dir string, seed uint64, progress io.Writer) (runs []Config) {
 		{cached, "storm grey blackout hard-case early-mount new-shard"},
 		{plain, "storm blackout storm hard-case storm"},
 		{tasks, "leaders wake backups leaders clients"},
+		{light, "leaders wake storm leaders fences"},
 	} {
 		for _, leaseless := range []bool{false, true} {
 			run.Dir, run.Seed, run.Progress = dir, seed+uint64(len(runs)), progress

@@ -62,6 +62,8 @@ type Config struct {
 	Supervisor Supervisor
 	// Tasks adds the scenarios of pins.go and runs.go. This program must be realmfs.
 	Tasks bool
+	// Light leaves out most of the other work. Beside that, a small machine makes no change fast enough to keep a lease.
+	Light bool
 	// RenderNode names a mount, not the first, whose role lets it delete no snapshot.
 	RenderNode string
 	// Readers is how many snapshots Audit reads at once, if more than one.
@@ -153,6 +155,19 @@ func (l *load) runJobs(ctx context.Context) {
 			}
 		}
 	}
+	if l.Light {
+		start(l.mounts[:1], []job{idleWriter, takeSnapshot, reviewAny, deleteSnapshot, retire})
+	} else {
+		l.startAll(start)
+	}
+	workers.Wait()
+	l.stragglers.Wait()
+	for _, m := range slices.Concat(l.mounts, l.renderNodes) {
+		m.detach()
+	}
+}
+
+func (l *load) startAll(start func([]*mount, []job)) {
 	jobs := []job{
 		busyWriter, busyWriter, idleWriter, promptWriter, roamingWriter,
 		takeSnapshot, reviewFresh, reviewAny, deleteSnapshot, peek, retire,
@@ -185,11 +200,6 @@ func (l *load) runJobs(ctx context.Context) {
 	if l.Wide {
 		start(l.mounts, []job{reshaper, mover})
 		start(l.mounts[:min(2, len(l.mounts))], []job{pourer})
-	}
-	workers.Wait()
-	l.stragglers.Wait()
-	for _, m := range slices.Concat(l.mounts, l.renderNodes) {
-		m.detach()
 	}
 }
 
