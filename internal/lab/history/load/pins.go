@@ -189,9 +189,9 @@ func pinDeletedSnapshot(s *scenario) {
 // pinAndRender has a task write a frame slowly. Like most programs, it never hears what its close returns.
 func pinAndRender(s *scenario) {
 	s.makeDirs("out", "lib")
-	k := s.step(history.Task, "lib").on(s.home.mount).pin(`set -e; exec >"$0/out/f"; for i in 1 2 3 4 5 6 7 8 9; do sleep 0.1; printf $i; done`)
+	k := s.step(history.Task, "lib").on(s.home.mount).pin(`set -e; exec 3>"$0/out/f"; printf half >&3; sleep 1 3>&-; printf way >&3`)
 	k.finish("")
 	_ = k.end() // After a failed step, nothing is recorded.
 	s.snapshot("s")
-	s.step(history.Review, inSnapshot("s", "out/f")).want("N3", "123456789").read()
+	s.step(history.Review, inSnapshot("s", "out/f")).want("N3", "halfway").read()
 }
