@@ -186,10 +186,11 @@ func pinDeletedSnapshot(s *scenario) {
 	_ = k.end() // After a failed step, nothing is recorded.
 }
 
-// pinAndRender has a task write a frame slowly. Like most programs, it never hears what its close returns.
+// pinAndRender has a task write a frame slowly. It ignores what its close returns, and an EIO from its last write.
 func pinAndRender(s *scenario) {
 	s.makeDirs("out", "lib")
-	k := s.step(history.Task, "lib").on(s.home.mount).pin(`set -e; exec 3>"$0/out/f"; printf half >&3; sleep 1 3>&-; printf way >&3`)
+	k := s.step(history.Task, "lib").on(s.home.mount).pin(`set -e; exec 3>"$0/out/f"; printf half >&3; sleep 1 3>&-
+		! LC_ALL=C env printf way 2>&1 >&3 | grep -v Input/output >&2`)
 	k.finish("")
 	_ = k.end() // After a failed step, nothing is recorded.
 	s.snapshot("s")
