@@ -58,4 +58,5 @@ The p99 before the fault was 20 to 31 ms. The longest save during it, in ms:
 | paused | 1,725 | 825, 891, 769 | 700: missed |
 
 The stopped meta shows the list's own gain, since it needs no election. The election alone had given about 540 for a killed one, in a trial on a busy machine.
-Probes did not yet wait for an election in these runs.
+Probes did not yet wait for an election in these runs. With that, and on another machine of the kind, a pause cost 795, 670 and 713, so its target is still missed.
+Up to 500 of that is the silence. We take most of the rest for the 350 saves that have queued up by then.

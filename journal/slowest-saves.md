@@ -111,3 +111,32 @@ Single runs of `realmfs farm`, with 40 clients and 700 saves a second, had given
 - Not built: sending a frame while it is written (at most 0.8). A commit that runs beside the stores' sync (1.0) would
   leave a new leader to ask the stores how it ended. A client could ask a follower to vouch for the leader, which
   would halve a read between machines.
+
+## A burst, traced again
+
+One comparison had given a p99 of 39 for frames of 0.4 MB with a burst, and the row `burst` of `scripts/compare` gave 175. The first one's load was not recorded.
+The main job with the same burst, in writes of 256 KiB, gives `5a6ff27` a p99 of 27 to 38, so we take it for that, and call it `plain-burst`.
+
+`burst` writes as real programs do, in pieces of 4 to 30 KB. Its tail was a queue in each mount's log, and neither the disk nor the collector. Saves that overlap had their writes interleaved,
+so each was staged 2.2 times, and a quarter of the commits of data crossed shards. On six busy cores, a mount finished about 50 saves a second of the 87 that were due.
+[Taking turns](taking-turns.md) ended most of that.
+
+Afterwards, on the large machine with leases, three runs. The parts are means:
+
+| | `plain-burst` | `burst` |
+|---|---|---|
+| p99 | 24.4, 23.4, 24.6 | 45.3, 50.5, 54.8 |
+| A save that meets no other on its mount | 7.8, 8.0, 8.2 | 8.3, 9.0, 8.9 |
+| The same by rename | 11.9, 12.6, 12.5 | 14.3, 16.1, 15.6 |
+| The slowest 2% | 26.4, 24.2, 26.0 | 50.0, 50.4, 55.4 |
+| of that, open; writes; close; rename, in the last run | 8.6; 1.1; 5.4; 10.9 | 16.2; 13.6; 5.4; 20.3 |
+| A commit of data as the mount sees it, p50 and p99, in the last run | 1.5, 3.3 | 1.6, 3.4 |
+| Staging, likewise | 1.9, 3.8 | 2.0, 3.7 |
+
+The servers have hardly any tail. Every one of the slowest saves met another on its own mount, and nine in ten were by rename.
+
+**The target of a third of the better peer's p99 is missed.** In two rounds of `plain-burst`, MooseFS had 26.9 and 18.0, `5a6ff27` 37.8 and 27.3, and this code 33.5 and 24.3.
+The longest saves were 35 and 21, 46 and 39, and 86 and 59; we do not know why ours were longer. In a third round the host was overloaded, and all took seconds.
+The target is 6 to 9 ms, and a lone save by rename takes 12, of which its three commits and its staging are 6.4.
+
+In 12 s of the main job, the p99 with snapshots was 24.8 and 23.1, and without them 22.7 and 20.4: ratios of 1.09 and 1.13. The host spoilt a third pair.

@@ -43,7 +43,8 @@ Four of those under load, with leases and four mounts, in ms:
 | with batches | 32.4, 20.4, 27.6 | 3.89, 3.59, 3.74 |
 | with one processor | 32.9, 23.7, 29.0 | 3.96, 3.56, 3.45 |
 
-We kept only the first.
+We kept only the first. A second reader found that a shard which is stuck in applying would then hold up the client's whole connection.
+So a renewal that finds the shard locked goes to a worker after all. That was added after these measurements.
 
 - **The direct write** halved the time of a sync in fio, from 270 to 125 µs, and gained nothing here. The log was already filled ahead, and dirtied one page at a time.
   It may be worth another try on a disk with FUA, which this one lacks.

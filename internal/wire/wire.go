@@ -164,10 +164,6 @@ type Method[Q, R any] struct {
 	Work time.Duration
 }
 
-// IsBrief reports whether a method's handler does little, and waits for no other call. Waking
-// a thread for it would cost as much as the whole answer.
-func IsBrief(method uint16) bool { return method == RenewAtOnce.ID }
-
 // Call makes one attempt at a call. Every error is an *Error.
 func (m Method[Q, R]) Call(ctx context.Context, n *Node, address string, request *Q) (*R, error) {
 	reply, _, err := m.CallBulk(ctx, n, address, request, nil)

@@ -201,6 +201,18 @@ func (g *Group) View(view func(state pebble.Reader)) {
 	}
 }
 
+// TryView is View, but does nothing and reports false where that would wait.
+func (g *Group) TryView(view func(state pebble.Reader)) bool {
+	if !g.mu.TryRLock() {
+		return false
+	}
+	defer g.mu.RUnlock()
+	if !g.installing {
+		view(g.state)
+	}
+	return !g.installing
+}
+
 // Await runs a function as View does, now and whenever commands have been
 // applied, until it returns true.
 func (g *Group) Await(ctx context.Context, ready func(state pebble.Reader) bool) error {

@@ -22,8 +22,8 @@ func (d *Dispatcher) renewAtOnce(ctx context.Context, request *pb.RenewAtOnceReq
 		if reply.Allegiance == nil {
 			reply.Allegiance = s.group.Allegiance(request.Shards)
 		}
-		if l := s.leader.Load(); l != nil && l.mayRenewAtOnce(ctx, request.Header) {
-			l.renewUnconfirmed(request.Header, reply)
+		if l := s.leader.Load(); l != nil && l.mayRenewAtOnce(ctx, request.Header) && !l.renewUnconfirmed(ctx, request.Header, reply) {
+			return nil, wire.Unavailable("shard %d is applying commands", shard)
 		}
 	}
 	return reply, nil
@@ -36,11 +36,17 @@ func (l *leader) mayRenewAtOnce(ctx context.Context, header *pb.Header) bool {
 		l.machine.checkEra(wire.Renew.ID, header) == nil && l.guardSession(ctx, &pb.Header{Session: header.Session, Pass: header.Pass}) == nil
 }
 
-func (l *leader) renewUnconfirmed(header *pb.Header, reply *pb.RenewAtOnceReply) {
-	l.group.View(func(pebble.Reader) {
+// renewUnconfirmed reports false if it would have had to wait, and may not.
+func (l *leader) renewUnconfirmed(ctx context.Context, header *pb.Header, reply *pb.RenewAtOnceReply) bool {
+	renew := func(pebble.Reader) {
 		if leases := l.beginGrants(header, realm.Live).answer.Finish(); leases != nil && l.ctx.Err() == nil {
 			renewal := &pb.RenewAtOnceReply_Renewal{Shard: uint32(l.machine.id), Position: l.machine.totals.Position, Leases: leases}
 			reply.Renewals = append(reply.Renewals, renewal)
 		}
-	})
+	}
+	if !wire.MayWait(ctx) {
+		return l.group.TryView(renew)
+	}
+	l.group.View(renew)
+	return true
 }

@@ -202,9 +202,9 @@ func (s *server) receiveCall(c *caller, h header, bill *bill) error {
 		bill.release()
 		return err
 	}
-	answer := func() {
+	answer := func(reply wire.Reply) {
 		// A caller that has given up pays too. No variable may keep a reply that was not paid for.
-		reply := bill.chargeReply(s.handler(ctx, request))
+		reply = bill.chargeReply(reply)
 		c.reply(ctx, h, reply)
 		c.finish(h.call)
 		wire.ReturnBuffer(bulk)
@@ -212,10 +212,12 @@ func (s *server) receiveCall(c *caller, h header, bill *bill) error {
 		bill.release()
 	}
 	if wire.IsBrief(h.method) {
-		answer()
-	} else {
-		s.start(answer)
+		if reply := s.handler(wire.WithoutWaiting(ctx), request); !reply.Failed {
+			answer(reply)
+			return nil
+		}
 	}
+	s.start(func() { answer(s.handler(ctx, request)) })
 	return nil
 }
 

@@ -429,3 +429,23 @@ func TestAPeerThatStopsIsReported(t *testing.T) {
 		}
 	})
 }
+
+func TestABriefCallThatMustWaitHoldsUpNoOther(t *testing.T) {
+	address, waiting, passed := freeAddress(t), make(chan struct{}), make(chan struct{})
+	n, _ := listen(t, address, func(ctx context.Context, request wire.Request) wire.Reply {
+		switch {
+		case !wire.IsBrief(request.Method):
+			close(passed)
+		case !wire.MayWait(ctx):
+			return wire.Failed(wire.Unavailable("it would wait"))
+		default:
+			close(waiting)
+			<-passed
+		}
+		return wire.Reply{}
+	})
+	go func() { <-waiting; _, _ = n.Call(t.Context(), address, wire.Request{Method: 7}) }()
+	if reply, err := n.Call(t.Context(), address, wire.Request{Method: wire.RenewAtOnce.ID}); err != nil || reply.Failed {
+		t.Errorf("the reply is %+v, and the error %v", reply, err)
+	}
+}
