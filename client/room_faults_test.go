@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -15,7 +14,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -317,17 +315,29 @@ func (w *world) loseRoom() (relent func()) {
 	}
 }
 
-func TestASnapshotCanBeDeletedBehindAWriteWithoutRoom(t *testing.T) {
-	known.Bug(t, "deleting-waits-behind-writes-without-room", func(t *testing.T) {
-		cramped(t, 3, 64*mib, func(w *world) {
-			w.ok(second(w.a.CreateSnapshot(w.ctx, client.Root, "old", client.SnapshotOptions{})))
-			relent := w.loseRoom()
-			ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
-			defer cancel()
-			w.ok(w.a.DeleteSnapshot(ctx, client.Root, "old"))
-			relent()
+// A deletion that passed the write would show in snapshots without it.
+func TestDeletingWaitsBehindAWriteWithoutRoomButWorksOnAnotherClient(t *testing.T) {
+	for kind, remove := range map[string]func(*world, *client.Client, string) error{
+		"a file":     func(w *world, c *client.Client, name string) error { return c.FS().Unlink(w.ctx, name) },
+		"a snapshot": func(w *world, c *client.Client, name string) error { return c.DeleteSnapshot(w.ctx, client.Root, name) },
+	} {
+		t.Run(kind, func(t *testing.T) {
+			cramped(t, 3, 64*mib, func(w *world) {
+				for _, name := range []string{"old", "older"} {
+					w.save(w.a, name, noise(1, 100))
+					w.ok(second(w.a.CreateSnapshot(w.ctx, client.Root, name, client.SnapshotOptions{})))
+				}
+				relent := w.loseRoom()
+				var returned atomic.Bool
+				removed := background(func() error { defer returned.Store(true); return remove(w, w.a, "old") })
+				time.Sleep(time.Minute)
+				w.equal("the deletion has passed the write", returned.Load(), false)
+				w.within(time.Second, func() { w.ok(remove(w, w.b, "older")) })
+				relent()
+				w.ok(removed())
+			})
 		})
-	})
+	}
 }
 
 // The write may be a copy of something that only the snapshot has.
@@ -344,18 +354,5 @@ func TestDeletingASnapshotWaitsForEarlierWritesThatHaveRoom(t *testing.T) {
 		w.Net.Heal()
 		w.ok(deleted())
 		w.holds(w.b, "f", noise(2, 1000))
-	})
-}
-
-func TestAFileCanBeDeletedBehindAWriteWithoutRoom(t *testing.T) {
-	known.Bug(t, "deleting-waits-behind-writes-without-room", func(t *testing.T) {
-		cramped(t, 3, 64*mib, func(w *world) {
-			w.save(w.a, "old", noise(1, 100))
-			relent := w.loseRoom()
-			ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
-			defer cancel()
-			w.ok(w.a.FS().Unlink(ctx, "old"))
-			relent()
-		})
 	})
 }

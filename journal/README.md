@@ -249,7 +249,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [On a full cluster, the rest of a write through a mount waited behind new writes](bug-begun-write-loses-its-turn-for-room.md) | Fixed |
 | [On a full cluster, one write to a mapped file held up every change of its mount, deletions included](bug-check-full-cluster-holds-up-deleting.md) | Fixed |
 | [A call waits for as long as its mount's wall clock has been set back](bug-clock-set-back-holds-a-call.md) | Fixed |
-| [A mount whose accepted writes have lost their room cannot delete](bug-deleting-waits-behind-writes-without-room.md) | Partly fixed |
+| [A mount whose accepted writes have lost their room cannot delete](bug-deleting-waits-behind-writes-without-room.md) | A limit |
 | [A program that ends with too many files open for writing can hang for good](bug-exit-waits-for-its-own-leases.md) | Fixed |
 | [An append and a copy of a shortened file wait for each other](bug-append-and-copy-wait-for-each-other.md) | Open |
 | [Changes wait for the unreachable writer of a mapped file, with their directory locked](bug-change-waits-for-a-mapped-files-writer.md) | Open |

@@ -1,6 +1,6 @@
 # A mount whose accepted writes have lost their room cannot delete
 
-**State** Partly fixed.
+**State** A limit.
 
 **Kind** Hangs and crashes.
 
@@ -26,7 +26,7 @@ A deletion could pass the writes to its own file, if that lost its last name by 
 Nor were the smaller uncertainties above removed, for which the margin is there.
 
 **Test** `TestDeletingWorksAfterTheStoresHaveRestartedUnderAReservation` in `client/room_faults_test.go` fails without the fix. There are also
-`TestDeletingASnapshotWaitsForEarlierWritesThatHaveRoom`, and `TestAReservationSurvivesAPowerCutUntilItEnds` in `internal/store/engine`. `TestAFileCanBeDeletedBehindAWriteWithoutRoom` and `TestASnapshotCanBeDeletedBehindAWriteWithoutRoom` are expected to fail.
+`TestDeletingASnapshotWaitsForEarlierWritesThatHaveRoom`, and `TestAReservationSurvivesAPowerCutUntilItEnds` in `internal/store/engine`. `TestDeletingWaitsBehindAWriteWithoutRoomButWorksOnAnotherClient` pins the wait.
 
 **Cost** A reservation that grows waits for two syncs at the stores, which grants share. That was not measured. A store rewrites the file once a second while its reservations change.
 One that was given back while its store was down keeps its room for 45 s after the start.

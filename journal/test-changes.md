@@ -939,3 +939,8 @@ Six tests in `client/room_faults_test.go`, `quota_test.go` and `split_test.go` g
 - `TestPins` is a new seeded simulation, on the trees and faults of `TestLeases`, which is unchanged. `pins_test.go` has the directed cases, and `testdata/pin-*.patch` their planted bugs.
 - The test of roles admits `FindPin` and `HoldPins` for every role, and `Pins` and `BreakPin` for administrators. The hostile client also sends the first two.
 - The stand-in cluster of the tests of `fsck` answers `Pins` with an empty list.
+
+## Deleting behind a write without room is a limit
+
+Two marked tests demanded that a deletion pass such a write, which [B1, B3 and B6 rule out](bug-deleting-waits-behind-writes-without-room.md). `TestDeletingWaitsBehindAWriteWithoutRoomButWorksOnAnotherClient` replaces both, with the same fault.
+It demands that the deletion waits, that another client can delete meanwhile, and that the write and the deletion succeed once there is room.
