@@ -15,3 +15,15 @@ While more than 4 MiB wait for the disk, the full price applies at once, so a fl
 In the model of `TestAStreamIsPacedOnlyWhileTheDiskIsBehind`, a disk that keeps up gets all of 10 Gbit/s.
 
 **A wrong guess** At first two slow writes doubled the price. But one queue makes many writes slow, so the model's disk of 500 MiB/s got only 198. It now gets over 300.
+
+**Measured** On a quiet machine with 32 cores and TLS, three runs of `c2cb7c29`:
+
+| | |
+|---|---|
+| p99 save beside the flood of writes, over that before (target 2) | 1.80, 1.64, 1.72 |
+| Beside all floods at once | 1.21, 1.11, 1.23 |
+| A render credential's stream of 3 GB beside a saver, stores on tmpfs, MB/s | 167, 654, 652 |
+| An administrator's stream with no saver | 433, 807, 826 |
+
+The target of 1,125 MB/s is missed, and an unpaced stream through the mount does not reach it either. In the first run the machine touched that memory for the first time, which probably made its writes count as slow.
+Before, a stream of 400 MiB got 290 MB/s, mostly from the allowance for a frame. Small calls are paced as before, so [mounts that share an address](bug-paced-calls-starve.md) still wait.

@@ -18,6 +18,18 @@ A file system that answers ENOENT at once, in series of 100 lookups, on six core
 
 Real saves with a busy loop on every core were the same before and after, within a noise of a third. The mount's CPU for 4 KiB writes rose by 30% there.
 
+**On a quiet machine it may lose.** Three runs each, in turn, on 32 idle cores. Medians, in ms. The second commit has other changes too, so polling is the likely cause and not a proved one.
+
+| | `c4729c40` | `c2cb7c29` |
+|---|---|---|
+| 1 MiB by rename | 14.8, 15.2, 13.2 | 13.3, 12.2, 10.9 |
+| 24 MiB as OpenEXR writes it | 79, 90, 84 | **101, 100, 94** |
+| 16 MiB in writes of 4 KiB | 156, 148, 131 | **191, 189, 181** |
+
+A polled request takes about 45 µs on both machines. One that is not polled takes 35 µs on the quiet one, and 90 on the noisy one. We guess that the quiet one often runs caller and reader on one core, which polling prevents.
+On the noisy one, polling alone took the three rows from 19, 140 and 373 ms to 15, 83 and 186. With `sched_yield` between reads they were 13, 92 and 198, and with a pause of 4 µs 17, 102 and 211 (one run each).
+The next step is to time those four on a quiet machine, since a yield would let the caller stay on the reader's core.
+
 **Why [an earlier spinning reader](cached-requests.md) gained nothing** We think that it was because the device stayed in Go's poller. Every request then still wakes the thread in `epoll_wait`, at the caller's expense.
 Now the poller has an epoll instance of ours, and the device is in that only while somebody sleeps (`waker.go`).
 

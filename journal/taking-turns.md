@@ -24,3 +24,15 @@ A turn ends after 2 ms without a write, after 15 ms or after 2 MiB. It also ends
 | After 5 ms | 794 | 124 | 101 | 191 |
 
 At 45 saves a second, turns that end after 1 ms gained nothing. The writers themselves then wait longer than that for a core.
+
+On a quiet machine with 32 cores, `burst --duration 8s`, three runs each in turn:
+
+| | p99 save, ms | Stagings | Markers | Commits across shards | The stores' CPU, s |
+|---|---|--:|--:|--:|--:|
+| `c4729c40` | 70, 76, 117 | 1,696 | 540 | 207 | 4.6 |
+| `c2cb7c29` without turns | 51, 58, 42 | 1,544 | 416 | 158 | 3.3 |
+| `c2cb7c29` | 53, 43, 50 | 1,127 | 14 | 63 | 2.7 |
+| and four processors in each mount | 46, 53, 52 | 1,134 | 21 | 67 | 2.9 |
+
+**So below overload, turns save work but leave the p99 as it is.** No store's sync took over 4 ms. What is left is a queue at the kernel's lock of the busiest directory.
+A create or a rename holds that while it waits for another frame's writes (2.1 ms), its staging (1.9) and its commit (1.4), and then for its own commit. Their p99 is 20 ms each.

@@ -7,6 +7,8 @@ Figures are from six cores of a noisy virtual machine with one disk, unless they
 A frame of 256 KiB to 1 MiB left at its close, after a ping, by way of a [forwarder](forwarding.md). That threshold suits 1 Gbit/s. The client now keeps the speeds of its last 16 large writes, up to the first confirmation.
 If one of them shows that the link takes all its large writes under way in 2 ms, a frame of one object that somebody waits for goes to all three stores. That saves three pings, two calls and a hop, and no single store can delay it.
 
+On a quiet machine, the stores' CPU for 60 saves of 1 MiB fell from 0.38, 0.40 and 0.32 s to 0.25, 0.21 and 0.20. For a stream of 400 MiB it fell only from 2.2 to 2.0 s (`c4729c40` and `c2cb7c29`).
+
 | Option | Why not |
 |---|---|
 | Ping while the frame is being written | It hides the ping alone, and must choose the group before the write. |
@@ -36,3 +38,12 @@ It is 5.6 to 5.9 s a GiB, and the profile is flat: sending to the two peers 22%,
 | `GOGC=400` (one run) | 5.9 | No gain. |
 
 Lending the forwarder's buffer to its two replies would save 5% at most. We did not build it, since no Network has shared buffers.
+
+## ENOSPC
+
+With no fault, a write to a full cluster was refused after 0.08 to 0.21 s. It takes 10 s more while a store has staged versions that nobody commits, as after a kill (`stagedSettleIn`).
+We left that. Such a commit may also truncate a file, and a live client may take 3 s to send it, so an answer within 1 s could be wrong.
+
+## A write has no callbacks
+
+The client called back into the mount from inside a write's admission, in four ways. `PendingWrite.Try` now returns at those points, and `internal/mount/delivery.go` takes the steps. An interface with four methods would have been a smaller change, but still callbacks.
