@@ -947,6 +947,7 @@ Six tests in `client/room_faults_test.go`, `quota_test.go` and `split_test.go` g
 
 Two marked tests demanded that a deletion pass such a write, which [B1, B3 and B6 rule out](bug-deleting-waits-behind-writes-without-room.md). `TestDeletingWaitsBehindAWriteWithoutRoomButWorksOnAnotherClient` replaces both, with the same fault.
 It demands that the deletion waits, that another client can delete meanwhile, and that the write and the deletion succeed once there is room.
+A second reader found that it pins what P2 demands, with the same fault and the same minute.
 ## The check of pins, runs of changes, lost leaders and backups
 
 The new workloads come only with `--tasks`, and the rounds `leaders` and `backups` only when named. So every existing test has its load, faults, limits and seeds.
