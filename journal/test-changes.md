@@ -950,7 +950,7 @@ It demands that the deletion waits, that another client can delete meanwhile, an
 A second reader found that it pins what P2 demands, with the same fault and the same minute.
 ## The check of pins, runs of changes, lost leaders and backups
 
-The new workloads come only with `--tasks`, and the rounds `leaders` and `backups` only when named. So every existing test has its load, faults, limits and seeds.
+The new workloads come only with `--tasks`, a lighter load only with `--light`, and the rounds `leaders` and `backups` only when named. So every existing test has its load, faults, limits and seeds.
 
 | Change | Why it is as strict |
 |---|---|

@@ -16,9 +16,9 @@ import (
 	"github.com/realmfs/realmfs/internal/lab/history"
 )
 
-// pinScenarios lists those that run "realmfs pin". Each starts processes, and so needs one to itself.
+// pinScenarios lists those that read under "realmfs pin". Each starts processes, and so needs one to itself.
 func pinScenarios() []func(*scenario) {
-	return []func(*scenario){pinBesidePublishes, pinDeletedSnapshot, pinAndRender}
+	return []func(*scenario){pinBesidePublishes, pinDeletedSnapshot}
 }
 
 // task is a shell under "realmfs pin". It prints its process id, and waits for the end of its input.
@@ -186,12 +186,13 @@ func pinDeletedSnapshot(s *scenario) {
 	_ = k.end() // After a failed step, nothing is recorded.
 }
 
-// pinAndRender has a task write a frame slowly. Like most programs, it never hears what its close returns.
+// pinAndRender has a task write a frame slowly. It ignores what its close returns, and an EIO from its last write.
 func pinAndRender(s *scenario) {
 	s.makeDirs("out", "lib")
-	k := s.change(history.Task, "lib").pin(`set -e; exec >"$0/out/f"; for i in 1 2 3 4 5 6 7 8 9; do sleep 0.1; printf $i; done`)
+	k := s.step(history.Task, "lib").on(s.home.mount).pin(`set -e; exec 3>"$0/out/f"; printf half >&3; sleep 1 3>&-
+		! LC_ALL=C env printf way 2>&1 >&3 | grep -v Input/output >&2`)
 	k.finish("")
 	_ = k.end() // After a failed step, nothing is recorded.
 	s.snapshot("s")
-	s.step(history.Review, inSnapshot("s", "out/f")).want("N3", "123456789").read()
+	s.step(history.Review, inSnapshot("s", "out/f")).want("N3", "halfway").read()
 }
