@@ -786,6 +786,7 @@ A second reader found that it proves that the number was used again, and tries f
 
 `TestAPatchCostsNoOtherFileItsWritesBeforeItsBaseIsGivenUp` has the same steps and demands.
 A second reader agrees.
+
 ## Moved directories are stranded by detaching the mount
 
 A cover no longer keeps a mount from following a move, so the tests in `internal/lab/e2e/mounts/moved_test.go` that need a failure detach the mount and wait until it has given up its private copy. Their demands are the same.
@@ -852,6 +853,7 @@ A second reader found the same times and the same order of draws. Of the seeded 
 
 `TestALoneMemberIsToldWhatWillWork` demanded that the empty member still waits after the survivor has been forced, which was [the bug](bug-raft-forced-survivor-leaves-stand-ins-waiting.md),
 and so failed after the fix. It has the same faults, still demands that both give the advice, and now demands the whole recovery from one force.
+
 ## Scenarios, verdicts and one command for the whole check
 
 No fault test's load, limit or seed has changed: the new workloads run only with `--scenarios`.
@@ -890,6 +892,7 @@ This one also looks at each store. Its faults, timing and limits are the same: a
 
 `TestIndexElsewhere` is new: `TestFaults` with the stores' indexes outside their data directories. The engine's `rig.check`, which its fault tests call, now also compares the catalog of segments with one made afresh.
 No test's faults, timing, limits or seeds have changed.
+
 ## Backups
 
 | Change | Why | Why it is as strict |
@@ -897,15 +900,18 @@ No test's faults, timing, limits or seeds have changed.
 | `studio.clear` of `TestRecoveries` calls a new `removeAll` | `TestBackups` deletes everything while a backup holds the space | The same steps run in the same order. |
 | `TestEachRoleMayCallTheseMethodsOnly` tries methods up to 4,095, and an administrator may call three more | The calls of backups have higher numbers | It tries more, and still demands the exact list. |
 | The planted bugs `r16-copies-are-not-counted` and `schedules-stop-at-failover` | The lines around them have moved | Each makes the same mistake. |
+
 ## The forwarders' tests name their threshold
 
 A client now sends every copy of a small frame itself if its link is fast, and the simulated link is. `TestASlowForwarderIsUsedOnce` then met no slow forwarder in most runs, and failed with 0 slow saves.
 The clients in `client/forward_test.go` now set `ForwardAbove` to the old default, which switches that off. Their workloads and limits are as before. `TestASmallFrameNeedsNoForwarderOnAFastLink` covers the default.
+
 ## Leases that a client keeps
 
 `TestOwnChanges` is a new simulation, and eleven planted bugs are new (`kept-*.patch`). The planted bug `own-change-keeps-the-cache` was written anew, and now names that test,
 since the removal in its old test keeps the lease. In `TestWhatASecondLookupAsksOfItsShard`, the case of an own change is now that of one which fails: only that drops the lease.
 Three seeds in five of every seeded simulation now set `AlwaysKeepLeases`. That draws no random number, and changes no load, fault or judge.
+
 ## Leases without a term
 
 - A client that trusts no clock now has a cache, and the witness of `TestLeases` is such a client. It gets a cache of one byte, which the renewal before each use empties, so it still reads everything from the shards.
@@ -920,10 +926,12 @@ Three seeds in five of every seeded simulation now set `AlwaysKeepLeases`. That 
 - `TestSmallFilesAreReadAheadOnlyInTheOrderOfTheListing` pinned a rule that is gone. `TestSmallFilesAreFetchedWithTheirNeighbours` pins the new counts, and keeps the check that a rewritten neighbour shows its new bytes.
   `TestScatteredReadsFetchFewNeighbours` now bounds the waste.
 - The hostile client's tests also send `Subtree`.
+
 ## A lost leader
 
 - The simulated network now tells the metas when a node is killed as a process (`simnet.Refusing`), as closed sockets do. The news travels like any message, so it can be lost or late.
   It takes random draws, so a seed's later losses and delays differ from before. No limit, workload or judge has changed.
+
 ## Joined writes
 
 `client/joined_writes_test.go` is new. It repeats the late answer to a create and the exact quota with writes that the log has joined, and checks their marks.
@@ -932,9 +940,11 @@ The planted bug `p2-split-interleaved-writes` follows the renaming of `maxRuns` 
 ## The archived log
 
 - `TestRandomFaultsWithAnArchive` and the other tests in `replay_test.go` are new. Tests that set a short log get no archive, so they still exercise state transfers as before.
+
 ## A write has no callbacks
 
 Six tests in `client/room_faults_test.go`, `quota_test.go` and `split_test.go` gave `client.Write` a callback. They now take the same steps between the calls of a `PendingWrite`, with the same delays and limits.
+
 ## Pins
 
 - `TestPins` is a new seeded simulation, on the trees and faults of `TestLeases`, which is unchanged. `pins_test.go` has the directed cases, and `testdata/pin-*.patch` their planted bugs.
@@ -948,6 +958,7 @@ Six tests in `client/room_faults_test.go`, `quota_test.go` and `split_test.go` g
 Two marked tests demanded that a deletion pass such a write, which [B1, B3 and B6 rule out](bug-deleting-waits-behind-writes-without-room.md). `TestDeletingWaitsBehindAWriteWithoutRoomButWorksOnAnotherClient` replaces both, with the same fault.
 It demands that the deletion waits, that another client can delete meanwhile, and that the write and the deletion succeed once there is room.
 A second reader found that it pins what P2 demands, with the same fault and the same minute.
+
 ## The check of pins, runs of changes, lost leaders and backups
 
 The new workloads come only with `--tasks`, a lighter load only with `--light`, and the rounds `leaders` and `backups` only when named. So every existing test has its load, faults, limits and seeds.
