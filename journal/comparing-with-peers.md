@@ -109,3 +109,37 @@ The medians, over those of 5a6ff27:
   The median saves were 7.9 ms on MooseFS, 42 on CephFS, 24 and 30 on `old` and `old-vm`, and 17 and 33 on `new` and `new-vm`.
 
 Not run: the full scale, TLS, and a network with delay.
+
+## One round with pins and kept leases
+
+We meant to run three rounds of a23b2b36 in the same way, with 5a6ff27 as `old`. The first ran past the nine minutes that we had allowed it, and was killed in its last scenario.
+That left its clusters' directory behind, so the other two refused to start. Here is that one round, in ms, without `ls -l`. Its count of wrong answers was not printed.
+
+It was a slow one: the machine's cores waited 184 s for the host's, and most of the peers' rows took a third to a half longer than above. So compare only within a row, and take no small difference for real.
+
+| | disk | moosefs | cephfs | old | new | new-vm | pinned | Servers' CPU: old, new |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| p99 save of 0.4 MB, with a burst, in plain writes | 1.47 | 80.9 | 2560 | 84.2 | 70.2 | 128 | - | 24.1, 21.9 |
+| The longest such save | 2.16 | 99.6 | 2929 | 130 | 109 | 188 | - |  |
+| The p99 in real programs' writes | 3.18 | 81.3 | 1627 | 1461 | 1034 | 946 | - | 32.8, 25.4 |
+| The longest such save | 5.13 | 123 | 2070 | 2030 | 1174 | 1159 | - |  |
+| A first render task | 15.6 | 898 | 4702 | 990 | 998 | 2182 | 234 | 480, 490 |
+| A second render task | 12.7 | 625 | 3179 | 694 | 616 | 1807 | 46.8 | 80, 100 |
+| A third render task | 13.9 | 621 | 3195 | 538 | 742 | 2021 | 55.8 | 100, 130 |
+| 24 MiB, saved as an EXR | 17.6 | 247 | 563 | 273 | 164 | 154 | - | 350, 395 |
+| 1 MiB, saved by rename | 1.07 | 23.1 | 68.9 | 43.1 | 20.3 | 27.6 | - | 33.5, 23 |
+| 16 MiB in 4 KiB writes | 18.5 | 611 | 1791 | 859 | 214 | 218 | - | 345, 215 |
+| 120 MiB written | 408 | 640 | 559 | 369 | 348 | 329 | - | 1030, 1140 |
+| 120 MiB read on another mount | 27.8 | 774 | 679 | 232 | 373 | 512 | - | 330, 630 |
+| 600 tiles of a 19 MiB texture, cold | 2.1 | 390 | 814 | 364 | 138 | 846 | - | 230, 110 |
+| Those tiles again | 2.22 | 2.46 | 2.86 | 15.3 | 21.6 | 318 | - | 0, 0 |
+| 19 MiB in 8 KiB reads, warm | 5.87 | 9.97 | 11.3 | 143 | 60.7 | 1265 | - | 60, 10 |
+| 19 MiB mapped, warm | 2.45 | 5.07 | 6.86 | 34.8 | 28.1 | 73.2 | - | 10, 10 |
+| `tar -x` of 300 small files | 15.9 | 1328 | 1664 | 5120 | 4165 | 5313 | - | 6930, 5380 |
+| Those files walked, cold | 8.67 | 40.9 | 3689 | 199 | 175 | 386 | - | 140, 280 |
+| Those files read, cold | 9.99 | 389 | 1109 | 574 | 503 | 800 | - | 400, 380 |
+| Those files removed | 14.7 | 158 | 1204 | 1302 | 967 | 1280 | - | 1500, 1250 |
+| `rsync -a` of such a tree | 96.8 | 2879 | 2659 | 6653 | 3704 | 5181 | - | 7270, 4370 |
+
+With the wrapper and the task's own process, the three pinned tasks took 301, 96 and 104 ms.
+Two rows need another look. The burst in real programs' writes queued up for a second, as it did on CephFS. And the stream was again read more slowly than by `old`, for twice the servers' CPU.
