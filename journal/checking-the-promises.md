@@ -19,7 +19,7 @@ Where a rule cannot tell which of its promises failed, all count as broken. The 
 
 A scenario that holds a file open waits only a second for another mount. Otherwise a fence would leave its mount refusing changes for as long as the other is paused.
 
-## The runs
+## The first runs
 
 Somebody who wrote none of the product's code made them, on one machine. Each cluster had eight cores to itself, but shared the disk, and the machine's load was up to 160.
 The last two digits of a seed give the run's place in the plan, and so its options. The three runs of the last commit were chosen by hand: they have `--wide --scenarios`, and the first two also `--tls --operator --harsh`.
@@ -68,3 +68,94 @@ a directory of mode 700, and the walk for a quota entered a symbolic link. They 
 | 28 outside scripts of cases from the field | 963d788 and 6c4730c | 25 passed each time. The stuck container and the two metas that wait for a third failed both times. The path of a running program failed the first time, and is fixed. The second time, a new mount kept its caller's directory busy, as it did in 2 of 12 repeats at c79ef44. |
 
 The planted bugs of the simulation were not run, and nothing was run with faults of clocks or on separate machines.
+
+## The check of the faster mount, pins and backups
+
+Again somebody who wrote none of the product's code made it, on one machine. A cluster had two to six cores, where the check asks for eight.
+The first nine runs shared a busy disk, and the later ones had their disks' images in memory. So the slow calls say little about a quiet farm, and no older commit was run beside them.
+
+"Commit" is that of the product, which was built with the check's newest scenarios. The two runs of 3c8d73e also had 60115b3, for pins. "Full" is `--tls --operator --harsh --crowds`.
+A walk is the reading or removal of a whole tree. A reset is that of the container's mount after a fence. S38, O27 and N1 are named by their cause: the judge's rules were `errors`, `recovery`, P3 and P5.
+
+| Commit | Seed | Options | Rounds | Leases | Faults | Snapshots | Broke | How |
+|---|--:|---|---|---|--:|--:|---|---|
+| e275487 | 476557993 | wide scenarios | storm, blackout, storm, hard-case, storm, flapping | Yes | 43 | 232 | None |  |
+| e275487 | 113940437 | wide scenarios | storm, blackout, storm, hard-case, storm, flapping | No | 42 | 137 | None |  |
+| e275487 | 591053998 | full wide scenarios disk-cache | storm, grey, blackout, hard-case, early-mount, new-shard | Yes | 46 | 244 | None |  |
+| e275487 | 219128400 | full wide scenarios | clients, wake | No | 15 | 108 | Y2 Y3 | slow walks, up to 13 s; a reset |
+| e275487 | 890002311 | full wide scenarios | sick, rolling | Yes | 11 | 333 | B8 Y2 | slow walks, up to 14 s; slow single calls, up to 79 s |
+| 3c8d73e | 296968341 | tasks | leaders, wake, backups | Yes | 39 | 245 | None | a false alarm: the check expected `stored_bytes` to equal `backup_bytes` |
+| e275487 | 298510476 | full scenarios | flood, full-newcomers, slow-links | No | 3 | 428 | O3 Y1 Y2 | slow walks, up to 34 s |
+| 3c8d73e | 346131417 | tasks wide scenarios | leaders, storm, wake, backups | No, stopped clocks | 48 | 270 | B8 S38 V9 Y2 Y3 | a mixed take called safe; an unrelated task failed; a task held a disk of the rig, so a store could not start; slow walks, up to 27 s; slow single calls, up to 8 s; a reset |
+| 3c8d73e | 8205974 | full wide scenarios | hung-reads, bad-sector | Yes | 2 | 470 | Y2 | slow walks, up to 13 s; slow single calls, up to 8 s |
+| ba61cab | 309585816 | wide scenarios | long-outage, flapping | No | 3 | 233 | O3 Y1 | slow walks, up to 20 s |
+| ba61cab | 707238211 | tasks | leaders, wake, backups, clients | Yes | 47 | 446 | O27 S38 | 4 unrelated tasks failed; the restored cluster claimed a loss |
+| ba61cab | 194376657 | full wide scenarios | long-storm, fences, full | Yes | 55 | 377 | Y3 | a reset |
+| ba61cab | 841797009 | full wide scenarios metas 6 | one-crew, forced-recovery, crew-outage | No | 5 | 105 | Y2 Y3 | slow walks, up to 13 s; a reset |
+| ba61cab | 703043679 | full wide scenarios metas 4 | drain, meta-drain, stuck-drain | Yes | 20 | 276 | None |  |
+| ba61cab | 684525725 | full scenarios | hung-store | No | 1 | 285 | O3 Y1 | slow walks, up to 24 s |
+| ba61cab | 843869578 |  | storm, backups | Yes | 27 | 230 | None |  |
+| 49fa617 | 461261732 | tasks scenarios | leaders, wake, backups | No, stopped clocks | 42 | 189 | O27 S38 | 2 unrelated tasks failed; the restored cluster claimed a loss |
+| 49fa617 | 268270674 | tasks | leaders, wake, backups, storm | Yes | 57 | 432 | O27 S38 | 3 unrelated tasks failed; the restored cluster claimed a loss |
+| 49fa617 | 922688531 | full wide scenarios | sick, rolling | Yes | 11 | 383 | Y2 | slow walks, up to 9 s; slow single calls, up to 8 s |
+| 49fa617 | 132103337 | full wide scenarios disk-cache | storm, grey, blackout, hard-case, early-mount, new-shard | No | 42 | 210 | O3 Y1 Y2 | slow walks, up to 40 s |
+| 49fa617 | 978689618 | full wide scenarios | leaders, fences, full, wake | No | 37 | 111 | Y2 Y3 | interrupted; slow walks, up to 12 s; a reset |
+| 49fa617 | 583737906 | full scenarios | flood, full-newcomers, slow-links | Yes | 1 | 740 | None | interrupted in `flood` |
+| fbb5a91 | 554453472 | tasks wide | leaders, storm, leaders, blackout | No, stopped clocks | 62 | 233 | S38 | 5 unrelated tasks failed |
+| fbb5a91 | 861230984 | full wide scenarios | hung-reads, bad-sector | No | 2 | 249 | O3 Y1 Y2 | slow walks, up to 26 s |
+| fbb5a91 | 777263010 | wide scenarios | long-outage, flapping | Yes | 3 | 379 | None |  |
+| fbb5a91 | 88593473 | full scenarios | hung-store | Yes | 1 | 208 | None |  |
+| a23b2b3 | 383731396 | tasks light | leaders, wake, storm, leaders, fences | Yes | 80 | 192 | Y3 | a reset |
+| a23b2b3 | 643404893 | tasks | leaders, wake, backups, forced-recovery, backups | Yes | 56 | 285 | None |  |
+| a23b2b3 | 325205335 | tasks light | leaders, wake, storm, leaders, fences | No, stopped clocks | 85 | 122 | None |  |
+| a23b2b3 | 98792342 | tasks light | fences, fences, wake, fences | Yes | 37 | 67 | Y3 | a reset |
+| 507616e | 450709064 | full scenarios tasks | slow-links, full-newcomers, sick | Yes | 4 | 589 | Y2 | slow walks, up to 6 s |
+| 507616e | 536895194 | full wide scenarios tasks | clients, wake | Yes | 14 | 311 | N1 Y2 | 2 tasks lost their pinned directories; slow walks, up to 6 s |
+| d4f31c0 | 62878590 | tasks light | leaders, storm, leaders, wake | Yes | 63 | 122 | None |  |
+| d4f31c0 | 529714772 | wide scenarios tasks | leaders, storm, blackout, hard-case, backups | Yes | 55 | 300 | None |  |
+| d4f31c0 | 350983083 | wide scenarios tasks | leaders, storm, blackout, hard-case, backups | No | 51 | 197 | None |  |
+| d4f31c0 | 835397970 | tasks light | leaders, storm, leaders, wake | No, stopped clocks | 70 | 142 | None |  |
+| d4f31c0 | 904123115 | wide scenarios tasks | clients, leaders, wake | No, stopped clocks | 39 | 222 | V9 Y2 | a mixed take called safe; slow walks, up to 5 s |
+| d4f31c0 | 284650482 | full wide scenarios tasks disk-cache | grey, early-mount, new-shard, fences, rolling | Yes | 39 | 274 | Y2 Y3 | slow walks, up to 17 s; a reset |
+| d4f31c0 | 430214864 | wide scenarios tasks metas 4 | drain, meta-drain, full | No | 21 | 115 | S38 | EIO for ESTALE under a rollback |
+| d4f31c0 | 957709744 | wide scenarios tasks metas 6 | forced-recovery, crew-outage, long-storm | Yes | 44 | 288 | N1 Y3 | a task lost its pinned directory; a reset |
+| d4f31c0 | 683438163 | tasks light | clients, wake | Yes | 11 | 41 | None |  |
+| d4f31c0 | 110900312 | full wide scenarios tasks | clients, wake | Yes | 17 | 299 | None |  |
+
+That is 42 runs with 1,351 faults and 11,119 snapshots. None had a stale read, a lost write or changed bytes in a snapshot.
+No final reading took two minutes any more, so Y5 now counts as held.
+
+### What they found
+
+- **Pinned tasks on busy mounts lost their directories** after 30 to 50 s (N1). A direct case shows how: a task sleeps while thousands of other files are listed, on a mount with `--cache 16MiB`.
+  It was killed after 10 s. The pruner of inodes took a view's made-up mount point for a removed directory, and had the kernel drop it. No run above has a fix.
+- **A mapped writer got EIO, and not ESTALE** (S38), from a rollback during which its mount was cut off for 0.8 s. It happened once, and the cause is not known.
+- **A rollback failed pinned tasks in other trees** (S38), since any lost write on a mount failed all its tasks. Fixed in 463da76.
+- **A flawless restore claimed to have lost snapshots** (O27), and stayed unhealthy. They were pins of removed directories. Fixed there too.
+- **`backup_bytes` was up to 1.9 times all that the stores held.** By the code, it adds up versions, which can share blocks. It is now documented as an upper estimate.
+- **A mixed take was called safe** (V9) in two runs with stopped clocks. The second take probably got an older mtime than the first. That is now a documented limit.
+- **Walks are still slow without read leases** (Y1, Y2), most of all through the container's mount. With leases, one reading of `../notes` in a moved directory took 8 s.
+- In `flood`, writes waited up to 95 s for their ENOSPC, which no rule forbids.
+
+### What was wrong in the new check
+
+- A pinned task copies the mount table, and so kept a disk alive whose power had been cut. The disks are now on a shared mount.
+- It demanded that `stored_bytes` equal `backup_bytes` before a restore. It now waits for the trim, and looks for leaks after the backup has expired.
+- Four of its seven planted bugs were missed at first, or caught only by another rule. All seven have since been caught by their own, once each.
+
+| Planted bug | Why it was missed | What changed |
+|---|---|---|
+| `pin-misses-a-link` | The patch had landed in a loop for files with many links. | The patch |
+| `backup-keeps-no-data` | It showed only as a cluster that did not heal. | That now counts against O27 too. |
+| `kept-lease-is-forgotten`, twice, and a forerunner | Older rules caught it, but the new scenario did so only without the other load. Its changes were probably too slow to count as a run. | `--light` |
+| `pin-hides-lost-writes`, five times | Faults seldom met a task, and then its own write failed. | Each mount always has one, and it ignores EIO. |
+
+### Other checks
+
+| What | Commit | Result |
+|---|---|---|
+| pjdfstest, fsx and fsstress, also beside snapshots and kills | 3c8d73e without leases, a23b2b3 with them | Each time 8,798 of 8,798 passed, with no error in 55,800 operations of fsx and 3,840 of fsstress. |
+| 28 outside scripts of cases from the field | The same | 26 passed each time. The stuck container and the two metas that wait for a third failed, as before. |
+| Older planted bugs of `torture` | fbb5a91 | 8 of 26 were run. Caught by their own rule: `audit-forgets-at-restart`, `schedules-stop-at-failover`, `r16-copies-are-not-counted`, `r16-leases-survive`, `store-never-clones`, `p4-store-does-not-sync`, `quotas-miss-moves`, `revocation-spares-connections`. |
+
+This check ran no seeds of the simulations, and none of their planted bugs.

@@ -976,10 +976,11 @@ Two earlier changes had no entry. A run counts for Y5, Y6 and A3 only if it came
 where any failure to heal did. The alarms themselves are the same, and so is the exit code.
 A second reader read the changes to the existing rig, load and judge, and found none weaker. The new scenarios were not part of that reading.
 
-## A second reading, from "Faults with the index elsewhere" to "Pins"
+## A second reading, from "Faults with the index elsewhere" to the check of pins
 
-Somebody who wrote none of them read these changes, and `verdicts.go` and `judge_scenarios.go`. No limit, seed or judge is weaker. These things are worth knowing:
+Somebody who wrote none of them read these changes, and `verdicts.go` and `judge_scenarios.go`. No limit or judge of an older fault test is weaker. These things are worth knowing:
 
+- Two new tests were relaxed soon after they were written. `TestPins` has one fixed seed for two, and the count of reads no longer covers an open for writing.
 - The witness of `TestLeases` now reads through the code of leases, with a cache of one byte. A fault in that code could deceive the witness and the readers alike. `realmfs torture` has no such witness.
 - Three seeds in five keep leases through all changes, which no real mount does. The other two have the default.
 - The forwarders' tests got a setting after one had failed. They test what they did before, but no longer the default for small frames. The other tests of slow stores do.
