@@ -142,4 +142,17 @@ It was a slow one: the machine's cores waited 184 s for the host's, and most of 
 | `rsync -a` of such a tree | 96.8 | 2879 | 2659 | 6653 | 3704 | 5181 | - | 7270, 4370 |
 
 With the wrapper and the task's own process, the three pinned tasks took 301, 96 and 104 ms.
-Two rows need another look. The burst in real programs' writes queued up for a second, as it did on CephFS. And the stream was again read more slowly than by `old`, for twice the servers' CPU.
+Two rows needed another look. The burst in real programs' writes queued up for a second, as it did on CephFS. And the stream was again read more slowly than by `old`, for twice the servers' CPU.
+
+So we ran three rounds of those scenarios alone, at d4f31c03, on another machine, whose cores waited about 1 s in each. Nothing was wrong or failed.
+
+| | moosefs | old | new | Servers' CPU: old, new |
+|---|--:|--:|--:|--:|
+| p99 save in `plain-burst` | 27.1/15.6/17.5 | 48.5/41.9/31.2 | 39.1/23.2/28.2 | 16.4, 14.5 |
+| The longest | 30.9/17.6/22.5 | 94.2/66.4/47.4 | 52.8/35.3/59.1 | |
+| p99 save in `burst` | 35.5/26.2/28.1 | 249/342/302 | 62.1/49.3/61.7 | 21.6, 15.3 |
+| The longest | 48.1/29.8/35.6 | 349/458/423 | 102/75.8/73.3 | |
+| 120 MiB written | 689/291/284 | 330/251/281 | 223/229/233 | 780, 770 |
+| 120 MiB read on another mount | 606/533/223 | 204/140/161 | 394/136/163 | 180, 220 |
+
+The stream shows no sure change. The burst is five times quicker than it was, but the slow round shows that a busy host still overloads it.

@@ -72,6 +72,7 @@ behind the bytes that it is sending. We did not find it. The stores check each w
 
 The log again joins writes that pile up on several shards (`writelog/join.go`). A joined step needs the timeline and all its shards, so we had left this out. But writes are joined only
 if they would take four commits in a row, each of which waits for the shards of those before it. Writes that interleave have always crossed shards in the same way.
+The main job was timed only with this and other changes [together](comparing-with-peers.md#one-round-with-pins-and-kept-leases).
 
 10,000 files of up to 32 KiB in 200 directories, all on one quiet machine with 32 cores, three runs in turn: 702, 649 and 695 files a second without it, and 1,034, 960 and 1,041 with it.
 The metas' CPU fell from 3.6 ms a file to 2.0.
