@@ -128,7 +128,7 @@ No final reading took two minutes any more, so Y5 now counts as held.
 ### What they found
 
 - **Pinned tasks on busy mounts lost their directories** after 30 to 50 s (N1). A direct case shows how: a task sleeps while thousands of other files are listed, on a mount with `--cache 16MiB`.
-  It was killed after 10 s. The pruner of inodes took a view's made-up mount point for a removed directory, and had the kernel drop it. No run above has a fix.
+  It was killed after 10 s. The pruner of inodes took a view's made-up mount point for a removed directory, and had the kernel drop it. It now spares made-up names (`TestPruningSparesTheNamesOfViews`), and the direct case passes. No run above has the fix.
 - **A mapped writer got EIO, and not ESTALE** (S38), from a rollback during which its mount was cut off for 0.8 s. It happened once, and the cause is not known.
 - **A rollback failed pinned tasks in other trees** (S38), since any lost write on a mount failed all its tasks. Fixed in 463da76.
 - **A flawless restore claimed to have lost snapshots** (O27), and stayed unhealthy. They were pins of removed directories. Fixed there too.

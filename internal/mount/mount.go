@@ -134,8 +134,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	f.self.kernel = f.kernel
 	f.self.keepCopy(serving, &owned, config.Log)
-	exists := func(ctx context.Context, id client.Node) bool { return f.client.Exists(ctx, id) } // The client may be yet to come.
-	owned.Go(func() { inodes.Prune(serving, f.table, f.kernel, exists, config.TableBytes) })
+	owned.Go(func() { inodes.Prune(serving, f.table, f.kernel, f.exists, config.TableBytes) })
 	owned.Go(f.pollOpenNodes)
 	unmounted := make(chan error, 1)
 	// Serve ends only when the kernel lets go, which a user of a detached mount
