@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/store/engine"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -45,13 +46,20 @@ type effort struct {
 	slow     int  // How many earlier tries have ended with errSlow.
 }
 
-// fetch repairs a version from the group. It fails with engine.ErrAbsent if no store gave the version.
+// fetch repairs a version from the group, or else from its stripe. It fails with engine.ErrAbsent if no store gave the version.
 func (s *store) fetch(ctx context.Context, id engine.ID, try effort) error {
 	peers := s.peers(id.Group)
 	if !try.thorough {
 		peers = slices.DeleteFunc(peers, (*pb.Store).GetDown)
 	}
-	return s.copyFrom(ctx, &s.repairDownloads, id, peers, try.slow)
+	err := s.copyFrom(ctx, &s.repairDownloads, id, peers, try.slow)
+	// A copy that its whole group lacks has mostly been released, which the shard says after the first try.
+	if err != nil && (placement.IsColumn(id.Group) || try.thorough) {
+		if err = s.copyFromStripe(ctx, &s.repairDownloads, id, try.slow, err); err == nil {
+			s.repaired.Add(1)
+		}
+	}
+	return err
 }
 
 // copyFrom gets a version from some peers, whole or from their damaged copies, and keeps it.

@@ -16,8 +16,8 @@ func Plan(dir string, seed uint64, progress io.Writer) (runs []Config) {
 	everything := Config{TLS: true, Operator: true, Harsh: true, Crowds: true, Wide: true, Scenarios: true, Metas: 3}
 	plain := Config{Wide: true, Scenarios: true, Metas: 3}
 	tasks, light := Config{Tasks: true, Metas: 3}, Config{Tasks: true, Light: true, Metas: 3}
-	spare, twoCrews, cached, narrow := everything, everything, everything, everything
-	spare.Metas, twoCrews.Metas, cached.DiskCache = 4, 6, true
+	spare, twoCrews, cached, narrow, coded := everything, everything, everything, everything, everything
+	spare.Metas, twoCrews.Metas, cached.DiskCache, coded.Erasure = 4, 6, true, true
 	narrow.Wide = false // These rounds leave too little room, or too slow a link, for its large writes.
 	for _, run := range []struct {
 		Config
@@ -36,6 +36,7 @@ func Plan(dir string, seed uint64, progress io.Writer) (runs []Config) {
 		{plain, "storm blackout storm hard-case storm"},
 		{tasks, "leaders wake backups leaders clients"},
 		{light, "leaders wake storm leaders fences"},
+		{coded, "storm blackout drain hard-case"},
 	} {
 		for _, leaseless := range []bool{false, true} {
 			run.Dir, run.Seed, run.Progress = dir, seed+uint64(len(runs)), progress

@@ -14,6 +14,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/shard/records"
+	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -493,6 +494,9 @@ func (l *leader) judge(_ context.Context, request *pb.JudgeRequest) (*pb.JudgeRe
 			reply.Position = m.totals.Position
 			for _, version := range versions {
 				verdict := m.verdict(state, version)
+				if placement.IsColumn(version.Group) && (verdict == pb.JudgeReply_STAGED || verdict == pb.JudgeReply_RELEASED) {
+					verdict = l.judgeLoosePiece(m.records.Read(state), version, reply)
+				}
 				reply.Verdicts = append(reply.Verdicts, verdict)
 				if verdict == pb.JudgeReply_RELEASED && m.sessions[realm.Session(version.Session)] == nil {
 					reply.EndedSessions = append(reply.EndedSessions, version.Session)
@@ -577,6 +581,7 @@ func (l *leader) status(ctx context.Context, _ *pb.ShardStatusRequest) (status *
 	if err != nil {
 		return nil, err
 	}
+	status.Coding = l.coder.Status()
 	status.Uninformed = l.uninformed(ctx, time.Second)
 	return status, nil
 }
