@@ -35,8 +35,11 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/realmfs/realmfs/client/internal/diskcache"
 	"github.com/realmfs/realmfs/client/internal/reader"
+	"github.com/realmfs/realmfs/client/internal/site"
 	"github.com/realmfs/realmfs/client/internal/stores"
 	"github.com/realmfs/realmfs/client/internal/tree"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -66,6 +69,9 @@ type Config struct {
 	// was read, for this client and for later ones. No other user may be able to change it.
 	CacheDir      string
 	CacheDirBytes int64 // The most that it may hold; 0 for 10 GiB.
+	// SiteCaches are the addresses of the caches through which file data is read (see package sitecache). All
+	// clients at a site must spell them alike, in any order.
+	SiteCaches []string
 	// ForwardAbove is the size above which a write leaves the client once, and the stores pass
 	// it on. A smaller one is sent to all three of its stores. It is 0 for 256 KiB, or up to 1 MiB for a
 	// small frame that is being closed, if the link has proved fast enough.
@@ -95,6 +101,9 @@ type Client struct {
 	reader  *reader.Reader
 	poke    chan struct{} // Asks for a heartbeat now.
 	staging chan struct{} // One token for each object that is being staged.
+
+	site    *site.Caches
+	warming *semaphore.Weighted // See maxWarming.
 
 	position atomic.Uint64 // The furthest that any server has told of (R3).
 	era      atomic.Uint64 // The cluster's, as far as the client knows (era.go). It changes under mu.
@@ -168,6 +177,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	node := wire.NewNode(config.Network)
 	c.stores = stores.NewPool(c.ctx, node, c.beatSoon, func() time.Duration { return c.router.Launching() }, config.ForwardAbove)
 	c.stores.GivenUp = c.isGivenUp
+	c.site, c.warming = site.New(node, config.SiteCaches, config.Log), semaphore.NewWeighted(maxWarming)
 	if err := c.start(ctx, node); err != nil {
 		return nil, errors.Join(err, c.stop())
 	}
@@ -176,7 +186,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 
 func (c *Client) start(ctx context.Context, node *wire.Node) (err error) {
 	reading := reader.Config{
-		Count: c.countRead, Fetch: c.stores.Fetch, MemoryBytes: c.config.CacheBytes, Cluster: node.Cluster, Era: c.era.Load}
+		Count: c.countRead, Fetch: c.fetch, MemoryBytes: c.config.CacheBytes, Cluster: node.Cluster, Era: c.era.Load}
 	if c.config.CacheDir != "" {
 		reading.Disk, err = diskcache.Open(c.config.CacheDir, cmp.Or(c.config.CacheDirBytes, defaultCacheDirBytes), c.config.Log)
 		if err != nil {
@@ -187,6 +197,9 @@ func (c *Client) start(ctx context.Context, node *wire.Node) (err error) {
 	node.SetCluster(c.config.Cluster)
 	if c.router, err = wire.Discover(ctx, node, c.config.Metas); err != nil {
 		return err
+	}
+	if len(c.config.SiteCaches) > 0 {
+		c.tasks.Go(func() { c.site.Watch(c.ctx) })
 	}
 	if _, err := c.heartbeat(ctx, &pb.HeartbeatRequest{}); err != nil {
 		return fmt.Errorf("fetching the cluster map: %w", err)
@@ -321,6 +334,10 @@ type Counters struct {
 
 	DiskCache diskcache.Counters `json:"disk_cache"`
 
+	SiteCaches   int    `json:"site_caches"`
+	SiteBytes    uint64 `json:"site_bytes"`    // Read from those.
+	SiteBypassed uint64 `json:"site_bypassed"` // Reads that went to the stores, because none of those worked.
+
 	// Calls has every call to a server, by method.
 	Calls map[string]uint64 `json:"calls"`
 }
@@ -333,6 +350,7 @@ func (c *Client) Counters() Counters {
 	counters.StagedObjects, counters.StagedBytes = pool.StagedObjects.Load(), pool.StagedBytes.Load()
 	counters.MovedWrites, counters.HedgedReads = pool.Moved.Load(), pool.Hedged.Load()
 	counters.FetchedBytes, counters.CachedMetadataBytes = pool.FetchedBytes.Load(), c.tree.Cache().Bytes()
+	counters.SiteCaches, counters.SiteBytes, counters.SiteBypassed = len(c.config.SiteCaches), c.site.ReadBytes.Load(), c.site.Bypassed.Load()
 	caches := c.reader.Counters()
 	counters.CacheHits, counters.CacheMisses = caches.Hits, caches.Misses
 	counters.CachedBytes, counters.DiskCache = caches.MemoryBytes, caches.Disk

@@ -29,6 +29,7 @@ scripts:
 contents:
   - {src: "${BUILT}/realmfs", dst: /usr/bin/realmfs, expand: true}
   - {src: deploy/systemd/server.conf, dst: /etc/realmfs/server.conf, type: config|noreplace}
+  - {src: deploy/systemd/cache.conf, dst: /etc/realmfs/cache.conf, type: config|noreplace}
   - {src: deploy/package/logrotate, dst: /etc/logrotate.d/realmfs, type: config|noreplace}
   - {src: deploy/prometheus/*, dst: /usr/share/realmfs/}
   - {src: deploy/grafana/*, dst: /usr/share/realmfs/}

@@ -111,6 +111,7 @@ func newCredentialIssue(f *credentialFlags) *cobra.Command {
   supervisor     also deletes and holds snapshots, and rolls back
   administrator  also looks after the cluster
   server         is for 'realmfs meta' and 'realmfs store'
+  cache          is for 'realmfs cache', and has no rights of its own
 
 Only --subtree needs the cluster. It means the directory that is there now, wherever
 that is moved later. docs/security.md says more.`,
@@ -132,7 +133,7 @@ that is moved later. docs/security.md says more.`,
 			return f.issue(cmd, grant, cmp.Or(out, grant.Name+".pem"))
 		},
 	}
-	cmd.Flags().StringVar(&role, "role", "", "the `ROLE`: render, supervisor, administrator or server")
+	cmd.Flags().StringVar(&role, "role", "", "the `ROLE`: render, supervisor, administrator, server or cache")
 	cmd.Flags().StringArrayVar(&grant.Paths, "subtree", nil, "limit it to this `PATH` from the top of the file system; may be repeated")
 	cmd.Flags().BoolVar(&grant.ReadOnly, "read-only", false, "let it change nothing")
 	cmd.Flags().DurationVar(&valid, "valid", 0, "let it expire after this long (default: never)")

@@ -48,7 +48,7 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 			if len(connect.Metas) == 0 {
 				return errors.New("say where the cluster is, with --metas HOST:PORT,HOST:PORT")
 			}
-			if err := checkAddresses("--metas", connect.Metas...); err != nil {
+			if err := cmp.Or(checkAddresses("--metas", connect.Metas...), checkAddresses("--site-cache", connect.SiteCaches...)); err != nil {
 				return err
 			}
 			if connect.CacheDir == "" && connect.CacheDirBytes != 0 {
@@ -78,6 +78,7 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 	flags.Var((*byteCount)(&connect.CacheBytes), "cache", "memory for cached file data and inodes, besides the kernel's (default 128M, or up to a 16th of the memory while that is spare)")
 	flags.StringVar(&connect.CacheDir, "cache-dir", "", "also keep file data that was read in `DIR`, on a local disk, where it outlasts the mount")
 	flags.Var((*byteCount)(&connect.CacheDirBytes), "cache-dir-size", "the most that --cache-dir may hold (default 10G)")
+	flags.StringSliceVar(&connect.SiteCaches, "site-cache", nil, "read file data through the caches at these `ADDRESSES` (see 'realmfs cache')")
 	flags.Var((*byteCount)(&connect.DirtyBytes), "dirty", "memory for writes that are not yet committed (default 64M)")
 	flags.BoolVar(&connect.ReadLeases, "read-leases", false,
 		"answer from the cache even on a virtual machine; only if its clocks run on while it is paused (or $"+client.ReadLeasesVariable+"=1)")

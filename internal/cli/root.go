@@ -90,6 +90,7 @@ func newRoot() *cobra.Command {
 	add("Snapshots:", newSnapshot(), newPin(), newConsole())
 	add("Moving data in and out:", newSync())
 	add("The processes of a cluster:", newInit(), newMeta(), newStore(), newMount())
+	add("At a distant site:", newCache(), newWarm())
 	add("Looking after a cluster:", newStatus(), newFsck(), newQuota(), newClients(), newPins(), newTop(), newAudit(), newCredential(),
 		newShards(), newMetas(), newStores(), newBackup(), newForceRecovery(), newAcceptRecovery())
 	add("Measuring and testing:", newBench(), newFarm(), newTorture())

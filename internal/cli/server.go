@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/wire/transport"
 )
 
@@ -53,7 +54,7 @@ func (f *serverFlags) network() (*transport.Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	return network, network.CheckServer()
+	return network, network.CheckRole(credential.Server)
 }
 
 func registerInsecure(cmd *cobra.Command, insecure *bool) {

@@ -57,6 +57,7 @@ No other user may be able to change DIR, or the path to it. A new directory in
 	flags.IntVar(&options.Seats, "seats", 0, "how many metas hold each shard (default 3, or all of exactly five)")
 	flags.IntVar(&options.Stores, "stores", local.DefaultStores, "store processes")
 	flags.IntVar(&options.Mounts, "mounts", local.DefaultMounts, "mounts, each a separate client")
+	flags.IntVar(&options.Caches, "caches", 0, "site caches of 1G each, through which the mounts read")
 	flags.Var((*byteCount)(&options.StoreCapacity), "store-capacity", "let each store use only this much of the disk, such as 500M")
 	flags.BoolVar(&options.TLS, "tls", false, "have the nodes use TLS, with an authority in DIR/tls; remembered like the counts")
 	flags.BoolVar(&options.ReadLeases, "read-leases", false, "give the mounts that option of 'realmfs mount'; remembered like the counts")
@@ -110,6 +111,7 @@ func noteRememberedCounts(cmd *cobra.Command, asked local.Options, has local.Lay
 	note("shards", int64(asked.Shards), int64(has.Shards))
 	note("stores", int64(asked.Stores), int64(len(has.Stores)))
 	note("mounts", int64(asked.Mounts), int64(has.Mounts))
+	note("caches", int64(asked.Caches), int64(len(has.Caches)))
 	note("store-capacity", asked.StoreCapacity, has.StoreCapacity)
 }
 

@@ -119,12 +119,12 @@ func (g Grant) check() error {
 	switch {
 	case !validName.MatchString(g.Name) || likeSerial:
 		return fmt.Errorf("%q cannot name a credential: use up to 64 letters, digits and . _ @ -, and not 16 hexadecimal digits", g.Name)
-	case g.Role < Render || g.Role > Server:
+	case g.Role < Render || g.Role > Cache:
 		return errors.New("a credential needs a role")
 	case g.Role >= Administrator && len(g.Subtrees) > 0:
 		return fmt.Errorf("the role %s is for the whole cluster, and cannot be limited to subtrees", g.Role)
-	case g.Role == Server && g.ReadOnly:
-		return errors.New("a server cannot be limited to reading")
+	case g.Role >= Server && g.ReadOnly:
+		return fmt.Errorf("a %s cannot be limited to reading", g.Role)
 	case len(g.Subtrees) > maxSubtrees || len(g.Paths) != len(g.Subtrees) || len(g.uri().RawQuery) > maxURI:
 		return fmt.Errorf("a credential may have %d subtrees, whose paths must fit in %d KiB", maxSubtrees, maxURI>>10)
 	}

@@ -19,18 +19,20 @@ import (
 // Role is what a holder is for. The zero Role may do nothing.
 type Role uint8
 
-// The roles. Each may do what those before it may. Credentials carry the numbers.
+// The roles. Up to Server, each may do what those before it may. Credentials carry the numbers.
 const (
 	Render Role = iota + 1
 	Supervisor
 	Administrator
 	Server
+	// Cache is for a site cache, which may only pass on the reads of clients.
+	Cache
 )
 
-var roleNames = []string{Render: "render", Supervisor: "supervisor", Administrator: "administrator", Server: "server"}
+var roleNames = []string{Render: "render", Supervisor: "supervisor", Administrator: "administrator", Server: "server", Cache: "cache"}
 
 func (r Role) String() string {
-	if r < Render || r > Server {
+	if r < Render || r > Cache {
 		return "nobody"
 	}
 	return roleNames[r]

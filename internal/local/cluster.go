@@ -6,7 +6,7 @@
 //
 //	cluster.json       the counts and addresses, fixed by the first Up
 //	lock               held while nodes are started or stopped
-//	data/KIND.K        a server's disk, and nothing else
+//	data/KIND.K        a server's or a cache's disk, and nothing else
 //	log/KIND.K.log
 //	run/KIND.K.pid     believed only if that process names this node's path
 //	run/console.url    the web console's address and token, for the owner's eyes only
@@ -41,6 +41,7 @@ const (
 	Meta  Kind = "meta"
 	Store Kind = "store"
 	Mount Kind = "mount"
+	Cache Kind = "cache"
 	// Console is no part of the cluster, so Nodes lists it only when asked to.
 	Console Kind = "console"
 )
@@ -75,6 +76,7 @@ type Options struct {
 	Metas, Shards, Stores int   // 0 means the default.
 	Seats                 int   // Metas in each crew; 0 means the default.
 	Mounts                int   // 0 means none.
+	Caches                int   // Site caches, through which all mounts read; 0 means none.
 	StoreCapacity         int64 // In bytes; 0 means the disk's.
 	TLS                   bool
 	ReadLeases            bool // For the mounts. Unless it is remembered, it counts for those that start now.
@@ -90,6 +92,7 @@ type Layout struct {
 	Version       int      `json:"version"`
 	Metas         []string `json:"metas"`
 	Stores        []string `json:"stores"`
+	Caches        []string `json:"caches,omitempty"`
 	Shards        int      `json:"shards"`
 	Seats         int      `json:"seats,omitempty"`
 	TLS           bool     `json:"tls,omitempty"`
@@ -191,7 +194,7 @@ func create(o Options) error {
 	metas, stores := cmp.Or(o.Metas, DefaultMetas), cmp.Or(o.Stores, DefaultStores)
 	layout := Layout{Version: layoutVersion, Shards: cmp.Or(o.Shards, DefaultShards), Seats: o.Seats, Mounts: o.Mounts, StoreCapacity: o.StoreCapacity}
 	layout.ReadLeases = o.ReadLeases
-	if err := layout.check(metas, stores); err != nil {
+	if err := errors.Join(layout.check(metas, stores), checkCount("caches", o.Caches, 0, maxNodes)); err != nil {
 		return err
 	}
 	if o.Mounts > 0 {
@@ -221,12 +224,12 @@ func create(o Options) error {
 			return err
 		}
 	}
-	return claimPorts(2*(metas+stores)+o.Mounts, path, func(port int) error {
-		addresses := make([]string, metas+stores)
+	return claimPorts(2*(metas+stores+o.Caches)+o.Mounts, path, func(port int) error {
+		addresses := make([]string, metas+stores+o.Caches)
 		for i := range addresses {
 			addresses[i] = loopback(port + i)
 		}
-		layout.Metas, layout.Stores = addresses[:metas], addresses[metas:]
+		layout.Metas, layout.Stores, layout.Caches = addresses[:metas], addresses[metas:metas+stores], addresses[metas+stores:]
 		layout.HTTP = map[string]string{}
 		for i, node := range (&Cluster{Layout: layout}).Nodes() {
 			layout.HTTP[node.String()] = loopback(port + len(addresses) + i)
@@ -249,9 +252,9 @@ func checkCount(what string, count, least, most int) error {
 // Nodes lists the nodes of the given kinds, or of all.
 func (c *Cluster) Nodes(kinds ...Kind) []Node {
 	if len(kinds) == 0 {
-		kinds = []Kind{Meta, Store, Mount}
+		kinds = []Kind{Meta, Store, Mount, Cache}
 	}
-	counts := map[Kind]int{Meta: len(c.Layout.Metas), Store: len(c.Layout.Stores), Mount: c.Layout.Mounts, Console: 1}
+	counts := map[Kind]int{Meta: len(c.Layout.Metas), Store: len(c.Layout.Stores), Mount: c.Layout.Mounts, Cache: len(c.Layout.Caches), Console: 1}
 	var nodes []Node
 	for _, kind := range kinds {
 		for k := range counts[kind] {
@@ -264,13 +267,15 @@ func (c *Cluster) Nodes(kinds ...Kind) []Node {
 // MetaAddresses returns what a client needs to find the cluster.
 func (c *Cluster) MetaAddresses() []string { return c.Layout.Metas }
 
-// Address returns where a server listens. A mount has no address.
+// Address returns where a server or a cache listens. A mount has no address.
 func (c *Cluster) Address(node Node) string {
 	switch node.Kind {
 	case Meta:
 		return c.Layout.Metas[node.Index]
 	case Store:
 		return c.Layout.Stores[node.Index]
+	case Cache:
+		return c.Layout.Caches[node.Index]
 	default:
 		return ""
 	}

@@ -142,8 +142,16 @@ func (c *Cluster) command(node Node) (cmd *exec.Cmd, err error) {
 		if c.Layout.StoreCapacity > 0 {
 			args = append(args, "--capacity", strconv.FormatInt(c.Layout.StoreCapacity, 10))
 		}
+	case Cache:
+		args = append(args, "--listen", c.Address(node), "--data", c.path(node), "--size", "1G")
+		if _, err := c.CacheCredential(); err != nil {
+			return nil, err
+		}
 	case Mount:
 		args = append(args, c.path(node))
+		if len(c.Layout.Caches) > 0 {
+			args = append(args, "--site-cache="+strings.Join(c.Layout.Caches, ","))
+		}
 		if c.Layout.ReadLeases || c.options.ReadLeases {
 			args = append(args, "--read-leases")
 		}

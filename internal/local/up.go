@@ -63,10 +63,14 @@ func (c *Cluster) Up(ctx context.Context) error {
 			return err
 		}
 	}
+	caches, failedCaches := c.startMissing(Cache)
+	if failedCaches == nil {
+		failedCaches = c.awaitListening(ctx, caches, Cache)
+	}
 	if _, err = c.startMissing(Mount); err == nil {
 		err = each(c.Nodes(Mount), func(node Node) error { return c.AwaitMount(ctx, node.Index) })
 	}
-	return errors.Join(failedStores, err)
+	return errors.Join(failedStores, failedCaches, err)
 }
 
 func (c *Cluster) awaitListening(ctx context.Context, servers []Node, kind Kind) error {
@@ -173,7 +177,7 @@ func (c *Cluster) Down() error {
 	}
 	defer unlock()
 	servers := c.Nodes(Meta, Store)
-	return errors.Join(each(servers, c.Resume), each(c.Nodes(Mount, Console), c.Stop), each(servers, c.Stop))
+	return errors.Join(each(servers, c.Resume), each(c.Nodes(Mount, Cache, Console), c.Stop), each(servers, c.Stop))
 }
 
 // IsDown reports whether every node was stopped on purpose, or never started.

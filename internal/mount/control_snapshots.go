@@ -181,10 +181,29 @@ func (r controlled) FrameRule(attribute string, sequence uint64) (declared []byt
 
 // GivenUp asks for what reading the file would.
 func (r controlled) GivenUp(name string) (bool, error) {
-	if dir, err := r.client.Stat(r.ctx, r.here(), client.Recent); err != nil {
+	file, err := r.openToRead(name)
+	if err != nil {
 		return false, err
+	}
+	defer func() { _ = file.Close(r.ctx) }() // Nothing was written.
+	return file.GivenUp(r.ctx)
+}
+
+// Warm asks for what reading the file would.
+func (r controlled) Warm(name string, offset uint64) (bytes uint64, err error) {
+	file, err := r.openToRead(name)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = file.Close(r.ctx) }() // Nothing was written.
+	return file.Warm(r.ctx, offset)
+}
+
+func (r controlled) openToRead(name string) (*client.File, error) {
+	if dir, err := r.client.Stat(r.ctx, r.here(), client.Recent); err != nil {
+		return nil, err
 	} else if !mayAccess(r.caller, dir, fuse.X_OK) {
-		return false, syscall.EACCES
+		return nil, syscall.EACCES
 	}
 	readable := func(_ *client.File, attr client.Attr) error {
 		if !mayAccess(r.caller, attr, fuse.R_OK) {
@@ -192,12 +211,7 @@ func (r controlled) GivenUp(name string) (bool, error) {
 		}
 		return nil
 	}
-	file, err := r.client.Open(r.ctx, client.Place{Dir: r.here(), Name: name}, client.OpenOptions{Check: readable})
-	if err != nil {
-		return false, err
-	}
-	defer func() { _ = file.Close(r.ctx) }() // Nothing was written.
-	return file.GivenUp(r.ctx)
+	return r.client.Open(r.ctx, client.Place{Dir: r.here(), Name: name}, client.OpenOptions{Check: readable})
 }
 
 // List asks for what stat would.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"syscall"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -11,7 +12,8 @@ import (
 // A store knows nothing of files or subtrees. It goes by the proofs that come with
 // a request (see package warrant), and gets the key for them when it joins.
 
-func (s *store) guardRead(ctx context.Context, version *pb.Version) error {
+// guardRead checks the caller's permit. A site cache shows that of the reader for whom it fetches.
+func (s *store) guardRead(ctx context.Context, version *pb.Version, reader uint64) error {
 	caller := wire.Caller(ctx)
 	if wire.Trusted(caller) {
 		return nil
@@ -19,7 +21,10 @@ func (s *store) guardRead(ctx context.Context, version *pb.Version) error {
 	if err := s.awaitJoin(ctx); err != nil {
 		return err
 	}
-	if !s.key.Permits(caller.FirstSerial(), version) {
+	if caller.Role != credential.Cache {
+		reader = caller.FirstSerial()
+	}
+	if !s.key.Permits(reader, version) {
 		return wire.Denied(syscall.EACCES, "no shard has let this credential read the version")
 	}
 	return nil
@@ -41,7 +46,7 @@ func (s *store) guardWrite(ctx context.Context, request *pb.WriteRequest) error 
 		return err
 	}
 	if request.Base != nil {
-		return s.guardRead(ctx, request.Base)
+		return s.guardRead(ctx, request.Base, 0)
 	}
 	return nil
 }

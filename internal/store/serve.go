@@ -239,7 +239,7 @@ func (s *store) serveRead(ctx context.Context, request *pb.ReadRequest, _ []byte
 
 func (s *store) read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadReply, []byte, error) {
 	id := idOf(request.Version)
-	if err := s.guardRead(ctx, request.Version); err != nil {
+	if err := s.guardRead(ctx, request.Version, request.Reader); err != nil {
 		return nil, nil, err
 	}
 	if err := s.checkVersion(ctx, id); err != nil {

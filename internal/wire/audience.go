@@ -13,6 +13,7 @@ type Audience struct {
 	least   credential.Role
 	changes bool // Not for a credential that is limited to reading.
 	whole   bool // Not for one that is limited to subtrees.
+	caches  bool // Also for site caches, which have none of the other roles' rights.
 }
 
 // The audiences.
@@ -31,11 +32,17 @@ var (
 	Servers        = Audience{least: credential.Server, changes: true, whole: true}
 )
 
+func (a Audience) andCaches() Audience {
+	a.caches = true
+	return a
+}
+
 // Admit returns nil, or a refusal that says what the holder lacks.
 func (a Audience) Admit(holder credential.Holder) error {
 	switch {
 	case a.least == 0:
 		return Denied(syscall.EACCES, "nobody may make this call")
+	case a.caches && holder.Role == credential.Cache:
 	case holder.Role < a.least || holder.Role > credential.Server:
 		return Denied(syscall.EACCES, "this takes the role %s, and the credential %q has the role %s", a.least, holder.Name, holder.Role)
 	case a.changes && holder.ReadOnly:

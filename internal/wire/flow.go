@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -16,15 +17,21 @@ const (
 	smallTransfer = 256 << 10
 	// A peer that is sending or receiving is slow once it has taken slowFactor times as long as the quicker ones do.
 	slowFactor = 4
-	minLook    = 5 * time.Millisecond
+	// TCP needs up to slowStart round trips for the first MiB of a new connection, which says nothing about the peer.
+	slowStart = 12
+	minLook   = 5 * time.Millisecond
 )
 
 // Flow is the file data that a node moves in one direction. It fits the bytes in flight to
 // the link, and keeps hedging from multiplying them. The zero value is ready.
 type Flow struct {
+	// RoundTrip, if set before any use, returns that of the link.
+	RoundTrip func() time.Duration
+
 	mu       sync.Mutex
 	flying   int           // The bytes of the transfers that have room.
 	withheld int           // How far the bound on those is below maxFlight.
+	limit    int           // A further bound, or 0.
 	waiting  []*Transfer   // For room, in order.
 	carried  int           // The bytes of all that have succeeded.
 	quick    time.Duration // How long the quicker of the latest transfers were in line.
@@ -63,6 +70,14 @@ func (f *Flow) Begin(ctx context.Context, bytes int) (*Transfer, error) {
 	return t, nil
 }
 
+// Limit bounds the bytes in flight, whatever the link has carried.
+func (f *Flow) Limit(bytes int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.limit = bytes
+	f.admit()
+}
+
 // forRoom is the Place of a transfer that waits for room. Those before it move, or lose theirs.
 type forRoom struct{ *Transfer }
 
@@ -88,7 +103,7 @@ func (t *Transfer) await(ctx context.Context) error {
 
 // admit needs mu held.
 func (f *Flow) admit() {
-	for len(f.waiting) > 0 && f.flying < maxFlight-f.withheld {
+	for len(f.waiting) > 0 && f.flying < min(maxFlight-f.withheld, cmp.Or(f.limit, maxFlight)) {
 		t := f.waiting[0]
 		f.waiting = f.waiting[1:]
 		f.flying += t.bytes
@@ -179,7 +194,7 @@ func (t *Transfer) HedgeIn(call *Line, delay time.Duration) time.Duration {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !t.ended && waited >= slowFactor*f.quick {
+	if !t.ended && waited >= slowFactor*f.quick && (f.RoundTrip == nil || waited >= slowStart*f.RoundTrip()) {
 		if t.doubted.IsZero() && f.doubts <= f.wins {
 			t.doubted, f.doubts = time.Now(), f.doubts+1
 		}

@@ -66,10 +66,10 @@ const (
 // Served by every meta node. This file has all the calls but those of package
 // replica, whose ids are 10 to 19 and 1900 to 1902.
 var (
-	Hello = Method[pb.Empty, pb.Cluster]{ID: 1, Who: Everyone}
+	Hello = Method[pb.Empty, pb.Cluster]{ID: 1, Who: Everyone.andCaches()}
 	// Leader asks whom a node takes for the leader of the header's group. It
 	// fails with NOT_LEADER unless that is the node itself.
-	Leader = Method[pb.Header, pb.Empty]{ID: 2, Who: Everyone}
+	Leader = Method[pb.Header, pb.Empty]{ID: 2, Who: Everyone.andCaches()}
 	// CallBack tells a store whether it can be called.
 	CallBack = Method[pb.CallBackRequest, pb.CallBackReply]{ID: 154, Who: Servers}
 	// Method 3 passes another call on: see Router.ServeRelay.
@@ -82,7 +82,7 @@ const ClockMethod = 0xffff
 var (
 	OpenSession    = Method[pb.OpenSessionRequest, pb.OpenSessionReply]{ID: 20, Who: Everyone, Work: timelineWork}
 	EndSession     = Method[pb.EndSessionRequest, pb.EndSessionReply]{ID: 21, Who: Everyone, Work: timelineWork}
-	Heartbeat      = Method[pb.HeartbeatRequest, pb.HeartbeatReply]{ID: 22, Who: Everyone}
+	Heartbeat      = Method[pb.HeartbeatRequest, pb.HeartbeatReply]{ID: 22, Who: Everyone.andCaches()}
 	Sessions       = Method[pb.SessionsRequest, pb.SessionsReply]{ID: 23, Who: Observers}
 	Reset          = Method[pb.ResetRequest, pb.Empty]{ID: 24, Who: Administrators}
 	CreateSnapshot = Method[pb.CreateSnapshotRequest, pb.SnapshotReply]{ID: 25, Who: Writers, Work: timelineWork}
@@ -116,7 +116,7 @@ var (
 	Reach  = Method[pb.Milestone, pb.Empty]{ID: 62, Who: Servers}
 
 	// Roster answers with one that has every change made before the call.
-	Roster     = Method[pb.Empty, pb.Cluster]{ID: 66, Who: Everyone}
+	Roster     = Method[pb.Empty, pb.Cluster]{ID: 66, Who: Everyone.andCaches()}
 	ReportMeta = Method[pb.MetaReport, pb.MetaReportReply]{ID: 67, Who: Servers}
 	Arrange    = Method[pb.ArrangeRequest, pb.Cluster]{ID: 68, Who: Administrators}
 	// AcceptRecovery lets the stores delete again after a recovery.
@@ -176,7 +176,7 @@ var (
 // Served by stores.
 var (
 	Write       = Method[pb.WriteRequest, pb.WriteReply]{ID: 80, Who: Writers, Lane: Bulk}
-	Read        = Method[pb.ReadRequest, pb.ReadReply]{ID: 81, Who: Everyone, Lane: Bulk, Pooled: true}
+	Read        = Method[pb.ReadRequest, pb.ReadReply]{ID: 81, Who: Everyone.andCaches(), Lane: Bulk, Pooled: true}
 	Notify      = Method[pb.Notices, pb.Empty]{ID: 82, Who: Servers}
 	StoreStatus = Method[pb.Empty, pb.StoreStatus]{ID: 83, Who: Everyone}
 	// Witness asks a store for the latest that it has heard from the timeline.

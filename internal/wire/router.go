@@ -251,7 +251,7 @@ func (r *Router) gossip(ctx context.Context, about realm.Shard) {
 		addresses = append(addresses, all[rand.IntN(len(all))])
 	}
 	slices.Sort(addresses)
-	ctx, cancel := probing(ctx)
+	ctx, cancel := r.Node.probing(ctx)
 	defer cancel()
 	var calls sync.WaitGroup
 	for _, address := range slices.Compact(addresses) {
@@ -267,13 +267,13 @@ func (r *Router) gossip(ctx context.Context, about realm.Shard) {
 
 // probing bounds a probe. A slow network must not hide the leader for good, so
 // some wait longer.
-func probing(ctx context.Context) (context.Context, context.CancelFunc) {
-	return WithSilenceLimit(ctx, probeLimit<<max(0, rand.IntN(8)-5))
+func (n *Node) probing(ctx context.Context) (context.Context, context.CancelFunc) {
+	return WithSilenceLimit(ctx, probeLimit<<max(0, rand.IntN(8)-5)+n.FirstCall())
 }
 
 // askLeads returns nil if the node leads the group.
 func (r *Router) askLeads(ctx context.Context, group realm.Shard, address, via string) error {
-	ctx, cancel := probing(ctx)
+	ctx, cancel := r.Node.probing(ctx)
 	defer cancel()
 	_, err := Leader.Call(ctx, r.through(via), address, &pb.Header{Shard: uint32(group)})
 	return err

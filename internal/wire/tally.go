@@ -16,7 +16,8 @@ var methodNames = map[uint16]string{
 	FindPin.ID: "find_pin", HoldPins.ID: "hold_pins",
 	Quotas.ID: "quotas", ChangedInodes.ID: "changed_inodes", ChangedEntries.ID: "changed_entries", Exclusive.ID: "exclusive",
 	Glance.ID: "glance", Subtree.ID: "subtree",
-	Write.ID: "write", Read.ID: "read", Ping.ID: "ping", StoreStatus.ID: "store_status", Ping.ID: "ping",
+	ReadCached.ID: "read_cached",
+	Write.ID:      "write", Read.ID: "read", Ping.ID: "ping", StoreStatus.ID: "store_status", Ping.ID: "ping",
 }
 
 // Tally counts calls by method. It is safe for concurrent use.

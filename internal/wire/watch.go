@@ -106,7 +106,7 @@ func (r *Router) watch() {
 			a.cancel()
 			continue
 		}
-		probe := !probed[route.hop()] && a.suspects(now, waited, node, r.rush())
+		probe := !probed[route.hop()] && a.suspects(now, waited-r.Node.FirstCall(), node, r.rush())
 		if !node.probed && !probe || !allowed[route] && !r.mayProbe(route.group) {
 			continue
 		}

@@ -105,6 +105,7 @@ type Node struct {
 	handlers map[uint16]Handler // Filled before Listen.
 
 	turnedAway atomic.Pointer[time.Time] // When a call last failed with ErrOverloaded.
+	roundTrip  roundTrip
 }
 
 // NewNode returns a node that serves nothing yet.
@@ -177,6 +178,7 @@ func (m Method[Q, R]) CallBulk(ctx context.Context, n *Node, address string, req
 		return nil, nil, err
 	}
 	n.Sent.Add(m.ID)
+	sent := time.Now()
 	answer, err := n.network.Call(ctx, address,
 		Request{Method: m.ID, Lane: m.Lane, Cluster: n.Cluster(), Message: message, Bulk: bulk})
 	if err != nil {
@@ -189,6 +191,9 @@ func (m Method[Q, R]) CallBulk(ctx context.Context, n *Node, address string, req
 		err := decodeFailure(answer.Message)
 		n.noteFailure(err)
 		return nil, nil, err
+	}
+	if m.Lane == Control { // File data may come from a cache nearby.
+		n.roundTrip.note(sent)
 	}
 	reply, err := decode[R](answer.Message)
 	return reply, answer.Bulk, err

@@ -53,6 +53,12 @@ type Key struct {
 	Offset, Length  uint32
 }
 
+// Whole returns the key of the whole version.
+func (k Key) Whole() Key {
+	k.Offset, k.Length = 0, realm.ObjectSize
+	return k
+}
+
 // Counters say what a cache has done since it was opened.
 type Counters struct {
 	ReadBytes    uint64 `json:"read_bytes"`
@@ -72,6 +78,7 @@ type Cache struct {
 	overdue atomic.Int32  // Reads that Get has given up, and that have yet to end.
 
 	queue     chan fill
+	filling   sync.Map     // The fill of each key that is in the queue, or being written.
 	queued    atomic.Int64 // Bytes in the queue, or being written.
 	postponed chan *postponement
 	closing   atomic.Bool
@@ -85,8 +92,10 @@ type Cache struct {
 }
 
 type fill struct {
-	key  Key
-	data []byte
+	key   Key
+	data  []byte
+	done  chan struct{} // Closed once it has been written or skipped.
+	since time.Time
 }
 
 // postponement is a range for which the queue had no room.
@@ -182,8 +191,7 @@ func (c *Cache) Get(ctx context.Context, key Key) (data []byte, found bool) {
 
 // find looks in the entry of the whole version, and then in one of just the range.
 func (c *Cache) find(root *os.Root, key Key) []byte {
-	whole := key
-	whole.Offset, whole.Length = 0, realm.ObjectSize
+	whole := key.Whole()
 	data := c.readOrRemove(root, entryOf(whole), key.Offset, key.Length)
 	if data == nil && key != whole {
 		data = c.readOrRemove(root, entryOf(key), 0, key.Length)
@@ -202,43 +210,67 @@ func (c *Cache) readOrRemove(root *os.Root, e entry, offset, length uint32) []by
 }
 
 // Put has a range written soon. The data must not change afterwards. If the disk is behind,
-// Put lets go of the data, and refetch is called to get it again once the disk has caught up.
+// Put lets go of the data, and refetch is called to get it again once the disk has caught up. That may be nil.
 func (c *Cache) Put(key Key, data []byte, refetch func() ([]byte, error)) {
-	size := int64(len(data))
-	if c.queued.Add(size) <= queueBytes {
+	if _, queued := c.enqueue(key, data); queued {
+		return
+	}
+	if refetch != nil {
 		select {
-		case c.queue <- fill{key, data}:
+		case c.postponed <- &postponement{key, len(data), refetch}:
 			return
 		default:
 		}
 	}
-	c.queued.Add(-size)
-	select {
-	case c.postponed <- &postponement{key, len(data), refetch}:
-	default:
-		c.skipped.Add(uint64(size))
+	c.skipped.Add(uint64(len(data)))
+}
+
+// enqueue reports whether a range is now in the queue. It may have been there already.
+func (c *Cache) enqueue(key Key, data []byte) (f fill, queued bool) {
+	f, size := fill{key, data, make(chan struct{}), time.Now()}, int64(len(data))
+	if earlier, found := c.filling.LoadOrStore(key, f); found {
+		return earlier.(fill), true
 	}
+	if c.queued.Add(size) <= queueBytes {
+		select {
+		case c.queue <- f:
+			return f, true
+		default:
+		}
+	}
+	c.finish(f)
+	return f, false
+}
+
+func (c *Cache) finish(f fill) {
+	c.queued.Add(-int64(len(f.data)))
+	c.filling.Delete(f.key)
+	close(f.done)
 }
 
 func (c *Cache) writeLoop() {
 	for f := range c.queue {
 		c.writeOrSkip(f)
-		c.queued.Add(-int64(len(f.data)))
+		c.finish(f)
 	}
+}
+
+// IsBehind reports whether more than half of the queue waits for the disk.
+func (c *Cache) IsBehind() bool {
+	return c.queued.Load() > queueBytes/2 || len(c.queue) > queueLength/2
 }
 
 // refetchLoop works only while the queue is short, so that it pushes nothing else out.
 func (c *Cache) refetchLoop() {
 	for p := range c.postponed {
-		for !c.closing.Load() && (c.queued.Load() > queueBytes/2 || len(c.queue) > queueLength/2) {
+		for !c.closing.Load() && c.IsBehind() {
 			time.Sleep(backlogPoll)
 		}
-		root := c.writableRoot()
-		if root == nil || c.closing.Load() {
+		if c.writableRoot() == nil || c.closing.Load() {
 			c.skipped.Add(uint64(p.size))
 			continue
 		}
-		if _, err := root.Lstat(entryOf(p.key).path()); err == nil {
+		if c.has(p.key) {
 			continue // Another read has put it there meanwhile.
 		}
 		data, err := p.refetch()
@@ -246,7 +278,7 @@ func (c *Cache) refetchLoop() {
 			c.skipped.Add(uint64(p.size))
 			continue
 		}
-		c.writeOrSkip(fill{p.key, data})
+		c.writeOrSkip(fill{key: p.key, data: data})
 	}
 }
 

@@ -40,6 +40,10 @@ const (
 	// minGrace and byteTime are the parts of Pool.grace. The latter is that of 1 Gbit/s.
 	minGrace = 25 * time.Millisecond
 	byteTime = 8 * time.Nanosecond
+	// A client with a round trip over distantAbove shares a long link with its site. Beside that trip a hop is free, and
+	// a ping doubles a write's time. So it forwards all writes of over distantForwardAbove, and pings nobody first.
+	distantAbove        = 10 * time.Millisecond
+	distantForwardAbove = 4 << 10
 )
 
 // record is what speaks for or against a store as a forwarder.
@@ -66,7 +70,7 @@ func (p *Pool) noteLate(store uint32) { p.amend(store, func(r *record) { r.disfa
 
 // noteDelay takes the time of a ping to a store, or of a write that it has forwarded.
 func (p *Pool) noteDelay(store uint32, took time.Duration) {
-	if took > lateBy+2*p.typical(&p.writeTime) {
+	if took > lateBy+2*p.typical(&p.writeTime)+p.node.FirstCall() {
 		p.noteLate(store)
 	}
 }
@@ -76,6 +80,13 @@ func (p *Pool) bar(store uint32) {
 		r.failed = time.Now()
 		r.disfavour(maxLateFor / 2)
 	})
+}
+
+func (p *Pool) isDistant() bool { return p.heedsLink && p.node.RoundTrip() > distantAbove }
+
+// sendsOnce reports whether a write is large enough for a forwarder.
+func (p *Pool) sendsOnce(bytes int) bool {
+	return bytes > p.forwardAbove || bytes > distantForwardAbove && p.isDistant()
 }
 
 // countLarge counts a large write as under way until done is called.
@@ -93,7 +104,7 @@ func (p *Pool) countLarge(bytes int) (done func()) {
 func (p *Pool) grace() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return minGrace + 2*p.writeTime + time.Duration(p.largeBytes)*byteTime
+	return minGrace + 2*p.writeTime + time.Duration(p.largeBytes)*byteTime + p.node.FirstCall()
 }
 
 // candidates returns the members that may forward, and those of them that have just answered.
@@ -135,10 +146,13 @@ func (p *Pool) noteSpeed(bytes int, took time.Duration) {
 // chooseForwarder returns nil if the client is to send every copy, as it must if no member is fit.
 func (s *sending) chooseForwarder(ctx context.Context, v *view, group *pb.Group) *pb.Store {
 	p := s.pool
-	if s.awaited && p.heedsLink && p.hasTimeForCopies() {
+	if s.awaited && p.heedsLink && !p.isDistant() && p.hasTimeForCopies() {
 		return nil
 	}
 	all, fresh := p.candidates(v, group)
+	if p.isDistant() {
+		fresh = all
+	}
 	if len(fresh) > 0 {
 		return fresh[rand.IntN(len(fresh))]
 	}

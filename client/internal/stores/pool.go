@@ -104,6 +104,7 @@ func NewPool(ctx context.Context, node *wire.Node, refresh func(), launching fun
 		suspects: map[uint32]time.Time{}, behind: map[uint32]int{},
 		records: map[uint32]record{}, forwardAbove: cmp.Or(forwardAbove, defaultForwardAbove), heedsLink: forwardAbove == 0,
 	}
+	p.reads.RoundTrip, p.writes.RoundTrip = node.RoundTrip, node.RoundTrip
 	p.current.Store(&view{Map: &placement.Map{}})
 	return p
 }

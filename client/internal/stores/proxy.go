@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -36,10 +37,23 @@ var errSilent = errors.New("no store of the group answers this client")
 
 // Read returns up to length bytes of a version, and no fewer than least.
 func (p *Pool) Read(ctx context.Context, version *pb.Version, offset, length, least int) ([]byte, error) {
-	request := func(route pb.ReadRequest_Route) *pb.ReadRequest {
+	return p.read(ctx, least, least, func(route pb.ReadRequest_Route) *pb.ReadRequest {
 		return &pb.ReadRequest{Version: version, Offset: uint32(offset), Length: uint32(length), Route: route}
-	}
-	transfer, err := p.reads.Begin(ctx, least)
+	})
+}
+
+// ReadFor is for a site cache. It returns a whole version, of about the given size, whose permit is another credential's.
+func (p *Pool) ReadFor(ctx context.Context, reader uint64, version *pb.Version, size int) ([]byte, error) {
+	return p.read(ctx, size, 0, func(route pb.ReadRequest_Route) *pb.ReadRequest {
+		return &pb.ReadRequest{Version: version, Length: realm.ObjectSize, Route: route, Reader: reader}
+	})
+}
+
+// LimitReads bounds the bytes of the large reads that are on their way.
+func (p *Pool) LimitReads(bytes int) { p.reads.Limit(bytes) }
+
+func (p *Pool) read(ctx context.Context, size, least int, request func(pb.ReadRequest_Route) *pb.ReadRequest) ([]byte, error) {
+	transfer, err := p.reads.Begin(ctx, size)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +104,7 @@ func (p *Pool) readByDetour(ctx context.Context, request *pb.ReadRequest, least 
 	for end := turn + detours; turn < end && ctx.Err() == nil; turn++ {
 		store := v.Stores[(p.scatter(1<<33)>>1+turn)%uint64(len(v.Stores))]
 		if !store.Down && !store.Out && !store.Removed {
-			asking, cancel := wire.WithSilenceLimit(ctx, proxyPatience+4*p.typical(&p.readTime))
+			asking, cancel := wire.WithSilenceLimit(ctx, p.proxyLimit())
 			data, err := p.ask(asking, store, request, least)
 			if cancel(); err == nil {
 				p.detour.Store(turn)
@@ -102,6 +116,10 @@ func (p *Pool) readByDetour(ctx context.Context, request *pb.ReadRequest, least 
 	now := time.Now()
 	p.detourFailed.Store(&now)
 	return nil, false
+}
+
+func (p *Pool) proxyLimit() time.Duration {
+	return proxyPatience + 4*p.typical(&p.readTime) + p.node.FirstCall()
 }
 
 // expectsHot also goes by the shards, which see a launch before a client's first read.
@@ -136,7 +154,7 @@ func (p *Pool) readFromProxy(ctx context.Context, v *view, request *pb.ReadReque
 	if proxy == nil {
 		return nil, false
 	}
-	ctx, cancel := context.WithTimeout(ctx, max(proxyPatience+4*p.typical(&p.readTime), p.launching()))
+	ctx, cancel := context.WithTimeout(ctx, max(p.proxyLimit(), p.launching()))
 	defer cancel()
 	request.MapPosition = uint64(v.Position)
 	data, err := p.ask(ctx, proxy, request, least)

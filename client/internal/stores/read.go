@@ -65,6 +65,7 @@ func (p *Pool) readFromGroup(ctx context.Context, transfer *wire.Transfer, reque
 	if p.expectsHot() {
 		delay = max(delay, proxyPatience)
 	}
+	delay += p.node.FirstCall()
 	hedge := time.NewTimer(delay)
 	defer hedge.Stop()
 
@@ -125,7 +126,7 @@ type versionKey struct{ session, number uint64 }
 func (p *Pool) hopeFor(version *pb.Version) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return max(p.hopes[versionKey{version.GetSession(), version.GetNumber()}], lastHope)
+	return max(p.hopes[versionKey{version.GetSession(), version.GetNumber()}], lastHope+p.node.FirstCall())
 }
 
 func (p *Pool) hopeLonger(version *pb.Version, hope time.Duration) {

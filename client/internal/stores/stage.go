@@ -109,7 +109,7 @@ func (p *Pool) Stage(ctx context.Context, numbers *Numbers, w Write) (*Staged, e
 func (p *Pool) Sending() bool { return p.staging.MovedWithin(wire.LongPoll) }
 
 func (p *Pool) persist(ctx context.Context, numbers *Numbers, w Write, r *race) (*Staged, error) {
-	patience := minPatience + 4*p.typical(&p.writeTime)
+	patience := minPatience + 4*p.typical(&p.writeTime) + p.node.FirstCall()
 	var backoff wire.Backoff
 	var absence Absence
 	var roomy *pb.Group // Where room has just been found, after a refusal.
@@ -309,7 +309,7 @@ type answer struct {
 func (s *sending) run(ctx context.Context, v *view, group *pb.Group, patience time.Duration) error {
 	p := s.pool
 	calls, cancel := context.WithCancel(s.transfer.Follow(p.ctx)) // The third may outlive the write.
-	if s.bytes > p.forwardAbove && len(s.request.Extents) == 1 && s.earlier == nil {
+	if p.sendsOnce(s.bytes) && len(s.request.Extents) == 1 && s.earlier == nil {
 		defer p.countLarge(s.bytes)()
 		if forwarder := s.chooseForwarder(ctx, v, group); forwarder != nil {
 			s.forwarding = s.startForwarding(calls, forwarder)
@@ -449,7 +449,7 @@ func (p *Pool) finishLater(store uint32, cost int, answers <-chan answer, cancel
 	p.behindAll += cost
 	p.calls.Go(func() {
 		timer := time.AfterFunc(thirdCopyLimit, cancel)
-		late := time.AfterFunc(lateBy, func() { p.noteLate(store) })
+		late := time.AfterFunc(lateBy+p.node.FirstCall(), func() { p.noteLate(store) })
 		<-answers
 		late.Stop()
 		if !timer.Stop() {

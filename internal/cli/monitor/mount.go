@@ -33,6 +33,8 @@ func (m mount) measure(_ context.Context, s sheet) {
 	s.counter("mount_commits", "Commits sent to shards.", counters.Commits)
 	s.counter("mount_written_bytes", "File data sent to stores, one copy counted.", counters.StagedBytes)
 	s.counter("mount_fetched_bytes", "File data read from stores.", counters.FetchedBytes)
+	s.counter("mount_site_cache_read_bytes", "File data read from site caches.", counters.SiteBytes)
+	s.counter("mount_site_cache_bypassed_reads", "Reads that went to the stores because no site cache worked.", counters.SiteBypassed)
 	s.counter("mount_cache_hits", "Reads that the mount's own cache answered.", counters.CacheHits)
 	s.counter("mount_cache_misses", "Reads that it did not.", counters.CacheMisses)
 	s.counter("mount_disk_cache_read_bytes", "File data read from the cache on the local disk.", counters.DiskCache.ReadBytes)

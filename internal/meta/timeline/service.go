@@ -90,6 +90,7 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.AcceptRecovery, (*leader).acceptRecovery)
 	handle(s, wire.ChangeBackups, (*leader).changeBackups)
 	handle(s, wire.Spread, (*leader).spread)
+	handle(s, wire.PermitCheck, (*leader).permitCheck)
 	handle(s, wire.Arrival, (*leader).arrival)
 	return s
 }

@@ -69,6 +69,7 @@ func (op operation) changes() bool {
 	return !slices.Contains(taskOperations, op) && !slices.Contains([]operation{
 		opList, opCounters, opFind, opDiff, opOffer, opProgress, opFetch,
 		opNextSchedule, opExclusive, opEntries, opFrameRule, opGivenUp, opQuotas, opQuotasBelow,
+		opWarm,
 	}, op)
 }
 
@@ -184,6 +185,8 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		}
 	case opSetAbandoned:
 		err = dir.SetAbandoned(name, in.Abandoned)
+	case opWarm:
+		err = serveWarm(in, &out, dir)
 	case opGivenUp:
 		out.GivenUp, err = dir.GivenUp(name)
 	case opFrameRule:

@@ -51,6 +51,8 @@ type Keeper interface {
 	List(after string, limit int) (client.Page, error)
 	FrameRule(attribute string, sequence uint64) ([]byte, error)
 	GivenUp(name string) (bool, error)
+	// Warm is client.File.Warm for a file in the directory.
+	Warm(name string, offset uint64) (bytes uint64, err error)
 	SetAbandoned(name string, abandoned bool) error
 	SetQuota(bytes, files uint64) error
 	QuotasAbove(after uint64) (quotas []client.Quota, more bool, err error)

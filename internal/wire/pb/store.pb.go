@@ -655,6 +655,7 @@ type ReadRequest struct {
 	Route         ReadRequest_Route      `protobuf:"varint,200,opt,name=route,proto3,enum=realmfs.ReadRequest_Route" json:"route,omitempty"`
 	MapPosition   uint64                 `protobuf:"varint,201,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"` // A proxy that does not know the group waits for a map as new as this.
 	Store         uint32                 `protobuf:"varint,202,opt,name=store,proto3" json:"store,omitempty"`                                // If set, only that store fails with LACKS. Another may have taken its address.
+	Reader        uint64                 `protobuf:"fixed64,250,opt,name=reader,proto3" json:"reader,omitempty"`                             // From a site cache: the serial number of the credential whose permit it passes on.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -727,6 +728,13 @@ func (x *ReadRequest) GetMapPosition() uint64 {
 func (x *ReadRequest) GetStore() uint32 {
 	if x != nil {
 		return x.Store
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetReader() uint64 {
+	if x != nil {
+		return x.Reader
 	}
 	return 0
 }
@@ -1582,14 +1590,15 @@ const file_store_proto_rawDesc = "" +
 	"\x04need\x18\x04 \x01(\x0e2\x1c.realmfs.ReserveRequest.NeedR\x04need\x12\x14\n" +
 	"\x05store\x18\x05 \x01(\rR\x05store\"#\n" +
 	"\rProspectReply\x12\x12\n" +
-	"\x04good\x18\x01 \x01(\bR\x04good\"\x8e\x02\n" +
+	"\x04good\x18\x01 \x01(\bR\x04good\"\xa7\x02\n" +
 	"\vReadRequest\x12*\n" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x121\n" +
 	"\x05route\x18\xc8\x01 \x01(\x0e2\x1a.realmfs.ReadRequest.RouteR\x05route\x12\"\n" +
 	"\fmap_position\x18\xc9\x01 \x01(\x04R\vmapPosition\x12\x15\n" +
-	"\x05store\x18\xca\x01 \x01(\rR\x05store\"5\n" +
+	"\x05store\x18\xca\x01 \x01(\rR\x05store\x12\x17\n" +
+	"\x06reader\x18\xfa\x01 \x01(\x06R\x06reader\"5\n" +
 	"\x05Route\x12\n" +
 	"\n" +
 	"\x06DIRECT\x10\x00\x12\x15\n" +

@@ -51,7 +51,7 @@ func TestHeadersAloneShutOutOnlyTheirSender(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer socket.Close()
-		c, err := hostile.trust.dial(t.Context(), func(error) {}, socket)
+		c, err := hostile.trust.dial(t.Context(), func(error) {}, socket, credential.Server)
 		if err != nil {
 			t.Fatal(err)
 		}

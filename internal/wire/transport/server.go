@@ -39,10 +39,10 @@ type server struct {
 	complained atomic.Pointer[time.Time]
 }
 
-// CheckServer returns why nobody would call this network's listener, or nil.
-func (n *Network) CheckServer() error {
-	if own := n.holder(); own.Role != credential.Server {
-		return fmt.Errorf("a server needs a credential with the role server, and %q has the role %s", own.Name, own.Role)
+// CheckRole returns why nobody would call this network's listener as a server or as a cache, or nil.
+func (n *Network) CheckRole(role credential.Role) error {
+	if own := n.holder(); n.trust != nil && own.Role != role {
+		return fmt.Errorf("a %s needs a credential with the role %s, and %q has the role %s", role, role, own.Name, own.Role)
 	}
 	return nil
 }

@@ -212,7 +212,7 @@ func dialFrom(t *testing.T, n *Network, from byte, address string) *conn {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { socket.Close() })
-	c, err := n.trust.dial(t.Context(), func(error) {}, socket)
+	c, err := n.trust.dial(t.Context(), func(error) {}, socket, credential.Server)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -8,7 +8,7 @@
 // its context ends. Callers can tell that from a wait in line: see place.go.
 //
 // A network with a credential speaks only TLS 1.3, only to holders of credentials
-// from the same authority, and calls only servers. One without speaks only to its
+// from the same authority, and calls only servers and site caches. One without speaks only to its
 // like, and lets every caller do everything.
 //
 // A listener gives each client a budget of memory and of time: see budget.go.
@@ -89,6 +89,15 @@ type peer struct {
 	// A client's heartbeats have a connection of their own, since a server may pace its other calls.
 	// Their probes have another: those are paced too, but must not stand behind all the rest.
 	heartbeats, probes bool
+	cache              bool // The peer is to be a site cache, and not a server.
+}
+
+// role returns what the peer must prove to be. So no cache can pose as a server.
+func (p peer) role() credential.Role {
+	if p.cache {
+		return credential.Cache
+	}
+	return credential.Server
 }
 
 // link is the calling end of one connection, from its dial to its failure.
@@ -186,7 +195,7 @@ func (n *Network) Call(ctx context.Context, address string, request wire.Request
 		return s.handler(wire.WithCaller(ctx, n.holder()), request), nil
 	}
 	p := &pending{began: time.Now(), answer: make(chan wire.Reply, 1)}
-	to := peer{address: address, lane: request.Lane}
+	to := peer{address: address, lane: request.Lane, cache: request.Method == wire.ReadCached.ID}
 	if callsPool(n.holder()) == clientCalls {
 		to.heartbeats = request.Method == wire.Heartbeat.ID
 		to.probes = !to.heartbeats && wire.ServesHeartbeat(ctx)
@@ -313,7 +322,7 @@ func (n *Network) run(to peer, l *link) {
 		}
 	}()
 	defer func() { n.own.Load().complain(to.address, context.Cause(l.ctx)) }()
-	if err := n.dial(to.address, l); err != nil {
+	if err := n.dial(to, l); err != nil {
 		l.end(err)
 		return
 	}
@@ -348,15 +357,15 @@ func (n *Network) run(to peer, l *link) {
 }
 
 // dial gives a link its connection.
-func (n *Network) dial(address string, l *link) error {
-	socket, err := n.connect(l, address)
+func (n *Network) dial(to peer, l *link) error {
+	socket, err := n.connect(l, to.address)
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(l.ctx, func() { socket.Close() })
 	if n.trust == nil {
 		l.conn = newConn(socket)
-	} else if l.conn, err = n.trust.dial(l.ctx, l.end, socket); err != nil {
+	} else if l.conn, err = n.trust.dial(l.ctx, l.end, socket, to.role()); err != nil {
 		return err
 	}
 	l.mu.Lock()

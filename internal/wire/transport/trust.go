@@ -86,13 +86,13 @@ func (t *trust) config() *tls.Config {
 
 // dial makes the calling end of a connection, which end will end if the server's
 // credential lapses. The server's verdict is still to be read.
-func (t *trust) dial(ctx context.Context, end context.CancelCauseFunc, established net.Conn) (*conn, error) {
+func (t *trust) dial(ctx context.Context, end context.CancelCauseFunc, established net.Conn, role credential.Role) (*conn, error) {
 	config := t.config()
 	// This comes before our own certificate is sent.
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		peer, err := t.first.Verify(state.PeerCertificates[0])
-		if err == nil && peer.Role != credential.Server {
-			err = fmt.Errorf("its credential, %q, is not a server's", peer.Name)
+		if err == nil && peer.Role != role {
+			err = fmt.Errorf("its credential, %q, is not a %s's", peer.Name, role)
 		} else if err == nil {
 			err = t.admit(ctx, end, peer, t.clock()).about(peer)
 		}

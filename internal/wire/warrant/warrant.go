@@ -22,6 +22,7 @@ import (
 	"encoding/binary"
 	"hash"
 	"sync"
+	"sync/atomic"
 
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -39,6 +40,7 @@ const (
 	digestKind
 	hashKind
 	sealKind
+	checkKind
 )
 
 // NewSecret draws a cluster's secret.
@@ -52,6 +54,8 @@ func NewSecret() []byte {
 type Key struct {
 	macs sync.Pool
 	gcm  cipher.AEAD
+
+	checkKeys [64]atomic.Pointer[derivedKey] // By serial number.
 }
 
 // NewKey prepares a secret.
@@ -98,9 +102,11 @@ func (k *Key) Owns(serial, session uint64, pass []byte) bool {
 	return hmac.Equal(pass, k.Pass(serial, session))
 }
 
-// Permit lets one credential read a version, and build on it.
+// Permit lets one credential read a version, and build on it. check.go has its layout.
 func (k *Key) Permit(serial uint64, v *pb.Version) []byte {
-	return k.sign(begin(permitKind).numbers(serial).version(v))
+	first := k.sign(begin(permitKind).numbers(serial).version(v))
+	tag := k.recentCheckKey(serial).tag(first, v)
+	return append(first, tag[:]...)
 }
 
 // Permits checks the proof that comes with a version. The pass of the session that

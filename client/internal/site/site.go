@@ -1,0 +1,164 @@
+// Package site is a client's side of its site's caches (see package sitecache). All clients rank the caches alike
+// for each version, and ask the first that works, so the link carries the version once. What it believes about their
+// health steers only that choice, and nothing here survives a crash.
+package site
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/warrant"
+)
+
+const (
+	// silenceLimit is how long a cache may take to answer, or to say that the answer is pending. Time in line does not count.
+	silenceLimit = 4 * wire.CachePoll
+	// probeEvery is how often a cache that has failed is asked whether it works again.
+	probeEvery = time.Second
+	// maxRest bounds how long a cache is left alone after a failure that was slow to show.
+	maxRest = 30 * time.Second
+)
+
+var errDamaged = errors.New("the bytes do not match their length or their checksums")
+
+// Caches is safe for concurrent use. It may be empty.
+type Caches struct {
+	ReadBytes atomic.Uint64
+	Bypassed  atomic.Uint64 // Reads that were left to the stores because no cache worked.
+
+	node *wire.Node
+	log  *slog.Logger
+	all  []*cache
+}
+
+type cache struct {
+	address string
+	seed    uint64
+	// down is set by the first call that fails. That call then sends its time to failed, and the watcher clears it.
+	down   atomic.Bool
+	failed chan time.Duration
+}
+
+// New returns the caches at some addresses, whose order does not matter.
+func New(node *wire.Node, addresses []string, log *slog.Logger) *Caches {
+	s := &Caches{node: node, log: log}
+	for _, address := range addresses {
+		hash := fnv.New64a()
+		hash.Write([]byte(strings.ToLower(address)))
+		s.all = append(s.all, &cache{address: address, seed: hash.Sum64(), failed: make(chan time.Duration, 1)})
+	}
+	return s
+}
+
+// Watch connects to the caches ahead of the first read, and brings back those that have failed. It returns once the context has ended.
+func (s *Caches) Watch(ctx context.Context) {
+	var watchers sync.WaitGroup
+	for _, c := range s.all {
+		watchers.Go(func() { s.watch(ctx, c) })
+	}
+	watchers.Wait()
+}
+
+func (s *Caches) watch(ctx context.Context, c *cache) {
+	works := func() bool {
+		_, err := s.call(ctx, c, &pb.ReadCachedRequest{}, 0)
+		return err == nil
+	}
+	for works(); ; {
+		select {
+		case cost := <-c.failed:
+			// A cache that cannot reach the stores answers probes all the same, and each read would wait for it again.
+			for rest := min(2*cost, maxRest); wire.Sleep(ctx, max(rest, probeEvery)) == nil; rest = 0 {
+				if works() {
+					s.log.Info("a site cache works again", "cache", c.address)
+					c.down.Store(false)
+					break
+				}
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// Read returns up to length bytes of a version, and no fewer than least. If it does not,
+// the caller must ask the stores, since a cache's failure says nothing about the version.
+func (s *Caches) Read(ctx context.Context, version *pb.Version, offset, length, least int) (data []byte, ok bool) {
+	if len(s.all) == 0 || warrant.HasPass(version) {
+		return nil, false
+	}
+	request := &pb.ReadCachedRequest{Version: version, Offset: uint32(offset), Length: uint32(length), Size: realm.ObjectSize}
+	if least < length {
+		request.Size = uint32(offset + least)
+	}
+	for _, c := range s.ranked(version) {
+		if c.down.Load() {
+			continue
+		}
+		if data, err := s.call(ctx, c, request, least); err == nil || !isCachesFault(ctx, err) {
+			s.ReadBytes.Add(uint64(len(data)))
+			return data, err == nil
+		}
+	}
+	s.Bypassed.Add(1)
+	return nil, false
+}
+
+// Warm returns once an object is on the disk of the cache that readers ask first. There must be a cache.
+func (s *Caches) Warm(ctx context.Context, object *pb.Object) error {
+	c := s.ranked(object.Version)[0]
+	if _, err := s.call(ctx, c, &pb.ReadCachedRequest{Version: object.Version, Size: object.Length, Warm: true}, 0); err != nil {
+		return fmt.Errorf("%s: %w", c.address, err)
+	}
+	return nil
+}
+
+// ranked is rendezvous hashing: adding or losing a cache moves only its own share of the versions.
+func (s *Caches) ranked(version *pb.Version) []*cache {
+	name := rand.NewPCG(version.GetSession(), version.GetNumber()).Uint64()
+	return slices.SortedFunc(slices.Values(s.all), func(a, b *cache) int {
+		return cmp.Compare(rand.NewPCG(a.seed, name).Uint64(), rand.NewPCG(b.seed, name).Uint64())
+	})
+}
+
+// isCachesFault is false for a version that is gone, a permit that is refused, and a disk that keeps nothing.
+func isCachesFault(ctx context.Context, err error) bool {
+	return ctx.Err() == nil && !wire.Is(err, pb.Failure_LACKS) && !wire.Is(err, pb.Failure_REFUSED)
+}
+
+// call asks a cache again and again, for as long as it is working on the answer or has no room for the call.
+func (s *Caches) call(ctx context.Context, c *cache, request *pb.ReadCachedRequest, least int) ([]byte, error) {
+	began := time.Now()
+	for backoff := (wire.Backoff{}); ; {
+		asking, cancel := wire.WithSilenceLimit(ctx, silenceLimit)
+		reply, data, err := wire.ReadCached.CallBulk(asking, s.node, c.address, request, nil)
+		cancel()
+		if reply.GetPending() || errors.Is(err, wire.ErrOverloaded) && backoff.Wait(ctx) == nil {
+			continue
+		}
+		if err == nil && (len(data) < least || len(data) > int(request.Length) || !slices.Equal(wire.Checksums(data), reply.Checksums)) {
+			err = errDamaged
+		}
+		if err == nil {
+			return data, nil
+		}
+		if isCachesFault(ctx, err) && c.down.CompareAndSwap(false, true) {
+			s.log.Warn("a site cache has failed; reads go to the others meanwhile, or else to the stores", "cache", c.address, "error", err)
+			c.failed <- time.Since(began)
+		}
+		return nil, err
+	}
+}

@@ -1,0 +1,81 @@
+package sitecache
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/realmfs/realmfs/client/internal/stores"
+	"github.com/realmfs/realmfs/internal/process/cache"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// serve answers within wire.CachePoll. The work that a call begins goes on without it.
+func (c *Cache) serve(ctx context.Context, request *pb.ReadCachedRequest, _ []byte) (*pb.ReadCachedReply, []byte, error) {
+	if err := c.Ready(); err != nil {
+		return nil, nil, err
+	}
+	if request.Offset >= realm.ObjectSize || request.Length > realm.ObjectSize {
+		return nil, nil, wire.Malformed("no object has %d bytes at %d", request.Length, request.Offset)
+	}
+	ctx, cancel := context.WithTimeout(ctx, wire.CachePoll)
+	defer cancel()
+	var data []byte
+	err := c.guard(ctx, request.Version)
+	if err == nil && request.Version != nil {
+		wanted := source{version: request.Version, reader: wire.Caller(ctx).FirstSerial(), size: int(min(request.Size, realm.ObjectSize))}
+		if request.Warm {
+			err = c.warm(ctx, wanted)
+		} else {
+			data, err = c.read(ctx, wanted, request.Offset, request.Length)
+		}
+	}
+	switch {
+	case err == nil:
+		c.served.Add(uint64(len(data)))
+		return &pb.ReadCachedReply{Checksums: wire.Checksums(data)}, data, nil
+	case ctx.Err() != nil:
+		return &pb.ReadCachedReply{Pending: true}, nil, nil
+	case errors.Is(err, stores.ErrGone):
+		return nil, nil, wire.Errorf(pb.Failure_LACKS, "%v", err)
+	}
+	return nil, nil, err
+}
+
+// checkKeyName has the era, since a recovery may give a cluster another secret.
+type checkKeyName struct{ era, serial uint64 }
+
+// guard checks the caller's permit for a version. Given none, it only gets the key for that.
+// The network has already refused a credential that is revoked or has expired.
+func (c *Cache) guard(ctx context.Context, version *pb.Version) error {
+	caller := wire.Caller(ctx)
+	if wire.Trusted(caller) {
+		return nil
+	}
+	piece, isNew := c.checkKeys.Claim(checkKeyName{c.era.Load(), caller.FirstSerial()})
+	if isNew {
+		c.tasks.Go(func() {
+			ctx, cancel := context.WithTimeout(c.ctx, beatLimit)
+			defer cancel()
+			reply, err := wire.PermitCheck.Ask(ctx, c.router, realm.Timeline, &pb.PermitCheckRequest{Serial: piece.Key.serial})
+			c.checkKeys.Fill(piece, reply.GetKey(), len(reply.GetKey()), err)
+		})
+	}
+	key, err := await(ctx, piece)
+	if err == nil && version != nil && !key.Permits(version) {
+		c.refused.Add(1)
+		return wire.Denied(syscall.EACCES, "no shard has let this credential read the version")
+	}
+	return err
+}
+
+func await[K comparable, V any](ctx context.Context, piece *cache.Piece[K, V]) (data V, err error) {
+	select {
+	case <-piece.Done:
+		return piece.Data, piece.Err
+	case <-ctx.Done():
+		return data, ctx.Err()
+	}
+}

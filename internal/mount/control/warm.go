@@ -1,0 +1,149 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+const opWarm operation = "warm"
+
+const (
+	// warmCalls is how many pieces of files are warmed at a time, and warmWalkers how many names are looked at.
+	// Each waits for round trips of a long link.
+	warmCalls   = 128
+	warmWalkers = 128
+)
+
+// serveWarm sends a cache's failure as text, since an errno could not say which cache has failed, or why.
+func serveWarm(in message, out *message, dir Directory) error {
+	bytes, err := dir.Warm(string(in.Name), in.From)
+	if errors.Is(err, client.ErrSiteCache) {
+		out.Chunk = []byte(err.Error())
+		return nil
+	}
+	out.To = bytes
+	return err
+}
+
+// Warmed says how far a Warming has come.
+type Warmed struct {
+	Files  uint64 `json:"files"`
+	Bytes  uint64 `json:"bytes"`
+	Failed uint64 `json:"failed"` // Files and directories that are not warm, or only in part.
+}
+
+// Warming puts files in the site caches of their mount.
+type Warming struct {
+	// OnFailure is called for each path that is not warm, one call at a time. The rest goes on.
+	OnFailure func(path string, err error)
+
+	walkers, calls errgroup.Group
+
+	mu     sync.Mutex
+	warmed Warmed
+}
+
+// Progress may be called while Run is under way.
+func (w *Warming) Progress() Warmed {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.warmed
+}
+
+// Run warms a file, or all that is below a directory. Below that, it follows no symbolic links.
+func (w *Warming) Run(ctx context.Context, path string) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	counters, err := Counters(path)
+	if errors.Is(err, syscall.ENOTDIR) {
+		counters, err = Counters(filepath.Dir(path))
+	}
+	if err != nil {
+		return err
+	} else if counters.SiteCaches == 0 {
+		return errors.New("its mount has no site cache: use one that was made with --site-cache")
+	}
+	w.walkers.SetLimit(warmWalkers)
+	w.calls.SetLimit(warmCalls)
+	w.visit(ctx, path)
+	return errors.Join(w.walkers.Wait(), w.calls.Wait(), ctx.Err())
+}
+
+func (w *Warming) visit(ctx context.Context, path string) {
+	info, err := os.Lstat(path)
+	switch {
+	case err != nil:
+	case info.IsDir():
+		err = w.visitEntries(ctx, path)
+	case info.Mode().IsRegular():
+		err = w.warmFile(ctx, path, uint64(info.Size()))
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err == nil && info.Mode().IsRegular() {
+		w.warmed.Files++
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) && ctx.Err() == nil { // What has been removed meanwhile needs no cache.
+		w.warmed.Failed++
+		w.OnFailure(path, err)
+	}
+}
+
+func (w *Warming) visitEntries(ctx context.Context, dir string) error {
+	entries, err := os.ReadDir(dir)
+	for i := 0; i < len(entries) && ctx.Err() == nil; i++ {
+		path := filepath.Join(dir, entries[i].Name())
+		if !w.walkers.TryGo(func() error { w.visit(ctx, path); return nil }) {
+			w.visit(ctx, path)
+		}
+	}
+	return err
+}
+
+func (w *Warming) warmFile(ctx context.Context, path string, size uint64) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	var pieces sync.WaitGroup
+	for offset := uint64(0); offset < size && ctx.Err() == nil; offset += client.WarmBytes {
+		pieces.Add(1)
+		w.calls.Go(func() error {
+			defer pieces.Done()
+			if err := w.warmPiece(ctx, path, offset); err != nil {
+				fail(err)
+			}
+			return nil
+		})
+	}
+	pieces.Wait()
+	return context.Cause(ctx)
+}
+
+func (w *Warming) warmPiece(ctx context.Context, path string, offset uint64) error {
+	for ctx.Err() == nil {
+		out, err := call(filepath.Dir(path), message{Operation: opWarm, Name: []byte(filepath.Base(path)), From: offset})
+		switch {
+		case errors.Is(err, syscall.EINTR):
+			continue
+		case err != nil:
+			return err
+		case len(out.Chunk) > 0:
+			return fmt.Errorf("%s", out.Chunk)
+		}
+		w.mu.Lock()
+		w.warmed.Bytes += out.To
+		w.mu.Unlock()
+		break
+	}
+	return ctx.Err()
+}
