@@ -337,6 +337,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A repeated rollback named an undo that undid nothing](bug-repeated-rollback-loses-its-undo.md) | Fixed |
 | [A rollback removed frames that its preview had not shown](bug-rollback-exceeds-its-preview.md) | Fixed |
 | [The console went on saying what was no longer true](bug-console-says-stale-things.md) | Fixed |
+| [The console carried a snapshot over from one view into another](bug-console-mixes-two-views.md) | Fixed |
 | [Once root had started many clusters, other users could start none](bug-stale-claims-keep-users-from-ports.md) | Fixed |
 | [`realmfs up` failed when a removed meta exited](bug-up-fails-when-a-removed-meta-exits.md) | Fixed |
 | [An `up` that was killed could leave a node that `down` did not stop](bug-up-leaves-a-node-without-a-pid-file.md) | Fixed |

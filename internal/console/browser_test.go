@@ -27,11 +27,11 @@ type browser struct {
 	session string
 }
 
-func startBrowser(t *testing.T) *browser {
+func startBrowser(t *testing.T, flags ...string) *browser {
 	labtest.NeedTool(t, "chromium")
 	cmd := exec.Command("chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync",
 		"--disable-background-networking", "--disable-component-update", "--remote-debugging-pipe", "--user-data-dir="+labtest.Dir(t))
-	if os.Geteuid() == 0 {
+	if cmd.Args = append(cmd.Args, flags...); os.Geteuid() == 0 {
 		cmd.Args = append(cmd.Args, "--no-sandbox") // It refuses to start as root otherwise.
 	}
 	theirIn, in, err := os.Pipe()
@@ -200,7 +200,7 @@ func (b *browser) await(selector, want string) {
 		if strings.Contains(got, want) {
 			return
 		} else if time.Now().After(deadline) {
-			b.t.Fatalf("%s says %.500q, want %q", selector, got, want)
+			b.t.Fatalf("%s says %.500q, want %q, at %s", selector, got, want, b.on("body", "location.href"))
 		}
 	}
 }

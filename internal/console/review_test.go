@@ -30,8 +30,7 @@ func TestASupervisorReviewsHerShow(t *testing.T) {
 	s.renderShow()
 	server := s.newServer()
 	address := server.start()
-	b := startBrowser(t)
-	b.call("Security.setIgnoreCertificateErrors", args{"ignore": true})
+	b := startBrowser(t, "--ignore-certificate-errors")
 	b.open(address)
 
 	testEveryShotHasItsVerdict(t, b, s)
@@ -206,6 +205,17 @@ func testSettingARange(b *browser) {
 	b.await(rowOf(show+"/sq10/sh020"), "\nReady")
 }
 
+// The address changes at once, but the page hears of that only after it has got the answer about the old view.
+const clickAsHistoryArrives = `import('./history.js').then(history => {
+	const real = fetch;
+	window.fetch = async (...request) => {
+		window.fetch = real;
+		const response = await fetch(...request), answer = await response.json();
+		return Object.assign(response, {json: async () => (e.click(), answer)});
+	};
+	return history.refreshHistory();
+})`
+
 func testRollbackFromAnAncestor(t *testing.T, b *browser, s *studio) {
 	for _, dir := range []string{"sh010", "sh020"} {
 		s.save(show+"/sq10/"+dir+"/notes", "new")
@@ -220,7 +230,7 @@ func testRollbackFromAnAncestor(t *testing.T, b *browser, s *studio) {
 	s.wantFile(show+"/sq10/sh020/notes", "new")
 
 	check(t, s.fs.Rename(t.Context(), long, show+"/trash", 0))
-	b.click(rowOf(show + "/sq20"))
+	b.on(rowOf(show+"/sq20"), clickAsHistoryArrives)
 	b.click("#diff button")
 	b.await("dialog h2", long)
 	b.await("dialog .preview", "restore")
@@ -241,6 +251,11 @@ func testFocusOutlastsRefreshes(t *testing.T, b *browser, s *studio) {
 	}
 	b.click("#tab-cluster")
 	const store = "#stores a"
+	// No refresh can come between the change of the view and the use of the link.
+	if hash := b.on(store, "import('./route.js').then(route => (route.amend({hours: 24}), e.click(), location.hash))").(string); !strings.Contains(hash, "hours=24") {
+		t.Errorf("a store's link has gone back to an earlier view: %s", hash)
+	}
+	b.on(store, "import('./route.js').then(route => route.amend({store: ''}))")
 	b.until(store, "(e.focus(), e == document.activeElement)")
 	b.press("Enter")
 	b.until(store, "import('./cluster.js').then(cluster => cluster.refreshHealth()).then(() => e == document.activeElement)")

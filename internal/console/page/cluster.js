@@ -1,6 +1,6 @@
 // The cluster's health, and how long saves take.
 import { $, bytes, clock, count, duration, element, getPromptly, patch } from "./kit.js";
-import { here, link } from "./route.js";
+import { here, leadingTo } from "./route.js";
 
 const maxProblems = 12;
 // With more stores than this, each is a square without a name.
@@ -74,7 +74,7 @@ export async function refreshHealth() {
 }
 
 function drawStores() {
-  const show = (store) => element("a", { key: store.name, title: store.name, href: link({ view: "cluster", store: store.name }) },
+  const show = (store) => element("a", { key: store.name, title: store.name, ...leadingTo({ view: "cluster", store: store.name }) },
     stores.length > maxNamed ? element(`i.${stateOf(store)}`) : chip(store, stateOf(store) === "silent" ? "" : bytes(store.stored_bytes)));
   const domains = [...Map.groupBy(stores, (store) => store.domain)].sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
   const row = ([name, these]) => element("div.domain", { key: name },

@@ -1,6 +1,6 @@
 // The chosen directory: the way to it, its subdirectories, and the snapshots that hold it.
 import { $, element, getPromptly, note, patch, when } from "./kit.js";
-import { amend, here, link, toShot } from "./route.js";
+import { amend, here, leadingTo, toShot } from "./route.js";
 import { drawShots, kindOf, pathOf } from "./shots.js";
 import { showNoSnapshot, showSnapshot } from "./snapshot.js";
 
@@ -16,7 +16,7 @@ export async function refreshHistory() {
   const [mine, key, { shot: path, dir = "" }] = [++asked, viewKey(), here()];
   if (!path) return;
   const answer = await getPromptly("history", { path, dir }).catch((error) => ({ error }));
-  if (mine !== asked) return;
+  if (mine !== asked || key !== viewKey()) return; // The address changes a little before the page hears of it.
   if (answer.error) return clear(`${path}: ${answer.error.message}`);
   [chosen.shot, fetched] = [answer, key];
   draw();
@@ -52,7 +52,7 @@ function draw() {
   $("#history").hidden = false;
   const hadFocus = $("#history").contains(document.activeElement);
   patch($("#shot-path"), crumbs(shot.path));
-  patch($("#subdirs"), shot.subdirs.map((name) => element("a.chip", { key: name, href: link(toShot({ path: `${shot.path.replace(/\/$/, "")}/${name}` })) }, `${name}/`)));
+  patch($("#subdirs"), shot.subdirs.map((name) => element("a.chip", { key: name, ...leadingTo(toShot({ path: `${shot.path.replace(/\/$/, "")}/${name}` })) }, `${name}/`)));
   patch($("#snapshots"), shot.snapshots.length > 0 ? shot.snapshots.toReversed().map(line) : [note("No snapshot holds it.")]);
   if (hadFocus && !$("#history").contains(document.activeElement)) $("#shot-path a:last-child").focus();
   if (!snapshot) return showNoSnapshot(wanted ? "The snapshot of this link has been deleted, or does not hold this directory. Choose another." : "");
@@ -62,13 +62,13 @@ function draw() {
 
 function crumbs(path) {
   const names = path.split("/").filter(Boolean);
-  const crumb = (to, text) => element("a", { key: to, href: link(toShot({ path: to, dir: to === path && chosen.shot.dir })) }, text);
+  const crumb = (to, text) => element("a", { key: to, ...leadingTo(toShot({ path: to, dir: to === path && chosen.shot.dir })) }, text);
   return [crumb("/", "/"), ...names.map((name, i) => crumb(`/${names.slice(0, i + 1).join("/")}`, i < names.length - 1 ? `${name}/` : name))];
 }
 
 function line(s) {
   const { shot, snapshot } = chosen;
   const owner = s.dir === shot.dir ? "" : ` of ${pathOf(s.dir)?.replace(/.*\/(?=.)/s, "") ?? "an ancestor"}`;
-  return element(s === snapshot ? "a.chosen" : "a", { key: s.sequence, title: s.name, href: link(toShot(shot, s.sequence)) },
+  return element(s === snapshot ? "a.chosen" : "a", { key: s.sequence, title: s.name, ...leadingTo(toShot(shot, s.sequence)) },
     element(`i.${kindOf(s)}`), element("span.grow", null, s.name, element("span.dim", null, owner)), element("span.dim", null, when(s.created_ms)));
 }

@@ -6,10 +6,11 @@ export const $ = (selector) => document.querySelector(selector);
 /** Returns a new element. Its spec is a tag and classes, as in "span.dim". */
 export function element(spec, properties, ...children) {
   const [tag, ...classes] = spec.split(".");
-  const { style, ...rest } = properties ?? {};
+  const { style, dataset, ...rest } = properties ?? {};
   const made = Object.assign(document.createElement(tag), rest);
   made.classList.add(...classes);
   Object.assign(made.style, style);
+  Object.assign(made.dataset, dataset);
   made.append(...children);
   return made;
 }

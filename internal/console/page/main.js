@@ -3,7 +3,7 @@ import { refreshBusiest } from "./busiest.js";
 import { describeStore, refreshHealth, refreshSaves } from "./cluster.js";
 import { refreshHistory, showHistory } from "./history.js";
 import { showOutcome } from "./rollback.js";
-import { here, link, takeToken } from "./route.js";
+import { here, leadingTo, takeToken } from "./route.js";
 import { drawShots, refreshShots } from "./shots.js";
 import { followViewerLink } from "./viewer.js";
 import "./actions.js";
@@ -21,11 +21,7 @@ function showView() {
   $("#span").value = here().hours ?? "";
 }
 
-// A tab keeps the rest of the view, which may have been amended since its link was made.
-for (const view of views) {
-  const tab = $(`#tab-${view}`);
-  tab.onpointerenter = tab.onfocus = tab.onclick = () => void (tab.href = link({ view: view === "cluster" && view }));
-}
+for (const view of views) Object.assign($(`#tab-${view}`).dataset, leadingTo({ view: view === "cluster" && view }).dataset);
 
 addEventListener("hashchange", () => {
   showView();

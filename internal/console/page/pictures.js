@@ -1,6 +1,6 @@
 // The frames of a sequence, and their pictures. A frame that is not whole never gets a
 // picture: its place says what is wrong with it.
-import { element, get } from "./kit.js";
+import { element, get, sleep } from "./kit.js";
 
 export const faults = {
   rewritten: "mixed: rewritten", odd: "different size or channels", missing: "missing", empty: "empty", damaged: "cut short or damaged",
@@ -35,6 +35,7 @@ export function frameOf(sequence, number) {
 // A browser has six connections to a server, and the page's other calls need some.
 const maxFetching = 3;
 const maxKept = 2000;
+const retryAfter = 3000;
 
 const kept = new Map(); // By id and size, the least recently used first.
 let waiting = [];
@@ -97,9 +98,9 @@ export function show(screen, picture) {
   screen.firstChild.src = picture.url;
 }
 
-/** Shows a frame on a screen that is to show no other. */
+/** Shows a frame on a screen that is to show no other, and tries again after a failure that may pass. */
 export async function paint(screen, frame, size) {
-  const picture = known(frame, size);
-  show(screen, picture);
-  if (!picture) show(screen, await fetchPicture(frame, size, () => screen.isConnected));
+  show(screen, known(frame, size));
+  do show(screen, await fetchPicture(frame, size, () => screen.isConnected));
+  while (!known(frame, size) && (await sleep(retryAfter).then(() => screen.isConnected)));
 }

@@ -15,6 +15,16 @@ export function toShot({ path, dir }, snapshot) {
   return { shot: path, dir: garbled && dir, snapshot, against: "", play: "", frame: "" };
 }
 
+/** Returns the properties of an anchor that changes some of the view, and keeps the rest as it is when the anchor is used. */
+export const leadingTo = (changes) => ({ href: link(changes), dataset: { changes: JSON.stringify(changes, (_, value) => value ?? "") } });
+
+for (const use of ["pointerover", "focusin", "click"]) {
+  addEventListener(use, ({ target }) => {
+    const anchor = target.closest?.("a[data-changes]");
+    if (anchor) anchor.href = link(JSON.parse(anchor.dataset.changes));
+  }, { capture: true });
+}
+
 export const go = (changes) => location.assign(link(changes));
 
 /** Notes in the address what the page already shows, without a step for the browser's Back. */

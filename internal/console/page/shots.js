@@ -1,6 +1,6 @@
 // The list of shots, each with its verdict and its snapshots on a timeline.
 import { $, clock, count, element, getPromptly, note, patch, pathLabel, when } from "./kit.js";
-import { amend, here, link, toShot } from "./route.js";
+import { amend, here, leadingTo, link, toShot } from "./route.js";
 import { verdicts } from "./verdicts.js";
 
 // However many snapshots there are, the timeline draws so many rows, and so many marks in each.
@@ -67,15 +67,15 @@ function row(shot, start, end) {
     if (column >= 0 && (!spots.has(column) || rank(s) >= rank(spots.get(column)))) spots.set(column, s);
   }
   const marks = [...spots].map(([column, s]) =>
-    element("a", { key: s.sequence, href: link(toShot(shot, s.sequence)), tabIndex: -1, title: `${s.name}\n${when(s.created_ms)}`, style: { left: `${(100 * column) / columns}%` } },
+    element("a", { key: s.sequence, ...leadingTo(toShot(shot, s.sequence)), tabIndex: -1, title: `${s.name}\n${when(s.created_ms)}`, style: { left: `${(100 * column) / columns}%` } },
       element(`i.${kindOf(s)}${s.sequence === current ? ".chosen" : ""}`)));
   const { tone, brief } = wordsOf(shot);
   return element(chosen ? "div.row.chosen" : "div.row", { key: shot.dir },
-    element("a", { title: shot.path, href: link(toShot(shot)) }, pathLabel(shot.path), element(`span.pill.${tone}`, { title: shot.verdict?.why ?? "" }, brief)),
+    element("a", { title: shot.path, ...leadingTo(toShot(shot)) }, pathLabel(shot.path), element(`span.pill.${tone}`, { title: shot.verdict?.why ?? "" }, brief)),
     element(shot.first_held ? "div.track.inherited" : "div.track", null, ...marks));
 }
 
 $("#filter").oninput = $("#span").onchange = () => {
   amend({ filter: $("#filter").value, hours: $("#span").value });
-  dispatchEvent(new Event("hashchange")); // Every link carries the filter.
+  drawShots();
 };
