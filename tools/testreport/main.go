@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 )
 
@@ -28,6 +29,7 @@ func report(in io.Reader, out io.Writer) (ok bool) {
 	output := map[string]map[string][]string{} // By package, then by unfinished test.
 	// What a crash prints is put down to the test that ended last, even if it passed.
 	latest := map[string][]string{}
+	var failures []string // They are repeated in brief at the end, which is all that some CI services show.
 	counts, known := map[string]int{}, map[string]bool{}
 	for events := json.NewDecoder(in); ; {
 		var e event
@@ -55,6 +57,7 @@ func report(in io.Reader, out io.Writer) (ok bool) {
 		case ended && e.Test != "":
 			if counts[e.Action]++; e.Action != "pass" {
 				fmt.Fprint(out, strings.Join(tests[e.Test], ""))
+				failures = append(failures, brief(e, tests[e.Test]))
 			}
 			latest[e.Package] = tests[e.Test]
 			delete(tests, e.Test)
@@ -74,6 +77,18 @@ func report(in io.Reader, out io.Writer) (ok bool) {
 	if len(known) > 0 {
 		fmt.Fprintf(out, "%d tests of known bugs are expected to fail\n", len(known))
 	}
+	fmt.Fprint(out, strings.Join(failures, ""))
 	fmt.Fprintf(out, "%d passed, %d failed, %d skipped\n", counts["pass"], counts["fail"], counts["skip"])
 	return counts["pass"]+len(known) > 0 && counts["fail"]+counts["skip"] == 0
+}
+
+// brief returns the last lines that a test's own file logged, which usually say why it failed.
+func brief(ended event, output []string) string {
+	own := slices.DeleteFunc(slices.Clone(output), func(line string) bool { return !strings.Contains(line, "_test.go:") })
+	var text strings.Builder
+	fmt.Fprintf(&text, "--- %s: %s (%.2fs)\n", strings.ToUpper(ended.Action), ended.Test, ended.Elapsed)
+	for _, line := range own[max(0, len(own)-3):] {
+		fmt.Fprintf(&text, "    %.400s\n", strings.TrimSpace(line))
+	}
+	return text.String()
 }

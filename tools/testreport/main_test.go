@@ -28,3 +28,12 @@ func TestKnownBugsAreListedAndNotCountedAsPassed(t *testing.T) {
 		t.Error(&out)
 	}
 }
+
+func TestAFailureIsRepeatedAtTheEnd(t *testing.T) {
+	const events = `{"Action":"output","Package":"p","Test":"A","Output":"a_test.go:7: why\n"}
+		{"Action":"output","Package":"p","Test":"A","Output":"a server's log\n"} {"Action":"fail","Package":"p","Test":"A"}`
+	var out strings.Builder
+	if report(strings.NewReader(events), &out); !strings.HasSuffix(out.String(), "a_test.go:7: why\n0 passed, 1 failed, 0 skipped\n") {
+		t.Error(&out)
+	}
+}
