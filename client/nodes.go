@@ -75,6 +75,8 @@ type Attr struct {
 	// ReplacedSize is the size of the last of them, or 0 if their writer had not finished.
 	Rewrites     uint32
 	ReplacedSize uint64
+	// WrittenIndex orders the files of one shard by when their contents were committed. It is 0 for old files.
+	WrittenIndex uint64
 	// Expires is until when the caller may cache it.
 	Expires time.Time
 

@@ -29,3 +29,10 @@ changed that mtime, and `--when-complete` then waited for a fog pass that had be
 The first version excused unequal counts if every frame had been written once since some snapshot, and counted a frame that the snapshot lacked as written once. The history checker
 then had 3 of 10 mixed sequences called safe (seed 693234318): save 1 and 2, snapshot, save 3 and 4, rewrite 1 and 2. That history is the same as a whole take that follows an
 unfinished one and happens to begin with 3 and 4. Nothing can tell them apart, so both are now mixed.
+
+## Clocks that lag
+
+Without a snapshot of the first take, the counts need the order of the frames, and we took that from their mtimes. A second take from a node whose clock lags, or one
+copied in with `cp -p`, then looked like a retry within the first, and was called safe. Every time in an inode comes from a client, the ctime too. So an inode now notes
+the index of the command that wrote it, and that orders the frames of a shard. A directory's files are on one shard, unless they were moved in. We did not
+add a time from the leader's clock, which would order all shards, since that only moves the trust to the metas' clocks.

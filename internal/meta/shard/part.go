@@ -222,7 +222,7 @@ func (u *update) changeFile(change *pb.FileChange, all *pb.Changes, time int64) 
 	takeOver(file, change)
 	u.changeObjects(file, change)
 	if u.level() >= level.Two {
-		time = wire.CtimeAfter(file.Ctime, change.Mtime)
+		time, file.WrittenIndex = wire.CtimeAfter(file.Ctime, change.Mtime), u.totals.Index
 	}
 	file.Size, file.Mtime, file.Ctime = change.Size, change.Mtime, time
 	file.Mode = wire.ModeAfter(change.Drop, file.Mode, file.Gid)

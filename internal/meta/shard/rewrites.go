@@ -14,6 +14,7 @@ func (u *update) countRewrite(file, replaced *pb.Inode) {
 	if u.level() < level.Two || replaced.GetMode()&syscall.S_IFMT != syscall.S_IFREG {
 		return
 	}
+	file.WrittenIndex = u.totals.Index
 	switch {
 	case replaced.Size == 0: // It was a placeholder, or its truncation has been counted.
 		file.Rewrites, file.ReplacedSize = replaced.Rewrites, replaced.ReplacedSize

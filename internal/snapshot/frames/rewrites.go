@@ -3,6 +3,8 @@ package frames
 import (
 	"cmp"
 	"slices"
+
+	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // rewrittenLast judges a take that has all its frames, when no snapshot has the complete take before it.
@@ -19,7 +21,7 @@ func (s *survey) rewrittenLast(t take, earlier []take) (Ranges, error) {
 		return Ranges{}, nil
 	}
 	completed := slices.MaxFunc(kept, byAge)
-	late := slices.DeleteFunc(slices.Clone(t.frames), func(m *member) bool { return m.Mtime < completed.Mtime || !replaced(m) })
+	late := slices.DeleteFunc(slices.Clone(t.frames), func(m *member) bool { return byWriting(m, completed) < 0 || !replaced(m) })
 	usual := sizesOf(kept)
 	for _, m := range slices.SortedFunc(slices.Values(late), byAge) {
 		// Crashes cut few frames, and a few that are left say little about the sizes of the rest.
@@ -32,21 +34,29 @@ func (s *survey) rewrittenLast(t take, earlier []take) (Ranges, error) {
 			}
 		}
 		if !mended { // The sequence was complete only after the frames that were mended before this one.
-			return numbers(late, func(other *member) bool { return other.Mtime >= m.Mtime }), nil
+			return numbers(late, func(other *member) bool { return byWriting(other, m) >= 0 }), nil
 		}
 	}
 	return Ranges{}, nil
 }
 
+// byWriting orders frames by when they were written. It goes by their writers' clocks only where no shard can tell.
+func byWriting(a, b *member) int {
+	if a.WrittenIndex != b.WrittenIndex && realm.Ino(a.Ino).Shard() == realm.Ino(b.Ino).Shard() {
+		return cmp.Compare(a.WrittenIndex, b.WrittenIndex)
+	}
+	return cmp.Compare(a.Mtime, b.Mtime)
+}
+
 func byAge(a, b *member) int {
-	return cmp.Or(cmp.Compare(a.Mtime, b.Mtime), cmp.Compare(a.Rewrites, b.Rewrites))
+	return cmp.Or(byWriting(a, b), cmp.Compare(a.Rewrites, b.Rewrites))
 }
 
 // hasPredecessorIn reports whether a take has the frame that this one replaced. A file that was removed hands on no count.
 func (m *member) hasPredecessorIn(t take) bool {
 	was := t.frame(m.number)
 	if was == nil || m.Rewrites == 0 {
-		return was != nil && was.seemsFinished() && was.Mtime < m.Mtime && was.Ino != m.Ino
+		return was != nil && was.seemsFinished() && was.Mtime != m.Mtime && byWriting(was, m) < 0 && was.Ino != m.Ino
 	}
 	return was.Rewrites+1 == m.Rewrites && was.Size == m.ReplacedSize
 }

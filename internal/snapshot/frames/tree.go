@@ -55,7 +55,7 @@ func PageOf(listed client.Page) Page {
 	stat := func(a *client.Attr) Stat {
 		return Stat{
 			Ino: a.Node.Ino, Size: a.Size, Generation: a.Generation, Atime: a.Atime, Mtime: a.Mtime, Ctime: a.Ctime,
-			ReplacedSize: a.ReplacedSize, Mode: a.Mode, Rewrites: a.Rewrites, Writing: a.Writing,
+			ReplacedSize: a.ReplacedSize, WrittenIndex: a.WrittenIndex, Mode: a.Mode, Rewrites: a.Rewrites, Writing: a.Writing,
 		}
 	}
 	page := Page{More: listed.More, Dir: Entry{Stat: stat(&listed.Dir)}}
@@ -79,6 +79,7 @@ type Stat struct {
 	Ino, Size, Generation uint64
 	Atime, Mtime, Ctime   int64
 	ReplacedSize          uint64
+	WrittenIndex          uint64
 	Mode, Rewrites        uint32
 	Writing               bool
 }

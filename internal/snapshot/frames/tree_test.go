@@ -17,13 +17,13 @@ import (
 // with % a pattern to ignore. A name may end in these marks:
 //
 //	/ a directory   ! empty   + open   @ a link   < cut short   ? unreadable   * a hole   > wider
-//	' once for each time that it was overwritten   " removed and written anew   ^ written later
+//	' once for each time that it was overwritten   " removed and written anew   ^ written later   % by a clock that lags
 //
 // The key of a link's target is its path and an @. A directory without words has always
 // been empty, unless it has a key.
 type fakeTree map[string]string
 
-const marks = `/!+@<?*>'"^`
+const marks = `/!+@<?*>'"^%`
 
 var narrow, wide = encode(1), encode(2)
 
@@ -40,9 +40,10 @@ func entryOf(word string) Entry {
 	count := func(mark string) int { return strings.Count(word[len(name):], mark) }
 	written := int64(1 + count("'") + count(`"`))
 	e := Entry{name, Stat{
-		Ino: hash(name) + uint64(count(`"`)), Mode: syscall.S_IFREG, Size: 100, Generation: uint64(written), Mtime: written + 2*int64(count("^")), Ctime: written,
+		Ino: (hash(name) + uint64(count(`"`))) << 16, Mode: syscall.S_IFREG, Size: 100, Generation: uint64(written), Mtime: written + 2*int64(count("^")), Ctime: written,
 		Rewrites: uint32(count("'")), ReplacedSize: 100, Writing: count("+") > 0,
 	}}
+	e.WrittenIndex, e.Mtime = uint64(e.Mtime), e.Mtime-10*int64(count("%"))
 	switch {
 	case count("/") > 0:
 		e.Mode = syscall.S_IFDIR

@@ -576,6 +576,9 @@ type Inode struct {
 	// over it, and the size of what was replaced last. That is 0 if its writer had not finished.
 	Rewrites     uint32 `protobuf:"varint,170,opt,name=rewrites,proto3" json:"rewrites,omitempty"`
 	ReplacedSize uint64 `protobuf:"varint,171,opt,name=replaced_size,json=replacedSize,proto3" json:"replaced_size,omitempty"`
+	// The index of the shard's command that last changed the contents under its name, or 0 if that is unknown.
+	// It orders the files of one shard, whatever their writers' clocks say.
+	WrittenIndex uint64 `protobuf:"varint,172,opt,name=written_index,json=writtenIndex,proto3" json:"written_index,omitempty"`
 	// Of an orphan: the directories above its last link, which decide who may use it.
 	Ancestors []uint64     `protobuf:"varint,75,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
 	Cuts      []*Inode_Cut `protobuf:"bytes,240,rep,name=cuts,proto3" json:"cuts,omitempty"`
@@ -797,6 +800,13 @@ func (x *Inode) GetRewrites() uint32 {
 func (x *Inode) GetReplacedSize() uint64 {
 	if x != nil {
 		return x.ReplacedSize
+	}
+	return 0
+}
+
+func (x *Inode) GetWrittenIndex() uint64 {
+	if x != nil {
+		return x.WrittenIndex
 	}
 	return 0
 }
@@ -2664,7 +2674,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xa2\a\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xc8\a\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -2697,7 +2707,8 @@ const file_types_proto_rawDesc = "" +
 	"superseded\x12\x1d\n" +
 	"\tabandoned\x18\x8f\x02 \x01(\bR\tabandoned\x12\x1b\n" +
 	"\brewrites\x18\xaa\x01 \x01(\rR\brewrites\x12$\n" +
-	"\rreplaced_size\x18\xab\x01 \x01(\x04R\freplacedSize\x12\x1c\n" +
+	"\rreplaced_size\x18\xab\x01 \x01(\x04R\freplacedSize\x12$\n" +
+	"\rwritten_index\x18\xac\x01 \x01(\x04R\fwrittenIndex\x12\x1c\n" +
 	"\tancestors\x18K \x03(\x04R\tancestors\x12'\n" +
 	"\x04cuts\x18\xf0\x01 \x03(\v2\x12.realmfs.Inode.CutR\x04cuts\x12 \n" +
 	"\vrolled_back\x18\xa2\x02 \x01(\x04R\n" +
