@@ -125,6 +125,9 @@ A walk is the reading or removal of a whole tree. A reset is that of the contain
 That is 42 runs with 1,351 faults and 11,119 snapshots. None had a stale read, a lost write or changed bytes in a snapshot.
 No final reading took two minutes any more, so Y5 now counts as held.
 
+Two more runs had d4f31c0 with the pruner's fix, and the options and rounds of the two in which tasks had lost their directories. No task did.
+Seed 524870661 had four slow walks, of under 8 s (Y2), and seed 398554828 a reset (Y3).
+
 ### What they found
 
 - **Pinned tasks on busy mounts lost their directories** after 30 to 50 s (N1). A direct case shows how: a task sleeps while thousands of other files are listed, on a mount with `--cache 16MiB`.
