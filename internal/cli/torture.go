@@ -83,6 +83,9 @@ are kept. The subcommands are its parts, for a cluster that you run yourself.`,
 			if config.DiskCache {
 				run += ", with a cache on disk"
 			}
+			if config.Site {
+				run += ", with a distant site"
+			}
 			cmd.PrintErrln(run)
 			report, err := faults.Campaign(cmd.Context(), config, clusters)
 			if report == nil {
@@ -112,6 +115,7 @@ func registerTorture(cmd *cobra.Command, config *faults.Config) {
 	cmd.Flags().BoolVar(&config.Crowds, "crowds", false, crowdsHelp)
 	cmd.Flags().BoolVar(&config.Harsh, "harsh", false, "also use locks, make disks and links slow or faulty, fence mounts, and drain metas if there is a spare")
 	cmd.Flags().BoolVar(&config.DiskCache, "disk-cache", false, "give all mounts but one a shared cache on disk, and flip bits in it")
+	cmd.Flags().BoolVar(&config.Site, "site", false, "put all mounts but one 70 ms away, behind site caches that are killed, paused, cut off and spoiled")
 	cmd.Flags().BoolVar(&config.Wide, "wide", false, wideHelp)
 	cmd.Flags().BoolVar(&config.Scenarios, "scenarios", false, scenariosHelp)
 	cmd.Flags().BoolVar(&config.Tasks, "tasks", false, tasksHelp)

@@ -38,7 +38,7 @@ func tool(input, name string, args ...string) error {
 // groupOf is the group id under which a node runs. All nodes have one address,
 // so this is what tells who opened a connection.
 func groupOf(node local.Node) uint32 {
-	return map[local.Kind]uint32{local.Meta: 61000, local.Store: 62000, local.Mount: 63000}[node.Kind] + uint32(node.Index)
+	return map[local.Kind]uint32{local.Meta: 61000, local.Store: 62000, local.Mount: 63000, local.Cache: 64000}[node.Kind] + uint32(node.Index)
 }
 
 // link is one direction between two nodes.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/lab/history"
+	"github.com/realmfs/realmfs/internal/lab/longlink"
 	"github.com/realmfs/realmfs/internal/local"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -35,6 +36,9 @@ type rig struct {
 	resets   int         // Only resetContainedMount writes it.
 	emptied  bool
 	backup   backedUp // Zero without one. Only a round writes it.
+
+	link        *longlink.Link // Nil without a site.
+	cacheFaults atomic.Int64
 
 	mu     sync.Mutex
 	faults int
@@ -66,6 +70,9 @@ func newRig(config Config) (*rig, error) {
 	options := local.Options{Dir: config.Dir, Metas: config.Metas, Mounts: mounts, TLS: config.TLS, Prepare: r.prepare}
 	if config.Harsh && config.Operator && config.TLS {
 		options.Mounts++
+	}
+	if config.Site {
+		options.Caches = siteCaches
 	}
 	var err error
 	if r.Cluster, err = local.Prepare(options); err != nil {
@@ -99,6 +106,7 @@ func (r *rig) prepare(node local.Node, cmd *exec.Cmd) {
 		cmd.Args = append(cmd.Args, "--cache", "16MiB") // So that reading again reaches the stores.
 		cmd.Args = append(cmd.Args, r.cacheFlags(node)...)
 		cmd.Args = append(cmd.Args, "--read-leases", "--no-read-leases="+strconv.FormatBool(r.config.NoReadLeases))
+		r.keepAtHome(node, cmd)
 		if node.Index == containedMount {
 			cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWPID
 		}
@@ -121,6 +129,9 @@ func (r *rig) start(ctx context.Context) error {
 	if r.config.Tasks {
 		r.must(r.disks.share())
 	}
+	if r.config.Site {
+		r.must(r.startLink())
+	}
 	r.each(r.Nodes(local.Meta, local.Store), r.disks.create)
 	if err := errors.Join(r.failure(), r.network.apply()); err != nil {
 		return err
@@ -136,11 +147,14 @@ func (r *rig) start(ctx context.Context) error {
 
 func (r *rig) stop() error {
 	err := r.Down()
-	for _, node := range r.Nodes() {
+	if r.link != nil {
+		err = errors.Join(err, r.link.Close())
+	}
+	for _, node := range r.Cluster.Nodes() {
 		if log, _ := os.ReadFile(r.LogPath(node)); bytes.Contains(log, []byte("WARNING: DATA RACE")) {
 			r.alarm(crash, "%s shows a data race", r.LogPath(node))
 		}
-		if node.Kind != local.Mount {
+		if node.Kind == local.Meta || node.Kind == local.Store {
 			err = errors.Join(err, r.disks.unmount(node))
 		}
 	}

@@ -64,7 +64,9 @@ type Config struct {
 	StoreDisk int
 	// DiskCache gives some mounts a cache on a local disk, and damages it all the time.
 	DiskCache bool
-	Progress  io.Writer
+	// Site puts all mounts but the first behind a long link, with site caches that fail all the time.
+	Site     bool
+	Progress io.Writer
 }
 
 // Flags returns the options of "realmfs torture" that ask for this run, but for its directory and seed.
@@ -76,6 +78,7 @@ func (c Config) Flags() []string {
 	switches := map[string]bool{
 		"--no-read-leases": c.NoReadLeases, "--tls": c.TLS, "--operator": c.Operator, "--crowds": c.Crowds,
 		"--wide": c.Wide, "--scenarios": c.Scenarios, "--tasks": c.Tasks, "--light": c.Light, "--harsh": c.Harsh, "--disk-cache": c.DiskCache,
+		"--site": c.Site,
 	}
 	maps.DeleteFunc(switches, func(_ string, on bool) bool { return !on })
 	return append(flags, slices.Sorted(maps.Keys(switches))...)
@@ -190,6 +193,9 @@ func Run(ctx context.Context, config Config) (*history.Report, error) {
 	if config.DiskCache {
 		report.Checked[history.CheckedSpoiledCache]++
 	}
+	if config.Site {
+		report.Checked[history.CheckedCacheFaults] += int(r.cacheFaults.Load())
+	}
 	if r.emptied {
 		report.Checked[history.CheckedEmptied]++
 	}
@@ -220,6 +226,9 @@ func (r *rig) torture(ctx context.Context) error {
 	}
 	if r.config.DiskCache {
 		operator.Go(func() { r.spoilCache(loading) })
+	}
+	for _, cache := range r.Nodes(local.Cache) {
+		operator.Go(func() { r.hurtCache(loading, cache) })
 	}
 	sleep(ctx, 2*time.Second)
 	healthy := r.playRounds(ctx)

@@ -105,6 +105,9 @@ func evidence() map[string]string {
 	}
 }
 
+// CheckedCacheFaults counts the faults of site caches from which mounts had been reading.
+const CheckedCacheFaults = "faults of site caches in use"
+
 // CheckedSpoiledCache counts the runs in which the mounts' cache on disk was damaged.
 const CheckedSpoiledCache = "runs with a damaged cache on disk"
 
