@@ -89,6 +89,7 @@ func (c *Client) Open(ctx context.Context, at Place, options OpenOptions) (*File
 		return nil, err
 	}
 	create := options.has(os.O_CREATE)
+	c.expectWrites(options)
 	if at.Name == realm.SnapDir || at.Dir.SnapDir {
 		_, err := c.Lookup(ctx, at)
 		if create && errors.Is(err, syscall.ENOENT) {
@@ -126,6 +127,7 @@ func (c *Client) OpenNode(ctx context.Context, node Node, options OpenOptions) (
 	if node.SnapDir {
 		return nil, syscall.EISDIR
 	}
+	c.expectWrites(options)
 	return c.open(ctx, options, func(want intent) error {
 		if options.has(os.O_TRUNC) && c.useIfUnleased(node, want.Use) {
 			return nil

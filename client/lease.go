@@ -73,7 +73,7 @@ func (c *Client) AwaitsOtherWriter(ctx context.Context, node Node) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for n := c.tree.Known(node.id()); n != nil && n.lease.state == acquiring && c.hasOtherWriterLocked(n); {
-		patience := time.Until(n.lease.asked.Add(handOverTime))
+		patience := time.Until(n.lease.asked.Add(handOverTime + c.router.Node.FirstCall()))
 		if patience <= 0 {
 			return true
 		}

@@ -58,6 +58,7 @@ func (c *Client) Pin(ctx context.Context, dir Node, except ...uint64) (pinned No
 	if err != nil {
 		return Node{}, nil, err
 	}
+	c.expectReads(Node{Snapshot: choice.Unchanged, Ino: dir.Ino})
 	sequence, release, err := c.usePin(ctx, choice)
 	for errors.Is(err, syscall.EAGAIN) {
 		_ = wire.Sleep(ctx, pinRetry) // The next try notices that ctx has ended.
@@ -71,6 +72,7 @@ func (c *Client) Pin(ctx context.Context, dir Node, except ...uint64) (pinned No
 			release()
 			return Node{}, nil, err
 		}
+		c.expectReads(Node{Snapshot: sequence, Ino: dir.Ino})
 	}
 	return Node{Snapshot: sequence, Ino: dir.Ino}, release, nil
 }

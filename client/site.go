@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -28,6 +29,24 @@ func (c *Client) fetch(ctx context.Context, version *pb.Version, offset, length,
 		return data, nil
 	}
 	return c.stores.Fetch(ctx, version, offset, length, least)
+}
+
+// expectWrites lets a distant client dial the stores while its open waits for the shard. It takes Client.mu.
+func (c *Client) expectWrites(options OpenOptions) {
+	if options.has(os.O_WRONLY|os.O_RDWR) && c.router.Node.IsDistant() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.spawn(c.stores.DialAhead)
+	}
+}
+
+// expectReads lets a distant client list a pinned directory while its task starts. It takes Client.mu.
+func (c *Client) expectReads(dir Node) {
+	if dir.Snapshot != 0 && c.router.Node.IsDistant() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.tree.BeginSubtree(dir.id())
+	}
 }
 
 // Warm has the site's caches put WarmBytes of the file's committed data on their disks, from an offset

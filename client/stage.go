@@ -15,6 +15,9 @@ const maxStaging = 64
 // Stage runs a job. One that fails loses accepted writes, and so the session.
 func (h logHost) Stage(job *writelog.Job) func() {
 	c, s := h.client, h.session
+	if node := c.router.Node; node.IsDistant() {
+		job.Distance = node.RoundTrip()
+	}
 	ctx, cancel := context.WithCancel(s.ctx)
 	c.spawn(func() {
 		defer cancel()

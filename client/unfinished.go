@@ -75,7 +75,7 @@ func (c *Client) sendFinished(s *session, shard realm.Shard) {
 func (c *Client) awaitFinished(ctx context.Context) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.awaitFinishedLocked(ctx, finishPatience)
+	c.awaitFinishedLocked(ctx, finishPatience+c.router.Node.FirstCall())
 }
 
 func (c *Client) awaitFinishedLocked(ctx context.Context, patience time.Duration) {

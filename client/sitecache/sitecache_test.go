@@ -334,7 +334,7 @@ func TestADistantSaveSendsItsBytesOnce(t *testing.T) {
 			before := carried()
 			s.ok(node.FS().WriteFile(s.ctx, fmt.Sprint("frame", size), make([]byte, size)))
 			time.Sleep(time.Second)
-			if sent := carried() - before; sent < size || sent > size*11/10 || node.Counters().Calls["ping"] != 0 {
+			if sent := carried() - before; sent < size || sent > size*11/10 || node.Counters().Calls["ping"] > uint64(len(s.Stores)) {
 				t.Errorf("a save of %d bytes sent %d, with the calls %v", size, sent, node.Counters().Calls)
 			}
 		}

@@ -13,6 +13,8 @@ const (
 	roundTripCalls  = 16
 	// maxRoundTrip is about that of a satellite link.
 	maxRoundTrip = 600 * time.Millisecond
+	// distantAbove is longer than any round trip within a building.
+	distantAbove = 10 * time.Millisecond
 )
 
 // roundTrip measures the way to the servers. The zero value is ready.
@@ -47,3 +49,6 @@ func (n *Node) RoundTrip() time.Duration { return time.Duration(n.roundTrip.esti
 
 // FirstCall returns the round trips of a call that needs a new connection: TCP's, TLS's, its own, and one to spare.
 func (n *Node) FirstCall() time.Duration { return 4 * n.RoundTrip() }
+
+// IsDistant reports whether the node is behind a long link. It should then do more work to wait for fewer round trips.
+func (n *Node) IsDistant() bool { return n.RoundTrip() > distantAbove }

@@ -40,10 +40,6 @@ const (
 	// minGrace and byteTime are the parts of Pool.grace. The latter is that of 1 Gbit/s.
 	minGrace = 25 * time.Millisecond
 	byteTime = 8 * time.Nanosecond
-	// A client with a round trip over distantAbove shares a long link with its site. Beside that trip a hop is free, and
-	// a ping doubles a write's time. So it forwards all writes of over distantForwardAbove, and pings nobody first.
-	distantAbove        = 10 * time.Millisecond
-	distantForwardAbove = 4 << 10
 )
 
 // record is what speaks for or against a store as a forwarder.
@@ -80,13 +76,6 @@ func (p *Pool) bar(store uint32) {
 		r.failed = time.Now()
 		r.disfavour(maxLateFor / 2)
 	})
-}
-
-func (p *Pool) isDistant() bool { return p.heedsLink && p.node.RoundTrip() > distantAbove }
-
-// sendsOnce reports whether a write is large enough for a forwarder.
-func (p *Pool) sendsOnce(bytes int) bool {
-	return bytes > p.forwardAbove || bytes > distantForwardAbove && p.isDistant()
 }
 
 // countLarge counts a large write as under way until done is called.
@@ -150,8 +139,8 @@ func (s *sending) chooseForwarder(ctx context.Context, v *view, group *pb.Group)
 		return nil
 	}
 	all, fresh := p.candidates(v, group)
-	if p.isDistant() {
-		fresh = all
+	if p.isDistant() && len(all) > 0 {
+		return p.distantForwarder(all, s.awaited)
 	}
 	if len(fresh) > 0 {
 		return fresh[rand.IntN(len(fresh))]

@@ -75,7 +75,8 @@ type Pool struct {
 
 	records    map[uint32]record // By store.
 	link       linkSpeed
-	largeBytes int // Of the writes above forwardAbove that have no quorum yet.
+	dialled    time.Time // See DialAhead.
+	largeBytes int       // Of the writes above forwardAbove that have no quorum yet.
 
 	hotFor      int    // How many more reads go through the proxy, unless one is hot.
 	proxyChoice uint64 // The proxy's place in this client's random sequence of stores.
@@ -229,21 +230,7 @@ func (p *Pool) choose(v *view, base *pb.Group, needsBase bool, bytes int) *pb.Gr
 	if base != nil && (own == healthy || needsBase && own == degraded) {
 		return base
 	}
-	best, candidates := crammed, make([]*pb.Group, 0, favourites)
-	first := p.turn / turnBytes / (favourites * max(v.visit/turnBytes, 1)) * favourites
-	for i := range v.ranked {
-		group := v.ranked[(first+i)%len(v.ranked)]
-		fit := p.fitness(v, group, now)
-		if fit > best {
-			best, candidates = fit, candidates[:0]
-		}
-		if fit == best && len(candidates) < favourites {
-			candidates = append(candidates, group)
-		}
-		if best == healthy && len(candidates) == favourites {
-			break
-		}
-	}
+	candidates, best := p.favouriteGroups(v, now)
 	// When every group looks broken the beliefs say nothing, so all get a turn.
 	if len(candidates) == 0 || base != nil && own >= best && own != broken {
 		return base
@@ -255,6 +242,30 @@ func (p *Pool) choose(v *view, base *pb.Group, needsBase bool, bytes int) *pb.Gr
 	}
 	p.turn += min(max(bytes, minTurnCost), turnBytes)
 	return p.restrain(v, candidates[p.turn/turnBytes%len(candidates)], now)
+}
+
+// favouriteGroups returns the groups that get new objects now, which are all equally fit. It needs mu held.
+func (p *Pool) favouriteGroups(v *view, now time.Time) (groups []*pb.Group, best fitness) {
+	count := favourites
+	if p.isDistant() && v.manyStores() {
+		count = distantFavourites
+	}
+	groups = make([]*pb.Group, 0, count)
+	first := p.turn / turnBytes / (count * max(v.visit/turnBytes, 1)) * count
+	for i := range v.ranked {
+		group := v.ranked[(first+i)%len(v.ranked)]
+		fit := p.fitness(v, group, now)
+		if fit > best {
+			best, groups = fit, groups[:0]
+		}
+		if fit == best && len(groups) < count {
+			groups = append(groups, group)
+		}
+		if best == healthy && len(groups) == count {
+			break
+		}
+	}
+	return groups, best
 }
 
 // judge records how a store has just done.

@@ -48,14 +48,21 @@ func (s *subtrees) nextSize(snapshot uint64) int {
 
 // loadSubtree fetches a directory and what is below it, if it lies in a snapshot and none of it is cached.
 func (t *Tree[I]) loadSubtree(ctx context.Context, dir ID) {
+	if t.BeginSubtree(dir) {
+		t.awaitSubtree(ctx, dir)
+	}
+}
+
+// BeginSubtree is loadSubtree without the wait. It reports whether there is anything to wait for.
+func (t *Tree[I]) BeginSubtree(dir ID) bool {
 	if dir.Snapshot == 0 || !t.cache.WantsListing(dir) {
-		return
+		return false
 	}
 	if t.subtrees.pending[dir] == nil {
 		entries := min(t.subtrees.nextSize(dir.Snapshot), int(t.config.CacheBytes/cacheBytesPerEntry))
 		t.fetchSubtrees([]ID{dir}, entries, true)
 	}
-	t.awaitSubtree(ctx, dir)
+	return true
 }
 
 // awaitSubtree waits for the call that is bringing an inode, if there is one.

@@ -17,6 +17,9 @@ const headerGrace = 5 * time.Millisecond
 // committed, in case the job has to be done again. The exported fields never change, so
 // the host may read them without its lock.
 type Job struct {
+	// Distance is the round trip of a long link, which the host may set. No smaller window would save that time.
+	Distance time.Duration
+
 	Inode Inode
 	// Write lacks the base, the context and the earlier version, which the host fills in.
 	Write stores.Write
@@ -149,6 +152,7 @@ func (l *Log) startJob(ch *Change, index uint64) {
 func (l *Log) Staged(j *Job, staged *stores.Staged) {
 	j.staged = staged
 	close(j.done)
+	l.backlog.window.distance = j.Distance
 	l.backlog.window.staged(j.bytes, l.backlog.unstaged, time.Since(j.started))
 	l.backlog.unstaged -= j.bytes
 	l.arrived(j)

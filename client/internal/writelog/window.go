@@ -24,6 +24,8 @@ type window struct {
 	fastest time.Duration
 	// waitedFor is when a caller last had to wait for at least minWindow.
 	waitedFor time.Time
+	// distance is the latest Job.Distance. A job may take it once for its way, and once more in the queue.
+	distance time.Duration
 }
 
 // staged steers the window by how long a job took. The unstaged bytes include the job's.
@@ -33,7 +35,7 @@ func (w *window) staged(bytes, unstaged int64, took time.Duration) {
 	}
 	limit, growth := w.fastest+loneDrainTime, bytes
 	if time.Since(w.waitedFor) < aloneAfter {
-		limit, growth = drainTime, bytes/4
+		limit, growth = drainTime+2*w.distance, bytes/4
 	}
 	switch {
 	case unstaged < w.bytes/2:
