@@ -8,6 +8,7 @@ import (
 
 	"github.com/realmfs/realmfs/client/internal/stores"
 	"github.com/realmfs/realmfs/client/internal/writelog"
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -66,7 +67,7 @@ func newNonce() uint64 {
 
 func (c *Client) openSession(ctx context.Context, nonce uint64) error {
 	started := time.Now()
-	reply, err := ask(ctx, c, wire.OpenSession, realm.Timeline, &pb.OpenSessionRequest{Client: c.config.Name, Nonce: nonce})
+	reply, err := ask(ctx, c, wire.OpenSession, realm.Timeline, &pb.OpenSessionRequest{Client: c.config.Name, Nonce: nonce, Program: wire.ThisProgram()})
 	if err != nil {
 		return err
 	}
@@ -165,7 +166,7 @@ func (c *Client) beat() (reopen bool) {
 	if wire.Barred(err) && c.barred == nil {
 		c.barred = err
 		c.changed.raise()
-		c.config.Log.Error("the cluster has shut this client out: put a new credential in its file", "cause", err)
+		c.config.Log.Error("the cluster has shut this client out: put a new credential in its file, unless it needs a later release", "cause", err)
 	} else if err == nil {
 		c.barred = nil // One server's clock was wrong.
 		c.sawAliveLocked(s, started)
@@ -205,6 +206,9 @@ func (c *Client) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*
 	}
 	c.router.SetCrowd(reply.Sessions)
 	c.router.Learn(reply.Roster)
+	if err := wire.CheckMountFloor(c.router.Cluster(), level.Highest); err != nil {
+		return nil, err
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.enterEra(reply.Era)

@@ -986,3 +986,8 @@ Somebody who wrote none of them read these changes, and `verdicts.go` and `judge
 - The forwarders' tests got a setting after one had failed. They test what they did before, but no longer the default for small frames. The other tests of slow stores do.
 - A scenario's call that may wait for an earlier writer has no time limit at all once that mount is faulted during it, however briefly. Only a call that never returns is noticed.
 - A snapshot with `--flush` is excused in the same way by a fault of any mount.
+
+## Rolling upgrades
+
+- `realmfs torture` has the new rounds `upgrade` and `upgrade-kills`, which are played only when named, and the judge has the alarm "upgrade" for them. No older round, rule or limit has changed.
+- The test of roles admits `UpgradeStatus` for supervisors, and `FinishUpgrade` for administrators.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 const (
@@ -22,7 +23,16 @@ const (
 	callsAtOnce = 1024
 )
 
+// connect refuses a cluster of a later level, whose answers this program might misread.
 func connect(ctx context.Context, network wire.Network, metas []string) (*wire.Router, error) {
+	router, err := discover(ctx, network, metas)
+	if err != nil {
+		return nil, err
+	}
+	return router, roster.Level(router.Cluster()).Check()
+}
+
+func discover(ctx context.Context, network wire.Network, metas []string) (*wire.Router, error) {
 	ctx, cancel := wire.WithSilenceLimit(ctx, 2*askLimit)
 	defer cancel()
 	return wire.Discover(ctx, wire.NewNode(network), metas)

@@ -19,6 +19,9 @@ type Client struct {
 	Name          string    `json:"name"`
 	Opened        time.Time `json:"opened"`
 	SilentSeconds uint32    `json:"silent_seconds"`
+	// Release and Level describe its program. They are zero if it is stuck.
+	Release string `json:"release"`
+	Level   int32  `json:"level"`
 	// Credential and Serial say whom to revoke. They are empty without TLS.
 	Credential string `json:"credential,omitempty"`
 	Serial     string `json:"serial,omitempty"`
@@ -56,6 +59,7 @@ func clients(ctx context.Context, router *wire.Router) ([]Client, error) {
 			Session: session.GetId(), Name: session.GetClient(), Opened: time.Unix(0, session.GetOpened()),
 			SilentSeconds: state.GetSilentSeconds(), Stuck: state.GetStuck(), HeldUpBy: state.GetHoldUps(), resets: state.GetResets(),
 		}
+		client.Release, client.Level = session.GetProgram().GetRelease(), session.GetProgram().GetLevel()
 		if holder := session.GetHolder(); holder.GetSerial() != 0 {
 			client.Credential, client.Serial = holder.Name, credential.FormatSerial(holder.Serial)
 		}

@@ -76,6 +76,9 @@ type Report struct {
 	// Recovery is the latest from a loss of metadata, or nil.
 	Recovery *RecoveryReport `json:"recovery,omitempty"`
 
+	// Upgrade is nil unless one is under way, and the credential is at least a supervisor's.
+	Upgrade *UpgradeReport `json:"upgrade,omitempty"`
+
 	// Backups are those whose file data the stores keep, and LastBackup is the newest that is complete, or nil.
 	Backups    []BackupReport `json:"backups"`
 	LastBackup *BackupReport  `json:"last_backup"`
@@ -460,6 +463,7 @@ func (s *survey) askTimeline(ctx context.Context) *placement.Map {
 	s.noteRecovery(a.reply)
 	s.noteBackups(a.reply.Backups)
 	s.noteRestores(a.reply.Restores)
+	s.askUpgrade(ctx)
 	for _, c := range a.reply.Expiring {
 		s.Expiring = append(s.Expiring, ExpiringCredential{c.Name, credential.FormatSerial(c.Serial), time.Unix(c.Expires, 0)})
 	}

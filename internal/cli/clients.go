@@ -72,7 +72,7 @@ func (f *clientsFlags) list(cmd *cobra.Command) error {
 			return printJSON(cmd, clients)
 		}
 		say, flush := newTable(cmd.OutOrStdout())
-		say("SESSION\tSTATE\tSINCE\tCREDENTIAL\tCLIENT")
+		say("SESSION\tSTATE\tSINCE\tCREDENTIAL\tCLIENT\tRELEASE\tLEVEL")
 		for _, client := range clients {
 			state := "active"
 			if client.Stuck {
@@ -80,7 +80,8 @@ func (f *clientsFlags) list(cmd *cobra.Command) error {
 			} else if silent := time.Duration(client.SilentSeconds) * time.Second; silent > 2*wire.HeartbeatEvery {
 				state = "silent for " + silent.String()
 			}
-			say("%d\t%s\t%s\t%s\t%s", client.Session, state, client.Opened.Format(time.DateTime), cmp.Or(client.Credential, "-"), harmless(client.Name))
+			say("%d\t%s\t%s\t%s\t%s\t%s\t%d", client.Session, state, client.Opened.Format(time.DateTime), cmp.Or(client.Credential, "-"),
+				harmless(client.Name), harmless(cmp.Or(client.Release, "-")), client.Level)
 		}
 		if err := flush(); err != nil {
 			return err

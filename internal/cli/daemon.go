@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/realmfs/realmfs/internal/cli/monitor"
+	"github.com/realmfs/realmfs/internal/level"
 )
 
 // daemonFlags are shared by the nodes of a cluster.
@@ -28,9 +29,9 @@ func (f *daemonFlags) run(cmd *cobra.Command, node monitor.Source, serve func(*s
 		return err
 	}
 	slog.SetDefault(log)
-	log.Info("starting", "node", cmd.Name(), "version", release())
+	log.Info("starting", "node", cmd.Name(), "version", level.Release())
 	if f.http != "" {
-		stop, err := monitor.Serve(f.http, release(), node, log)
+		stop, err := monitor.Serve(f.http, level.Release(), node, log)
 		if err != nil {
 			return fmt.Errorf("--http: %w", err)
 		}

@@ -119,6 +119,9 @@ func printTroubles(say func(string, ...any), r *admin.Report, limit int) {
 	if r.Healthy && r.Recovery != nil && !r.Recovery.Accepted {
 		say("Backup %d has been restored. The stores free no space until you run 'realmfs accept-recovery'.", r.Recovery.Backup)
 	}
+	if line := describeUpgrade(r.Upgrade); line != "" {
+		say("%s", line)
+	}
 	printMaintenance(say, r.Stores, limit)
 	var full, drained []string
 	for _, store := range r.Stores {

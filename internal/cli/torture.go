@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -48,6 +49,11 @@ are kept. The subcommands are its parts, for a cluster that you run yourself.`,
 			}
 			if config.Dir == "" {
 				if config.Dir, err = os.MkdirTemp("", "realmfs-torture"); err != nil {
+					return err
+				}
+			}
+			if config.OldRelease != "" {
+				if config.OldRelease, err = filepath.Abs(config.OldRelease); err != nil {
 					return err
 				}
 			}
@@ -117,6 +123,7 @@ func registerTorture(cmd *cobra.Command, config *faults.Config) {
 	cmd.Flags().BoolVar(&config.Tasks, "tasks", false, tasksHelp)
 	cmd.Flags().BoolVar(&config.Light, "light", false, lightHelp)
 	cmd.Flags().IntVar(&config.StoreDisk, "store-disk", 0, "the size of each store's disk in `MIB` (default 4096)")
+	cmd.Flags().StringVar(&config.OldRelease, "old-release", "", "start the cluster with this `PROGRAM`, of the level before, for a round to upgrade it")
 	cmd.Flags().IntVar(&config.Metas, "metas", 3, "meta processes; four are a crew and a spare")
 }
 

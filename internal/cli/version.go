@@ -12,16 +12,6 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/transport"
 )
 
-// stamped is set by scripts/package.
-var stamped string
-
-func release() string {
-	if info, ok := debug.ReadBuildInfo(); ok && stamped == "" {
-		return info.Main.Version
-	}
-	return stamped
-}
-
 // builtFrom names the commit, which "go build" records and "go run" does not.
 func builtFrom() string {
 	commit, changed := "unknown", ""
@@ -44,17 +34,17 @@ func newVersion() *cobra.Command {
 		Short: "Show the release, and the formats that it knows",
 		Long: `Show the release, and the formats that it knows.
 
-Releases with the same formats can replace each other one node at a time. A
-node refuses a peer or a disk with any other format, and says so.`,
+A release can replace one with the same level, or with the level before, one node at
+a time: see 'realmfs upgrade'. A node refuses a disk or a cluster of a later level.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if asJSON {
 				return printJSON(cmd, map[string]any{
-					"version": release(), "go": runtime.Version(), "level": level.Highest,
+					"version": level.Release(), "go": runtime.Version(), "level": level.Highest,
 					"wire_format": transport.Version, "meta_format": meta.Format, "store_format": engine.Format,
 				})
 			}
-			cmd.Printf("realmfs %s, built with %s for %s\n", release(), runtime.Version(), runtime.GOARCH)
+			cmd.Printf("realmfs %s, built with %s for %s\n", level.Release(), runtime.Version(), runtime.GOARCH)
 			cmd.Printf("formats: wire %d, meta disk %d, store disk %d, level %d\n", transport.Version, meta.Format, engine.Format, level.Highest)
 			return nil
 		},

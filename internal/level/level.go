@@ -21,11 +21,21 @@ const (
 	// Two is the first that is stored.
 	Two Level = 2
 
-	// Lowest and Highest bound the levels at which this program serves. It replays
-	// the log of any lower level, and raises the level before it serves.
+	// newest is the level of this release.
+	newest = Two
+
+	// Lowest and Highest bound the levels at which this program serves. It replays the log of a
+	// level before Two, and raises that before it serves. Later levels are raised by an operator.
 	Lowest  = Two
-	Highest = Two
+	Highest = newest + madeUpLevels
 )
+
+// MadeUp reports whether the level is the one that the build tag nextlevel adds, for testing upgrades
+// to a release that does not exist yet. Never raise a real cluster to it.
+func (l Level) MadeUp() bool { return l > newest }
+
+// OrTwo reads a level in a message, where an absent one means Two.
+func OrTwo(sent int32) Level { return max(Level(sent), Two) }
 
 // Origin returns the level at which a group's log began. The levels before Two are stored
 // nowhere in the group, so only the format of its first disks tells them apart.

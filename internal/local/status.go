@@ -8,14 +8,18 @@ import (
 	"github.com/realmfs/realmfs/internal/admin"
 )
 
+// Target describes the cluster to package admin.
+func (c *Cluster) Target() admin.Target {
+	target := admin.Target{Metas: c.Layout.Metas, Stores: c.Layout.Stores, Names: map[string]string{}}
+	for _, node := range c.Nodes(Meta, Store) {
+		target.Names[c.Address(node)] = node.String()
+	}
+	return target
+}
+
 // Status is admin.Status, which here also knows of servers that never joined
 // and which processes are dead or paused. Mounts have no say in health.
 func (c *Cluster) Status(ctx context.Context) (*admin.Report, error) {
-	target := admin.Target{Metas: c.Layout.Metas, Stores: c.Layout.Stores, Names: map[string]string{}}
-	servers := c.Nodes(Meta, Store)
-	for _, node := range servers {
-		target.Names[c.Address(node)] = node.String()
-	}
 	if !slices.ContainsFunc(c.Nodes(Meta), func(node Node) bool { return !gone(c.Process(node)) }) {
 		// Whoever may answer at those ports, it is not this cluster.
 		return nil, fmt.Errorf("no meta node is running: 'realmfs up --dir %s' starts the cluster", c.Dir)
@@ -25,7 +29,7 @@ func (c *Cluster) Status(ctx context.Context) (*admin.Report, error) {
 		return nil, err
 	}
 	defer network.Close()
-	report, err := admin.Status(ctx, network, target)
+	report, err := admin.Status(ctx, network, c.Target())
 	if err != nil {
 		return nil, err
 	}

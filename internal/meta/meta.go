@@ -221,7 +221,7 @@ func (n *node) report(ctx context.Context) (recovering bool, err error) {
 		recovering = err != nil || status.Recovering
 		report := &pb.MetaReport{Address: n.Advertise, Tenure: status.GetTenure(), Recovering: recovering, Join: !n.listed}
 		report.Copying, report.Copied = n.host.Copying()
-		report.Stranded = n.host.Stranded()
+		report.Stranded, report.Program = n.host.Stranded(), wire.ThisProgram()
 		if known.Id != 0 {
 			report.RosterVersion = known.Version
 		}

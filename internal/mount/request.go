@@ -136,6 +136,9 @@ func (r *request) status(err error) fuse.Status {
 	if errno == syscall.ESTALE && !r.lostPin(err) && r.node.ID.IsDir() {
 		return fuse.ENOENT
 	}
+	if errno == syscall.ESHUTDOWN {
+		return fuse.Status(syscall.ENOTCONN) // The mount is ending, and the kernel gives this to the calls that follow.
+	}
 	if errno == syscall.EINTR && r.fileSystem.ctx.Err() != nil {
 		errno = syscall.EIO // The mount is ending, and a program would repeat the call.
 	}

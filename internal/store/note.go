@@ -8,13 +8,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // A backup of the metadata is restored when nothing but the stores is left. So every store keeps
-// a note of what no backup can know: which backups have expired, and which credentials are revoked.
+// a note of what no backup can know: which backups have expired, which credentials are revoked, and the format levels.
 
 const (
 	// noteFile holds a pb.StoreNote, and then its checksum. A store that has nothing to note has none.
@@ -84,13 +85,18 @@ func (s *store) loadNote(network wire.Network, dir *directory) {
 	}
 }
 
+// checkLevel fails once an upgrade has left this program behind. The note tells even if the meta nodes have forgotten.
+func (s *store) checkLevel() error {
+	return max(roster.Level(s.router.Cluster()), level.OrTwo(s.note.GetLevels().GetServers())).Check()
+}
+
 // updateNote comes before the store acts on anything else in a reply of the timeline. It leaves the
 // backups alone while a recovery awaits an operator: nothing is deleted then, so they can still be restored.
 func (s *store) updateNote(dir *directory, backups *pb.Backups, recovery *pb.Recovery) {
 	latest := s.router.Cluster()
 	note := &pb.StoreNote{
 		Cluster: s.note.GetCluster(), Backups: s.note.GetBackups(), RosterVersion: s.note.GetRosterVersion(),
-		Revoked: roster.JoinRevoked(s.note.GetRevoked(), latest.Revoked),
+		Revoked: roster.JoinRevoked(s.note.GetRevoked(), latest.Revoked), Levels: roster.JoinLevels(s.note.GetLevels(), latest.Levels),
 	}
 	if latest.RestoredFrom != 0 {
 		note.RosterVersion = max(note.RosterVersion, latest.Version)

@@ -149,6 +149,9 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 	if s.router, err = discover(ctx, s.node, config, dir); err != nil {
 		return err
 	}
+	if err := s.checkLevel(); err != nil {
+		return err
+	}
 	if err := dir.claim(s.router.Cluster().Id, config.Log); err != nil {
 		return err
 	}
@@ -252,6 +255,9 @@ func (s *store) join(ctx context.Context, config Config, dir *directory) error {
 	s.noteRestores(dir, reply.Restores)
 	s.witness.note(timelineGroup, seen, reply.Point)
 	s.router.Learn(reply.Roster)
+	if err := s.checkLevel(); err != nil {
+		return err
+	}
 	s.updateNote(dir, reply.Backups, reply.Recovery)
 	s.era, s.restored = reply.Recovery.GetEra(), reply.Recovery.GetBackup() != 0
 	s.heedRecovery(reply.Recovery)
@@ -302,6 +308,9 @@ func (s *store) reportLoop(ctx context.Context, config Config, dir *directory) e
 				return errNewEra
 			}
 			s.router.Learn(reply.Roster) // First, so that a review asks every shard that the map's position has.
+			if err := s.checkLevel(); err != nil {
+				return err
+			}
 			s.updateNote(dir, reply.Backups, reply.Recovery)
 			s.heedRecovery(reply.Recovery)
 			s.noteRestores(dir, reply.Restores)
@@ -340,6 +349,7 @@ func (s *store) status() *pb.StoreStatus {
 		Full: stats.Full, WrittenBytes: uint64(stats.WrittenBytes), GarbageBytes: uint64(stats.GarbageBytes), RoomBytes: uint64(stats.RoomBytes),
 		HungSeconds: uint32(s.watchdog.hung() / time.Second), Listed: s.listed.Load(), SpareBytes: uint64(stats.SpareBytes),
 		LatelyFull: time.Since(stats.LastFull) < fullLingers, Reads: s.served.Load(), ProxyReads: s.proxy.reads.Load(),
+		Program: wire.ThisProgram(),
 	}
 	s.ledger.describe(status, s.engine.GroupSizes())
 	return status

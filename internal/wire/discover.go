@@ -10,6 +10,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"
 )
@@ -26,6 +27,9 @@ func Discover(ctx context.Context, node *Node, metas []string) (*Router, error) 
 	for backoff := (Backoff{}); ; {
 		cluster, failures := greet(ctx, node, metas)
 		if cluster != nil {
+			if err := CheckMountFloor(cluster, level.Highest); err != nil {
+				return nil, err
+			}
 			node.SetCluster(cluster.Id)
 			return NewRouter(node, metas, cluster), nil
 		}

@@ -86,10 +86,10 @@ func NotUnderstood(err error) bool {
 }
 
 // Barred reports whether a call failed because a client's own credential has been
-// revoked or has expired, which is also FENCED. Any other lack of trust may be one
-// node's fault, so it is UNAVAILABLE, with EKEYREJECTED.
+// revoked or has expired, or its program is below the mount floor. That is also FENCED.
+// Any other lack of trust may be one node's fault, so it is UNAVAILABLE, with EKEYREJECTED.
 func Barred(err error) bool {
-	return errors.Is(err, syscall.EKEYREVOKED) || errors.Is(err, syscall.EKEYEXPIRED)
+	return errors.Is(err, syscall.EKEYREVOKED) || errors.Is(err, syscall.EKEYEXPIRED) || errors.Is(err, syscall.ENOPKG)
 }
 
 // Failed encodes an error. One without a code, such as a disk's own errno, is

@@ -138,11 +138,16 @@ func (p *play) rolling() {
 	for _, node := range shuffled(p.random, p.Nodes(local.Meta, local.Store)) {
 		end := p.begin(history.RollingPrefix+string(node.Kind), node.String())
 		p.must(errors.Join(p.Stop(node), p.Start(node)))
-		healthy := p.await(p.ctx, recovery, 0, func(ctx context.Context) error { return p.command(ctx, "status", "--wait", healLimit.String()) })
+		healthy := p.awaitHealth()
 		if end(); !healthy {
 			return
 		}
 	}
+}
+
+// awaitHealth waits as an operator would, and so restarts no node.
+func (p *play) awaitHealth() bool {
+	return p.await(p.ctx, recovery, 0, func(ctx context.Context) error { return p.command(ctx, "status", "--wait", healLimit.String()) })
 }
 
 // earlyMount cuts all power, and lets the mounts come back first. They must mount,

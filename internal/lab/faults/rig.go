@@ -2,6 +2,7 @@ package faults
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,10 +44,11 @@ type rig struct {
 	// ends that fault. They stay busy until the end of the round.
 	rotten map[local.Node]func()
 	// starved holds the nodes whose disks have been full since they started.
-	starved map[local.Node]bool
-	saved   map[local.Kind]local.Node // Whose disk was copied last.
-	joined  map[local.Node]bool       // Metas that have taken a founder's address.
-	broken  error                     // Of the rig itself: the run proves nothing.
+	starved  map[local.Node]bool
+	saved    map[local.Kind]local.Node // Whose disk was copied last.
+	joined   map[local.Node]bool       // Metas that have taken a founder's address.
+	upgraded map[local.Node]bool       // Those that no longer start with Config.OldRelease.
+	broken   error                     // Of the rig itself: the run proves nothing.
 }
 
 func newRig(config Config) (*rig, error) {
@@ -56,6 +58,7 @@ func newRig(config Config) (*rig, error) {
 	r := &rig{
 		config: config, busy: map[local.Node]bool{}, starved: map[local.Node]bool{},
 		rotten: map[local.Node]func(){}, saved: map[local.Kind]local.Node{}, joined: map[local.Node]bool{},
+		upgraded: map[local.Node]bool{},
 	}
 	if err := enterNamespace(); err != nil {
 		return nil, err
@@ -92,6 +95,9 @@ func (r *rig) prepare(node local.Node, cmd *exec.Cmd) {
 	cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if !r.upgraded[node] {
+		cmd.Path = cmp.Or(r.config.OldRelease, cmd.Path)
+	}
 	if r.joined[node] {
 		cmd.Args = append(cmd.Args, "--join")
 	}

@@ -40,7 +40,7 @@ func rounds() []round {
 
 // Rounds names the kinds of round.
 func Rounds() (names []string) {
-	for _, r := range slices.Concat(rounds(), operatorRounds(), harshRounds(), namedRounds(), recoveryRounds(), repairRounds(), wideRounds()) {
+	for _, r := range slices.Concat(rounds(), operatorRounds(), harshRounds(), namedRounds(), recoveryRounds(), repairRounds(), wideRounds(), upgradeRounds()) {
 		names = append(names, r.name)
 	}
 	return names
@@ -59,6 +59,7 @@ func deck(config Config) (cards []round, err error) {
 		all = append(all, recoveryRounds()...)
 		all = append(all, repairRounds()...)
 		all = append(all, wideRounds()...)
+		all = append(all, upgradeRounds()...)
 	}
 	for _, name := range names {
 		if !slices.Contains(Rounds(), name) {
@@ -70,7 +71,7 @@ func deck(config Config) (cards []round, err error) {
 			cards = append(cards, slices.Repeat([]round{r}, r.share)...)
 		}
 	}
-	return cards, nil
+	return cards, config.checkUpgrade()
 }
 
 // playRounds goes through shuffled decks, passing over rounds that no longer

@@ -64,7 +64,9 @@ type Config struct {
 	StoreDisk int
 	// DiskCache gives some mounts a cache on a local disk, and damages it all the time.
 	DiskCache bool
-	Progress  io.Writer
+	// OldRelease is the absolute path of the program that the nodes run until a round upgrades them. It has the level before this one's.
+	OldRelease string
+	Progress   io.Writer
 }
 
 // Flags returns the options of "realmfs torture" that ask for this run, but for its directory and seed.
@@ -72,6 +74,9 @@ func (c Config) Flags() []string {
 	flags := []string{"--duration", c.Duration.String(), "--rounds=" + strings.Join(c.Rounds, ","), "--metas", strconv.Itoa(c.Metas)}
 	if c.StoreDisk != 0 {
 		flags = append(flags, "--store-disk", strconv.Itoa(c.StoreDisk))
+	}
+	if c.OldRelease != "" {
+		flags = append(flags, "--old-release", c.OldRelease)
 	}
 	switches := map[string]bool{
 		"--no-read-leases": c.NoReadLeases, "--tls": c.TLS, "--operator": c.Operator, "--crowds": c.Crowds,

@@ -16,10 +16,15 @@ func TestMain(m *testing.M) { labtest.Main(m) }
 // torture fails the test if a promise is broken.
 func torture(t *testing.T, flags ...string) history.Report {
 	t.Helper()
+	return tortureWith(t, labtest.Binary(t), flags...)
+}
+
+func tortureWith(t *testing.T, program string, flags ...string) history.Report {
+	t.Helper()
 	if err := faults.Check(); err != nil {
 		labtest.Skip(t, "%v", err)
 	}
-	cmd := exec.Command(labtest.Binary(t), append([]string{"torture", "--dir", labtest.Dir(t), "--json"}, flags...)...)
+	cmd := exec.Command(program, append([]string{"torture", "--dir", labtest.Dir(t), "--json"}, flags...)...)
 	cmd.Stderr = t.Output()
 	output, err := cmd.Output()
 	var report history.Report

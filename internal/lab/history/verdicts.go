@@ -17,6 +17,7 @@ const (
 	Repair     = "repair"
 	Drain      = "drain"
 	EarlyMount = "early mount"
+	Upgrade    = "upgrade"
 )
 
 // ExcusedResets counts, in Report.Excused, how often a fenced mount needed an operator.
@@ -58,6 +59,7 @@ func promisesOfRules() map[string]string {
 		Drain:           "O12 O16 O20",
 		EarlyMount:      "O2",
 		Backups:         "O27",
+		Upgrade:         "O19",
 	}
 }
 
@@ -100,6 +102,8 @@ func evidence() map[string]string {
 		CheckedRounds("drain"):           "O12",
 		CheckedRounds("meta-drain"):      "O16 O20",
 		CheckedRounds("rolling"):         "O18",
+		CheckedRounds("upgrade"):         "O18 O19",
+		CheckedRounds("upgrade-kills"):   "O19",
 		CheckedRounds("forced-recovery"): "O21 O22",
 		CheckedSpoiledCache:              "O9",
 	}

@@ -57,10 +57,11 @@ func TestEachRoleMayCallTheseMethodsOnly(t *testing.T) {
 	render := append(slices.Clone(reading), wire.Acquire.ID, wire.Write.ID, wire.Ping.ID, wire.Reserve.ID, wire.Prospect.ID, wire.Finished.ID, wire.CreateSnapshot.ID)
 	supervisor := append(slices.Clone(render),
 		wire.DeleteSnapshot.ID, wire.Keep.ID, wire.Restore.ID, wire.Arrival.ID, wire.Sessions.ID, wire.Catalog.ID, wire.SaveTimes.ID, wire.Top.ID, wire.Deeds.ID)
+	supervisor = append(supervisor, wire.UpgradeStatus.ID)
 	administrator := append(slices.Clone(supervisor),
 		wire.Judge.ID, wire.Named.ID, wire.Audit.ID, wire.Inventory.ID, scrub, compareReplicas, forceRecovery, wire.Reset.ID, wire.Arrange.ID, wire.ArrangeStores.ID, wire.SetQuota.ID,
 		wire.AcceptRecovery.ID, wire.AbortRestore.ID, wire.Crossings.ID, wire.Locate.ID, wire.GiveUp.ID)
-	administrator = append(administrator, wire.Pins.ID, wire.BreakPin.ID)
+	administrator = append(administrator, wire.Pins.ID, wire.BreakPin.ID, wire.FinishUpgrade.ID)
 	administrator = append(administrator, wire.ChangeBackups.ID, wire.StoreNote.ID, wire.ReadCut.ID)
 	inStudio(t, func(s *studio) {
 		reader := s.holder(credential.Render)

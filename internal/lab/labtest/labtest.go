@@ -36,8 +36,13 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
-var build = sync.OnceValue(func() error {
-	args := []string{"build", "-buildvcs=false", "-ldflags=-w", "-o", filepath.Join(binDir, "realmfs")}
+var (
+	build     = sync.OnceValue(func() error { return buildAs("realmfs", "") })
+	buildNext = sync.OnceValue(func() error { return buildAs("realmfs-next", "nextlevel") })
+)
+
+func buildAs(name, tags string) error {
+	args := []string{"build", "-buildvcs=false", "-ldflags=-w", "-tags=" + tags, "-o", filepath.Join(binDir, name)}
 	if Race() {
 		args = append(args, "-race")
 	}
@@ -45,7 +50,7 @@ var build = sync.OnceValue(func() error {
 		return fmt.Errorf("building realmfs: %w\n%s", err, output)
 	}
 	return os.Chmod(binDir, 0o755) // Some tests run it as another user.
-})
+}
 
 // Race reports whether the race detector is on. If so, it is on in the nodes too.
 func Race() bool {
@@ -67,6 +72,15 @@ func Binary(t testing.TB) string {
 		t.Fatal(err)
 	}
 	return filepath.Join(binDir, "realmfs")
+}
+
+// NextBinary returns the path of a made-up next release, which has the next format level.
+func NextBinary(t testing.TB) string {
+	t.Helper()
+	if err := buildNext(); err != nil {
+		t.Fatal(err)
+	}
+	return filepath.Join(binDir, "realmfs-next")
 }
 
 // Skip skips a test that this machine cannot run. In CI that is a failure.

@@ -84,12 +84,13 @@ func AwaitNoted(ctx context.Context, network wire.Network, metas []string, seria
 	return nil
 }
 
-// revoked returns every credential that some store of a cluster knows to be revoked.
-func (n Notes) revoked(cluster uint64) (serials []uint64) {
+// joined returns every revocation that some store of a cluster knows of, and the highest levels.
+func (n Notes) joined(cluster uint64) *pb.StoreNote {
+	all := &pb.StoreNote{}
 	for _, note := range n {
 		if note.GetCluster() == cluster {
-			serials = roster.JoinRevoked(serials, note.Revoked)
+			all.Revoked, all.Levels = roster.JoinRevoked(all.Revoked, note.Revoked), roster.JoinLevels(all.Levels, note.Levels)
 		}
 	}
-	return serials
+	return all
 }

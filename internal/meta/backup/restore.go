@@ -46,6 +46,9 @@ func (r *Restore) Check() error {
 	if err := r.checkNotes(); err != nil {
 		return fmt.Errorf("cannot restore %s: %w", r.Path, err)
 	}
+	if err := roster.Level(r.roster()).Check(); err != nil {
+		return fmt.Errorf("cannot restore %s, since the cluster has been upgraded: %w", r.Path, err)
+	}
 	for _, node := range r.Nodes {
 		if !slices.Contains(r.Manifest.Roster.Metas, node.Address) {
 			return fmt.Errorf("the backup in %s knows no meta node %s, only %v", r.Path, node.Address, r.Manifest.Roster.Metas)
@@ -55,6 +58,11 @@ func (r *Restore) Check() error {
 		}
 	}
 	return nil
+}
+
+// roster returns the one with which the restored nodes start.
+func (r *Restore) roster() *pb.Cluster {
+	return roster.Restored(r.Manifest.Roster, r.Manifest.Backup.Position, r.Notes.joined(r.Manifest.Roster.Id))
 }
 
 func (r *Restore) checkNotes() error {
@@ -108,7 +116,7 @@ func (r *Restore) Run(ctx context.Context) (aside []string, err error) {
 			aside = append(aside, path)
 		}
 	}
-	restored := roster.Restored(r.Manifest.Roster, r.Manifest.Backup.Position, r.Notes.revoked(r.Manifest.Roster.Id))
+	restored := r.roster()
 	for i, rebuild := range rebuilds {
 		if err := rebuild.Finish(ctx, restored, r.Nodes[i].Address, r.pages); err != nil {
 			return aside, fmt.Errorf("restoring %s, which can be repeated: %w", r.Nodes[i].Dir, err)

@@ -8,6 +8,7 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // Expire lets the stores delete the file data that only one backup needs. That backup
@@ -31,7 +32,11 @@ func Expire(ctx context.Context, network wire.Network, metas []string, number ui
 func connect(ctx context.Context, network wire.Network, metas []string) (*wire.Router, error) {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
-	return wire.Discover(ctx, wire.NewNode(network), metas)
+	router, err := wire.Discover(ctx, wire.NewNode(network), metas)
+	if err != nil {
+		return nil, err
+	}
+	return router, roster.Level(router.Cluster()).Check() // A manifest would lack what this program does not know.
 }
 
 func askTimeline[Q, R any](ctx context.Context, router *wire.Router, method wire.Method[Q, R], request *Q) (*R, error) {

@@ -91,7 +91,11 @@ func decodeIdentity(data []byte) (*pb.MetaIdentity, error) {
 		return nil, fmt.Errorf("it has format version %d, which this program does not know: run the release that wrote it", version)
 	}
 	id := &pb.MetaIdentity{}
-	if proto.Unmarshal(data[4:end], id) != nil || id.Roster == nil || id.Roster.Version != 0 && roster.Check(id.Roster) != nil {
+	undecoded := proto.Unmarshal(data[4:end], id)
+	if err := roster.Level(id.Roster).Check(); err != nil { // First, since a later roster may make no sense to this program.
+		return nil, err
+	}
+	if undecoded != nil || id.Roster == nil || id.Roster.Version != 0 && roster.Check(id.Roster) != nil {
 		return nil, damaged("the identity file makes no sense")
 	}
 	if older && id.Cluster != 0 {

@@ -36,6 +36,10 @@ func (h *Host) Roster() *pb.Cluster { return h.identity().Roster }
 // Learn stores a roster if it is news, and acts on it.
 func (h *Host) Learn(ctx context.Context, news *pb.Cluster) error {
 	if roster.Supersedes(news, h.Roster()) {
+		if err := roster.Level(news).Check(); err != nil {
+			h.stop(err)
+			return err
+		}
 		if predatesRestore(h.identity(), news) {
 			return h.disk.condemnAs(damagedFile, "the cluster has been restored from a backup without this disk")
 		}

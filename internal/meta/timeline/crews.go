@@ -49,6 +49,9 @@ func (l *leader) changeRoster(ctx context.Context, changed *pb.Cluster, refusal 
 	if changed == nil {
 		return nil
 	}
+	if err := roster.Level(changed).Check(); err != nil { // In the log, it would stop every member with this program.
+		return wire.Denied(syscall.EINVAL, "the timeline's leader: %v", err)
+	}
 	_, err := propose[pb.Cluster](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Roster{Roster: changed}})
 	if err == nil {
 		l.router.Learn(changed)

@@ -106,6 +106,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	defer s.leader.Store(nil)
 	for wire.Sleep(ctx, tick) == nil {
 		l.tendRecovery()
+		_ = l.raiseLevel() // A failure is tried again at the next tick.
 		l.fenceSilent()
 		l.expirePins()
 		l.tendMap()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // level returns the timeline's stored level, by whose rules the present command is applied.
@@ -19,7 +20,7 @@ func checkKnown(command *pb.TimelineCommand) error {
 	if command.What == nil || len(command.ProtoReflect().GetUnknown()) > 0 || step != nil && step.What == nil {
 		return level.Unknown("a command in the timeline's log")
 	}
-	return level.Level(max(command.GetRaise(), step.GetBegin().GetLevel())).Check()
+	return level.Level(max(command.GetRaise(), step.GetBegin().GetLevel(), command.GetRoster().GetLevels().GetServers())).Check()
 }
 
 // raise never lowers the level. A halted timeline makes no events, so the shards then hear of it in the next era.
@@ -54,15 +55,25 @@ func (u update) levelEra(ofShards int32) {
 	}
 }
 
-// raiseLevel comes before a new leader serves anybody. By then it has applied all of the earlier leaders' commands.
+// raiseLevel brings the timeline's level and the roster's to the higher of the two. Either may be behind
+// after a recovery. A new leader does that before it serves anybody, and then at every tick.
 func (l *leader) raiseLevel() error {
 	for {
 		var stored level.Level
-		l.group.View(func(pebble.Reader) { stored = l.machine.level() })
-		if stored >= level.Lowest {
+		var current *pb.Cluster
+		l.group.View(func(pebble.Reader) { stored, current = l.machine.level(), l.machine.roster })
+		least := &pb.Levels{Servers: int32(stored)}
+		if stored < level.Two { // The cluster is new, or no node of its last release can connect.
+			least = &pb.Levels{Servers: int32(level.Highest), Mounts: int32(level.Highest)}
+		}
+		if err := l.changeRoster(l.ctx, roster.Raise(current, least), nil); err != nil {
+			return err
+		}
+		want := max(level.Level(least.Servers), roster.Level(current))
+		if stored >= want {
 			return nil
 		}
-		if _, err := propose[pb.Empty](l.ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Raise{Raise: int32(level.Highest)}}); err != nil {
+		if _, err := propose[pb.Empty](l.ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Raise{Raise: int32(want)}}); err != nil {
 			return err
 		}
 	}

@@ -89,6 +89,8 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.Deeds, (*leader).deeds)
 	handle(s, wire.AcceptRecovery, (*leader).acceptRecovery)
 	handle(s, wire.ChangeBackups, (*leader).changeBackups)
+	handle(s, wire.UpgradeStatus, (*leader).upgradeStatus)
+	handle(s, wire.FinishUpgrade, (*leader).finishUpgrade)
 	handle(s, wire.Spread, (*leader).spread)
 	handle(s, wire.Arrival, (*leader).arrival)
 	return s

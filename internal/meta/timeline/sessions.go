@@ -46,9 +46,13 @@ func (u update) open(request *pb.OpenSessionRequest) any {
 		u.emit(&pb.Event{What: &pb.Event_Opened{Opened: &pb.Opened{Credential: u.caller.GetSerial()}}})
 		u.nonces[request.Nonce], u.totals.Unused = id, false
 		u.putSession(&pb.TimelineSession{
-			Session: &pb.Session{Id: uint64(id), Client: request.Client, Opened: u.time, Holder: u.caller},
+			Session: &pb.Session{Id: uint64(id), Client: request.Client, Opened: u.time, Holder: u.caller, Program: request.Program},
 			Nonce:   request.Nonce,
 		})
+	} else if !proto.Equal(request.Program, u.sessions[id].Session.Program) {
+		session := proto.CloneOf(u.sessions[id]) // Replies share the old one.
+		session.Session.Program = request.Program
+		u.putSession(session)
 	}
 	return &pb.OpenSessionReply{Session: uint64(id), Era: u.era()}
 }
@@ -123,7 +127,10 @@ func (l *leader) openSession(ctx context.Context, request *pb.OpenSessionRequest
 	if len(l.clusterMap().Groups) == 0 {
 		return nil, wire.Unavailable("the cluster is new, and waits for its first three stores; if it is not, its meta nodes lack their directories")
 	}
-	request.Client = shorten(request.Client, maxClientName)
+	if err := wire.CheckMountFloor(l.router.Cluster(), wire.LevelOf(request.Program)); err != nil {
+		return nil, err
+	}
+	request.Client, request.Program = shorten(request.Client, maxClientName), boundProgram(request.Program)
 	reply, err := propose[pb.OpenSessionReply](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Open{Open: request}})
 	if caller := wire.Caller(ctx); err == nil && !wire.Trusted(caller) {
 		reply.Pass, reply.ReadOnly = l.key.Pass(caller.FirstSerial(), reply.Session), caller.ReadOnly
@@ -278,6 +285,8 @@ func (l *leader) fenceSilent() {
 				reasons[id] = "silent for " + wire.FenceAfter.String()
 			} else if roster.Revoked(l.machine.roster, session.Session.Holder.GetSerial()) {
 				reasons[id] = "its credential was revoked"
+			} else if wire.LevelOf(session.Session.Program) < roster.MountFloor(l.machine.roster) {
+				reasons[id] = "its release is below the mount floor" // It was opened just as the floor rose.
 			}
 		}
 		l.forgetOldLocked()

@@ -51,7 +51,7 @@ func (u update) spreads(parent uint64) bool {
 		depth++
 	}
 	byShape := large || width > widestAbove && widestAbove < wideDir
-	return depth <= spreadDepth || byShape && u.level() >= level.Two
+	return depth <= spreadDepth || byShape && u.level() >= level.Two || u.level().MadeUp()
 }
 
 func subdirectories(dir *pb.TimelineDir) (count uint64) {

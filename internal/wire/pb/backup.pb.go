@@ -506,6 +506,7 @@ type StoreNote struct {
 	Backups       *Backups               `protobuf:"bytes,2,opt,name=backups,proto3" json:"backups,omitempty"`
 	Revoked       []uint64               `protobuf:"fixed64,3,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`                          // Every credential that any roster has listed, sorted.
 	RosterVersion uint64                 `protobuf:"varint,4,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"` // The highest that a restored cluster has had.
+	Levels        *Levels                `protobuf:"bytes,270,opt,name=levels,proto3" json:"levels,omitempty"`                                   // The highest that any roster has had.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +567,13 @@ func (x *StoreNote) GetRosterVersion() uint64 {
 		return x.RosterVersion
 	}
 	return 0
+}
+
+func (x *StoreNote) GetLevels() *Levels {
+	if x != nil {
+		return x.Levels
+	}
+	return nil
 }
 
 // Retention is a shard's account of the data versions that are filed under one backup.
@@ -785,12 +793,13 @@ const file_backup_proto_rawDesc = "" +
 	"\x05parts\x18\x04 \x03(\v2\x1c.realmfs.BackupManifest.PartR\x05parts\x1a4\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x16\n" +
-	"\x06sha256\x18\x02 \x01(\fR\x06sha256\"\x92\x01\n" +
+	"\x06sha256\x18\x02 \x01(\fR\x06sha256\"\xbc\x01\n" +
 	"\tStoreNote\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12*\n" +
 	"\abackups\x18\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\x12\x18\n" +
 	"\arevoked\x18\x03 \x03(\x06R\arevoked\x12%\n" +
-	"\x0eroster_version\x18\x04 \x01(\x04R\rrosterVersion\"[\n" +
+	"\x0eroster_version\x18\x04 \x01(\x04R\rrosterVersion\x12(\n" +
+	"\x06levels\x18\x8e\x02 \x01(\v2\x0f.realmfs.LevelsR\x06levels\"[\n" +
 	"\tRetention\x12\x1a\n" +
 	"\bversions\x18\x01 \x01(\x04R\bversions\x12\x18\n" +
 	"\aexpired\x18\x02 \x01(\bR\aexpired\x12\x18\n" +
@@ -821,6 +830,7 @@ var file_backup_proto_goTypes = []any{
 	(*BackupRequest_Begin)(nil), // 8: realmfs.BackupRequest.Begin
 	(*BackupManifest_Part)(nil), // 9: realmfs.BackupManifest.Part
 	(*Cluster)(nil),             // 10: realmfs.Cluster
+	(*Levels)(nil),              // 11: realmfs.Levels
 }
 var file_backup_proto_depIdxs = []int32{
 	0,  // 0: realmfs.Backups.kept:type_name -> realmfs.Backup
@@ -829,11 +839,12 @@ var file_backup_proto_depIdxs = []int32{
 	10, // 3: realmfs.BackupManifest.roster:type_name -> realmfs.Cluster
 	9,  // 4: realmfs.BackupManifest.parts:type_name -> realmfs.BackupManifest.Part
 	1,  // 5: realmfs.StoreNote.backups:type_name -> realmfs.Backups
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	11, // 6: realmfs.StoreNote.levels:type_name -> realmfs.Levels
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }

@@ -1022,14 +1022,15 @@ type StoreStatus struct {
 	Groups       []*GroupStatus `protobuf:"bytes,151,rep,name=groups,proto3" json:"groups,omitempty"`                                  // Those of which it holds or lacks anything, by id.
 	GarbageBytes uint64         `protobuf:"varint,152,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"` // What compaction would return if the store were full.
 	// What repair could still put here. Unlike a client, it may use the margin.
-	RoomBytes     uint64 `protobuf:"varint,153,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
-	OutOfRoom     bool   `protobuf:"varint,154,opt,name=out_of_room,json=outOfRoom,proto3" json:"out_of_room,omitempty"`     // For some seconds, no copy that it fetched has fitted.
-	HungSeconds   uint32 `protobuf:"varint,155,opt,name=hung_seconds,json=hungSeconds,proto3" json:"hung_seconds,omitempty"` // For how long its disk has not answered, once that is too long.
-	LatelyFull    bool   `protobuf:"varint,157,opt,name=lately_full,json=latelyFull,proto3" json:"lately_full,omitempty"`    // It is full, or was so lately that clients may still think so.
-	SpareBytes    uint64 `protobuf:"varint,280,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`    // Its margin, or the free bytes that nobody has reserved if those are fewer.
-	Listed        uint64 `protobuf:"varint,156,opt,name=listed,proto3" json:"listed,omitempty"`                              // Names that it has had from the shards since it started.
-	Reads         uint64 `protobuf:"varint,200,opt,name=reads,proto3" json:"reads,omitempty"`                                // Served from its disk since it started.
-	ProxyReads    uint64 `protobuf:"varint,201,opt,name=proxy_reads,json=proxyReads,proto3" json:"proxy_reads,omitempty"`    // Served as a proxy since it started.
+	RoomBytes     uint64   `protobuf:"varint,153,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
+	OutOfRoom     bool     `protobuf:"varint,154,opt,name=out_of_room,json=outOfRoom,proto3" json:"out_of_room,omitempty"`     // For some seconds, no copy that it fetched has fitted.
+	HungSeconds   uint32   `protobuf:"varint,155,opt,name=hung_seconds,json=hungSeconds,proto3" json:"hung_seconds,omitempty"` // For how long its disk has not answered, once that is too long.
+	LatelyFull    bool     `protobuf:"varint,157,opt,name=lately_full,json=latelyFull,proto3" json:"lately_full,omitempty"`    // It is full, or was so lately that clients may still think so.
+	SpareBytes    uint64   `protobuf:"varint,280,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`    // Its margin, or the free bytes that nobody has reserved if those are fewer.
+	Listed        uint64   `protobuf:"varint,156,opt,name=listed,proto3" json:"listed,omitempty"`                              // Names that it has had from the shards since it started.
+	Reads         uint64   `protobuf:"varint,200,opt,name=reads,proto3" json:"reads,omitempty"`                                // Served from its disk since it started.
+	ProxyReads    uint64   `protobuf:"varint,201,opt,name=proxy_reads,json=proxyReads,proto3" json:"proxy_reads,omitempty"`    // Served as a proxy since it started.
+	Program       *Program `protobuf:"bytes,270,opt,name=program,proto3" json:"program,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1251,6 +1252,13 @@ func (x *StoreStatus) GetProxyReads() uint64 {
 		return x.ProxyReads
 	}
 	return 0
+}
+
+func (x *StoreStatus) GetProgram() *Program {
+	if x != nil {
+		return x.Program
+	}
+	return nil
 }
 
 // GroupStatus is how one store is doing with one replica group.
@@ -1617,7 +1625,7 @@ const file_store_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12$\n" +
 	"\x04base\x18\x02 \x01(\v2\x10.realmfs.VersionR\x04base\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12#\n" +
-	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\xce\x06\n" +
+	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\xfb\x06\n" +
 	"\vStoreStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1b\n" +
@@ -1653,7 +1661,8 @@ const file_store_proto_rawDesc = "" +
 	"\x06listed\x18\x9c\x01 \x01(\x04R\x06listed\x12\x15\n" +
 	"\x05reads\x18\xc8\x01 \x01(\x04R\x05reads\x12 \n" +
 	"\vproxy_reads\x18\xc9\x01 \x01(\x04R\n" +
-	"proxyReads\"\xb9\x01\n" +
+	"proxyReads\x12+\n" +
+	"\aprogram\x18\x8e\x02 \x01(\v2\x10.realmfs.ProgramR\aprogram\"\xb9\x01\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
@@ -1710,6 +1719,7 @@ var file_store_proto_goTypes = []any{
 	(*Version)(nil),             // 18: realmfs.Version
 	(*Context)(nil),             // 19: realmfs.Context
 	(*LogPoint)(nil),            // 20: realmfs.LogPoint
+	(*Program)(nil),             // 21: realmfs.Program
 }
 var file_store_proto_depIdxs = []int32{
 	18, // 0: realmfs.WriteRequest.version:type_name -> realmfs.Version
@@ -1733,15 +1743,16 @@ var file_store_proto_depIdxs = []int32{
 	18, // 18: realmfs.Overwrite.version:type_name -> realmfs.Version
 	18, // 19: realmfs.Overwrite.base:type_name -> realmfs.Version
 	14, // 20: realmfs.StoreStatus.groups:type_name -> realmfs.GroupStatus
-	18, // 21: realmfs.InventoryRequest.after:type_name -> realmfs.Version
-	18, // 22: realmfs.InventoryReply.versions:type_name -> realmfs.Version
-	18, // 23: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
-	18, // 24: realmfs.InventoryReply.resume:type_name -> realmfs.Version
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	21, // 21: realmfs.StoreStatus.program:type_name -> realmfs.Program
+	18, // 22: realmfs.InventoryRequest.after:type_name -> realmfs.Version
+	18, // 23: realmfs.InventoryReply.versions:type_name -> realmfs.Version
+	18, // 24: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
+	18, // 25: realmfs.InventoryReply.resume:type_name -> realmfs.Version
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }

@@ -81,7 +81,8 @@ func (ArrangeStoresRequest_What) EnumDescriptor() ([]byte, []int) {
 type OpenSessionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Client        string                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
-	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"` // Random, so that a repeat opens no second session.
+	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`     // Random, so that a repeat opens no second session.
+	Program       *Program               `protobuf:"bytes,270,opt,name=program,proto3" json:"program,omitempty"` // A repeat replaces it, as when another program takes the session over.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,6 +129,13 @@ func (x *OpenSessionRequest) GetNonce() uint64 {
 		return x.Nonce
 	}
 	return 0
+}
+
+func (x *OpenSessionRequest) GetProgram() *Program {
+	if x != nil {
+		return x.Program
+	}
+	return nil
 }
 
 type OpenSessionReply struct {
@@ -1747,6 +1755,7 @@ type MetaReport struct {
 	Copied        bool                   `protobuf:"varint,8,opt,name=copied,proto3" json:"copied,omitempty"`      // and whether it has most of that.
 	Behind        uint64                 `protobuf:"varint,9,opt,name=behind,proto3" json:"behind,omitempty"`      // A bit for each seat of its crew that is not abreast in some group that it leads.
 	Stranded      bool                   `protobuf:"varint,10,opt,name=stranded,proto3" json:"stranded,omitempty"` // It is an heir, and has long failed to fetch its seat's data.
+	Program       *Program               `protobuf:"bytes,270,opt,name=program,proto3" json:"program,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1849,6 +1858,13 @@ func (x *MetaReport) GetStranded() bool {
 		return x.Stranded
 	}
 	return false
+}
+
+func (x *MetaReport) GetProgram() *Program {
+	if x != nil {
+		return x.Program
+	}
+	return nil
 }
 
 type MetaReportReply struct {
@@ -2414,10 +2430,11 @@ var File_timeline_proto protoreflect.FileDescriptor
 
 const file_timeline_proto_rawDesc = "" +
 	"\n" +
-	"\x0etimeline.proto\x12\arealmfs\x1a\x0eactivity.proto\x1a\fbackup.proto\x1a\vstore.proto\x1a\vtypes.proto\"B\n" +
+	"\x0etimeline.proto\x12\arealmfs\x1a\x0eactivity.proto\x1a\fbackup.proto\x1a\vstore.proto\x1a\vtypes.proto\"o\n" +
 	"\x12OpenSessionRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"p\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12+\n" +
+	"\aprogram\x18\x8e\x02 \x01(\v2\x10.realmfs.ProgramR\aprogram\"p\n" +
 	"\x10OpenSessionReply\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04pass\x18\x02 \x01(\fR\x04pass\x12\x1b\n" +
@@ -2565,7 +2582,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\")\n" +
 	"\rCallBackReply\x12\x18\n" +
-	"\afailure\x18\x01 \x01(\tR\afailure\"\x95\x02\n" +
+	"\afailure\x18\x01 \x01(\tR\afailure\"\xc2\x02\n" +
 	"\n" +
 	"MetaReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
@@ -2580,7 +2597,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\x06copied\x18\b \x01(\bR\x06copied\x12\x16\n" +
 	"\x06behind\x18\t \x01(\x04R\x06behind\x12\x1a\n" +
 	"\bstranded\x18\n" +
-	" \x01(\bR\bstranded\"v\n" +
+	" \x01(\bR\bstranded\x12+\n" +
+	"\aprogram\x18\x8e\x02 \x01(\v2\x10.realmfs.ProgramR\aprogram\"v\n" +
 	"\x0fMetaReportReply\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x16\n" +
 	"\x06outage\x18\x02 \x01(\bR\x06outage\x12!\n" +
@@ -2659,57 +2677,60 @@ var file_timeline_proto_goTypes = []any{
 	(*ConfirmSnapshotReply)(nil),   // 28: realmfs.ConfirmSnapshotReply
 	(*SessionsReply_State)(nil),    // 29: realmfs.SessionsReply.State
 	(*TimelineStatus_Restore)(nil), // 30: realmfs.TimelineStatus.Restore
-	(*Activity)(nil),               // 31: realmfs.Activity
-	(*MapChange)(nil),              // 32: realmfs.MapChange
-	(*Cluster)(nil),                // 33: realmfs.Cluster
-	(*Snapshot)(nil),               // 34: realmfs.Snapshot
-	(*LogPoint)(nil),               // 35: realmfs.LogPoint
-	(*Recovery)(nil),               // 36: realmfs.Recovery
-	(*Backups)(nil),                // 37: realmfs.Backups
-	(*StoreStatus)(nil),            // 38: realmfs.StoreStatus
-	(*ExpiringCredential)(nil),     // 39: realmfs.ExpiringCredential
-	(*Seat)(nil),                   // 40: realmfs.Seat
-	(*Session)(nil),                // 41: realmfs.Session
+	(*Program)(nil),                // 31: realmfs.Program
+	(*Activity)(nil),               // 32: realmfs.Activity
+	(*MapChange)(nil),              // 33: realmfs.MapChange
+	(*Cluster)(nil),                // 34: realmfs.Cluster
+	(*Snapshot)(nil),               // 35: realmfs.Snapshot
+	(*LogPoint)(nil),               // 36: realmfs.LogPoint
+	(*Recovery)(nil),               // 37: realmfs.Recovery
+	(*Backups)(nil),                // 38: realmfs.Backups
+	(*StoreStatus)(nil),            // 39: realmfs.StoreStatus
+	(*ExpiringCredential)(nil),     // 40: realmfs.ExpiringCredential
+	(*Seat)(nil),                   // 41: realmfs.Seat
+	(*Session)(nil),                // 42: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
-	31, // 0: realmfs.HeartbeatRequest.activity:type_name -> realmfs.Activity
-	32, // 1: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
-	33, // 2: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
-	29, // 3: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
-	10, // 4: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	34, // 5: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
-	10, // 6: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	34, // 7: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	34, // 8: realmfs.SnapshotReply.earlier:type_name -> realmfs.Snapshot
-	35, // 9: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
-	32, // 10: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	33, // 11: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	36, // 12: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	35, // 13: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
-	37, // 14: realmfs.JoinReply.backups:type_name -> realmfs.Backups
-	38, // 15: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	35, // 16: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
-	32, // 17: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	33, // 18: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	36, // 19: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	35, // 20: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
-	37, // 21: realmfs.ReportReply.backups:type_name -> realmfs.Backups
-	35, // 22: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
-	32, // 23: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	39, // 24: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
-	30, // 25: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	36, // 26: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	30, // 27: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	37, // 28: realmfs.TimelineStatus.backups:type_name -> realmfs.Backups
-	33, // 29: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	40, // 30: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
-	0,  // 31: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	41, // 32: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	31, // 0: realmfs.OpenSessionRequest.program:type_name -> realmfs.Program
+	32, // 1: realmfs.HeartbeatRequest.activity:type_name -> realmfs.Activity
+	33, // 2: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
+	34, // 3: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
+	29, // 4: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
+	10, // 5: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
+	35, // 6: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
+	10, // 7: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
+	35, // 8: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
+	35, // 9: realmfs.SnapshotReply.earlier:type_name -> realmfs.Snapshot
+	36, // 10: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
+	33, // 11: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	34, // 12: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	37, // 13: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	36, // 14: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
+	38, // 15: realmfs.JoinReply.backups:type_name -> realmfs.Backups
+	39, // 16: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	36, // 17: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
+	33, // 18: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	34, // 19: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	37, // 20: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	36, // 21: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
+	38, // 22: realmfs.ReportReply.backups:type_name -> realmfs.Backups
+	36, // 23: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
+	33, // 24: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	40, // 25: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
+	30, // 26: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	37, // 27: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	30, // 28: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	38, // 29: realmfs.TimelineStatus.backups:type_name -> realmfs.Backups
+	31, // 30: realmfs.MetaReport.program:type_name -> realmfs.Program
+	34, // 31: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	41, // 32: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
+	0,  // 33: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
+	42, // 34: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_timeline_proto_init() }

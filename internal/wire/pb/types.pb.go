@@ -1354,6 +1354,7 @@ type Session struct {
 	Client        string                 `protobuf:"bytes,2,opt,name=client,proto3" json:"client,omitempty"` // Host, process and mount point, for people.
 	Opened        int64                  `protobuf:"varint,3,opt,name=opened,proto3" json:"opened,omitempty"`
 	Holder        *Holder                `protobuf:"bytes,4,opt,name=holder,proto3" json:"holder,omitempty"` // The credential that opened it.
+	Program       *Program               `protobuf:"bytes,270,opt,name=program,proto3" json:"program,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1412,6 +1413,13 @@ func (x *Session) GetOpened() int64 {
 func (x *Session) GetHolder() *Holder {
 	if x != nil {
 		return x.Holder
+	}
+	return nil
+}
+
+func (x *Session) GetProgram() *Program {
+	if x != nil {
+		return x.Program
 	}
 	return nil
 }
@@ -1741,6 +1749,7 @@ type Cluster struct {
 	Revoked       []uint64 `protobuf:"fixed64,60,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`                        // The serial numbers of credentials, sorted.
 	Removed       []string `protobuf:"bytes,120,rep,name=removed,proto3" json:"removed,omitempty"`                                // Meta nodes that have left, oldest first. Mounts may still be given their addresses.
 	RestoredFrom  uint64   `protobuf:"varint,380,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"` // The number of the last backup that was restored, or 0.
+	Levels        *Levels  `protobuf:"bytes,270,opt,name=levels,proto3" json:"levels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1850,6 +1859,13 @@ func (x *Cluster) GetRestoredFrom() uint64 {
 		return x.RestoredFrom
 	}
 	return 0
+}
+
+func (x *Cluster) GetLevels() *Levels {
+	if x != nil {
+		return x.Levels
+	}
+	return nil
 }
 
 // Recovery describes the latest recovery from a loss of metadata. It begins an era:
@@ -2501,6 +2517,112 @@ func (x *RestoreTrace) GetTop() uint64 {
 	return 0
 }
 
+// Levels are the format levels that a cluster's programs must be able to run. They never fall, and 0 means level.Two.
+type Levels struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Servers       int32                  `protobuf:"varint,1,opt,name=servers,proto3" json:"servers,omitempty"`
+	Mounts        int32                  `protobuf:"varint,2,opt,name=mounts,proto3" json:"mounts,omitempty"` // The mount floor.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Levels) Reset() {
+	*x = Levels{}
+	mi := &file_types_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Levels) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Levels) ProtoMessage() {}
+
+func (x *Levels) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Levels.ProtoReflect.Descriptor instead.
+func (*Levels) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Levels) GetServers() int32 {
+	if x != nil {
+		return x.Servers
+	}
+	return 0
+}
+
+func (x *Levels) GetMounts() int32 {
+	if x != nil {
+		return x.Mounts
+	}
+	return 0
+}
+
+// Program is what a node runs.
+type Program struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Release       string                 `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"` // For people.
+	Level         int32                  `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`    // The highest.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Program) Reset() {
+	*x = Program{}
+	mi := &file_types_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Program) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Program) ProtoMessage() {}
+
+func (x *Program) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Program.ProtoReflect.Descriptor instead.
+func (*Program) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Program) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *Program) GetLevel() int32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
 // A cut hides the objects from its index on that are older than its generation. A
 // truncation has removed them from the file, and their records wait to be dropped.
 type Inode_Cut struct {
@@ -2514,7 +2636,7 @@ type Inode_Cut struct {
 
 func (x *Inode_Cut) Reset() {
 	*x = Inode_Cut{}
-	mi := &file_types_proto_msgTypes[26]
+	mi := &file_types_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2648,7 @@ func (x *Inode_Cut) String() string {
 func (*Inode_Cut) ProtoMessage() {}
 
 func (x *Inode_Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[26]
+	mi := &file_types_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2695,7 @@ type Group_Displaced struct {
 
 func (x *Group_Displaced) Reset() {
 	*x = Group_Displaced{}
-	mi := &file_types_proto_msgTypes[27]
+	mi := &file_types_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2707,7 @@ func (x *Group_Displaced) String() string {
 func (*Group_Displaced) ProtoMessage() {}
 
 func (x *Group_Displaced) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[27]
+	mi := &file_types_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,12 +2873,13 @@ const file_types_proto_rawDesc = "" +
 	"\x12ExpiringCredential\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x18\n" +
-	"\aexpires\x18\x03 \x01(\x03R\aexpires\"r\n" +
+	"\aexpires\x18\x03 \x01(\x03R\aexpires\"\x9f\x01\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x12\x16\n" +
 	"\x06opened\x18\x03 \x01(\x03R\x06opened\x12'\n" +
-	"\x06holder\x18\x04 \x01(\v2\x0f.realmfs.HolderR\x06holder\"\xb2\x03\n" +
+	"\x06holder\x18\x04 \x01(\v2\x0f.realmfs.HolderR\x06holder\x12+\n" +
+	"\aprogram\x18\x8e\x02 \x01(\v2\x10.realmfs.ProgramR\aprogram\"\xb2\x03\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -2788,7 +2911,7 @@ const file_types_proto_rawDesc = "" +
 	"\tMapChange\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12&\n" +
 	"\x06stores\x18\x02 \x03(\v2\x0e.realmfs.StoreR\x06stores\x12&\n" +
-	"\x06groups\x18\x03 \x03(\v2\x0e.realmfs.GroupR\x06groups\"\xaa\x02\n" +
+	"\x06groups\x18\x03 \x03(\v2\x0e.realmfs.GroupR\x06groups\"\xd4\x02\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05metas\x18\x02 \x03(\tR\x05metas\x12\x16\n" +
@@ -2800,7 +2923,8 @@ const file_types_proto_rawDesc = "" +
 	"\atenures\x18\b \x01(\x04R\atenures\x12\x18\n" +
 	"\arevoked\x18< \x03(\x06R\arevoked\x12\x18\n" +
 	"\aremoved\x18x \x03(\tR\aremoved\x12$\n" +
-	"\rrestored_from\x18\xfc\x02 \x01(\x04R\frestoredFrom\"\xc1\x02\n" +
+	"\rrestored_from\x18\xfc\x02 \x01(\x04R\frestoredFrom\x12(\n" +
+	"\x06levels\x18\x8e\x02 \x01(\v2\x0f.realmfs.LevelsR\x06levels\"\xc1\x02\n" +
 	"\bRecovery\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12-\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x17.realmfs.Recovery.StageR\x05stage\x12\x12\n" +
@@ -2865,7 +2989,13 @@ const file_types_proto_rawDesc = "" +
 	"\arenamed\x18\xcd\x02 \x01(\bR\arenamed\x12$\n" +
 	"\rdeparted_from\x18\xcf\x02 \x01(\x04R\fdepartedFrom\x12\x17\n" +
 	"\x06shards\x18\xd0\x02 \x03(\rR\x06shards\x12\x11\n" +
-	"\x03top\x18\xd1\x02 \x01(\x04R\x03topB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\x03top\x18\xd1\x02 \x01(\x04R\x03top\":\n" +
+	"\x06Levels\x12\x18\n" +
+	"\aservers\x18\x01 \x01(\x05R\aservers\x12\x16\n" +
+	"\x06mounts\x18\x02 \x01(\x05R\x06mounts\"9\n" +
+	"\aProgram\x12\x18\n" +
+	"\arelease\x18\x01 \x01(\tR\arelease\x12\x14\n" +
+	"\x05level\x18\x02 \x01(\x05R\x05levelB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_types_proto_rawDescOnce sync.Once
@@ -2880,7 +3010,7 @@ func file_types_proto_rawDescGZIP() []byte {
 }
 
 var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_types_proto_goTypes = []any{
 	(Failure_Code)(0),          // 0: realmfs.Failure.Code
 	(Recovery_Stage)(0),        // 1: realmfs.Recovery.Stage
@@ -2910,37 +3040,41 @@ var file_types_proto_goTypes = []any{
 	(*Seat)(nil),               // 25: realmfs.Seat
 	(*Quota)(nil),              // 26: realmfs.Quota
 	(*RestoreTrace)(nil),       // 27: realmfs.RestoreTrace
-	(*Inode_Cut)(nil),          // 28: realmfs.Inode.Cut
-	(*Group_Displaced)(nil),    // 29: realmfs.Group.Displaced
-	nil,                        // 30: realmfs.LogPoints.GroupsEntry
+	(*Levels)(nil),             // 28: realmfs.Levels
+	(*Program)(nil),            // 29: realmfs.Program
+	(*Inode_Cut)(nil),          // 30: realmfs.Inode.Cut
+	(*Group_Displaced)(nil),    // 31: realmfs.Group.Displaced
+	nil,                        // 32: realmfs.LogPoints.GroupsEntry
 }
 var file_types_proto_depIdxs = []int32{
 	0,  // 0: realmfs.Failure.code:type_name -> realmfs.Failure.Code
 	5,  // 1: realmfs.Object.version:type_name -> realmfs.Version
 	7,  // 2: realmfs.Inode.xattrs:type_name -> realmfs.Xattr
 	4,  // 3: realmfs.Inode.context:type_name -> realmfs.Context
-	28, // 4: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
+	30, // 4: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
 	13, // 5: realmfs.Snapshot.hold:type_name -> realmfs.Hold
 	13, // 6: realmfs.Snapshot.later_holds:type_name -> realmfs.Hold
 	12, // 7: realmfs.Snapshot.hidden:type_name -> realmfs.Hidden
 	14, // 8: realmfs.Session.holder:type_name -> realmfs.Holder
-	29, // 9: realmfs.Group.displaced:type_name -> realmfs.Group.Displaced
-	17, // 10: realmfs.MapChange.stores:type_name -> realmfs.Store
-	18, // 11: realmfs.MapChange.groups:type_name -> realmfs.Group
-	24, // 12: realmfs.Cluster.crews:type_name -> realmfs.Crew
-	1,  // 13: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
-	30, // 14: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
-	25, // 15: realmfs.Crew.seats:type_name -> realmfs.Seat
-	10, // 16: realmfs.RestoreTrace.target:type_name -> realmfs.Place
-	11, // 17: realmfs.RestoreTrace.undo:type_name -> realmfs.Snapshot
-	11, // 18: realmfs.RestoreTrace.rescues:type_name -> realmfs.Snapshot
-	10, // 19: realmfs.RestoreTrace.set_aside_from:type_name -> realmfs.Place
-	22, // 20: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	29, // 9: realmfs.Session.program:type_name -> realmfs.Program
+	31, // 10: realmfs.Group.displaced:type_name -> realmfs.Group.Displaced
+	17, // 11: realmfs.MapChange.stores:type_name -> realmfs.Store
+	18, // 12: realmfs.MapChange.groups:type_name -> realmfs.Group
+	24, // 13: realmfs.Cluster.crews:type_name -> realmfs.Crew
+	28, // 14: realmfs.Cluster.levels:type_name -> realmfs.Levels
+	1,  // 15: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
+	32, // 16: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
+	25, // 17: realmfs.Crew.seats:type_name -> realmfs.Seat
+	10, // 18: realmfs.RestoreTrace.target:type_name -> realmfs.Place
+	11, // 19: realmfs.RestoreTrace.undo:type_name -> realmfs.Snapshot
+	11, // 20: realmfs.RestoreTrace.rescues:type_name -> realmfs.Snapshot
+	10, // 21: realmfs.RestoreTrace.set_aside_from:type_name -> realmfs.Place
+	22, // 22: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }
@@ -2954,7 +3088,7 @@ func file_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_types_proto_rawDesc), len(file_types_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,9 +12,9 @@ import (
 
 // Restored returns the roster with which the nodes start that are filled from a backup. It keeps
 // the backup's version, so a node that is restored by mistake misleads nobody.
-func Restored(c *pb.Cluster, backup uint64, revoked []uint64) *pb.Cluster {
+func Restored(c *pb.Cluster, backup uint64, noted *pb.StoreNote) *pb.Cluster {
 	c = proto.CloneOf(c)
-	c.RestoredFrom, c.Revoked = backup, JoinRevoked(c.Revoked, revoked)
+	c.RestoredFrom, c.Revoked, c.Levels = backup, JoinRevoked(c.Revoked, noted.GetRevoked()), JoinLevels(c.Levels, noted.GetLevels())
 	for _, crew := range c.Crews {
 		for _, seat := range crew.Seats {
 			seat.Formers, seat.Source = nil, "" // Each occupant gets all its data from the backup.
@@ -32,14 +32,14 @@ func Outranking(c *pb.Cluster, now time.Time) *pb.Cluster {
 }
 
 // WithNote returns a roster that has every revocation that a store remembers, and no lower version
-// than the store has noted. It returns nil if this one does.
+// or levels than the store has noted. It returns nil if this one does.
 func WithNote(c *pb.Cluster, note *pb.StoreNote) *pb.Cluster {
-	revoked := JoinRevoked(c.Revoked, note.GetRevoked())
-	if len(revoked) == len(c.Revoked) && note.GetRosterVersion() <= c.Version {
+	revoked, levels := JoinRevoked(c.Revoked, note.GetRevoked()), JoinLevels(c.Levels, note.GetLevels())
+	if len(revoked) == len(c.Revoked) && levels == c.Levels && note.GetRosterVersion() <= c.Version {
 		return nil
 	}
 	c = proto.CloneOf(c)
-	c.Version, c.Revoked = max(c.Version, note.RosterVersion)+1, revoked
+	c.Version, c.Revoked, c.Levels = max(c.Version, note.RosterVersion)+1, revoked, levels
 	return c
 }
 

@@ -9,7 +9,7 @@
 // roster is never changed in place: the functions here return a new one.
 //
 // Since it reaches every node, and is on each meta node's disk before that listens,
-// the roster also lists the credentials that are revoked.
+// the roster also lists the credentials that are revoked, and has the format levels.
 package roster
 
 import (

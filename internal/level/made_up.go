@@ -1,0 +1,5 @@
+//go:build nextlevel
+
+package level
+
+const madeUpLevels = 1
