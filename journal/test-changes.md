@@ -990,4 +990,4 @@ Somebody who wrote none of them read these changes, and `verdicts.go` and `judge
 ## Rolling upgrades
 
 - `realmfs torture` has the new rounds `upgrade` and `upgrade-kills`, which are played only when named, and the judge has the alarm "upgrade" for them. No older round, rule or limit has changed.
-- The test of roles admits `UpgradeStatus` for supervisors, and `FinishUpgrade` for administrators.
+- The test of roles admits `UpgradeStatus` for supervisors, and `FinishUpgrade` for administrators. The hostile client can now fill an `int32`, since `OpenSession` has one.

@@ -71,6 +71,8 @@ func (b *babbler) value(field protoreflect.FieldDescriptor, empty protoreflect.V
 		return protoreflect.ValueOfBytes([]byte(pick(b, "a", "b", "frame", "shot", "all", odd, odd)))
 	case protoreflect.Uint32Kind, protoreflect.Fixed32Kind:
 		return protoreflect.ValueOfUint32(uint32(n))
+	case protoreflect.Int32Kind:
+		return protoreflect.ValueOfInt32(int32(n))
 	case protoreflect.Int64Kind:
 		return protoreflect.ValueOfInt64(int64(n))
 	default:
