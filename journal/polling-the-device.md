@@ -5,7 +5,7 @@ Most of the rest was sleeping and waking. Each request woke the reader, its answ
 
 **Roofline** The caller must be woken once for each request. On the virtual machine used here that takes about 35 µs.
 
-**Decision** After an answer the reader polls for 100 µs (`internal/mount/device/reader.go`). Each miss in a row doubles the number of requests for which it does not poll, up to 127. An idle mount does not poll at all.
+**Decision** After an answer the reader polls for 100 µs, and yields its core between reads (`internal/mount/device/reader.go`). Each miss in a row doubles the number of requests for which it does not poll, up to 127. An idle mount does not poll at all.
 A request that waits no longer wakes another worker. It only arranges that the next request will, if one comes (`turn.go`).
 
 A file system that answers ENOENT at once, in series of 100 lookups, on six cores of a noisy virtual machine. Three runs each, in turn:
@@ -18,7 +18,7 @@ A file system that answers ENOENT at once, in series of 100 lookups, on six core
 
 Real saves with a busy loop on every core were the same before and after, within a noise of a third. The mount's CPU for 4 KiB writes rose by 30% there.
 
-**On a quiet machine it may lose.** Three runs each, in turn, on 32 idle cores. Medians, in ms. The second commit has other changes too, so polling is the likely cause and not a proved one.
+**Without the yield it lost on a quiet machine.** Three runs each, in turn, on 32 idle cores. Medians, in ms. The second commit has other changes too. The table above was also made without the yield.
 
 | | `c4729c40` | `c2cb7c29` |
 |---|---|---|
@@ -26,9 +26,23 @@ Real saves with a busy loop on every core were the same before and after, within
 | 24 MiB as OpenEXR writes it | 79, 90, 84 | **101, 100, 94** |
 | 16 MiB in writes of 4 KiB | 156, 148, 131 | **191, 189, 181** |
 
-A polled request takes about 45 µs on both machines. One that is not polled takes 35 µs on the quiet one, and 90 on the noisy one. We guess that the quiet one often runs caller and reader on one core, which polling prevents.
-On the noisy one, polling alone took the three rows from 19, 140 and 373 ms to 15, 83 and 186. With `sched_yield` between reads they were 13, 92 and 198, and with a pause of 4 µs 17, 102 and 211 (one run each).
-The next step is to time those four on a quiet machine, since a yield would let the caller stay on the reader's core.
+There the kernel often runs caller and reader on one core, as 5,000 involuntary switches in 8,000 requests show. That needs no waking at all, and a spinning reader spoils it.
+One program with four modes, on the quiet machine, three runs each. "Busy" is eight cores, each with a busy loop:
+
+| | No polling | Spinning | **With `sched_yield`** | Timing both, and keeping the faster |
+|---|---|---|---|---|
+| An empty request, µs | 21, 21, 19 | 28, 29, 26 | 21, 21, 20 | 24, 26, 21 |
+| 24 MiB as OpenEXR, ms | 86, 146, 88 | 107, 109, 88 | 92, 100, 86 | 96, 98, 98 |
+| 4 KiB writes | 177, 171, 127 | 188, 145, 184 | 158, 171, 132 | 161, 185, 154 |
+| 1 MiB by rename | 10.9, 13.9, 9.4 | 14.0, 13.1, 10.9 | 11.6, 13.8, 11.5 | 10.9, 11.8, 10.1 |
+| A second task | 546, 514, 499 | 342, 515, 349 | 354, 373, 395 | 316, 351, 421 |
+| A small first task without leases | 352, 393, 404 | 374, 445, 389 | 370, 358, 388 | 383, 364, 380 |
+| Busy: OpenEXR | 145, 177, 175 | 143, 130, 156 | 145, 188, 134 | 146, 152, 156 |
+| Busy: 4 KiB writes | 487, 411, 468 | 355, 331, 302 | 386, 281, 296 | 393, 325, 302 |
+| Busy: 1 MiB by rename | 20.5, 18.7, 18.8 | 21.0, 17.2, 19.4 | 25.3, 19.2, 19.6 | 20.6, 17.9, 19.3 |
+
+The yield removes the loss, and keeps the gains on busy cores. In one run on the noisy machine, 4 KiB writes took 373 ms without polling, 186 with spinning and 198 with the yield.
+Four Go processors in place of two, with spinning, gave 92, 88 and 90 for OpenEXR and 357, 327 and 329 for the task. With the yield (one run) they gave 101 and 330. That is too little to change the number.
 
 **Why [an earlier spinning reader](cached-requests.md) gained nothing** We think that it was because the device stayed in Go's poller. Every request then still wakes the thread in `epoll_wait`, at the caller's expense.
 Now the poller has an epoll instance of ours, and the device is in that only while somebody sleeps (`waker.go`).

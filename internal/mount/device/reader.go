@@ -18,8 +18,8 @@ const (
 // reader waits for the next request. It belongs to the worker that has the turn.
 //
 // A program's requests come in series, and waking a thread for each takes longer than most answers. So the reader
-// polls briefly before it sleeps. That is wasted on a caller that computes between its calls, and delays one that is
-// waiting for the reader's own core. So each miss in a row doubles the number of requests for which the reader
+// polls briefly before it sleeps. That is wasted on a caller that computes between its calls, and can cost the
+// reader its core on a busy machine. So each miss in a row doubles the number of requests for which the reader
 // sleeps at once. journal/polling-the-device.md has the measurements.
 type reader struct {
 	waker          waker
@@ -57,6 +57,7 @@ func (r *reader) poll(try func() bool) (found bool) {
 	}
 	began := time.Now()
 	for !found && time.Since(began) < pollFor {
+		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // The caller may have been woken on this core, which is fastest.
 		found = try()
 	}
 	if found && time.Since(began) < 2*pollFor { // Any later, and the reader has lost its core meanwhile.
