@@ -34,5 +34,16 @@ On a quiet machine with 32 cores, `burst --duration 8s`, three runs each in turn
 | `c2cb7c29` | 53, 43, 50 | 1,127 | 14 | 63 | 2.7 |
 | and four processors in each mount | 46, 53, 52 | 1,134 | 21 | 67 | 2.9 |
 
-**So below overload, turns save work but leave the p99 as it is.** No store's sync took over 4 ms. What is left is a queue at the kernel's lock of the busiest directory.
+In those runs, turns saved work but left the p99 as it was. No store's sync took over 4 ms. What is left is a queue at the kernel's lock of the busiest directory.
 A create or a rename holds that while it waits for another frame's writes (2.1 ms), its staging (1.9) and its commit (1.4), and then for its own commit. Their p99 is 20 ms each.
+
+We repeated that at `24352abf`, whose commits are cheaper and whose reader [yields while it polls](polling-the-device.md). Turns then gained a third:
+
+| | p99 save, ms |
+|---|---|
+| No turns | 70, 55, 61 |
+| Only writes take turns, and operations cut at once | 58, 54, 44 |
+| **Turns** | 39, 38, 38 |
+| Turns, and under contention a first write waits up to 5 ms for queued operations | 42, 38, 39 |
+
+The last was meant to let the creates behind a directory's lock go first. It gained nothing, and was not kept.

@@ -47,3 +47,14 @@ We left that. Such a commit may also truncate a file, and a live client may take
 ## A write has no callbacks
 
 The client called back into the mount from inside a write's admission, in four ways. `PendingWrite.Try` now returns at those points, and `internal/mount/delivery.go` takes the steps. An interface with four methods would have been a smaller change, but still callbacks.
+
+## Beside a store that fails
+
+At `24352abf` on a quiet machine with 32 cores, 700 saves a second and phases of 4 s. Each figure is a p99 save over that before, and the target is 1.5. `store-wiped` was not run.
+
+| | Control | During | After its return |
+|---|---|---|---|
+| `store-killed` | 0.95, 1.10, 1.19 | 1.01, 1.24, 0.75 | **1.71**, 1.04, 1.00 |
+| `store-paused` | 0.95, 0.60, 1.02 | 1.18, 0.29, 0.85 | 1.12, 0.40, 0.92 |
+
+Two runs have a control that is off by more than a tenth, and show nothing. The cause of the 1.71 was not traced.
