@@ -991,3 +991,8 @@ Somebody who wrote none of them read these changes, and `verdicts.go` and `judge
 
 - `realmfs torture` has the new rounds `upgrade` and `upgrade-kills`, which are played only when named, and the judge has the alarm "upgrade" for them. No older round, rule or limit has changed.
 - The test of roles admits `UpgradeStatus` for supervisors, and `FinishUpgrade` for administrators. The hostile client can now fill an `int32`, since `OpenSession` has one.
+
+## A distant site
+
+- `realmfs torture --site` is new. It puts all mounts but the first 70 ms away, behind two site caches with faults of their own. Those are not recorded, so they excuse nothing.
+  The final audit runs at home without caches. The judge has one more count, and no other rule or limit. Runs without the option draw and play what they did.
