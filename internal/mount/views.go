@@ -24,9 +24,10 @@ import (
 // madeUp is the ID of what has no backing. No shard has such an inode, and the client refuses every change to it.
 var madeUp = client.Node{Snapshot: 1, Ino: uint64(realm.DirIno(realm.Timeline, 1))}
 
-// exists is for pruning, which takes away the names of what does not. A made-up name must stay, or a task loses its bind.
-func (f *fileSystem) exists(ctx context.Context, id client.Node) bool {
-	return id == madeUp || f.client.Exists(ctx, id)
+// exists is for pruning, which takes away the names of what does not. A view's name must stay, even
+// if its backing has been removed, or a task loses the binds below it.
+func (f *fileSystem) exists(ctx context.Context, n *node) bool {
+	return n.view != nil || f.client.Exists(ctx, n.ID)
 }
 
 // view is a directory or a link in a task's view. One without a task is a gate.

@@ -42,13 +42,13 @@ type Kernel interface {
 type pruner[N Node[N]] struct {
 	table  *Table[N]
 	kernel Kernel
-	exists func(context.Context, client.Node) bool // True if in doubt.
+	exists func(context.Context, N) bool // True if in doubt.
 	limit  int
 }
 
 // Prune keeps the nodes that the kernel does not use within so many bytes, until ctx ends.
 // exists tells whether a file or directory still does, and must report true if in doubt.
-func Prune[N Node[N]](ctx context.Context, table *Table[N], kernel Kernel, exists func(context.Context, client.Node) bool, bytes int64) {
+func Prune[N Node[N]](ctx context.Context, table *Table[N], kernel Kernel, exists func(context.Context, N) bool, bytes int64) {
 	pruner[N]{table, kernel, exists, max(int(bytes/nodeBytes), minNodes)}.run(ctx)
 }
 
@@ -82,7 +82,7 @@ func (p pruner[N]) shed(ctx context.Context, idle, stubborn []*Inode[N]) {
 		stubborn = idle
 	}
 	for _, n := range stubborn {
-		if !p.exists(ctx, n.ID) {
+		if !p.exists(ctx, n.self) {
 			for _, d := range p.table.latestNames(n) {
 				p.kernel.EntryNotify(d.dir.Number, d.name)
 			}

@@ -56,9 +56,9 @@ func (k toyKernel) wantKept(t *testing.T, nodes []*node) {
 // startPruner takes all snapshots for deleted, and counts the questions to the shards.
 func startPruner(t *testing.T, old bool) (toyKernel, *atomic.Int64) {
 	kernel, asked := toyKernel{newTable(), old}, new(atomic.Int64)
-	exists := func(_ context.Context, id client.Node) bool {
+	exists := func(_ context.Context, n *node) bool {
 		asked.Add(1)
-		return id.Snapshot == 0
+		return n.ID.Snapshot == 0
 	}
 	go Prune(t.Context(), kernel.table, kernel, exists, 0)
 	return kernel, asked
