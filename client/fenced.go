@@ -153,9 +153,9 @@ func (f *File) MappedBy(process uint32) {
 }
 
 // lostMappedWritesLocked returns why stores that this handle would confirm may have been lost, or nil.
-// The kernel never learns of an EIO, so that goes also to the handles that cannot have made them.
-func (f *File) lostMappedWritesLocked() error {
-	if (f.mappable || Errno(f.inode.lostMappedWrites) == syscall.EIO) && f.openedAt < f.inode.lostMappedWritesAt {
+// A handle that cannot have made them hears of it too, unless it is only being closed and the error is no EIO.
+func (f *File) lostMappedWritesLocked(isSync bool) error {
+	if (f.mappable || isSync || Errno(f.inode.lostMappedWrites) == syscall.EIO) && f.openedAt < f.inode.lostMappedWritesAt {
 		return f.inode.lostMappedWrites
 	}
 	return nil

@@ -257,7 +257,7 @@ func (f *File) Sync(ctx context.Context) error {
 	if err == nil {
 		err = f.confirmLocked(ctx, f.flushed == 0 && f.writes > 0 && !f.synchronous)
 	}
-	return f.reportLocked(cmp.Or(err, f.lostMappedWritesLocked()))
+	return f.reportLocked(cmp.Or(err, f.lostMappedWritesLocked(true)))
 }
 
 // confirmLocked commits the log. If the handle seems to be done, and is the file's only
@@ -298,7 +298,7 @@ func (f *File) confirmLocked(ctx context.Context, done bool) error {
 func (f *File) Flush(ctx context.Context) error {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
-	return f.tellKernelLocked(cmp.Or(f.flushLocked(ctx), f.lostMappedWritesLocked()))
+	return f.tellKernelLocked(cmp.Or(f.flushLocked(ctx), f.lostMappedWritesLocked(false)))
 }
 
 func (f *File) flushLocked(ctx context.Context) error {

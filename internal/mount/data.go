@@ -78,9 +78,9 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 	}
 	if in.WriteFlags&fuse.WRITE_CACHE == 0 {
 		r.noteWrite(in, err)
-	} else if client.Errno(err) == syscall.EIO {
-		// Told of this, the kernel would fail the next fsync or close without asking, and the
-		// mount could not know that a program has heard. The client fails those itself.
+	} else {
+		// Told of an error, the kernel would fail the next fsync or close without asking, and the close with EIO whatever
+		// the cause. The mount could not know that a program has heard, either. So the client fails those calls itself.
 		return uint32(len(data)), fuse.OK
 	}
 	if err != nil {

@@ -175,3 +175,23 @@ func TestMappedWritesPrecedeAWriteWhileTheTopStaysLocked(t *testing.T) {
 	check(t, errors.Join(marker.Sync(), os.Mkdir(cluster.MountPath(1)+"/shot/.snap/done", 0o755)))
 	wantFile(t, cluster.MountPath(1)+"/shot/.snap/done/frame", "pixels")
 }
+
+func TestAMappedWriteAfterARollbackFailsTheCloseWithESTALE(t *testing.T) {
+	d := withoutLeases(t)
+	check(t, os.Mkdir(d.a+"/shot", 0o755))
+	mapper := startWriter(t, d.b+"/shot/frame")
+	mapper.do("close", fine)
+	write(t, d.a+"/shot/frame", "old")
+	check(t, os.Mkdir(d.a+"/shot/.snap/old", 0o755))
+	write(t, d.a+"/shot/frame", "new")
+	mapper.do("reopen in a thread", fine)
+	mapper.do("map", fine)
+	reader := open(t, d.b+"/shot/frame", os.O_RDONLY)
+	check(t, exec.Command(labtest.Binary(t), "snapshot", "rollback", d.a+"/shot", "old", "--yes").Run())
+	mapper.do("store only", fine)
+	mapper.do("unmap", fine)
+	mapper.do("close", syscall.ESTALE.Error())
+	wantErrno(t, reader.Sync(), syscall.ESTALE)
+	check(t, reader.Close())
+	wantFile(t, d.a+"/shot/frame", "old")
+}
