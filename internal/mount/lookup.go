@@ -46,7 +46,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		r.noteTold(at, attr)
 	}
 	if err == nil {
-		r.noteFound(attr)
+		r.noteFound(name, out)
 	}
 	if !isGone(err) || r.lostPin(err) {
 		return r.status(err)

@@ -4,8 +4,9 @@ import (
 	"context"
 	"maps"
 	"sync"
-	"syscall"
 	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/caller"
@@ -20,6 +21,9 @@ import (
 //  2. A request for attributes follows the lookup that found the node, if procfs shows one and the same call at
 //     both, and that call never ends with a lookup. The order alone proves nothing: open(O_PATH) and a later fstat look like one stat.
 //     Nor does a call that changes anything count, since the kernel may refuse it straight after a lookup.
+//  3. Any call can end with a lookup all the same: by crossing into another mount, or at a file, as with ENOTDIR. The thread's
+//     next call can have the same registers, and reach that node by a descriptor. So rule 2 holds only for a directory that
+//     is no mount point of the caller, and for a file of which nobody can have a descriptor.
 
 // maxWalkers bounds the threads that are remembered, each of which takes a descriptor.
 const maxWalkers = 256
@@ -28,9 +32,11 @@ const maxWalkers = 256
 type walker struct {
 	walk    client.Walk
 	checked *node // Whose attributes the thread has last asked for (rule 1).
-	found   client.Node
+	found   *node
+	name    string            // Under which it has found that.
 	call    caller.SystemCall // In which it has found that (rule 2). It is read once for each walk.
 	hasCall bool
+	mounts  *caller.MountTable // The thread's, from before the answer to that lookup (rule 3).
 	watch   caller.Watch
 	used    time.Time
 }
@@ -39,6 +45,7 @@ type walker struct {
 type walkers struct {
 	mu       sync.Mutex
 	byThread map[uint32]*walker
+	mounts   caller.MountTables
 	// All callers in another pid namespace are thread 0. The latest walk that any of
 	// them has begun is as new as each one's own, so it will do for rule 1.
 	hiddenMu sync.Mutex
@@ -95,12 +102,12 @@ func (r *request) attrContext() context.Context {
 		w.begin(r)
 	}
 	w.walk.SkipsTimes = r.node.ID.IsDir() && w.systemCall(r).ShowsNoAttributes()
-	r.walker, w.checked, w.found = w, r.node, client.Node{}
+	r.walker, w.checked, w.found = w, r.node, nil
 	return w.walk.Context(r.ctx)
 }
 
 func (w *walker) begin(r *request) {
-	w.walk, w.hasCall, w.found = r.client.BeginWalk(r.node.ID), false, client.Node{}
+	w.walk, w.hasCall, w.found, w.mounts = r.client.BeginWalk(r.node.ID), false, nil, nil
 }
 
 func (w *walker) systemCall(r *request) caller.SystemCall {
@@ -110,9 +117,15 @@ func (w *walker) systemCall(r *request) caller.SystemCall {
 	return w.call
 }
 
-// continuesAt applies rule 2.
+// continuesAt applies rules 2 and 3.
 func (w *walker) continuesAt(r *request) bool {
-	return w.found == r.node.ID && time.Since(w.used) <= client.MaxAge && w.call == w.watch.SystemCall(r.caller.Pid)
+	if w.found != r.node || time.Since(w.used) > client.MaxAge {
+		return false
+	}
+	if isDir := r.node.ID.IsDir(); isDir && !w.mounts.Lacks(w.name) || !isDir && r.table.MayBeHeld(r.node) {
+		return false
+	}
+	return w.call == w.watch.SystemCall(r.caller.Pid)
 }
 
 // checkedContext returns the context for a lookup in the request's node, or for an open of it.
@@ -130,19 +143,25 @@ func (r *request) checkedContext() context.Context {
 		if w.checked != r.node {
 			w.begin(r)
 		}
-		r.walker, walk, w.found = w, &w.walk, client.Node{}
+		r.walker, walk, w.found = w, &w.walk, nil
 	}
 	walk.SkipsTimes = true // The kernel asks again before it shows them.
 	return walk.Context(r.ctx)
 }
 
 // noteFound follows a lookup that has found something.
-func (r *request) noteFound(found client.Attr) {
+func (r *request) noteFound(name string, answer *fuse.EntryOut) {
 	w := r.walker
-	if w == nil || found.Node.Snapshot != 0 || found.Mode&syscall.S_IFMT == syscall.S_IFLNK {
+	if w == nil || !answer.IsDir() && !answer.IsRegular() { // The kernel opens the other kinds without asking.
 		return
 	}
-	if w.systemCall(r).ChecksEveryStep() {
-		w.found = found.Node
+	found := r.table.Node(answer.NodeId)
+	if found.ID.Snapshot != 0 || !w.systemCall(r).ChecksEveryStep() {
+		return
+	}
+	if w.found, w.name = found, name; !found.ID.IsDir() {
+		r.table.NoteUnheld(found)
+	} else if w.mounts == nil {
+		w.mounts = r.walkers.mounts.Of(r.caller.Pid)
 	}
 }

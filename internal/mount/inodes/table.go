@@ -39,6 +39,7 @@ type Inode[N any] struct {
 
 	// The table's lock guards the rest.
 	lookups  uint64 // The kernel's references.
+	unheld   uint64 // Those of them that have given no program a hold on the node (NoteUnheld).
 	opens    int    // Handles not yet released.
 	mappable int    // Those of them that allow a shared, writable mapping.
 	// names are those under which the kernel has been given the node. One that has proved
@@ -144,7 +145,7 @@ func (t *Table[N]) Forget(number, lookups uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	i := t.byNumber[number].inode()
-	i.lookups -= lookups
+	i.lookups, i.unheld = i.lookups-lookups, 0
 	if i.lookups > 0 || number == fuse.FUSE_ROOT_ID {
 		return
 	}
@@ -225,6 +226,21 @@ func (t *Table[N]) IsOpen(n N) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return n.inode().opens > 0
+}
+
+// NoteUnheld follows a lookup by a call that can keep a file's node only by opening it.
+func (t *Table[N]) NoteUnheld(n N) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n.inode().unheld++
+}
+
+// MayBeHeld reports whether a program may be able to reach a file's node without a lookup, as by a descriptor or a bind mount.
+// One who has had it open may have made either of those without any request.
+func (t *Table[N]) MayBeHeld(n N) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return n.inode().wasOpened || n.inode().unheld != n.inode().lookups
 }
 
 // OpenNodes returns the nodes through which a file is open, in the order of their numbers.

@@ -87,3 +87,38 @@ func TestTwoCallsWithoutClocksAreNotTakenForOne(t *testing.T) {
 		}
 	}
 }
+
+// Each first call ends with its lookup of a node, and the second reaches that by a descriptor. They have the same arguments.
+func TestAStatWithoutClocksThatEndsAtItsLookupIsNotContinued(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root's mount sees its callers' system calls")
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	d, buffer := withoutLeases(t), make([]byte, 1<<20) // It is too large to move with the stack.
+	status := (*unix.Stat_t)(unsafe.Pointer(&buffer[unix.PathMax]))
+	stat := func(path string) unix.Errno {
+		copy(buffer, path+"\x00")
+		_, _, errno := unix.Syscall6(unix.SYS_NEWFSTATAT, 0, uintptr(unsafe.Pointer(&buffer[0])), uintptr(unsafe.Pointer(status)), 0, 0, 0)
+		return errno
+	}
+	write(t, d.a+"/open", "")
+	write(t, d.a+"/named", "")
+	check(t, os.Mkdir(d.a+"/covered", 0o755))
+	held := map[string]*os.File{
+		"/open": open(t, d.b+"/open", os.O_RDONLY), "/named": open(t, d.b+"/named", unix.O_PATH), "/covered": open(t, d.b+"/covered", os.O_RDONLY),
+	}
+	check(t, unix.Mount("cover", d.b+"/covered", "tmpfs", 0, ""))
+	defer func() { check(t, unix.Unmount(d.b+"/covered", unix.MNT_DETACH)) }()
+	for name, file := range held {
+		byDescriptor := fmt.Sprint("/proc/self/fd/", file.Fd())
+		for range 10 { // A shard gives the lease to one who keeps asking.
+			_ = stat(d.b + name + "/") // The files give ENOTDIR.
+		}
+		check(t, os.Chmod(d.a+name, 0o700))
+		if errno := stat(byDescriptor); errno != 0 || status.Mode&0o777 != 0o700 {
+			t.Errorf("after a chmod, %s has mode %o and error %d", name, status.Mode, errno)
+		}
+	}
+}
