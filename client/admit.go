@@ -119,6 +119,7 @@ func (a *admission) lease(ctx context.Context) (met bool, err error) {
 		return false, c.awaitLeaseLocked(ctx, s, n)
 	}
 	a.session = s
+	f.noteAuthorLocked(ctx, a.write.WriteBack)
 	return true, nil
 }
 

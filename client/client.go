@@ -80,6 +80,8 @@ type Config struct {
 	// ClockRate is for simulations, whose nodes all share one clock. The client times its
 	// read leases as if its own ran at this rate. 0 means 1.
 	ClockRate float64
+	// OnSession, if set, is given the key of each new session before that is used.
+	OnSession func(SessionKey)
 	Log       *slog.Logger // Nil for none.
 }
 
@@ -127,6 +129,7 @@ type Client struct {
 	writeBackMappings func(context.Context) // See OnFlush.
 	rolledBack        func(Node)            // See OnRolledBack.
 
+	writers     map[*File]bool    // The handles that are open for writing in this session.
 	holdUps     map[*File]*holdUp // What keeps the client stuck.
 	lostSession *session          // The latest that was lost, under which a stuck client is listed.
 	losses      uint64            // See Losses.
@@ -152,6 +155,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	}
 	c := &Client{
 		config: config, meter: activity.NewMeter(time.Now()), poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
+		writers:   map[*File]bool{},
 		holdUps:   map[*File]*holdUp{},
 		pins:      pins{bySequence: map[uint64]*heldPin{}},
 		interests: map[realm.Shard]*interest{},
@@ -202,8 +206,15 @@ func (c *Client) start(ctx context.Context, node *wire.Node) (err error) {
 }
 
 // Close commits the log, ends the session and stops the client. Once the context
-// has ended it only stops, as a crash would.
+// has ended it only stops, as a crash would. If that has a deadline, the last fifth of
+// the time is kept for ending the session, so that nobody waits for its leases.
 func (c *Client) Close(ctx context.Context) error {
+	flushing := ctx
+	if deadline, limited := ctx.Deadline(); limited {
+		var cancel context.CancelFunc
+		flushing, cancel = context.WithTimeout(ctx, time.Until(deadline)/5*4)
+		defer cancel()
+	}
 	c.mu.Lock()
 	if c.closed {
 		c.mu.Unlock()
@@ -214,17 +225,17 @@ func (c *Client) Close(ctx context.Context) error {
 	c.session.log.EndSplitWrites()
 	err := interrupted(ctx)
 	if err == nil {
-		err = c.barrierLocked(ctx)
+		err = c.barrierLocked(flushing)
 	}
 	s := c.session
-	c.awaitFinishedLocked(ctx, wire.LongPoll) // What has a mark when the session ends is never finished.
+	c.awaitFinishedLocked(flushing, wire.LongPoll) // What has a mark when the session ends is never finished.
 	giveBack := c.giveBack(s)
 	c.giveBackRoomLocked(s)
 	c.abandonLocked(s)
 	c.mu.Unlock()
 
 	if ctx.Err() == nil {
-		giveBack(ctx)
+		giveBack(flushing)
 		_, ending := wire.EndSession.Ask(ctx, c.router, realm.Timeline, &pb.EndSessionRequest{Session: uint64(s.id), Pass: s.pass})
 		if ending != nil && !wire.Is(ending, pb.Failure_FENCED) {
 			err = errors.Join(err, fmt.Errorf("ending the session: %w", ending))

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"slices"
 	"syscall"
 	"time"
 
@@ -24,9 +23,12 @@ import (
 //     A handle that is released unheard holds the client up until an operator resets it.
 //   - A handle that has lost a lock holds it up until the lock's owner lets go, by an unlock or a
 //     close (P5). An error is not enough: the program would clean up in the belief that it has the lock.
+//
+// What only tasks have lost holds up nobody else (tasks.go).
 
 // Losses returns a count that rises whenever accepted writes are lost, or a file loses its session while it is open for writing.
 // If it is the same before some writes and after a Sync that follows them, they are all confirmed, whichever errors their program ignored.
+// It leaves out the losses whose Origin is known.
 func (c *Client) Losses() uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -107,12 +109,14 @@ func (f *File) refuseWriteBackLocked(err error) error {
 		if Errno(err) == syscall.ESTALE { // The shard gives this too, for a file that a rollback has removed.
 			f.client.noteRolledBackLocked(f.inode)
 		} else {
-			f.client.losses++
+			for _, mapper := range append([]*File{f}, f.inode.mappers...) {
+				f.client.chargeLocked(mapper.mappersLocked())
+			}
 		}
 		f.inode.lostMappedWrites, f.inode.lostMappedWritesAt = err, f.client.tree.Stamp().Tick
 	}
 	// What a fence has cost a mapping shows only now, since the kernel had kept the stores.
-	if slices.Contains([]error{errFenced, errLost, errLocks, errStuck}, err) {
+	if isFenceError(err) {
 		f.noteWriteBackLocked()
 		f.client.holdUpForMappedWritesLocked(append([]*File{f}, f.inode.mappers...))
 	}
@@ -122,7 +126,7 @@ func (f *File) refuseWriteBackLocked(err error) error {
 // holdUpForMappedWritesLocked holds the loss of stores against the handles that may have made them.
 func (c *Client) holdUpForMappedWritesLocked(mappers []*File) {
 	for _, f := range mappers {
-		if f.heard {
+		if c.chargeLocked(f.mappersLocked()) || f.heard {
 			continue
 		}
 		if h := c.holdUpLocked(f); !h.stores {
@@ -144,10 +148,11 @@ func (f *File) noteWriteBackLocked() {
 
 // MappedBy names the process that may store through a mapping of this handle. The kernel writes a page
 // back through any one handle, so each such process must hear of its loss, through any that it had by then.
+// A process that is not known has the id 0, and must hear through this very handle.
 func (f *File) MappedBy(process uint32) {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
-	if f.mappable && process != 0 {
+	if f.mappable {
 		f.process, f.inode.mappers = process, append(f.inode.mappers, f)
 	}
 }

@@ -26,6 +26,8 @@ type OpenOptions struct {
 	// Check, if set, sees an existing file before anything is changed, and can
 	// refuse it.
 	Check func(*File, Attr) error
+
+	origin Origin
 }
 
 func (o OpenOptions) has(flags int) bool { return o.Flags&flags != 0 }
@@ -46,6 +48,8 @@ type File struct {
 	sessionsLost uint64
 
 	// Guarded by Client.mu.
+	users           Origin // Who has opened it, or has taken locks through it.
+	authors         Origin // Who has made its changes that are not yet committed.
 	closed          bool
 	closing         bool              // Its locks are ending.
 	released        bool              // It was closed by the kernel, which heeds no error.
@@ -74,10 +78,11 @@ func (c *Client) newFile(n *inode, options OpenOptions) *File {
 		mappable: options.has(os.O_RDWR), openedAt: c.tree.Stamp().Tick,
 		client: c, inode: n, writable: options.has(os.O_WRONLY | os.O_RDWR),
 		synchronous: options.has(os.O_SYNC | syscall.O_DSYNC), opened: c.position.Load(),
-		sessionsLost: c.counters.SessionsLost,
+		sessionsLost: c.counters.SessionsLost, users: options.origin,
 	}
 	if n.handles++; f.writable {
 		n.writers++
+		c.writers[f] = true
 	}
 	c.track(n)
 	return f
@@ -152,7 +157,7 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 	var attr Attr
 	var readOnly bool
 	began := time.Now()
-	if options.changes() {
+	if options.origin = originOf(ctx); options.changes() {
 		// A handle that is opened after a fence must not be counted with the old session.
 		c.mu.Lock()
 		err := c.awaitVerdictLocked(ctx)
@@ -184,6 +189,9 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 	if err == nil && (readOnly || attr.Node.ReadOnly()) && options.changes() {
 		err = syscall.EROFS
 	}
+	if err == nil && options.changes() && options.origin.HasFailed() {
+		err = errTaskFailed // A write-back has no caller, so it could not be refused later.
+	}
 	if err == nil && options.has(os.O_TRUNC) {
 		err = f.Truncate(ctx, 0)
 	}
@@ -205,6 +213,7 @@ func (c *Client) create(ctx context.Context, at Place, options OpenOptions) (*Fi
 	}
 	var f *File
 	began := time.Now()
+	options.origin = originOf(ctx)
 	err := c.make(ctx, at, request, true, func(op *operation, n *inode, _ *pb.Outcome) {
 		// If the lease has been recalled already, its release is in the log, and waits for this answer.
 		if request.Lease && n.lease.state == unleased {
@@ -365,6 +374,7 @@ func (f *File) dropLocked() {
 	f.closed = true
 	f.endSaveLocked()
 	n.handles--
+	delete(c.writers, f)
 	n.mappers = slices.DeleteFunc(n.mappers, func(other *File) bool { return other == f })
 	if f.fencedLocked() {
 		n.fenced--

@@ -16,7 +16,7 @@ type inode struct {
 
 	lostMappedWrites   error   // Why a write-back was last refused,
 	lostMappedWritesAt uint64  // and the tick of that.
-	mappers            []*File // The open handles that are known to be some process's. See MappedBy.
+	mappers            []*File // The open handles that a process may have mapped. See MappedBy.
 
 	handles    int
 	writers    int      // The handles that may write.

@@ -90,6 +90,7 @@ func (f *File) SetLock(ctx context.Context, lock Lock) error {
 	if lock.Kind == Unlocked {
 		return f.unlockLocked(ctx, lock)
 	}
+	f.users = f.users.Or(originOf(ctx))
 	return f.askLocked(lock, func(op *operation) error { return c.submitLocked(ctx, op, f.checkLocked) })
 }
 
@@ -250,7 +251,9 @@ func (c *Client) loseLocksLocked(n *inode) {
 	for _, r := range n.locks.held {
 		if !r.file.closing {
 			r.file.lost, n.locks.lost = errLocks, append(n.locks.lost, r)
-			c.holdUpLocked(r.file)
+			if !c.chargeLocked(r.file.users) {
+				c.holdUpLocked(r.file)
+			}
 		}
 	}
 	n.locks.held = nil

@@ -75,6 +75,9 @@ func (c *Client) openSession(ctx context.Context, nonce uint64) error {
 			return err
 		}
 	}
+	if c.config.OnSession != nil {
+		c.config.OnSession(SessionKey{c.router.Node.Cluster(), reply.Session, reply.Pass})
+	}
 	c.heard(reply.Session)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -222,6 +225,8 @@ func (c *Client) admitLocked(ctx context.Context) (*session, error) {
 		switch {
 		case c.closed:
 			return nil, errClosed
+		case originOf(ctx).HasFailed():
+			return nil, errTaskFailed
 		case c.stuckLocked():
 			if err := c.refuseIfStuckLocked(ctx); err != nil {
 				return nil, err
@@ -251,7 +256,7 @@ func (c *Client) loseLocked(s *session, cause error) {
 	for n := range c.tree.All() {
 		n.fenced, n.writers, n.unfinished = n.fenced+n.writers, 0, false
 	}
-	c.config.Log.Error("lost the session", "session", s.id, "cause", cause, "held_up_by", c.describeHoldUpsLocked())
+	c.config.Log.Error("lost the session", "session", s.id, "cause", cause, "held_up_by", c.describeHoldUpsLocked(wire.MaxHoldUps))
 	c.beatSoon()
 }
 
@@ -265,11 +270,12 @@ func (c *Client) abandonLocked(s *session) {
 	c.tree.ResetCache()
 	s.cancel()
 	failure := errAgain
+	for f := range c.writers {
+		c.chargeLocked(f.users)
+	}
+	clear(c.writers)
 	for n := range c.tree.All() {
 		c.loseLocksLocked(n)
-		if n.writers > 0 || len(n.changes) > 0 {
-			c.losses++
-		}
 		if n.hasMappedChanges() { // Their authors have only carried the pages.
 			c.holdUpForMappedWritesLocked(n.mappers)
 		}
@@ -278,7 +284,7 @@ func (c *Client) abandonLocked(s *session) {
 			for _, author := range ch.Authors {
 				f := author.(*File)
 				f.lost = errLost
-				if !f.closed || f.released {
+				if !c.chargeLocked(f.authors) && (!f.closed || f.released) {
 					c.holdUpLocked(f).writes = true
 				}
 			}

@@ -72,6 +72,13 @@ func (f *File) HoldsUp() bool {
 	return f.client.holdUps[f] != nil
 }
 
+// MayHoldUp is like HoldsUp, and also true if that may yet follow from the write-back of a mapping.
+func (f *File) MayHoldUp() bool {
+	f.client.mu.Lock()
+	defer f.client.mu.Unlock()
+	return f.client.holdUps[f] != nil || f.mappable && !f.heard
+}
+
 // stuckLocked reports whether changes are refused because of a loss.
 func (c *Client) stuckLocked() bool { return len(c.holdUps) > 0 }
 
@@ -107,7 +114,7 @@ func (c *Client) sayStuck(ctx context.Context) {
 	}
 	request := &pb.HeartbeatRequest{
 		Session: uint64(s.id), Pass: s.pass, Stuck: true, Client: c.config.Name,
-		HoldUps: c.describeHoldUpsLocked(), Resets: c.resets,
+		HoldUps: c.describeHoldUpsLocked(wire.MaxHoldUps), Resets: c.resets,
 	}
 	c.mu.Unlock()
 	reply, err := c.heartbeat(ctx, request)
@@ -117,21 +124,38 @@ func (c *Client) sayStuck(ctx context.Context) {
 	}
 	c.resetsSaid = request.Resets
 	if reply.Reset_ {
-		c.resets++
-		c.config.Log.Warn("an operator has reset this client", "held_up_by", c.describeHoldUpsLocked())
-		clear(c.holdUps)
-		c.changed.raise()
-		c.beatSoon()
+		c.resetLocked()
 	}
 }
 
+// Reset lets a stuck client accept changes again, and needs no server. It returns what had held
+// the client up, of which no program may know. That is nothing if it was not stuck.
+func (c *Client) Reset() (heldUpBy []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.stuckLocked() {
+		return nil
+	}
+	return c.resetLocked()
+}
+
+func (c *Client) resetLocked() (heldUpBy []string) {
+	c.resets++
+	heldUpBy = c.describeHoldUpsLocked(len(c.holdUps))
+	c.config.Log.Warn("an operator has reset this client", "held_up_by", heldUpBy)
+	clear(c.holdUps)
+	c.changed.raise()
+	c.beatSoon()
+	return heldUpBy
+}
+
 // describeHoldUpsLocked names open files first, so that nobody resets a client in the belief that no program is left to tell.
-func (c *Client) describeHoldUpsLocked() (lines []string) {
+func (c *Client) describeHoldUpsLocked(limit int) (lines []string) {
 	all := slices.SortedFunc(maps.Keys(c.holdUps), func(a, b *File) int { return cmp.Compare(a.openedAt, b.openedAt) })
 	files := slices.Concat(
 		slices.DeleteFunc(slices.Clone(all), func(f *File) bool { return f.closed }),
 		slices.DeleteFunc(all, func(f *File) bool { return !f.closed }))
-	for _, f := range files[:min(len(files), wire.MaxHoldUps)] {
+	for _, f := range files[:min(len(files), limit)] {
 		h := c.holdUps[f]
 		if h.path == "" {
 			h.path = c.lastPathLocked(f.inode)

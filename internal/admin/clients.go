@@ -3,9 +3,12 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -88,10 +91,47 @@ func Reset(ctx context.Context, network wire.Network, metas []string, session ui
 	if !client.Stuck {
 		return client, fmt.Errorf("session %d is not stuck, so there is nothing to reset", session)
 	}
-	if _, err = ask(ctx, router, wire.Reset, realm.Timeline, &pb.ResetRequest{Session: session, Resets: client.resets}); err != nil {
-		err = fmt.Errorf("the client has not confirmed the reset; 'realmfs clients list' shows whether it is still stuck, once it is heard again: %w", err)
+	return client, reset(ctx, router, client)
+}
+
+func reset(ctx context.Context, router *wire.Router, client Client) error {
+	if _, err := ask(ctx, router, wire.Reset, realm.Timeline, &pb.ResetRequest{Session: client.Session, Resets: client.resets}); err != nil {
+		return fmt.Errorf("session %d has not confirmed the reset; 'realmfs clients list' shows whether it is still stuck, once it is heard again: %w", client.Session, err)
 	}
-	return client, err
+	return nil
+}
+
+// resetsAtOnce bounds the calls of ResetAll. Each lasts until its client's next heartbeat.
+const resetsAtOnce = 256
+
+// ResetAll resets every client that is stuck now. It returns those that have confirmed it, also with an error about the others.
+func ResetAll(ctx context.Context, network wire.Network, metas []string) ([]Client, error) {
+	router, err := connect(ctx, network, metas)
+	if err != nil {
+		return nil, err
+	}
+	stuck, err := clients(ctx, router)
+	if err != nil {
+		return nil, err
+	}
+	stuck = slices.DeleteFunc(stuck, func(client Client) bool { return !client.Stuck })
+	var resetting errgroup.Group
+	resetting.SetLimit(resetsAtOnce)
+	failures := make([]error, len(stuck))
+	for i, client := range stuck {
+		resetting.Go(func() error {
+			failures[i] = reset(ctx, router, client)
+			return nil
+		})
+	}
+	_ = resetting.Wait() // The errors are in failures.
+	done := []Client{}
+	for i, client := range stuck {
+		if failures[i] == nil {
+			done = append(done, client)
+		}
+	}
+	return done, errors.Join(failures...)
 }
 
 func find(ctx context.Context, network wire.Network, metas []string, session uint64) (*wire.Router, Client, error) {

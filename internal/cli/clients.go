@@ -46,18 +46,7 @@ no leader it fails after 10 seconds, though the other shards have carried out th
 			Args: cobra.ExactArgs(1),
 			RunE: flags.act(admin.Fence, "Fenced"),
 		},
-		&cobra.Command{
-			Use:   "reset SESSION",
-			Short: "Let a stuck client accept changes again",
-			Long: `Let a stuck client accept changes again.
-
-A client that has lost writes refuses all changes until each program concerned has
-been given an error. One that has lost locks does so until their holders have let go.
-'realmfs clients list' names the files. A program that has exited cannot be told, so
-its job may count as done: run that job again, and then reset the client.`,
-			Args: cobra.ExactArgs(1),
-			RunE: flags.act(admin.Reset, "Reset"),
-		},
+		newReset(&flags),
 	)
 	return cmd
 }
@@ -110,7 +99,7 @@ func (f *clientsFlags) act(action clientAction, done string) func(*cobra.Command
 			if f.json {
 				return printJSON(cmd, client)
 			}
-			cmd.Printf("%s session %d (%s).\n", done, client.Session, harmless(client.Name))
+			printAction(cmd, done, client)
 			return nil
 		})
 	}

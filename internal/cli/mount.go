@@ -20,13 +20,14 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/cli/monitor"
 	"github.com/realmfs/realmfs/internal/mount"
+	"github.com/realmfs/realmfs/internal/mount/sessionfile"
 	"github.com/realmfs/realmfs/internal/process/tuning"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
 const (
-	// lastFlush is how long a mount that is told to stop waits for its writes.
-	lastFlush  = 5 * time.Second
+	// lastFlush is how long a mount that is told to stop waits: 5 s for its writes, and the rest for the end of its session.
+	lastFlush  = 6250 * time.Millisecond
 	retryAfter = 5 * time.Second
 )
 
@@ -54,10 +55,15 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 			if connect.CacheDir == "" && connect.CacheDirBytes != 0 {
 				return errors.New("--cache-dir-size needs --cache-dir")
 			}
+			if config.HostProc != "" {
+				if err := mount.CheckHostProc(config.HostProc); err != nil {
+					return fmt.Errorf("--host-proc: %w", err)
+				}
+			}
 			return daemon.run(cmd, monitor.Mount(m.connected.Load), func(log *slog.Logger) error {
 				connect.Log, config.Log = log, log
 				config.Dir = args[0]
-				if err := makeAbsolute(&config.Dir, &connect.Credential, &connect.CacheDir); err != nil {
+				if err := makeAbsolute(&config.Dir, &connect.Credential, &connect.CacheDir, &config.HostProc); err != nil {
 					return err
 				}
 				return m.serve(cmd.Context())
@@ -86,6 +92,7 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 	flags.DurationVar(&m.patience, "connect-timeout", time.Minute, "give up if the cluster has not answered after this long")
 	flags.BoolVar(&m.keepTrying, "keep-trying", false, "mount after that time all the same, and let calls wait for the cluster")
 	flags.StringVar(&config.Source, "source", "realmfs", "the `NAME` that df and the table of mounts show")
+	flags.StringVar(&config.HostProc, "host-proc", "", "in a container with its own pid namespace: the `DIR` where the host's /proc is, to tell a close from an exit after a fence")
 	flags.BoolVar(&config.Trace, "trace", false, "log every request of the kernel")
 	flags.BoolVar(&m.background, "background", false, "leave the caller's working directory, and once mounted its session")
 	flags.Lookup("background").Hidden = true // It is for mount.realmfs.
@@ -119,6 +126,7 @@ type mounter struct {
 
 	snapshotDir, snapshotName string // Empty for the live tree.
 
+	sessions  *sessionfile.File // Nil if it could not be made.
 	connected atomic.Pointer[client.Client]
 }
 
@@ -151,6 +159,7 @@ func (m *mounter) serve(ctx context.Context) error {
 		m.config.Options = append(m.config.Options, "ro")
 	}
 
+	m.recordSessions()
 	var tending sync.WaitGroup
 	mounted, unmounted := context.WithCancel(ctx)
 	defer unmounted()
@@ -159,7 +168,7 @@ func (m *mounter) serve(ctx context.Context) error {
 	defer cancel()
 	if err := m.try(first, clients); err != nil {
 		if !m.keepTrying || !errors.Is(first.Err(), context.DeadlineExceeded) {
-			return err
+			return errors.Join(err, m.disconnect(ctx))
 		}
 		m.config.Log.Warn("the cluster does not answer yet; calls will wait until it does", "error", err)
 	}
@@ -167,7 +176,11 @@ func (m *mounter) serve(ctx context.Context) error {
 		if m.connected.Load() == nil {
 			m.persist(mounted, clients)
 		}
-		if c := m.connected.Load(); c != nil && cacheMayGrow {
+		c := m.connected.Load()
+		if c != nil {
+			tending.Go(func() { m.endDeadSessions(mounted, c) })
+		}
+		if c != nil && cacheMayGrow {
 			tuning.SteerCache(mounted, c, m.connect.CacheBytes)
 		}
 	})
@@ -176,14 +189,7 @@ func (m *mounter) serve(ctx context.Context) error {
 	stopSteering()
 	unmounted()
 	tending.Wait()
-	if c := m.connected.Load(); c != nil {
-		closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastFlush)
-		defer cancel()
-		if closeErr := c.Close(closing); closeErr != nil {
-			err = errors.Join(err, fmt.Errorf("writes that were not yet confirmed may be lost: %w", closeErr))
-		}
-	}
-	return err
+	return errors.Join(err, m.disconnect(ctx))
 }
 
 // isWithin reports whether a path, which need not exist, leads through a directory.

@@ -155,8 +155,8 @@ func (r *request) stat() (client.Attr, error) {
 		return r.statInPlace(ctx)
 	} else if r.node.ID.SnapDir { // Its mode and owner are its directory's, and must be the latest too.
 		return r.client.Lookup(ctx, client.Place{Dir: client.Node{Ino: r.node.ID.Ino}, Name: realm.SnapDir})
-	} else if r.node.ID == client.Root && r.needsWalk() {
-		attr, _, err := r.client.StatDir(ctx, client.Root, client.Latest)
+	} else if r.node.ID == client.Root && r.needsWalk() || r.node.view != nil && !r.node.ID.ReadOnly() {
+		attr, _, err := r.client.StatDir(ctx, r.node.ID, client.Latest)
 		return attr, err
 	}
 	return withinMaxAge(r, func(fresh client.Freshness) (client.Attr, error) { return r.client.Stat(ctx, r.node.ID, fresh) })
@@ -185,6 +185,8 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	if f.moves.hasClimbedAstray(in.Pid, r.node) {
 		return fuse.Status(syscall.ESTALE)
 	}
+	handle, _ := in.GetFh()
+	r.attribute(handle)
 	_, resizes := in.GetSize()
 	await := r.awaitMappedWrites
 	if resizes {

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"os"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -20,6 +21,7 @@ func (f *fileSystem) Ioctl(interrupt <-chan struct{}, in *fuse.IoctlIn, message 
 	}
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	r.attribute(0)
 	return r.status(f.desk.Serve(message, answer, controlled{&r, in.Fh}))
 }
 
@@ -45,6 +47,14 @@ func (r controlled) Snapshots(after uint64, limit int) ([]client.Snapshot, bool,
 		return nil, false, err
 	}
 	return r.client.SnapshotsAfter(r.ctx, r.node.ID, after, limit)
+}
+
+// Reset is for root, and for the user whose mount this is.
+func (r controlled) Reset() (heldUpBy []string, _ error) {
+	if r.caller.Uid != 0 && int(r.caller.Uid) != os.Geteuid() {
+		return nil, syscall.EPERM
+	}
+	return r.client.Reset(), nil
 }
 
 func (r controlled) Counters() client.Counters {

@@ -10,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/realm"
 )
@@ -18,8 +19,12 @@ func (r controlled) BeginTask(live []uint64) (token uint64, gate string, _ error
 	var random [8]byte
 	rand.Read(random[:])
 	t := &task{uid: r.caller.Uid, token: binary.BigEndian.Uint64(random[:]), losses: r.client.Losses(), live: live, sources: map[string]source{}}
-	if !r.tasks.add(r.handle, t) {
+	t.origin.Tasks = append([]*client.Task{&t.Task}, r.origin.Tasks...)
+	if t.leader = caller.Open(r.caller.Pid); !r.tasks.add(r.handle, t) {
 		return 0, "", syscall.EBUSY
+	}
+	if t.leader != nil {
+		r.tasks.ancestry.add(t)
 	}
 	return t.token, r.tasks.gateName(t.uid), nil
 }
@@ -126,19 +131,21 @@ func (r controlled) AddToView(token uint64, name string, entry control.ViewEntry
 	})
 }
 
-// EndTask cannot tell whose a lost write was: a caller in a container has no process id here, and the
-// kernel writes pages back in nobody's name. So a loss fails every task that was running, unless it was a rollback's.
+// EndTask follows the end of the task's processes. A loss whose origin is unknown fails every task that was running.
 func (r controlled) EndTask(token uint64) (verdict control.Verdict, _ error) {
 	if err := r.awaitMappedWrites(); err != nil {
 		return verdict, err
 	}
-	unconfirmed := r.client.Sync(r.ctx)
+	unconfirmed := r.client.Settle(r.ctx)
 	losses := r.client.Losses()
 	err := r.tasks.with(r.caller.Uid, token, func(t *task) error {
 		for _, path := range t.refused {
 			verdict.Refused = append(verdict.Refused, []byte(path))
 		}
+		t.End()
 		switch {
+		case t.origin.HasFailed():
+			verdict.Failure = "the command has lost writes or locks, as when its mount is fenced"
 		case losses != t.losses:
 			verdict.Failure = "the mount lost writes while the command ran, and they may have been the command's"
 		case t.rolledBack:

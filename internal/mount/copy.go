@@ -19,6 +19,7 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 	defer r.end()
 	source, frozen := f.files.get(in.FhIn), r.node.ID.ReadOnly()
 	r.node = f.table.Node(in.NodeIdOut)
+	r.attribute(in.FhOut)
 	// Afterwards the kernel discards the target's pages with their stores, and O_SYNC gets no fsync.
 	if frozen || f.mayHaveMappedWrites(r.node.ID) || !r.node.pages.IsDirect(in.FhOut) {
 		return 0, fuse.ENOTSUP

@@ -66,6 +66,7 @@ func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (in
 func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	r.attribute(in.Fh)
 	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		r.dropPrivileges()
 	}

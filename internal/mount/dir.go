@@ -136,7 +136,7 @@ func (f *fileSystem) readDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 		}
 		if offering && index >= pageStart && l.page[index-pageStart].Attr != nil {
 			entry := l.page[index-pageStart]
-			f.enter(place{Dir: r.node, Name: entry.Name}, *entry.Attr, answer)
+			r.enter(place{Dir: r.node, Name: entry.Name}, *entry.Attr, answer)
 		}
 	}
 	return fuse.OK

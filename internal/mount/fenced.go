@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -22,9 +23,13 @@ import (
 // lookLimit bounds a look at a caller. An exec keeps procfs waiting until its FLUSH is answered.
 const lookLimit = 5 * time.Second
 
+// maxHiddenFlushes bounds how often the mount searches the host's threads for one handle.
+const maxHiddenFlushes = 8
+
 // audience is who might hear of a handle's loss.
 type audience struct {
-	foundEmpty bool // The file was empty when the handle was opened, as after O_CREAT or O_TRUNC.
+	opener     *client.Origin // Nil in a snapshot.
+	foundEmpty bool           // The file was empty when the handle was opened, as after O_CREAT or O_TRUNC.
 
 	mu sync.Mutex
 	// author is the process whose thread has made the latest accepted write, or else has opened the handle.
@@ -34,6 +39,10 @@ type audience struct {
 	latest *piece
 	// closed is set if close(2) gave the author an error, and it has let go of no other duplicate since.
 	closed bool
+	// A hidden author is known only by the lock owner of its latest direct write, or not at all, which is 0.
+	hiddenAuthor uint64
+	// hiddenFlushes has the possible callers of each failed FLUSH that may have been that author's.
+	hiddenFlushes [][]caller.Waiter
 }
 
 type piece struct {
@@ -48,7 +57,7 @@ func (r *request) audienceOf(handle uint64) *audience {
 
 // noteOpen makes the opener's process the author, since the thread may end long before the close.
 func (r *request) noteOpen(handle uint64, flags uint32, size uint64) {
-	a := &audience{foundEmpty: size == 0}
+	a := &audience{opener: r.origin, foundEmpty: size == 0}
 	if flags&syscall.O_ACCMODE != syscall.O_RDONLY || flags&syscall.O_TRUNC != 0 {
 		a.author = caller.Process(r.caller.Pid)
 		r.files.get(handle).MappedBy(a.author)
@@ -78,7 +87,7 @@ func (a *audience) accept(in *fuse.WriteIn) {
 	if in.Pid != a.thread && !caller.InProcess(in.Pid, a.author) {
 		a.author = caller.Process(in.Pid)
 	}
-	a.thread, a.closed = in.Pid, false
+	a.thread, a.closed, a.hiddenAuthor, a.hiddenFlushes = in.Pid, false, in.LockOwner, nil
 	a.latest = &piece{in.Offset + uint64(in.Size), in.Size == device.MaxWrite}
 }
 
@@ -125,6 +134,10 @@ func (r *request) noteFlush(in *fuse.FlushIn, err error) {
 		return
 	}
 	a := r.audienceOf(in.Fh)
+	if !caller.IsVisible(in.Pid) {
+		r.noteHiddenFlush(in, a)
+		return
+	}
 	a.mu.Lock()
 	author := a.author
 	a.mu.Unlock()
@@ -138,13 +151,35 @@ func (r *request) noteFlush(in *fuse.FlushIn, err error) {
 	a.closed = closed
 }
 
+// noteHiddenFlush looks for the caller in the host's procfs, if the mount has that.
+func (r *request) noteHiddenFlush(in *fuse.FlushIn, a *audience) {
+	a.mu.Lock()
+	author, earlier := a.hiddenAuthor, len(a.hiddenFlushes)
+	a.mu.Unlock()
+	if author != 0 && author != in.LockOwner || earlier > maxHiddenFlushes {
+		return
+	}
+	var waiters []caller.Waiter
+	if r.kernel.Relieve(); earlier < maxHiddenFlushes && r.files.get(in.Fh).MayHoldUp() && r.host.ShowsAll() {
+		waiters = r.host.FlushWaiters(lookLimit)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.hiddenFlushes = append(a.hiddenFlushes, waiters)
+}
+
+// closedWhileHiddenLocked demands that every such FLUSH was a close, since a later process may have the author's lock owner.
+func (a *audience) closedWhileHiddenLocked() bool {
+	return len(a.hiddenFlushes) > 0 && !slices.ContainsFunc(a.hiddenFlushes, func(waiters []caller.Waiter) bool { return !caller.WasClose(waiters) })
+}
+
 // noteRelease counts the author's close as a report, now that it is known to have been its last.
 func (f *fileSystem) noteRelease(handle uint64, file *client.File) {
 	entry, _ := f.audiences.LoadAndDelete(handle)
 	a := entry.(*audience)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.closed {
+	if a.closed || a.closedWhileHiddenLocked() {
 		file.Heard()
 	}
 }

@@ -109,6 +109,7 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 	}
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	r.attribute(in.Fh)
 	if in.Mode == unix.FALLOC_FL_KEEP_SIZE {
 		return r.status(f.files.get(in.Fh).Err())
 	}

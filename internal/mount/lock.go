@@ -83,6 +83,7 @@ func (r *request) lock(in *fuse.LkIn, signalled <-chan struct{}) error {
 	if r.node.ID.ReadOnly() {
 		return nil // There is no writer to keep out.
 	}
+	r.attribute(in.Fh)
 	file, lock := r.files.get(in.Fh), lockOf(in)
 	if file.MayUnlock(lock) {
 		if err := r.awaitMappedWrites(); err != nil {

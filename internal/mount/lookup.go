@@ -73,7 +73,11 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 		r.enterFresh(at, attr, inodes.LinkState{}, out)
 		return nil
 	}
-	if r.reopens.has(r.caller.Pid) { // This walk is for an open, which has no try left.
+	if r.needsOwnNode(at, attr.Node) {
+		r.enterStandIn(at, attr, &standIn{}, out)
+		return nil
+	}
+	if r.mayBeSecondWalk(attr.Node) { // This walk is for an open, which has no try left.
 		return r.enterFile(at, attr, inodes.LinkState{}, out)
 	}
 	// The kernel keeps a node locked while a write to it waits. Whoever removes or renames

@@ -41,6 +41,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/mount/device"
 	"github.com/realmfs/realmfs/internal/mount/inodes"
@@ -61,8 +62,10 @@ type Config struct {
 	Options []string
 	// TableBytes is the memory for inodes that the kernel knows and does not use.
 	TableBytes int64
-	Trace      bool // Log every request of the kernel.
-	Log        *slog.Logger
+	// HostProc is where the host's procfs is, for a mount whose callers are in another pid namespace. Empty means /proc.
+	HostProc string
+	Trace    bool // Log every request of the kernel.
+	Log      *slog.Logger
 }
 
 // fileSystem answers the kernel. What it leaves out gets ENOSYS, and the kernel
@@ -75,6 +78,7 @@ type fileSystem struct {
 	client *client.Client
 	top    client.Node // It is set with the client.
 	kernel *device.Device
+	host   caller.Host
 	log    *slog.Logger
 	table  *table
 	moves  *moves
@@ -86,9 +90,10 @@ type fileSystem struct {
 	dirs   handles[listing]
 	copies atomic.Int64 // The memory that originals of mapped pages take.
 
-	walkers walkers
-	reopens expectedCalls[uint32] // By their threads (open.go).
-	relinks expectedCalls[linkCall]
+	walkers  walkers
+	reopens  expectedCalls[uint32]      // By their threads (open.go).
+	renewals expectedCalls[client.Node] // By their files (origins.go).
+	relinks  expectedCalls[linkCall]
 
 	mappings mapped.Set
 	ownOpens ownOpens
@@ -118,6 +123,7 @@ func Run(ctx context.Context, config Config) error {
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		ctx:           serving,
 		dir:           dir,
+		host:          caller.Host(cmp.Or(config.HostProc, "/proc")),
 		log:           config.Log,
 		tasks:         newTasks(),
 		moves:         newMoves(),
@@ -164,6 +170,14 @@ const subtype = "realmfs"
 // ClearDead removes a mount from a directory if its process has died, and frees its callers. It does the same
 // with one that answers nothing for 30 s, the longest pause that is promised to lose nothing. Its writers get errors.
 func ClearDead(dir string) error { return device.ClearDead(dir, subtype, 30*time.Second) }
+
+// CheckHostProc fails unless a directory has the procfs of the host.
+func CheckHostProc(dir string) error {
+	if !caller.Host(dir).ShowsAll() {
+		return fmt.Errorf("%s does not show all processes of the machine: bind the host's /proc there", dir)
+	}
+	return nil
+}
 
 func options(config Config) fuse.MountOptions {
 	return fuse.MountOptions{

@@ -27,7 +27,7 @@ func (f *fileSystem) make(interrupt <-chan struct{}, in *fuse.InHeader, name str
 	spec.UID, spec.GID = in.Uid, in.Gid
 	attr, err := f.client.Make(r.ctx, at.ByID(), spec)
 	if err == nil {
-		f.enter(at, attr, out)
+		r.enter(at, attr, out)
 	}
 	return r.status(err)
 }
@@ -47,7 +47,7 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 	case isGone(err):
 		return fuse.ENOENT
 	case err == nil:
-		f.enter(at, attr, out).impose(attr, false, &out.Attr)
+		r.enter(at, attr, out).impose(attr, false, &out.Attr)
 	}
 	return r.status(err)
 }

@@ -37,6 +37,9 @@ type node struct {
 	guide      *guide    // Of a directory: whoever is moving its dentry (moved.go).
 	restsUntil time.Time // Set when that has failed.
 
+	task    atomic.Pointer[task] // Set if only one task can reach the node (origins.go).
+	finders finders
+
 	mapped  mapped.File
 	runs    runs
 	pushing atomic.Bool // Its owner (owner.go).
@@ -57,9 +60,10 @@ func (f *fileSystem) newNode(attr client.Attr) *node {
 }
 
 // enter fills in the answer that a name leads to attr's file or directory.
-func (f *fileSystem) enter(at place, attr client.Attr, out *fuse.EntryOut) *node {
-	n := f.table.Enter(at, attr, inodes.LinkState{})
-	f.fillEntry(at, n, attr, out)
+func (r *request) enter(at place, attr client.Attr, out *fuse.EntryOut) *node {
+	n := r.table.Enter(at, attr, inodes.LinkState{})
+	r.noteFinder(at, n)
+	r.fillEntry(at, n, attr, out)
 	return n
 }
 
@@ -67,10 +71,14 @@ func (f *fileSystem) enter(at place, attr client.Attr, out *fuse.EntryOut) *node
 func (f *fileSystem) enterStandIn(at place, attr client.Attr, why *standIn, out *fuse.EntryOut) {
 	n := f.table.EnterOnce(at, attr)
 	n.standIn = why
+	n.task.Store(at.Dir.task.Load())
 	f.fillEntry(at, n, attr, out)
 }
 
 func (f *fileSystem) fillEntry(at place, n *node, attr client.Attr, out *fuse.EntryOut) {
+	if t := at.Dir.task.Load(); t != nil && attr.IsDir() {
+		n.task.CompareAndSwap(nil, t)
+	}
 	*out = fuse.EntryOut{NodeId: n.Number}
 	out.SetAttrTimeout(f.tell(n, attr, &out.Attr))
 	if at.Dir.ID.Snapshot != 0 {

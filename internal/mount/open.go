@@ -36,6 +36,12 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		}
 		return fuse.EROFS
 	}
+	if !r.node.ID.ReadOnly() {
+		r.attribute(0)
+		if in.Flags&openFlags != syscall.O_RDONLY && r.renewIfAmbiguous() {
+			return fuse.Status(syscall.ESTALE)
+		}
+	}
 	return r.endOpen(r.open(in, out))
 }
 
@@ -100,7 +106,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 		_ = file.Close(f.ctx) // The first error is the one to tell.
 		return r.status(err)
 	}
-	r.node = f.enter(at, attr, &out.EntryOut)
+	r.node = r.enter(at, attr, &out.EntryOut)
 	r.node.impose(attr, false, &out.Attr)
 	if err = r.opened(file, in.Flags, &out.OpenOut); err != nil {
 		f.table.Forget(r.node.Number, 1)

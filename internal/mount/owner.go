@@ -20,6 +20,7 @@ import (
 func (r *request) enterFresh(at place, attr client.Attr, checked inodes.LinkState, out *fuse.EntryOut) {
 	newOwner := r.hasOtherOwner(r.table.Known(at, attr.Node), attr)
 	n := r.table.Enter(at, attr, checked)
+	r.noteFinder(at, n)
 	r.fillEntry(at, n, attr, out)
 	if newOwner {
 		out.SetAttrTimeout(0)

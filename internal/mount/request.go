@@ -21,8 +21,9 @@ type request struct {
 	life   *requestContext
 	caller requester
 	node   *node
-	locked []*node // See holdsLockOf.
-	walker *walker // Set if the request has taken its thread's (walks.go).
+	origin *client.Origin // Set by attribute.
+	locked []*node        // See holdsLockOf.
+	walker *walker        // Set if the request has taken its thread's (walks.go).
 }
 
 func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
@@ -37,6 +38,7 @@ func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
 		r.holdsLockOf(r.node)
 	}
 	if followsMappedWrites(header.Opcode) {
+		r.attribute(0)
 		_ = r.awaitMappedWrites() // It fails only once ctx has ended, and then so does the operation.
 	}
 	return r
@@ -140,6 +142,7 @@ func (r *request) status(err error) fuse.Status {
 		errno = syscall.EIO // The mount is ending, and a program would repeat the call.
 	}
 	if errno == syscall.EIO {
+		client.FailTasksAfter(r.ctx, err)
 		r.log.Warn("answering EIO", "inode", r.node.ID.Ino, "pid", r.caller.Pid, "error", err)
 	}
 	return fuse.Status(errno)

@@ -18,7 +18,7 @@ func TestOnlyWhatAThreadWasToldItselfCountsAsJudgedByTheKernel(t *testing.T) {
 	}
 	lookUp := func(pid uint32, ino uint64) {
 		attr := client.Attr{Node: client.Node{Ino: ino}, Mode: syscall.S_IFREG, Links: 1}
-		f.enter(at, attr, &fuse.EntryOut{})
+		(&request{fileSystem: f}).enter(at, attr, &fuse.EntryOut{})
 		thread(pid).noteTold(at, attr)
 	}
 	want := func(pid uint32, judged string) {

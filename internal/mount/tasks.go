@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -27,14 +28,21 @@ type tasks struct {
 	gatePrefix string // See views.go.
 	secret     string // It keeps the names of shared sources from being guessed.
 
+	ancestry ancestry
+
 	mu       sync.Mutex // It also guards every task and every view.
 	byHandle map[uint64]*task
 }
 
 type task struct {
+	client.Task
+
 	uid    uint32
 	token  uint64
 	losses uint64 // The client's count when the task began.
+
+	origin client.Origin  // It has the task, and those that it runs in.
+	leader *caller.Handle // Its 'realmfs pin', or nil if that is hidden.
 
 	live       []uint64 // The directories in which it writes.
 	rolledBack bool     // A rollback has cost it writes.
@@ -185,6 +193,10 @@ func (f *fileSystem) releaseTask(handle uint64) {
 	t := f.tasks.take(handle)
 	if t == nil {
 		return
+	}
+	if t.leader != nil {
+		f.tasks.ancestry.remove(t)
+		t.leader.Close()
 	}
 	f.kernel.Relieve()
 	for _, release := range t.releases {

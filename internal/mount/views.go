@@ -119,7 +119,9 @@ func (r *request) lookupForTask(at place, out *fuse.EntryOut) (status fuse.Statu
 func (f *fileSystem) enterFixed(at place, entry source, out *fuse.EntryOut) {
 	if known := f.table.Dentry(at); known == nil || !f.enterSecret(known.Node(), out) {
 		n := f.table.EnterOnce(at, entry.attr)
-		n.view = entry.view
+		if n.view = entry.view; n.view != nil {
+			n.task.Store(n.view.task)
+		}
 		f.fillEntry(at, n, entry.attr, out)
 		if n.ID == madeUp { // Programs tell directories apart by their numbers.
 			out.Ino = n.Number

@@ -189,10 +189,11 @@ func (l *layout) show(m *mount, it *item) error {
 }
 
 // sourceOf has the mount make the directory that is bound at an item's path. It returns "" if what is there now will do.
+// A live directory always gets a view, by which the mount knows the task's changes.
 func (l *layout) sourceOf(m *mount, it *item) (source string, err error) {
 	backing := control.Backing{Live: it.kind == live}
 	switch {
-	case it.kind == otherMount, it.kind == live && !slices.ContainsFunc(it.inner, func(inner *item) bool { return inner.kind != otherMount }):
+	case it.kind == otherMount:
 		return "", nil
 	case it.kind == pinned:
 		if backing.Pinned, err = l.pin(m, it); errors.Is(err, syscall.EDQUOT) {

@@ -85,5 +85,19 @@ func (t Task) confirm(l *layout) (failures error) {
 			failures = errors.Join(failures, fmt.Errorf("%q: %s", m.point, verdict.Failure))
 		}
 	}
+	if failures != nil {
+		takeInheritedErrors()
+	}
 	return failures
+}
+
+// takeInheritedErrors receives the errors of the task's output, whose writes a mount may not know to be
+// the task's. That mount would otherwise refuse all changes, since no program would ever be told.
+func takeInheritedErrors() {
+	for _, fd := range []int{unix.Stdout, unix.Stderr} {
+		var fs unix.Statfs_t
+		if unix.Fstatfs(fd, &fs) == nil && fs.Type == unix.FUSE_SUPER_MAGIC {
+			_ = unix.Fsync(fd) // The task has failed already.
+		}
+	}
 }

@@ -129,30 +129,6 @@ func fence(b blow) {
 	})
 }
 
-// resetContainedMount is the operator whom that mount needs after a fence. It cannot see its callers,
-// so it cannot tell the load's close from an exit, which would have told no program of a loss.
-// It is reset only once every file concerned is closed, and no other mount ever is.
-func (r *rig) resetContainedMount(ctx context.Context) {
-	network, err := r.Network()
-	if r.must(err); err != nil {
-		return
-	}
-	defer network.Close()
-	isOpen := func(holdUp string) bool { return !strings.HasSuffix(holdUp, "it needs a reset") }
-	for ; ctx.Err() == nil; sleep(ctx, 250*time.Millisecond) {
-		attempt, cancel := context.WithTimeout(ctx, 2*time.Second)
-		sessions, _ := admin.Clients(attempt, network, r.MetaAddresses()) // What fails is tried again.
-		for _, s := range sessions {
-			if s.Stuck && strings.HasSuffix(s.Name, r.MountPath(containedMount)) && !slices.ContainsFunc(s.HeldUpBy, isOpen) {
-				if _, err := admin.Reset(attempt, network, r.MetaAddresses(), s.Session); err == nil {
-					r.resets++
-				}
-			}
-		}
-		cancel()
-	}
-}
-
 // metaDrain gives a meta's seat to a spare while the others fail. Then it is removed, and
 // joins as a new spare. If the cluster has no spare, this is a storm.
 func (p *play) metaDrain() {

@@ -32,7 +32,6 @@ type rig struct {
 	early    atomic.Bool // A mount that starts now does not wait for the servers.
 	auditing atomic.Bool // The load has stopped.
 	played   []string    // The rounds so far. Only playRounds writes it.
-	resets   int         // Only resetContainedMount writes it.
 	emptied  bool
 	backup   backedUp // Zero without one. Only a round writes it.
 

@@ -193,9 +193,6 @@ func Run(ctx context.Context, config Config) (*history.Report, error) {
 	if r.emptied {
 		report.Checked[history.CheckedEmptied]++
 	}
-	if r.resets > 0 {
-		report.Excused[history.ExcusedResets] = r.resets
-	}
 	text, err := json.MarshalIndent(report, "", "  ")
 	if len(report.Violations) == 0 {
 		err = errors.Join(err, os.RemoveAll(r.disks.dir))
@@ -214,7 +211,6 @@ func (r *rig) torture(ctx context.Context) error {
 		return err
 	}
 	var operator sync.WaitGroup
-	operator.Go(func() { r.resetContainedMount(loading) })
 	if r.config.Operator && r.config.TLS {
 		operator.Go(func() { r.revokeInTurn(loading) })
 	}

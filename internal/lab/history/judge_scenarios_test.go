@@ -84,7 +84,7 @@ func TestOneViolationBreaksItsPromiseAndNoOther(t *testing.T) {
 		}
 		reports = append(reports, report)
 	}
-	reports[0].Excused[ExcusedResets]++
+	reports[0].Violations = []Violation{{Breaks: []string{"Y3"}}}
 	if got, want := Verdicts(reports), []Verdict{{"B6", 2, 1}, {"S50", 3, 0}, {"Y2", 2, 1}, {"Y3", 0, 1}}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}

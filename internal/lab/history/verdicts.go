@@ -19,10 +19,6 @@ const (
 	EarlyMount = "early mount"
 )
 
-// ExcusedResets counts, in Report.Excused, how often a fenced mount needed an operator.
-// The run goes on after that, but Y3 is broken.
-const ExcusedResets = "EIO until an operator reset the mount"
-
 // CheckedRounds is what Report.Checked counts of the rounds of one kind.
 func CheckedRounds(name string) string { return "rounds of " + name }
 
@@ -122,9 +118,6 @@ type Verdict struct {
 func (r *Report) Broken() (ids []string) {
 	for _, v := range r.Violations {
 		ids = append(ids, v.Breaks...)
-	}
-	if r.Excused[ExcusedResets] > 0 {
-		ids = append(ids, "Y3")
 	}
 	slices.SortFunc(ids, compareIDs)
 	return slices.Compact(ids)

@@ -1,7 +1,7 @@
 // Package caller tells what the kernel's requests do not about the threads that make them. It is the only part of the
 // mount that reads other processes' files in procfs. It reads no process's memory.
 //
-// A thread outside the mount's pid namespace is hidden: its requests have the thread id 0, and nothing is known of it.
+// A thread outside the mount's pid namespace is hidden: its requests have the thread id 0, and nothing is known of it but what a Host shows.
 package caller
 
 import (
@@ -86,8 +86,10 @@ func IsDying(thread uint32) bool {
 var shells = []string{"sh", "ash", "bash", "busybox", "csh", "dash", "fish", "ksh", "ksh93", "mksh", "tcsh", "zsh"}
 
 // IsShell reports whether a thread runs one of the common shells.
-func IsShell(thread uint32) bool {
-	program, _ := os.Readlink(pathOf(thread, "exe"))
+func IsShell(thread uint32) bool { return isShell(pathOf(thread, "exe")) }
+
+func isShell(link string) bool {
+	program, _ := os.Readlink(link)
 	return slices.Contains(shells, filepath.Base(strings.TrimSuffix(program, " (deleted)")))
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -27,10 +28,13 @@ type SystemCall struct {
 // Unknown stands for a call that cannot be seen.
 var Unknown = SystemCall{Number: -1}
 
+// running is what procfs shows in place of the call of a thread that is not asleep.
+const running = "running\n"
+
 // AwaitSystemCall returns the call of a thread that is about to wait for the mount. It gives the thread some time to fall asleep.
 func AwaitSystemCall(thread uint32, limit time.Duration) SystemCall {
 	for deadline := time.Now().Add(limit); time.Now().Before(deadline); time.Sleep(50 * time.Microsecond) {
-		if text := read(thread, "syscall"); text != "running\n" {
+		if text := read(thread, "syscall"); text != running {
 			return ParseSystemCall(text)
 		}
 	}
@@ -58,6 +62,19 @@ func ParseSystemCall(text string) SystemCall {
 // Splices reports whether the call moves data between descriptors. After an error, the kernel may try the rest again and still return a count.
 func (c SystemCall) Splices() bool {
 	return c.Number == unix.SYS_SPLICE || c.Number == unix.SYS_SENDFILE || c.Number == unix.SYS_COPY_FILE_RANGE
+}
+
+// otherClosers has the numbers of dup2 on amd64, and of a 32-bit program's close, execve, dup2, dup3 and execveat.
+var otherClosers = map[string][]int{"amd64": {33, 6, 11, 63, 330, 358}, "arm64": {6, 11, 63, 358, 387}}
+
+// mayCloseFiles reports whether a call other than close(2) may close descriptors.
+func (c SystemCall) mayCloseFiles() bool {
+	switch c.Number {
+	case Unknown.Number, unix.SYS_DUP3, unix.SYS_CLOSE_RANGE, unix.SYS_EXECVE, unix.SYS_EXECVEAT, unix.SYS_UNSHARE, unix.SYS_IO_URING_ENTER:
+		return true
+	}
+	others, known := otherClosers[runtime.GOARCH]
+	return !known || slices.Contains(others, c.Number)
 }
 
 // ChecksEveryStep reports whether the call asks for the attributes of all that it looks up, symbolic links aside.

@@ -67,7 +67,7 @@ const (
 // changes lists the operations that only read, so that a new one needs a writable mount by default.
 func (op operation) changes() bool {
 	return !slices.Contains(taskOperations, op) && !slices.Contains([]operation{
-		opList, opCounters, opFind, opDiff, opOffer, opProgress, opFetch,
+		opList, opCounters, opReset, opFind, opDiff, opOffer, opProgress, opFetch,
 		opNextSchedule, opExclusive, opEntries, opFrameRule, opGivenUp, opQuotas, opQuotasBelow,
 	}, op)
 }
@@ -141,6 +141,7 @@ type Directory interface {
 	CreateSnapshot(name string, options client.SnapshotOptions) (client.Snapshot, error)
 	Snapshots(after uint64, limit int) (page []client.Snapshot, more bool, err error)
 	Counters() client.Counters
+	Reset() (heldUpBy []string, err error)
 	Reviewer
 	Keeper
 	TaskHost
@@ -175,6 +176,8 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		err = serveList(in, &out, dir)
 	case opCounters:
 		out.Counters = new(dir.Counters())
+	case opReset:
+		err = serveReset(&out, dir)
 	case opExclusive:
 		out.Numbers, err = dir.Exclusive(in.Numbers)
 	case opEntries:

@@ -32,6 +32,7 @@ func (visitor) Snapshots(_ uint64, limit int) (page []client.Snapshot, more bool
 }
 
 func (visitor) Counters() client.Counters { return client.Counters{} }
+func (visitor) Reset() ([]string, error)  { return nil, nil }
 func (visitor) UseProof(uint64) bool      { return true }
 
 // Any user can send any bytes to a mount that belongs to root.

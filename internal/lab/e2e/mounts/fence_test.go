@@ -180,7 +180,10 @@ const closedUnheard = " lost writes, and was closed with no program told"
 
 func TestAnErrorThatNoProgramReceivesReportsNoLoss(t *testing.T) {
 	t.Parallel()
-	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+	testUnheardLosses(t, labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1}))
+}
+
+func testUnheardLosses(t *testing.T, cluster *local.Cluster) {
 	dir := cluster.MountPath(0)
 	for name, orders := range map[string][][2]string{
 		"exit":     {{"exit", ""}},

@@ -1,0 +1,116 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"syscall"
+)
+
+var errTaskFailed = fmt.Errorf("the caller's task has lost writes or locks: %w", syscall.EIO)
+
+// Task stands for some programs whose supervisor asks in the end whether they have lost anything, as 'realmfs pin' does.
+// That answer is the report of their losses, so those do not leave the client stuck. It refuses the task's
+// own changes from then on, and takes everybody else's. The zero value is a task that has not failed.
+type Task struct{ failed, ended atomic.Bool }
+
+// End precedes the supervisor's question. No later loss is reported by it.
+func (t *Task) End() { t.ended.Store(true) }
+
+// Ended reports whether End has been called.
+func (t *Task) Ended() bool { return t.ended.Load() }
+
+// Failed reports whether the task may have lost a write or a lock.
+func (t *Task) Failed() bool { return t.failed.Load() }
+
+// Origin says who may have made a call. A call whose context has none counts as Outside and Unknown.
+type Origin struct {
+	Tasks   []*Task
+	Outside bool // It may be a program of no task, which must be told of a loss itself.
+	Unknown bool // It may be a program of a task that is not listed, so a loss counts in Client.Losses.
+}
+
+type originKey struct{}
+
+// WithOrigin attributes opens, changes and locks to an origin, which must not change afterwards.
+func WithOrigin(ctx context.Context, origin *Origin) context.Context {
+	return context.WithValue(ctx, originKey{}, origin)
+}
+
+func originOf(ctx context.Context) Origin {
+	if origin, known := ctx.Value(originKey{}).(*Origin); known {
+		return *origin
+	}
+	return Origin{Outside: true, Unknown: true}
+}
+
+// Or returns the origin of a call that may have either.
+func (o Origin) Or(other Origin) Origin {
+	for _, t := range other.Tasks {
+		if !slices.Contains(o.Tasks, t) {
+			o.Tasks = append(slices.Clip(o.Tasks), t)
+		}
+	}
+	return Origin{o.Tasks, o.Outside || other.Outside, o.Unknown || other.Unknown}
+}
+
+// HasFailed reports whether any of the tasks has.
+func (o Origin) HasFailed() bool { return slices.ContainsFunc(o.Tasks, (*Task).Failed) }
+
+func (o Origin) fail() {
+	for _, t := range o.Tasks {
+		t.failed.Store(true)
+	}
+}
+
+// FailTasksAfter takes the error of a call. If that is due to a lost session, the tasks
+// of the context's origin fail, since their program may ignore it.
+func FailTasksAfter(ctx context.Context, err error) {
+	if isFenceError(err) || errors.Is(err, errUnknown) || errors.Is(err, errTaskFailed) {
+		originOf(ctx).fail()
+	}
+}
+
+func isFenceError(err error) bool {
+	return slices.ContainsFunc([]error{errFenced, errLost, errLocks, errStuck}, func(target error) bool { return errors.Is(err, target) })
+}
+
+// chargeLocked fails the tasks that may have lost something. It reports whether nobody else needs to be told.
+func (c *Client) chargeLocked(o Origin) (reported bool) {
+	if o.fail(); o.Unknown {
+		c.losses++
+	}
+	return !o.Outside && slices.ContainsFunc(o.Tasks, func(t *Task) bool { return !t.Ended() })
+}
+
+// mappersLocked returns who may have written through a mapping of the handle. The
+// kernel does not say, and any task may have inherited a descriptor from outside.
+func (f *File) mappersLocked() Origin { return f.users.Or(Origin{Unknown: f.users.Outside}) }
+
+// noteAuthorLocked comes just before a change is logged.
+func (f *File) noteAuthorLocked(ctx context.Context, writeBack bool) {
+	author := originOf(ctx)
+	if writeBack {
+		author = f.mappersLocked()
+	}
+	if len(f.inode.changes) > 0 && f.flushed < f.writes {
+		author = f.authors.Or(author)
+	}
+	f.authors = author
+}
+
+// Settle returns once all that the client has accepted is confirmed or lost. Task.Failed and Losses then say which.
+func (c *Client) Settle(ctx context.Context) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := c.session
+	err := c.barrierLocked(ctx)
+	if c.closed {
+		return errClosed
+	} else if s.ended {
+		return nil
+	}
+	return err
+}
