@@ -206,15 +206,18 @@ func (c *Client) start(ctx context.Context, node *wire.Node) (err error) {
 }
 
 // Close commits the log, ends the session and stops the client. Once the context
-// has ended it only stops, as a crash would. If that has a deadline, the last fifth of
-// the time is kept for ending the session, so that nobody waits for its leases.
-func (c *Client) Close(ctx context.Context) error {
-	flushing := ctx
-	if deadline, limited := ctx.Deadline(); limited {
-		var cancel context.CancelFunc
-		flushing, cancel = context.WithTimeout(ctx, time.Until(deadline)/5*4)
-		defer cancel()
-	}
+// has ended it only stops, as a crash would.
+func (c *Client) Close(ctx context.Context) error { return c.close(ctx, ctx) }
+
+// CloseWithin is Close, but gives up what it cannot commit in the given time.
+// It ends the session all the same, so that nobody waits for its leases and locks.
+func (c *Client) CloseWithin(ctx context.Context, flush time.Duration) error {
+	flushing, cancel := context.WithTimeout(ctx, flush)
+	defer cancel()
+	return c.close(ctx, flushing)
+}
+
+func (c *Client) close(ctx, flushing context.Context) error {
 	c.mu.Lock()
 	if c.closed {
 		c.mu.Unlock()

@@ -26,9 +26,9 @@ import (
 )
 
 const (
-	// lastFlush is how long a mount that is told to stop waits: 5 s for its writes, and the rest for the end of its session.
-	lastFlush  = 6250 * time.Millisecond
-	retryAfter = 5 * time.Second
+	// lastFlush is how long a mount that is told to stop waits for its writes, and stopLimit also includes the end of its session.
+	lastFlush, stopLimit = 5 * time.Second, 9 * time.Second
+	retryAfter           = 5 * time.Second
 )
 
 func newMount() *cobra.Command {

@@ -34,9 +34,9 @@ func (m *mounter) endDeadSessions(ctx context.Context, c *client.Client) {
 // disconnect commits what it can in a short time, and ends the session.
 func (m *mounter) disconnect(ctx context.Context) error {
 	if c := m.connected.Load(); c != nil {
-		closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastFlush)
+		closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopLimit)
 		defer cancel()
-		if err := c.Close(closing); err != nil {
+		if err := c.CloseWithin(closing, lastFlush); err != nil {
 			return fmt.Errorf("writes that were not yet confirmed may be lost: %w", err)
 		}
 	}

@@ -65,14 +65,14 @@ func TestANewMountEndsTheSessionOfADeadOneOnly(t *testing.T) {
 
 func TestABusyMountThatIsToldToStopGivesUpItsSession(t *testing.T) {
 	t.Parallel()
-	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
 	pid, _ := cluster.Process(local.Node{Kind: local.Mount})
 	w := startWriter(t, cluster.MountPath(0)+"/frame")
 	w.do("lock", fine)
 	eachStore(t, cluster, cluster.Pause) // So that its last flush cannot end.
 	defer eachStore(t, cluster, cluster.Resume)
 	w.do("half", fine)
-	check(t, cluster.Stop(local.Node{Kind: local.Mount}))
+	check(t, syscall.Kill(pid, syscall.SIGTERM))
 	labtest.Eventually(t, time.Minute, func() error {
 		if hasSession(t, cluster, pid) {
 			return errors.New("the session is still there")
