@@ -1,6 +1,6 @@
 # A hostile machine can keep the stuck mounts of its credential from being listed or reset
 
-**State** Open.
+**State** A limit.
 
 **Kind** Security.
 
@@ -16,10 +16,12 @@ Letting an operator's reset make a place for a session that is not listed: the t
 and the reset would clear losses that the list has never shown. A variant that first lists the named session, and resets it only at a second command, was not built.
 And the same machine can take all of the credential's 16,384 sessions, so that a mount which has been reset gets none. Only a credential of its own ends both.
 
-**Test** `TestAStuckClientCanBeResetThoughAFellowHasTakenTheShare` in `internal/meta/timeline/sessions_test.go` is expected to fail.
+Root on the mount's machine can now see its files and reset it without the list. The list itself cannot be made fair, since a server knows no machine behind a session.
+
+**Test** `TestATasksLossIsReportedOnlyIfNobodyElseSharesIt` resets a client that reaches no server. `TestACredentialHasAShareOfStuckClients` shows that other credentials are listed.
 
 **Cost** None.
 
-**Known issue** A hostile machine can keep the stuck mounts that share its credential out of `realmfs clients`, so that they cannot be reset. Start such a mount again, and give untrusted machines credentials of their own.
+**Known issue** A hostile machine can keep the stuck mounts that share its credential out of `realmfs clients`. Root on such a mount's machine can still run `realmfs clients reset MOUNTPOINT`, and give untrusted machines credentials of their own.
 
 **Attack** There is no fix to attack.

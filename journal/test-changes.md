@@ -986,3 +986,12 @@ Somebody who wrote none of them read these changes, and `verdicts.go` and `judge
 - The forwarders' tests got a setting after one had failed. They test what they did before, but no longer the default for small frames. The other tests of slow stores do.
 - A scenario's call that may wait for an earlier writer has no time limit at all once that mount is faulted during it, however briefly. Only a call that never returns is noticed.
 - A snapshot with `--flush` is excused in the same way by a fault of any mount.
+
+## No mount is reset
+
+| Change | Why it is as strict |
+|---|---|
+| `realmfs torture` no longer resets the mount in a container, and the count of such resets is gone | A mount that stays stuck now fails the run, by its unexplained EIO. The load, faults, limits and seeds are the same. |
+| `TestAStuckClientCanBeResetThoughAFellowHasTakenTheShare`, which was expected to fail, is gone | It is [a limit](bug-stuck-client-is-not-listed.md). A new test resets a client that no server lists. |
+| The cases of `TestAnErrorThatNoProgramReceivesReportsNoLoss` also run on a mount in a container | They are unchanged. |
+| Two planted bugs, `p1-loss-is-silent` and `pin-hides-lost-writes`, follow the new code | Each also removes the new report by a task's failure. |

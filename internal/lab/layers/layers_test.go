@@ -49,7 +49,7 @@ var mayImport = map[string][]string{
 	"internal/snapshot/send":    {"client", "internal/mount/control", "internal/snapshot/copier"},
 	"client":                    {"internal/process/cache", "internal/snapshot/compare", "internal/process/private", "internal/snapshot/schedule", "internal/wire/transport"},
 	"internal/mount/control":    {"client", "internal/process/machine", "internal/snapshot/frames"},
-	"internal/mount":            {"client", "internal/mount/control", "internal/snapshot/frames"},
+	"internal/mount":            {"client", "internal/mount/control", "internal/process/private", "internal/snapshot/frames"},
 	"internal/pin":              {"client", "internal/mount/control"},
 	"internal/console":          {"client", "internal/admin", "internal/process/cache", "internal/snapshot/frames"},
 	"internal/admin":            {"internal/meta/timeline/mend", "internal/meta/replica"},

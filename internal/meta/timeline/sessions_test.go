@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/credential"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/meta/share"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -30,24 +29,6 @@ func TestACredentialHasAShareOfStuckClients(t *testing.T) {
 	if err := stuck(4, 7); err != nil {
 		t.Errorf("after the others fell silent: %v", err)
 	}
-}
-
-// A machine keeps the share full with sessions of its own that have ended.
-func TestAStuckClientCanBeResetThoughAFellowHasTakenTheShare(t *testing.T) {
-	known.Bug(t, "stuck-client-is-not-listed", func(t *testing.T) {
-		l := &leader{stuck: map[realm.Session]*stuckClient{}, stuckShare: share.Ledger{Common: 2}}
-		beat := func() (reset bool) { // The last session is the honest one.
-			for session := range uint64(3) {
-				reset, _ = l.noteStuckLocked(credential.Holder{Serial: 7}, &pb.HeartbeatRequest{Session: session + 1})
-			}
-			return reset
-		}
-		beat()
-		beat()
-		if _, err := l.reset(t.Context(), &pb.ResetRequest{Session: 3}); err != nil && !wire.Passing(err) || !beat() {
-			t.Errorf("the client has not been reset: %v", err)
-		}
-	})
 }
 
 // leaderWithSessions lets each have one wait for writers, and their credential one more.
