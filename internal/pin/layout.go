@@ -192,10 +192,10 @@ func (l *layout) show(m *mount, it *item) error {
 // A live directory always gets a view, by which the mount knows the task's changes.
 func (l *layout) sourceOf(m *mount, it *item) (source string, err error) {
 	backing := control.Backing{Live: it.kind == live}
-	switch {
-	case it.kind == otherMount:
+	switch it.kind {
+	case otherMount:
 		return "", nil
-	case it.kind == pinned:
+	case pinned:
 		if backing.Pinned, err = l.pin(m, it); errors.Is(err, syscall.EDQUOT) {
 			return "", errTooMany
 		} else if err != nil {

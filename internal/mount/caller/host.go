@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,8 +18,9 @@ import (
 type Host string
 
 const (
-	// secondLook is the pause after which the threads that were only passing through a FLUSH are left out.
-	secondLook = 50 * time.Millisecond
+	// passingTime is how long the answer to a close is put off for another thread's exit to end. If both
+	// threads woke together, the close would not count. One that has slept this long seldom wakes just then.
+	passingTime, reviewPause = time.Second, 10 * time.Millisecond
 	// surelyBusy is far more processor time than a thread needs between sending a request and falling asleep.
 	surelyBusy = 2 * time.Millisecond
 	// callLimit bounds the read of a system call, which waits for as long as its process is in execve.
@@ -31,6 +33,7 @@ func (h Host) ShowsAll() bool { return hostThread(h+"/2").read("comm") == "kthre
 // Waiter is a thread that may be waiting for the answer to a FLUSH.
 type Waiter struct {
 	thread hostThread
+	seen   time.Time
 	runs   uint64 // How often it had been given a processor, or 0 if it was not seen asleep.
 	hears  bool   // It is in close(2), and no shell.
 }
@@ -39,38 +42,45 @@ type Waiter struct {
 // of the machine, so it is only for a FLUSH that reports a loss. The limit is for the threads that cannot get a processor.
 func (h Host) FlushWaiters(limit time.Duration) (waiters []Waiter) {
 	dirs, _ := filepath.Glob(string(h) + "/[0-9]*/task/*") // Without any, nobody has heard.
-	var unclear []hostThread
 	for _, dir := range dirs {
 		if t := hostThread(dir); !t.sleepsElsewhere() {
-			unclear = append(unclear, t)
+			waiters = append(waiters, Waiter{thread: t})
 		}
 	}
-	found, deadline := make(chan *Waiter), time.Now().Add(limit)
-	for _, t := range unclear {
-		go func() {
-			w := t.asWaiter(deadline)
-			if w != nil {
-				time.Sleep(secondLook)
-				w = t.asWaiter(deadline)
-			}
-			found <- w
-		}()
+	deadline := time.Now().Add(limit)
+	mayBePassing := func(w Waiter) bool { return !w.hears && (time.Since(w.seen) < passingTime || w.hasRun()) }
+	for {
+		waiters = review(waiters, deadline)
+		if !slices.ContainsFunc(waiters, func(w Waiter) bool { return w.hears }) {
+			return nil
+		} else if !slices.ContainsFunc(waiters, mayBePassing) || time.Now().After(deadline) {
+			return waiters
+		}
+		time.Sleep(reviewPause)
 	}
-	for range unclear {
-		if w := <-found; w != nil {
-			waiters = append(waiters, *w)
+}
+
+// review looks again at the waiters that have run, side by side, and drops those that wait no longer.
+func review(waiters []Waiter, deadline time.Time) []Waiter {
+	var looks sync.WaitGroup
+	for i, w := range waiters {
+		if w.hasRun() {
+			looks.Go(func() { waiters[i] = w.thread.asWaiter(deadline) })
 		}
 	}
-	return waiters
+	looks.Wait()
+	return slices.DeleteFunc(waiters, func(w Waiter) bool { return w.thread == "" })
+}
+
+func (w Waiter) hasRun() bool {
+	_, runs := w.thread.schedule()
+	return runs != w.runs || runs == 0
 }
 
 // WasClose reports whether a FLUSH surely came from a close(2) that returned its error to a program.
 // Its caller must have gone on by now, as the release of the handle proves.
 func WasClose(waiters []Waiter) bool {
-	woken := slices.DeleteFunc(waiters, func(w Waiter) bool {
-		_, runs := w.thread.schedule()
-		return runs == w.runs && runs != 0
-	})
+	woken := slices.DeleteFunc(waiters, func(w Waiter) bool { return !w.hasRun() })
 	return len(woken) > 0 && !slices.ContainsFunc(woken, func(w Waiter) bool { return !w.hears })
 }
 
@@ -100,8 +110,8 @@ func isFUSE(function string) bool {
 	return strings.HasPrefix(function, "request_wait_answer") || strings.Contains(function, "fuse_")
 }
 
-// asWaiter returns nil if the thread is waiting for no FLUSH. One that is runnable may be about to fall asleep in one.
-func (t hostThread) asWaiter(deadline time.Time) *Waiter {
+// asWaiter returns the zero Waiter if the thread is waiting for no FLUSH. One that is runnable may be about to fall asleep in one.
+func (t hostThread) asWaiter(deadline time.Time) Waiter {
 	atFirst, _ := t.schedule()
 	for ; time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		used, runs := t.schedule()
@@ -110,28 +120,28 @@ func (t hostThread) asWaiter(deadline time.Time) *Waiter {
 		case isFUSE(function):
 			return t.describe(runs)
 		case function != "0", used-atFirst > surelyBusy:
-			return nil
+			return Waiter{}
 		case !runnable && t.systemCall() != running && t.read("wchan") == "0":
-			return nil // It is a zombie, or may not be looked at.
+			return Waiter{} // It is a zombie, or may not be looked at.
 		}
 	}
-	return &Waiter{thread: t}
+	return Waiter{thread: t}
 }
 
 // describe is asWaiter for a thread that sleeps in FUSE.
-func (t hostThread) describe(runs uint64) *Waiter {
+func (t hostThread) describe(runs uint64) Waiter {
 	if !strings.Contains(t.read("status"), "\nVmSize:") { // An exit gives up the memory before the files, and can begin in any call.
-		return &Waiter{t, runs, false}
+		return Waiter{t, time.Now(), runs, false}
 	}
 	text := t.systemCall()
 	switch call := ParseSystemCall(text); {
 	case strings.HasPrefix(text, "-1 "): // It is in a page fault.
 	case call.Number == unix.SYS_CLOSE:
-		return &Waiter{t, runs, !isShell(string(t) + "/exe")}
+		return Waiter{t, time.Now(), runs, !isShell(string(t) + "/exe")}
 	case call.mayCloseFiles():
-		return &Waiter{t, runs, false}
+		return Waiter{t, time.Now(), runs, false}
 	}
-	return nil
+	return Waiter{}
 }
 
 // systemCall returns "" if it cannot be read in time.
