@@ -50,3 +50,10 @@ or one in another container. So each mount holds a lock on a file with its sessi
 The guard could do that sooner, but it has no connection, and dies with a container.
 
 A mount that was told to stop while its last flush could not finish used up its time, and never ended its session. It now keeps 4 s for that.
+
+## What was run
+
+- `realmfs torture` with no reset: `--rounds fences,wake --tasks --scenarios --light` for 40 s, and `--rounds wake,fences,wake,wake --seed 2 --wide --scenarios --harsh` for 60 s.
+  Neither had a violation. The mount in a container lost ten sessions, six of them with writes to report.
+- `TestASiteThatWasCutOffComesBackWithNoOperator`, once with 300 simulated nodes cut off for four minutes. Every node's next task saved within 10 s of the link's return, no `done` appeared,
+  and no save or snapshot at home took a second. The simulation charges nothing for processor time.
