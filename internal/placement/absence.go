@@ -112,21 +112,22 @@ func (s *store) absent() bool { return s.Out || s.Down && s.Silent >= AbsentAfte
 func (s *store) unreliable() bool { return s.starts >= maxStarts || s.Down && s.silences > 1 }
 
 // cannotWaitFor reports whether an absent member must be replaced before it is out, since the group is
-// left with one sound copy and takes no writes. Of several, that is the one least likely to return.
+// left with one sound copy and takes no writes, or its set has no parity to spare.
+// Of several, that is the one least likely to return.
 func (p *planner) cannotWaitFor(g *group, member *store) bool {
 	if !member.absent() {
 		return false
 	}
 	var absent []*store
 	sound := 0
-	for _, id := range g.Members {
+	for _, id := range g.spread() {
 		if s := p.store(id); s.absent() {
 			absent = append(absent, s)
 		} else if !s.unreliable() && !s.with(g.Id).GetCutOff() {
 			sound++
 		}
 	}
-	return sound < Quorum && member == slices.MinFunc(absent, func(a, b *store) int { return cmp.Compare(a.hope(), b.hope()) })
+	return sound < g.safeWith() && member == slices.MinFunc(absent, func(a, b *store) int { return cmp.Compare(a.hope(), b.hope()) })
 }
 
 // hope ranks absent stores by how likely they are to return.
@@ -145,7 +146,7 @@ func (s *store) hope() int {
 // A full store ends the waiting, since writes may depend on the room that evening out makes.
 func (p *planner) awaitsStores(policy Policy) bool {
 	// The stores of a rack do not return in the same second, and the first must not be given the others' share.
-	displaced := slices.ContainsFunc(p.groups, func(g *group) bool { return len(g.Displaced) > 0 })
+	displaced := slices.ContainsFunc(p.all, func(g *group) bool { return len(g.Displaced) > 0 })
 	return len(p.open) == len(p.working) && slices.ContainsFunc(p.stores, func(s *store) bool {
 		// The next machine's maintenance may be about to begin.
 		justEnded := s.MaintenanceEnded != 0 && policy.Now.Sub(time.Unix(0, s.MaintenanceEnded)).Abs() < policy.OutAfter

@@ -19,7 +19,7 @@ func (m *Map) Present() []*pb.Store {
 // one whose copies are still needed. A store that has none holds nothing of value.
 func (m *Map) Duties() map[uint32]int {
 	duties := map[uint32]int{}
-	for _, group := range m.Groups {
+	for _, group := range m.GroupsAndColumns() {
 		for _, id := range Holders(group) {
 			duties[id]++
 		}
@@ -32,7 +32,7 @@ func (m *Map) Duties() map[uint32]int {
 func dutiesAfterRecall(m *Map, health map[uint32]Health) map[uint32]int {
 	p, planned := newPlanner(m, health), &Map{}
 	p.recallFormer()
-	for _, g := range p.groups {
+	for _, g := range p.all {
 		planned.Groups = append(planned.Groups, g.Group)
 	}
 	return planned.Duties()
@@ -41,11 +41,14 @@ func dutiesAfterRecall(m *Map, health map[uint32]Health) map[uint32]int {
 // wantingGroup returns a group that may have data which no store that is up can give, or nil. The map does
 // not say where a replaced store has been, so any that is down may have that data.
 func wantingGroup(m *Map, health map[uint32]Health) *pb.Group {
-	for _, group := range m.Groups {
+	for _, group := range m.GroupsAndColumns() {
 		stalled := func(id uint32) bool { return !m.Store(id).Down && health[id].with(group.Id).GetStalled() }
 		// Members that are still listing, as on new disks, have yet to find out what they lack.
-		whole := func(id uint32) bool { return !m.Store(id).Down && !health[id].with(group.Id).GetBehind() }
-		if !slices.ContainsFunc(group.Members, whole) || slices.ContainsFunc(group.Members, stalled) {
+		lacking := func(group *pb.Group) bool {
+			return !slices.ContainsFunc(group.Members, func(id uint32) bool { return !m.Store(id).Down && !health[id].with(group.Id).GetBehind() })
+		}
+		unreadable := lacking(group) && len(slices.DeleteFunc(slices.Clone(m.Kin(group)), lacking)) < max(int(group.DataColumns), 1)
+		if unreadable || slices.ContainsFunc(group.Members, stalled) {
 			return group
 		}
 	}
@@ -156,6 +159,9 @@ func checkDrain(m *Map, health map[uint32]Health, leavers, emptyGroups []uint32)
 		return fmt.Errorf("that would leave %d working stores, and three copies need %d: add a store first", len(after), Replicas)
 	case countDomains(after) < need:
 		return fmt.Errorf("that would leave working stores in %d failure domains instead of %d: add a store in another domain first", countDomains(after), need)
+	case countDomains(after) < WidthOf(m.Coding).Columns():
+		return fmt.Errorf("that would leave working stores in %d failure domains, and the %v code needs %d: add a store in another domain first",
+			countDomains(after), WidthOf(m.Coding), WidthOf(m.Coding).Columns())
 	case toMove > room:
 		return fmt.Errorf("%d MiB would have to move, and the other stores have room for %d: add a store first", toMove>>20, room>>20)
 	}

@@ -8,32 +8,43 @@ import (
 
 // domainsWanted returns how many failure domains a group should span. Stores that are
 // down or full count, since neither is a reason to keep all copies in one place.
-func (m *Map) domainsWanted() int {
+func (m *Map) domainsWanted() int { return m.domainsUpTo(Replicas) }
+
+func (m *Map) domainsUpTo(most int) int {
 	var domains []string
 	for _, store := range m.Stores {
 		if store.Draining || store.Removed || slices.Contains(domains, store.Domain) {
 			continue
 		}
-		if domains = append(domains, store.Domain); len(domains) == Replicas {
+		if domains = append(domains, store.Domain); len(domains) == most {
 			break
 		}
 	}
 	return len(domains)
 }
 
-// Domains returns the failure domains of a group's members, each once.
+// Domains returns the failure domains of a group's members, or of all columns of its set, each once.
 func (m *Map) Domains(group *pb.Group) []string {
 	var domains []string
-	for _, id := range group.GetMembers() {
-		if domain := m.Store(id).GetDomain(); !slices.Contains(domains, domain) {
-			domains = append(domains, domain)
+	for _, kin := range m.Kin(group) {
+		for _, id := range kin.GetMembers() {
+			if domain := m.Store(id).GetDomain(); !slices.Contains(domains, domain) {
+				domains = append(domains, domain)
+			}
 		}
 	}
 	return domains
 }
 
 // Narrow reports whether a group spans fewer failure domains than the cluster's stores allow.
+// A column is narrow if it needlessly shares a domain with another of its set.
 func (m *Map) Narrow(group *pb.Group) bool {
+	if set := m.SetOf(group.GetId()); set != nil {
+		shares := func(other *pb.Group) bool {
+			return other.Id != group.Id && m.Store(other.Members[0]).GetDomain() == m.Store(group.Members[0]).GetDomain()
+		}
+		return slices.ContainsFunc(set, shares) && m.domainsUpTo(len(set)) == len(set)
+	}
 	span := len(m.Domains(group))
 	return span < Replicas && span < m.domainsWanted()
 }

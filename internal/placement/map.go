@@ -1,9 +1,10 @@
 // Package placement owns the cluster map: which stores exist, how they are
-// doing, and which three form each replica group. It also plans changes to the
-// map. It does no I/O; the timeline keeps the map, and everyone else a copy.
+// doing, which three form each replica group, and which hold the columns of coded data. It also
+// plans changes to the map. It does no I/O; the timeline keeps the map, and everyone else a copy.
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/realmfs/realmfs/internal/realm"
@@ -22,7 +23,9 @@ const (
 type Map struct {
 	Position realm.Position
 	Stores   []*pb.Store // Ids count from 1, without gaps.
-	Groups   []*pb.Group // Likewise.
+	Groups   []*pb.Group // Likewise. These are only the replica groups.
+	Sets     []Set       // Likewise.
+	Coding   *pb.Coding  // Nil until erasure coding is first enabled.
 }
 
 // With returns the map after a change. One that is not newer is ignored.
@@ -34,6 +37,8 @@ func (m *Map) With(change *pb.MapChange) *Map {
 		Position: realm.Position(change.Position),
 		Stores:   merge(m.Stores, change.Stores),
 		Groups:   merge(m.Groups, change.Groups),
+		Sets:     mergeColumns(m.Sets, change.Groups),
+		Coding:   cmp.Or(change.Coding, m.Coding),
 	}
 }
 
@@ -61,7 +66,10 @@ func (m *Map) Since(known realm.Position) *pb.MapChange {
 			change.Stores = append(change.Stores, store)
 		}
 	}
-	for _, group := range m.Groups {
+	if realm.Position(m.Coding.GetChanged()) > known {
+		change.Coding = m.Coding
+	}
+	for _, group := range m.GroupsAndColumns() {
 		if realm.Position(group.Changed) > known {
 			change.Groups = append(change.Groups, group)
 		}
@@ -77,8 +85,11 @@ func (m *Map) Store(id uint32) *pb.Store {
 	return m.Stores[id-1]
 }
 
-// Group returns a group, or nil if the map has none with that id.
+// Group returns a replica group or a column, or nil if the map has none with that id.
 func (m *Map) Group(id uint32) *pb.Group {
+	if set := m.SetOf(id); columnIndex(id) < len(set) {
+		return set[columnIndex(id)]
+	}
 	if id == 0 || int(id) > len(m.Groups) {
 		return nil
 	}
@@ -88,15 +99,18 @@ func (m *Map) Group(id uint32) *pb.Group {
 // Durable reports whether enough of a staged version's holders still count: they
 // are members of its group, and have not restarted since they acknowledged it.
 func (m *Map) Durable(staged *pb.Staged) bool {
-	count := 0
-	for _, member := range m.Group(staged.GetObject().GetVersion().GetGroup()).GetMembers() {
-		if slices.ContainsFunc(staged.Holders, func(h *pb.Staged_Holder) bool {
+	return m.countHolders(staged.GetObject().GetVersion().GetGroup(), staged.GetHolders()) >= Quorum
+}
+
+func (m *Map) countHolders(group uint32, holders []*pb.Staged_Holder) (count int) {
+	for _, member := range m.Group(group).GetMembers() {
+		if slices.ContainsFunc(holders, func(h *pb.Staged_Holder) bool {
 			return h.GetStore() == member && h.GetIncarnation() == m.Store(member).GetIncarnation()
 		}) {
 			count++
 		}
 	}
-	return count >= Quorum
+	return count
 }
 
 // Holders returns the stores that may have versions of a group: its members, and then its former ones.
@@ -120,5 +134,5 @@ func (m *Map) HasRoom(group *pb.Group) bool {
 
 // Degraded reports whether a store on which a group relies is down.
 func (m *Map) Degraded(group *pb.Group) bool {
-	return m.Up(group) < Replicas || slices.ContainsFunc(group.GetFormer(), func(id uint32) bool { return m.Store(id).GetDown() })
+	return m.Up(group) < len(group.GetMembers()) || slices.ContainsFunc(group.GetFormer(), func(id uint32) bool { return m.Store(id).GetDown() })
 }

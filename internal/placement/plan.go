@@ -54,16 +54,17 @@ func Plan(m *Map, health map[uint32]Health, policy Policy) *pb.MapChange {
 			p.rebalance()
 		}
 	}
-	if !waiting && p.calm() {
+	calm := !waiting && p.calm()
+	if calm {
 		p.addGroups(p.groupsWanted())
 	}
 	change := &pb.MapChange{}
-	for i, group := range p.groups {
-		if i >= len(m.Groups) || group.Group != m.Groups[i] {
+	for _, group := range p.all {
+		if group.Group != m.Group(group.Id) {
 			change.Groups = append(change.Groups, group.Group)
 		}
 	}
-	if len(change.Groups) == 0 {
+	if change.Groups = append(change.Groups, p.newColumns(calm)...); len(change.Groups) == 0 {
 		return nil
 	}
 	return change
@@ -74,6 +75,9 @@ func Plan(m *Map, health map[uint32]Health, policy Policy) *pb.MapChange {
 // asks for either with a zero in Since or Incarnation.
 func Stamp(change *pb.MapChange, position uint64) (reshuffles bool) {
 	change.Position = position
+	if change.Coding != nil {
+		change.Coding.Changed = position
+	}
 	for _, store := range change.Stores {
 		if store.Changed = position; store.Incarnation == 0 {
 			store.Incarnation, reshuffles = position, true
@@ -89,7 +93,7 @@ func Stamp(change *pb.MapChange, position uint64) (reshuffles bool) {
 
 // retireFormer lets a whole group's former members go, except those that widen it.
 func (p *planner) retireFormer() {
-	for _, g := range p.groups {
+	for _, g := range p.all {
 		if len(g.Former) == 0 || !p.whole(g) {
 			continue
 		}
@@ -103,7 +107,7 @@ func (p *planner) retireFormer() {
 // recallFormer lists a store again that has left a group, and has copies that the group may need.
 // Only listed stores are read, are copied from, and cannot be removed.
 func (p *planner) recallFormer() {
-	for _, g := range p.groups {
+	for _, g := range p.all {
 		precarious := p.precarious(g)
 		if !precarious && !p.Narrow(g.Group) {
 			continue
@@ -121,14 +125,14 @@ func (p *planner) precarious(g *group) bool {
 	sourceless := func(id uint32) bool {
 		return p.store(id).current(g.Group) && p.store(id).with(g.Id).GetSourceless() > 0
 	}
-	return !p.whole(g) && (p.Up(g.Group) < Quorum || slices.ContainsFunc(g.Members, sourceless))
+	return !p.whole(g) && (p.Up(g.Group) < QuorumOf(g.Id) || slices.ContainsFunc(g.Members, sourceless))
 }
 
 // repair replaces the members that cannot hold their group: those that are out, those that
 // it cannot wait for, and those that have no room for what they lack. It is not paced. The
 // largest groups choose first, since the small ones fit into what is left.
 func (p *planner) repair() {
-	needy := slices.DeleteFunc(slices.Clone(p.groups), func(g *group) bool {
+	needy := slices.DeleteFunc(slices.Clone(p.all), func(g *group) bool {
 		return !slices.ContainsFunc(g.Members, func(id uint32) bool { return p.unfit(g, id) })
 	})
 	slices.SortStableFunc(needy, func(a, b *group) int { return cmp.Compare(b.bytes, a.bytes) })
@@ -137,7 +141,7 @@ func (p *planner) repair() {
 			if !p.unfit(g, member) {
 				continue
 			}
-			rest, newcomer := others(g.Group, member), p.choose(g, member, p.open, (*store).freeBytes)
+			rest, newcomer := g.beside(member), p.choose(g, member, p.open, (*store).freeBytes)
 			if newcomer == nil || p.neighbours(newcomer, rest) > 0 {
 				// A third copy, or a third domain, counts for more than the room that is kept for writes under way.
 				tight := p.choose(g, member, p.working, (*store).roomBytes)
@@ -155,13 +159,13 @@ func (p *planner) repair() {
 // replaceCutOff tries another newcomer where the last cannot reach the group's other stores.
 // The fault may be theirs, so no store gets a second try, and the other members stay.
 func (p *planner) replaceCutOff() {
-	for _, g := range p.groups {
-		newest := p.store(g.Members[Replicas-1])
+	for _, g := range p.all {
+		newest := p.store(g.newest())
 		if len(g.Former) == 0 || !newest.current(g.Group) || !newest.with(g.Id).GetCutOff() {
 			continue
 		}
 		untried := slices.DeleteFunc(slices.Clone(p.open), func(s *store) bool { return slices.Contains(g.Former, s.Id) })
-		rest, newcomer := others(g.Group, newest.Id), p.choose(g, newest.Id, untried, (*store).freeBytes)
+		rest, newcomer := g.beside(newest.Id), p.choose(g, newest.Id, untried, (*store).freeBytes)
 		if newcomer == nil || p.neighbours(newcomer, rest) > p.neighbours(newest, rest) {
 			continue
 		}
@@ -218,7 +222,7 @@ func (p *planner) addGroups(wanted int) {
 			other := rand.IntN(len(p.open))
 			p.open[best], p.open[other] = p.open[other], p.open[best]
 		}
-		p.groups = append(p.groups, g)
+		p.groups, p.all = append(p.groups, g), append(p.all, g)
 	}
 }
 
@@ -234,8 +238,8 @@ func (p *planner) addGroupsWithRoom() {
 // paced yields the groups, for as long as the pace allows another move. The order is
 // random, so that a store gets old groups and young ones alike.
 func (p *planner) paced(yield func(*group) bool) {
-	for _, i := range rand.Perm(len(p.groups)) {
-		if !p.empty && p.moving >= max(minMoving, len(p.groups)/movingOneIn) || !yield(p.groups[i]) {
+	for _, i := range rand.Perm(len(p.all)) {
+		if !p.empty && p.moving >= max(minMoving, len(p.groups)/movingOneIn) || !yield(p.all[i]) {
 			return
 		}
 	}
@@ -252,17 +256,17 @@ func (p *planner) move(g *group, leaver uint32, newcomer *store) {
 // which may be sick, but the two that stay must have all that they can get. It would
 // rather wait than have a group span fewer failure domains.
 func (p *planner) drain() {
-	if !slices.ContainsFunc(p.stores, func(s *store) bool { return s.leaving() && s.groups > 0 }) {
+	if !slices.ContainsFunc(p.stores, func(s *store) bool { return s.leaving() && s.groups+s.columns > 0 }) {
 		return
 	}
 	for g := range p.paced {
 		for _, member := range g.Members {
-			leaver, rest := p.store(member), others(g.Group, member)
+			leaver, rest := p.store(member), g.beside(member)
 			if !leaver.leaving() || slices.ContainsFunc(rest, func(id uint32) bool { return !p.store(id).hasAllItCan(g.Group) }) {
 				continue
 			}
 			newcomer := p.choose(g, member, p.open, (*store).freeBytes)
-			if newcomer != nil && p.neighbours(newcomer, rest) <= p.neighbours(leaver, rest) {
+			if newcomer != nil && (p.neighbours(newcomer, rest) <= p.neighbours(leaver, rest) || p.disused(g)) {
 				p.move(g, member, newcomer)
 				break
 			}
@@ -277,11 +281,14 @@ func (p *planner) widen() {
 		if !p.Narrow(g.Group) || !p.whole(g) {
 			continue
 		}
-		crowded := slices.DeleteFunc(slices.Clone(g.Members), func(id uint32) bool { return p.neighbours(p.store(id), g.Members) == 1 })
+		crowded := slices.DeleteFunc(slices.Clone(g.Members), func(id uint32) bool { return p.neighbours(p.store(id), g.spread()) == 1 })
+		if len(crowded) == 0 {
+			continue // The other column in that domain has just been moved.
+		}
 		leaver := slices.MaxFunc(crowded, func(a, b uint32) int {
 			return cmp.Compare(p.store(a).burden(-p.weight(g)), p.store(b).burden(-p.weight(g)))
 		})
-		elsewhere := slices.DeleteFunc(slices.Clone(p.open), func(s *store) bool { return p.neighbours(s, g.Members) > 0 })
+		elsewhere := slices.DeleteFunc(slices.Clone(p.open), func(s *store) bool { return p.neighbours(s, g.spread()) > 0 })
 		former := slices.DeleteFunc(slices.Clone(elsewhere), func(s *store) bool { return !slices.Contains(g.Former, s.Id) })
 		if newcomer := cmp.Or(p.choose(g, leaver, former, (*store).freeBytes), p.choose(g, leaver, elsewhere, (*store).freeBytes)); newcomer != nil {
 			p.move(g, leaver, newcomer)
@@ -312,13 +319,14 @@ func (p *planner) rebalance() {
 		for _, member := range slices.SortedFunc(slices.Values(g.Members), func(a, b uint32) int {
 			return cmp.Compare(p.store(b).burden(-weight), p.store(a).burden(-weight))
 		}) {
-			leaver, rest := p.store(member), others(g.Group, member)
+			leaver := p.store(member)
 			evens := func(before, after float64) bool {
 				return weight >= slight && (leaver.burden(0) > high || before < low) && after*worthMoving < leaver.burden(-weight)
 			}
 			if !evens(least, least) {
 				continue
 			}
+			rest := g.beside(member)
 			suits := func(s *store) bool {
 				return s != nil && p.neighbours(s, rest) <= p.neighbours(leaver, rest) && evens(s.burden(0), s.burden(weight))
 			}
@@ -360,10 +368,9 @@ func (p *planner) swap(g *group, leaver uint32, newcomer *store) {
 	former := slices.DeleteFunc(slices.Clone(g.Former), func(id uint32) bool { return id == newcomer.Id })
 	g.Group = &pb.Group{
 		Id: g.Id, Members: append(others(g.Group, leaver), newcomer.Id), Former: append(former, leaver),
-		Displaced: displacedAfter(g.Group, p.store(leaver), newcomer),
+		Displaced: displacedAfter(g.Group, p.store(leaver), newcomer), DataColumns: g.DataColumns,
 	}
-	p.store(leaver).groups--
-	p.store(leaver).load -= p.weight(g)
+	p.count(g, p.store(leaver), -1)
 	p.enter(g, newcomer)
 	newcomer.arriving++
 }

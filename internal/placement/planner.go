@@ -19,6 +19,7 @@ type planner struct {
 	*Map
 	stores  []*store // By id, from 1.
 	groups  []*group // Likewise.
+	all     []*group // The groups, and the columns.
 	working []*store // Those that are up, and are not to leave.
 	open    []*store // Those of them that are not full.
 
@@ -31,6 +32,7 @@ type store struct {
 	*pb.Store
 	Health
 	groups   int
+	columns  int
 	load     float64 // The weight of its groups.
 	arriving int     // Groups that it is copying as their newest member.
 	coming   uint64  // Bytes that it has yet to copy.
@@ -38,9 +40,10 @@ type store struct {
 
 type group struct {
 	*pb.Group
-	bytes    uint64 // The most that any of its stores holds.
-	measured bool   // Some store of the group is up, and has reported.
-	moving   bool   // It counts in planner.moving.
+	bytes    uint64   // The most that any of its stores holds.
+	measured bool     // Some store of the group is up, and has reported.
+	moving   bool     // It counts in planner.moving.
+	set      []*group // Only of a column: all columns of its set.
 }
 
 // edit gives the group a record of its own, and returns it. The map's records never change.
@@ -64,7 +67,13 @@ func newPlanner(m *Map, health map[uint32]Health) *planner {
 	p.open = slices.DeleteFunc(slices.Clone(p.working), func(s *store) bool { return s.Full })
 	p.emptyWeight = emptyShare * capacity / float64(max(len(p.working), 1)*groupsPerStore)
 	for _, record := range m.Groups {
-		p.groups = append(p.groups, p.survey(record))
+		g := &group{Group: record}
+		g.bytes, g.measured = p.measure(record)
+		p.charge(g)
+		p.groups, p.all = append(p.groups, g), append(p.all, g)
+	}
+	for _, set := range m.Sets {
+		p.surveySet(set)
 	}
 	for _, s := range p.stores {
 		// One that has groups may hold anything until it has reported.
@@ -75,36 +84,55 @@ func newPlanner(m *Map, health map[uint32]Health) *planner {
 	return p
 }
 
-// survey measures a group, and charges it to its members.
-func (p *planner) survey(record *pb.Group) *group {
-	g := &group{Group: record}
+func (p *planner) measure(record *pb.Group) (bytes uint64, measured bool) {
 	for _, id := range Holders(record) {
 		if s := p.store(id); !s.Down && s.Status != nil {
-			g.bytes, g.measured = max(g.bytes, s.with(g.Id).GetBytes()), true
+			bytes, measured = max(bytes, s.with(record.Id).GetBytes()), true
 		}
 	}
+	return bytes, measured
+}
+
+// newest returns the member that has joined last.
+func (g *group) newest() uint32 { return g.Members[len(g.Members)-1] }
+
+// charge adds a group to its members' loads.
+func (p *planner) charge(g *group) {
 	for _, id := range g.Members {
 		p.enter(g, p.store(id))
 	}
 	// A move that cannot go on takes no part of the pace, or a few would stop all others.
 	if g.moving = len(g.Former) > 0 && !p.atRest(g); g.moving {
 		p.moving++
-		p.store(g.Members[Replicas-1]).arriving++ // The newest comes last.
+		p.store(g.newest()).arriving++
 	}
-	return g
 }
 
 func (p *planner) enter(g *group, s *store) {
-	s.groups++
-	s.load += p.weight(g)
+	p.count(g, s, +1)
 	if !s.caughtUp(g.Group) {
 		s.coming += s.needs(g)
 	}
 }
 
+// count is for a store that enters a group (+1) or leaves it (-1).
+func (p *planner) count(g *group, s *store, change int) {
+	if s.load += float64(change) * p.weight(g); g.set == nil {
+		s.groups += change
+	} else {
+		s.columns += change
+	}
+}
+
 func (p *planner) store(id uint32) *store { return p.stores[id-1] }
 
-func (p *planner) weight(g *group) float64 { return float64(g.bytes) + p.emptyWeight }
+// weight counts only the bytes of a column, since clients do not write to it.
+func (p *planner) weight(g *group) float64 {
+	if g.set != nil {
+		return float64(g.bytes)
+	}
+	return float64(g.bytes) + p.emptyWeight
+}
 
 // whole reports whether all of a group's members hold all that it should.
 func (p *planner) whole(g *group) bool {
@@ -122,13 +150,13 @@ func (p *planner) atRest(g *group) bool {
 // repairing reports whether a store has just gone down, or is being replaced. A repair
 // that is stuck does not count: evening out may make the room that it needs.
 func (p *planner) repairing() bool {
-	return slices.ContainsFunc(p.groups, func(g *group) bool { return p.Degraded(g.Group) && !p.atRest(g) })
+	return slices.ContainsFunc(p.all, func(g *group) bool { return p.Degraded(g.Group) && !p.atRest(g) })
 }
 
 // calm reports whether nothing is being repaired or moved, or is about to be.
 func (p *planner) calm() bool {
 	return p.moving == 0 && !slices.ContainsFunc(p.open, func(s *store) bool { return s.Status == nil }) &&
-		!slices.ContainsFunc(p.groups, func(g *group) bool { return !p.atRest(g) })
+		!slices.ContainsFunc(p.all, func(g *group) bool { return !p.atRest(g) })
 }
 
 // writable reports whether some group can take new data.

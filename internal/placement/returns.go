@@ -18,7 +18,7 @@ func Displaced(group *pb.Group, store uint32) bool {
 // giveBack settles the claims of displaced stores that have returned, or never will. It is not paced, and
 // need not wait for anything, since the stand-in keeps its copies as a former member until the group is whole.
 func (p *planner) giveBack() {
-	for _, g := range p.groups {
+	for _, g := range p.all {
 		for {
 			i := slices.IndexFunc(g.Displaced, func(d *pb.Group_Displaced) bool {
 				s := p.store(d.Store)
@@ -27,7 +27,7 @@ func (p *planner) giveBack() {
 			if i < 0 {
 				break
 			}
-			if s := p.store(g.Displaced[i].Store); s.canReturnTo(g) {
+			if s := p.store(g.Displaced[i].Store); s.canReturnTo(g) && !p.domainTaken(g, s) {
 				p.swap(g, p.yielder(g, s, g.Displaced[i].StandIn), s)
 			} else {
 				g.edit().Displaced = slices.Delete(slices.Clone(g.Displaced), i, i+1)
@@ -39,6 +39,11 @@ func (p *planner) giveBack() {
 // canReturnTo is false of a store on an empty disk, which evening out fills at its own pace.
 func (s *store) canReturnTo(g *group) bool {
 	return !s.leaving() && !s.Full && s.Status.GetStoredBytes() > 0 && s.coming+s.needs(g) <= s.freeBytes()
+}
+
+// domainTaken reports whether another column of the set has moved to a store's failure domain.
+func (p *planner) domainTaken(g *group, s *store) bool {
+	return g.set != nil && p.neighbours(s, g.beside(g.newest())) > 0
 }
 
 // yielder returns the member that makes way for a returning store. That is its stand-in,

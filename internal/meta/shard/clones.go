@@ -39,6 +39,8 @@ func (u *update) checkOverwrite(o overwrite) {
 	named := o.named || u.Names(base)
 	storesClone := o.object.Sequence > o.base.Sequence
 	switch {
+	case u.cluster.Coding != nil && named && !u.Names(base):
+		// The base has been coded, so the group has no copy of it to decide about.
 	case named && storesClone:
 		u.totals.ContextClones++
 		u.passOn(o)

@@ -59,7 +59,7 @@ func (l *leader) guardHolders(ctx context.Context, request *pb.CommitRequest) er
 					holder.Receipt = nil
 				}
 				if version := staged.Object.GetVersion(); version != nil {
-					version.Permit = nil
+					version.Permit, version.Column, version.Stripe = nil, 0, 0
 				}
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/realmfs/realmfs/internal/meta/kv"
+	"github.com/realmfs/realmfs/internal/meta/shard/coding"
 	"github.com/realmfs/realmfs/internal/meta/shard/quota"
 	"github.com/realmfs/realmfs/internal/meta/shard/readlease"
 	"github.com/realmfs/realmfs/internal/process/cache"
@@ -58,6 +59,7 @@ type leader struct {
 	courier    courier
 	closed     closedFiles
 	accounts   accounts
+	coder      *coding.Coder
 
 	preparedTicks map[*pb.Prepared]int // Only abortStalled uses this.
 	firstOrphan   kv.Key               // None comes before it. Only reap uses this.
@@ -74,6 +76,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		courier:   courier{sent: map[queueID]uint64{}, removed: map[queueID]uint64{}, busy: map[queueID]bool{}},
 	}
 	l.readLeases, l.ahead.changes = readlease.New(term), map[uint64][]*readlease.Change{}
+	l.coder = coding.New(s.machine.id, codingHost{l}, s.router.Node, s.log)
 	l.accounts.book, l.accounts.wake = quota.NewBook(term), make(chan struct{}, 1)
 	s.group.View(func(state pebble.Reader) {
 		l.inheritTerms(state)
@@ -97,6 +100,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	l.tasks.Go(func() { l.everyTick(l.removeMarks, l.sweepReadLeases) })
 	l.tasks.Go(func() { l.everyTick(l.sweep) })
 	l.tasks.Go(l.keepCounting)
+	l.tasks.Go(func() { l.coder.Run(ctx) })
 	l.everyTick(l.reap)
 	l.tasks.Wait()
 }

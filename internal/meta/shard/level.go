@@ -22,7 +22,7 @@ func (m *Machine) publishLevel() { m.outdated.Store(m.level() < level.Lowest) }
 
 // checkKnown returns a *level.UnknownError for a command of a later release.
 func checkKnown(command *pb.ShardCommand) error {
-	if len(command.ProtoReflect().GetUnknown()) > 0 {
+	if len(command.ProtoReflect().GetUnknown()) > 0 || command.GetStripes() != nil && command.GetStripes().What == nil {
 		return level.Unknown("a command in a shard's log")
 	}
 	return checkKnownEvents(command.GetAdvance())

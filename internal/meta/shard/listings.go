@@ -18,16 +18,17 @@ const (
 	objectBytes   = 250
 )
 
-// mapKey names one state of an object map. Every command that changes a map raises the inode's revision.
+// mapKey names one state of an object map. Every command that changes a map raises the inode's revision,
+// unless it only changes labels.
 type mapKey struct {
-	ino, revision uint64
-	at            realm.Position
+	ino, revision, labels uint64
+	at                    realm.Position
 }
 
 // briefMap returns a file's whole map, which the caller may change. Reading maps is most of the
 // cost of a listing, and in a launch all clients list the same files, so the maps are kept.
 func (l *leader) briefMap(r records.Reader, file *pb.Inode, at realm.Position) *pb.ListReply_Map {
-	piece, isNew := l.briefMaps.Claim(mapKey{file.Ino, file.Revision, at})
+	piece, isNew := l.briefMaps.Claim(mapKey{file.Ino, file.Revision, r.Relabelled(file.Ino), at})
 	if isNew {
 		found := &pb.ListReply_Map{Ino: file.Ino, Objects: objects(r, file, 0, wire.MaxBriefMap, at)}
 		l.briefMaps.Fill(piece, found, objectBytes*len(found.Objects), nil)

@@ -58,8 +58,16 @@ func (l *leader) losses(ctx context.Context, request *pb.LossesRequest) (*pb.Los
 	if request.Ino != 0 {
 		return l.lossesOfFile(ctx, request)
 	}
-	judged, err := l.judge(ctx, &pb.JudgeRequest{Versions: request.Versions})
-	return &pb.LossesReply{GivenUp: slices.Contains(judged.GetVerdicts(), pb.JudgeReply_GIVEN_UP), Sourceless: l.hasSourceless()}, err
+	if err := l.checkOwnPage(request.Versions); err != nil {
+		return nil, err
+	}
+	reply := &pb.LossesReply{Sourceless: l.hasSourceless()}
+	for versions := range slices.Chunk(request.Versions, trimBudget) { // Commits get their turn in between.
+		l.group.View(func(state pebble.Reader) {
+			reply.GivenUp = reply.GivenUp || slices.ContainsFunc(versions, l.machine.records.Read(state).IsGivenUp)
+		})
+	}
+	return reply, nil
 }
 
 // lossesOfFile counts a page in objects, so that holes cost nothing.
@@ -79,7 +87,7 @@ func (l *leader) lossesOfFile(ctx context.Context, request *pb.LossesRequest) (*
 				reply.Resume = object.Index
 				break
 			}
-			if _, givenUp := r.VersionState(object.Version); givenUp && !records.Hidden(file, object) {
+			if r.IsGivenUp(object.Version) && !records.Hidden(file, object) {
 				reply.GivenUp = true
 				break
 			}

@@ -273,6 +273,8 @@ func (m *Machine) applyDecoded(state *kv.State, index uint64, encoded []byte, co
 		u.Trim(int(what.Trim))
 	case *pb.ShardCommand_Delivered_:
 		u.delivered(what.Delivered.Stretches)
+	case *pb.ShardCommand_Stripes:
+		return u.changeStripes(what.Stripes)
 	case *pb.ShardCommand_GiveUp:
 		u.markGivenUp(what.GiveUp.Versions)
 	case *pb.ShardCommand_Found:

@@ -14,6 +14,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/shard/records"
+	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -491,7 +492,7 @@ func (l *leader) judge(_ context.Context, request *pb.JudgeRequest) (*pb.JudgeRe
 		l.group.View(func(state pebble.Reader) {
 			reply.Position = m.totals.Position
 			for _, version := range versions {
-				verdict := m.verdict(state, version)
+				verdict := l.verdict(m.records.Read(state), version, reply)
 				reply.Verdicts = append(reply.Verdicts, verdict)
 				if verdict == pb.JudgeReply_RELEASED && m.sessions[realm.Session(version.Session)] == nil {
 					reply.EndedSessions = append(reply.EndedSessions, version.Session)
@@ -504,14 +505,16 @@ func (l *leader) judge(_ context.Context, request *pb.JudgeRequest) (*pb.JudgeRe
 	return reply, nil
 }
 
-func (m *Machine) verdict(state pebble.Reader, version *pb.Version) pb.JudgeReply_Verdict {
-	named, givenUp := m.records.Read(state).VersionState(version)
+func (l *leader) verdict(r records.Reader, version *pb.Version, reply *pb.JudgeReply) pb.JudgeReply_Verdict {
+	named, givenUp := r.VersionState(version)
 	switch {
 	case givenUp:
 		return pb.JudgeReply_GIVEN_UP
 	case named:
 		return pb.JudgeReply_NAMED
-	case m.committable(version):
+	case placement.IsColumn(version.Group):
+		return l.judgeLoosePiece(r, version, reply)
+	case l.machine.committable(version):
 		return pb.JudgeReply_STAGED
 	}
 	return pb.JudgeReply_RELEASED
@@ -576,6 +579,7 @@ func (l *leader) status(ctx context.Context, _ *pb.ShardStatusRequest) (status *
 	if err != nil {
 		return nil, err
 	}
+	status.Coding = l.coder.Status()
 	status.Uninformed = l.uninformed(ctx, time.Second)
 	return status, nil
 }

@@ -24,6 +24,8 @@ var Schema = kv.Schema{
 
 	"rn": {Message: &pb.Snapshot{}},
 	"rB": {Message: &pb.Retention{}},
+	"rs": {Message: &pb.Stripe{}},
+	"rS": {Message: &pb.StripeTotals{}},
 	"ri": {Head: 8, Message: &pb.Inode{}},
 	"rI": {Head: 8, Message: &pb.Inode{}},
 	"re": {Head: 8, Message: &pb.Entry{}},

@@ -162,6 +162,6 @@ func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, e
 	}
 	status.Map, status.OutAfterNanoseconds = cluster.Since(0), int64(l.config.OutAfter)
 	status.Settled = l.plan(cluster) == nil &&
-		!slices.ContainsFunc(cluster.Groups, func(group *pb.Group) bool { return len(group.Former) > 0 })
+		!slices.ContainsFunc(cluster.GroupsAndColumns(), func(group *pb.Group) bool { return len(group.Former) > 0 })
 	return status, nil
 }

@@ -15,6 +15,12 @@ func (l *leader) sumSpaceLocked(cluster *placement.Map) {
 		}
 		free += status.GetFreeBytes() / placement.Replicas
 		capacity += status.GetCapacityBytes() / placement.Replicas
+		// New data takes three copies. Coded data takes less, so the size grows by what coding has saved.
+		for _, group := range status.GetGroups() {
+			if set := cluster.SetOf(group.Id); set != nil {
+				capacity += group.Bytes*uint64(set.Width().Data)/uint64(len(set)) - group.Bytes/placement.Replicas
+			}
+		}
 	}
 	l.free, l.capacity = free, capacity
 }

@@ -226,6 +226,20 @@ func (l *leader) arrangeStores(ctx context.Context, request *pb.ArrangeStoresReq
 		return nil, wire.Unavailable("the timeline's leader has yet to hear which stores are up")
 	}
 	change, refusal := placement.Arrange(cluster, health, request, time.Now())
+	return l.grant(ctx, cluster, change, refusal)
+}
+
+func (l *leader) setCoding(ctx context.Context, request *pb.SetCodingRequest) (*pb.MapChange, error) {
+	if err := l.group.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	cluster := l.clusterMap()
+	change, refusal := placement.SetCoding(cluster, request)
+	return l.grant(ctx, cluster, change, refusal)
+}
+
+// grant answers an operator's request to change the map. The caller sees from the answer whether it must ask again.
+func (l *leader) grant(ctx context.Context, cluster *placement.Map, change *pb.MapChange, refusal error) (*pb.MapChange, error) {
 	if refusal != nil {
 		return nil, wire.Denied(syscall.EINVAL, "%v", refusal)
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -194,11 +195,14 @@ func (t *Tree) Walk(ctx context.Context, e Edge, other *Tree, visit func(Edge) e
 	return err
 }
 
-// objects returns one page of a file's object map.
+// objects returns one page of a file's object map. It leaves out the labels, which may differ for one version.
 func (t *Tree) objects(ctx context.Context, ino, first uint64) ([]*pb.Object, error) {
 	shard, header := t.header(ino)
 	reply, err := wire.Stat.Ask(ctx, t.router, shard,
 		&pb.StatRequest{Header: header, Snapshot: t.snapshot, Ino: ino, FirstObject: first, Objects: wire.MaxObjectsPerPage})
+	for _, object := range reply.GetObjects() {
+		object.Version = placement.Plain(object.Version)
+	}
 	return reply.GetObjects(), err
 }
 

@@ -2526,6 +2526,7 @@ type ShardCommand struct {
 	//	*ShardCommand_Found
 	//	*ShardCommand_SweepFile
 	//	*ShardCommand_SweepSession
+	//	*ShardCommand_Stripes
 	//	*ShardCommand_ListTerms_
 	What          isShardCommand_What `protobuf_oneof:"what"`
 	Finished      []*Mark             `protobuf:"bytes,70,rep,name=finished,proto3" json:"finished,omitempty"`        // These go first, as far as the budget allows.
@@ -2740,6 +2741,15 @@ func (x *ShardCommand) GetSweepSession() uint64 {
 	return 0
 }
 
+func (x *ShardCommand) GetStripes() *StripeCommand {
+	if x != nil {
+		if x, ok := x.What.(*ShardCommand_Stripes); ok {
+			return x.Stripes
+		}
+	}
+	return nil
+}
+
 func (x *ShardCommand) GetListTerms() *ShardCommand_ListTerms {
 	if x != nil {
 		if x, ok := x.What.(*ShardCommand_ListTerms_); ok {
@@ -2839,6 +2849,10 @@ type ShardCommand_SweepSession struct {
 	SweepSession uint64 `protobuf:"varint,241,opt,name=sweep_session,json=sweepSession,proto3,oneof"`
 }
 
+type ShardCommand_Stripes struct {
+	Stripes *StripeCommand `protobuf:"bytes,390,opt,name=stripes,proto3,oneof"`
+}
+
 type ShardCommand_ListTerms_ struct {
 	ListTerms *ShardCommand_ListTerms `protobuf:"bytes,360,opt,name=list_terms,json=listTerms,proto3,oneof"`
 }
@@ -2878,6 +2892,8 @@ func (*ShardCommand_Found) isShardCommand_What() {}
 func (*ShardCommand_SweepFile) isShardCommand_What() {}
 
 func (*ShardCommand_SweepSession) isShardCommand_What() {}
+
+func (*ShardCommand_Stripes) isShardCommand_What() {}
 
 func (*ShardCommand_ListTerms_) isShardCommand_What() {}
 
@@ -5589,7 +5605,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\arealmfs\x1a\fbackup.proto\x1a\rkeeping.proto\x1a\vquota.proto\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\xd2\x04\n" +
+	"meta.proto\x12\arealmfs\x1a\fbackup.proto\x1a\rerasure.proto\x1a\rkeeping.proto\x1a\vquota.proto\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\xd2\x04\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12-\n" +
@@ -5818,7 +5834,7 @@ const file_meta_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
 	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\x12,\n" +
-	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\xea\f\n" +
+	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\x9f\r\n" +
 	"\fShardCommand\x12'\n" +
 	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
@@ -5839,7 +5855,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x05found\x18\x97\x01 \x01(\v2\x14.realmfs.LossRequestH\x00R\x05found\x12 \n" +
 	"\n" +
 	"sweep_file\x18\xf0\x01 \x01(\x04H\x00R\tsweepFile\x12&\n" +
-	"\rsweep_session\x18\xf1\x01 \x01(\x04H\x00R\fsweepSession\x12A\n" +
+	"\rsweep_session\x18\xf1\x01 \x01(\x04H\x00R\fsweepSession\x123\n" +
+	"\astripes\x18\x86\x03 \x01(\v2\x16.realmfs.StripeCommandH\x00R\astripes\x12A\n" +
 	"\n" +
 	"list_terms\x18\xe8\x02 \x01(\v2\x1f.realmfs.ShardCommand.ListTermsH\x00R\tlistTerms\x12)\n" +
 	"\bfinished\x18F \x03(\v2\r.realmfs.MarkR\bfinished\x12\x1a\n" +
@@ -6129,12 +6146,13 @@ var file_meta_proto_goTypes = []any{
 	(*EditsRequest)(nil),                   // 91: realmfs.EditsRequest
 	(*DiscardRequest)(nil),                 // 92: realmfs.DiscardRequest
 	(*LossRequest)(nil),                    // 93: realmfs.LossRequest
-	(*Mark)(nil),                           // 94: realmfs.Mark
-	(*Outcome)(nil),                        // 95: realmfs.Outcome
-	(*Empty)(nil),                          // 96: realmfs.Empty
-	(*TreeEdit)(nil),                       // 97: realmfs.TreeEdit
-	(*Lock)(nil),                           // 98: realmfs.Lock
-	(*Entry)(nil),                          // 99: realmfs.Entry
+	(*StripeCommand)(nil),                  // 94: realmfs.StripeCommand
+	(*Mark)(nil),                           // 95: realmfs.Mark
+	(*Outcome)(nil),                        // 96: realmfs.Outcome
+	(*Empty)(nil),                          // 97: realmfs.Empty
+	(*TreeEdit)(nil),                       // 98: realmfs.TreeEdit
+	(*Lock)(nil),                           // 99: realmfs.Lock
+	(*Entry)(nil),                          // 100: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
 	62,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
@@ -6227,59 +6245,60 @@ var file_meta_proto_depIdxs = []int32{
 	55,  // 87: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
 	93,  // 88: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
 	93,  // 89: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	56,  // 90: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
-	94,  // 91: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	45,  // 92: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	58,  // 93: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
-	5,   // 94: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	95,  // 95: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	61,  // 96: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	60,  // 97: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	59,  // 98: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	30,  // 99: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	96,  // 100: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	66,  // 101: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	72,  // 102: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	72,  // 103: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	63,  // 104: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	64,  // 105: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	65,  // 106: realmfs.EraStart.backups:type_name -> realmfs.Backups
-	97,  // 107: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	62,  // 108: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	62,  // 109: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	31,  // 110: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	40,  // 111: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	7,   // 112: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	62,  // 113: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	69,  // 114: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	71,  // 115: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	63,  // 116: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	67,  // 117: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	71,  // 118: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 119: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	42,  // 120: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	69,  // 121: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	40,  // 122: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	62,  // 123: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	98,  // 124: realmfs.Locks.locks:type_name -> realmfs.Lock
-	69,  // 125: realmfs.Remains.inode:type_name -> realmfs.Inode
-	73,  // 126: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	99,  // 127: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	5,   // 128: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	63,  // 129: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	50,  // 130: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	52,  // 131: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	57,  // 132: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	14,  // 133: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	63,  // 134: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	67,  // 135: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	88,  // 136: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	31,  // 137: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	138, // [138:138] is the sub-list for method output_type
-	138, // [138:138] is the sub-list for method input_type
-	138, // [138:138] is the sub-list for extension type_name
-	138, // [138:138] is the sub-list for extension extendee
-	0,   // [0:138] is the sub-list for field type_name
+	94,  // 90: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
+	56,  // 91: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
+	95,  // 92: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	45,  // 93: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	58,  // 94: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	5,   // 95: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	96,  // 96: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	61,  // 97: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	60,  // 98: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	59,  // 99: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	30,  // 100: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	97,  // 101: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	66,  // 102: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	72,  // 103: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	72,  // 104: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	63,  // 105: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	64,  // 106: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	65,  // 107: realmfs.EraStart.backups:type_name -> realmfs.Backups
+	98,  // 108: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	62,  // 109: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	62,  // 110: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	31,  // 111: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	40,  // 112: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 113: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	62,  // 114: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	69,  // 115: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	71,  // 116: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	63,  // 117: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	67,  // 118: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	71,  // 119: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 120: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	42,  // 121: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	69,  // 122: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	40,  // 123: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	62,  // 124: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	99,  // 125: realmfs.Locks.locks:type_name -> realmfs.Lock
+	69,  // 126: realmfs.Remains.inode:type_name -> realmfs.Inode
+	73,  // 127: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	100, // 128: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	5,   // 129: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	63,  // 130: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	50,  // 131: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	52,  // 132: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	57,  // 133: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	14,  // 134: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	63,  // 135: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	67,  // 136: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	88,  // 137: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	31,  // 138: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	139, // [139:139] is the sub-list for method output_type
+	139, // [139:139] is the sub-list for method input_type
+	139, // [139:139] is the sub-list for extension type_name
+	139, // [139:139] is the sub-list for extension extendee
+	0,   // [0:139] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -6288,6 +6307,7 @@ func file_meta_proto_init() {
 		return
 	}
 	file_backup_proto_init()
+	file_erasure_proto_init()
 	file_keeping_proto_init()
 	file_quota_proto_init()
 	file_restore_proto_init()
@@ -6352,6 +6372,7 @@ func file_meta_proto_init() {
 		(*ShardCommand_Found)(nil),
 		(*ShardCommand_SweepFile)(nil),
 		(*ShardCommand_SweepSession)(nil),
+		(*ShardCommand_Stripes)(nil),
 		(*ShardCommand_ListTerms_)(nil),
 	}
 	file_meta_proto_msgTypes[24].OneofWrappers = []any{}

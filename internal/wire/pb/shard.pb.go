@@ -80,21 +80,25 @@ const (
 	JudgeReply_RELEASED JudgeReply_Verdict = 2
 	// Records name it, but an operator has given it up for lost. Nobody need fetch it.
 	JudgeReply_GIVEN_UP JudgeReply_Verdict = 3
+	// A piece of no stripe, whose version is needed. It may go once its bytes are safe under the name in `successors`.
+	JudgeReply_SPARE JudgeReply_Verdict = 390
 )
 
 // Enum value maps for JudgeReply_Verdict.
 var (
 	JudgeReply_Verdict_name = map[int32]string{
-		0: "STAGED",
-		1: "NAMED",
-		2: "RELEASED",
-		3: "GIVEN_UP",
+		0:   "STAGED",
+		1:   "NAMED",
+		2:   "RELEASED",
+		3:   "GIVEN_UP",
+		390: "SPARE",
 	}
 	JudgeReply_Verdict_value = map[string]int32{
 		"STAGED":   0,
 		"NAMED":    1,
 		"RELEASED": 2,
 		"GIVEN_UP": 3,
+		"SPARE":    390,
 	}
 )
 
@@ -3417,8 +3421,9 @@ type JudgeReply struct {
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Verdicts []JudgeReply_Verdict   `protobuf:"varint,2,rep,packed,name=verdicts,proto3,enum=realmfs.JudgeReply_Verdict" json:"verdicts,omitempty"`
 	// The writers of RELEASED versions that the shard no longer knows. It infers those verdicts from a lack of records.
-	EndedSessions []uint64  `protobuf:"varint,120,rep,packed,name=ended_sessions,json=endedSessions,proto3" json:"ended_sessions,omitempty"`
-	Point         *LogPoint `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
+	EndedSessions []uint64   `protobuf:"varint,120,rep,packed,name=ended_sessions,json=endedSessions,proto3" json:"ended_sessions,omitempty"`
+	Successors    []*Version `protobuf:"bytes,390,rep,name=successors,proto3" json:"successors,omitempty"` // One for each verdict SPARE, in order.
+	Point         *LogPoint  `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3470,6 +3475,13 @@ func (x *JudgeReply) GetVerdicts() []JudgeReply_Verdict {
 func (x *JudgeReply) GetEndedSessions() []uint64 {
 	if x != nil {
 		return x.EndedSessions
+	}
+	return nil
+}
+
+func (x *JudgeReply) GetSuccessors() []*Version {
+	if x != nil {
+		return x.Successors
 	}
 	return nil
 }
@@ -3773,15 +3785,16 @@ type ShardStatus struct {
 	// committed when this request came. Others know what they must hold.
 	Uninformed []uint32 `protobuf:"varint,5,rep,packed,name=uninformed,proto3" json:"uninformed,omitempty"`
 	// Overwrites within one group, by what became of the base.
-	ContextClones  uint64 `protobuf:"varint,6,opt,name=context_clones,json=contextClones,proto3" json:"context_clones,omitempty"`      // The stores cloned it, and were right.
-	LateClones     uint64 `protobuf:"varint,7,opt,name=late_clones,json=lateClones,proto3" json:"late_clones,omitempty"`               // A correction: the stores would have dropped it, but it is needed.
-	NeedlessClones uint64 `protobuf:"varint,160,opt,name=needless_clones,json=needlessClones,proto3" json:"needless_clones,omitempty"` // A correction: they would have cloned it, but it is not.
-	ExpiredClones  uint64 `protobuf:"varint,161,opt,name=expired_clones,json=expiredClones,proto3" json:"expired_clones,omitempty"`    // Released at once: the context's snapshot had been deleted.
-	Leases         uint64 `protobuf:"varint,8,opt,name=leases,proto3" json:"leases,omitempty"`                                         // And marks.
-	Undecided      uint64 `protobuf:"varint,9,opt,name=undecided,proto3" json:"undecided,omitempty"`                                   // Operations across shards that hold locks here.
-	ReadLeases     uint64 `protobuf:"varint,10,opt,name=read_leases,json=readLeases,proto3" json:"read_leases,omitempty"`
-	GivenUp        uint64 `protobuf:"varint,180,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`             // Versions that an operator has given up for lost.
-	BackupBytes    uint64 `protobuf:"varint,380,opt,name=backup_bytes,json=backupBytes,proto3" json:"backup_bytes,omitempty"` // Of the file data that only backups need, one copy counted.
+	ContextClones  uint64        `protobuf:"varint,6,opt,name=context_clones,json=contextClones,proto3" json:"context_clones,omitempty"`      // The stores cloned it, and were right.
+	LateClones     uint64        `protobuf:"varint,7,opt,name=late_clones,json=lateClones,proto3" json:"late_clones,omitempty"`               // A correction: the stores would have dropped it, but it is needed.
+	NeedlessClones uint64        `protobuf:"varint,160,opt,name=needless_clones,json=needlessClones,proto3" json:"needless_clones,omitempty"` // A correction: they would have cloned it, but it is not.
+	ExpiredClones  uint64        `protobuf:"varint,161,opt,name=expired_clones,json=expiredClones,proto3" json:"expired_clones,omitempty"`    // Released at once: the context's snapshot had been deleted.
+	Leases         uint64        `protobuf:"varint,8,opt,name=leases,proto3" json:"leases,omitempty"`                                         // And marks.
+	Undecided      uint64        `protobuf:"varint,9,opt,name=undecided,proto3" json:"undecided,omitempty"`                                   // Operations across shards that hold locks here.
+	ReadLeases     uint64        `protobuf:"varint,10,opt,name=read_leases,json=readLeases,proto3" json:"read_leases,omitempty"`
+	GivenUp        uint64        `protobuf:"varint,180,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`             // Versions that an operator has given up for lost.
+	BackupBytes    uint64        `protobuf:"varint,380,opt,name=backup_bytes,json=backupBytes,proto3" json:"backup_bytes,omitempty"` // Of the file data that only backups need, one copy counted.
+	Coding         *CodingStatus `protobuf:"bytes,390,opt,name=coding,proto3" json:"coding,omitempty"`                               // Unset if coding is off and the shard has no stripes.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3912,6 +3925,13 @@ func (x *ShardStatus) GetBackupBytes() uint64 {
 		return x.BackupBytes
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetCoding() *CodingStatus {
+	if x != nil {
+		return x.Coding
+	}
+	return nil
 }
 
 // Audit makes a shard check its own records: that the count of names of each
@@ -4449,6 +4469,152 @@ func (x *CrossingsReply) GetResume() []byte {
 	return nil
 }
 
+// StripeTotals sums up the stripes of a shard.
+type StripeTotals struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Next          uint64                 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"` // No stripe with a lower id can be sealed any more.
+	Stripes       int64                  `protobuf:"varint,2,opt,name=stripes,proto3" json:"stripes,omitempty"`
+	LiveBytes     int64                  `protobuf:"varint,3,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	DeadBytes     int64                  `protobuf:"varint,4,opt,name=dead_bytes,json=deadBytes,proto3" json:"dead_bytes,omitempty"`
+	ParityBytes   int64                  `protobuf:"varint,5,opt,name=parity_bytes,json=parityBytes,proto3" json:"parity_bytes,omitempty"`
+	BackupBytes   int64                  `protobuf:"varint,6,opt,name=backup_bytes,json=backupBytes,proto3" json:"backup_bytes,omitempty"` // Of the stripes that have ended. They count in no other sum of bytes.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StripeTotals) Reset() {
+	*x = StripeTotals{}
+	mi := &file_shard_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StripeTotals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StripeTotals) ProtoMessage() {}
+
+func (x *StripeTotals) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StripeTotals.ProtoReflect.Descriptor instead.
+func (*StripeTotals) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *StripeTotals) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *StripeTotals) GetStripes() int64 {
+	if x != nil {
+		return x.Stripes
+	}
+	return 0
+}
+
+func (x *StripeTotals) GetLiveBytes() int64 {
+	if x != nil {
+		return x.LiveBytes
+	}
+	return 0
+}
+
+func (x *StripeTotals) GetDeadBytes() int64 {
+	if x != nil {
+		return x.DeadBytes
+	}
+	return 0
+}
+
+func (x *StripeTotals) GetParityBytes() int64 {
+	if x != nil {
+		return x.ParityBytes
+	}
+	return 0
+}
+
+func (x *StripeTotals) GetBackupBytes() int64 {
+	if x != nil {
+		return x.BackupBytes
+	}
+	return 0
+}
+
+// CodingStatus is how far a shard has got with coding.
+type CodingStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Totals        *StripeTotals          `protobuf:"bytes,1,opt,name=totals,proto3" json:"totals,omitempty"`
+	Backlog       uint64                 `protobuf:"varint,2,opt,name=backlog,proto3" json:"backlog,omitempty"`                            // Bytes that are to be coded, or coded again. At least 1 while that is unknown.
+	SharedBytes   uint64                 `protobuf:"varint,3,opt,name=shared_bytes,json=sharedBytes,proto3" json:"shared_bytes,omitempty"` // Of cold versions that take less room as copies, one copy counted.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CodingStatus) Reset() {
+	*x = CodingStatus{}
+	mi := &file_shard_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CodingStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CodingStatus) ProtoMessage() {}
+
+func (x *CodingStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CodingStatus.ProtoReflect.Descriptor instead.
+func (*CodingStatus) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *CodingStatus) GetTotals() *StripeTotals {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
+}
+
+func (x *CodingStatus) GetBacklog() uint64 {
+	if x != nil {
+		return x.Backlog
+	}
+	return 0
+}
+
+func (x *CodingStatus) GetSharedBytes() uint64 {
+	if x != nil {
+		return x.SharedBytes
+	}
+	return 0
+}
+
 type GlanceReply_File struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
@@ -4461,7 +4627,7 @@ type GlanceReply_File struct {
 
 func (x *GlanceReply_File) Reset() {
 	*x = GlanceReply_File{}
-	mi := &file_shard_proto_msgTypes[56]
+	mi := &file_shard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4473,7 +4639,7 @@ func (x *GlanceReply_File) String() string {
 func (*GlanceReply_File) ProtoMessage() {}
 
 func (x *GlanceReply_File) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[56]
+	mi := &file_shard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4528,7 +4694,7 @@ type ListReply_Map struct {
 
 func (x *ListReply_Map) Reset() {
 	*x = ListReply_Map{}
-	mi := &file_shard_proto_msgTypes[57]
+	mi := &file_shard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4540,7 +4706,7 @@ func (x *ListReply_Map) String() string {
 func (*ListReply_Map) ProtoMessage() {}
 
 func (x *ListReply_Map) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[57]
+	mi := &file_shard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4580,7 +4746,7 @@ type AttendReply_NewContext struct {
 
 func (x *AttendReply_NewContext) Reset() {
 	*x = AttendReply_NewContext{}
-	mi := &file_shard_proto_msgTypes[58]
+	mi := &file_shard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4592,7 +4758,7 @@ func (x *AttendReply_NewContext) String() string {
 func (*AttendReply_NewContext) ProtoMessage() {}
 
 func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[58]
+	mi := &file_shard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4632,7 +4798,7 @@ type CommitReply_Limits struct {
 
 func (x *CommitReply_Limits) Reset() {
 	*x = CommitReply_Limits{}
-	mi := &file_shard_proto_msgTypes[59]
+	mi := &file_shard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4644,7 +4810,7 @@ func (x *CommitReply_Limits) String() string {
 func (*CommitReply_Limits) ProtoMessage() {}
 
 func (x *CommitReply_Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[59]
+	mi := &file_shard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4685,7 +4851,7 @@ type Staged_Holder struct {
 
 func (x *Staged_Holder) Reset() {
 	*x = Staged_Holder{}
-	mi := &file_shard_proto_msgTypes[60]
+	mi := &file_shard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4697,7 +4863,7 @@ func (x *Staged_Holder) String() string {
 func (*Staged_Holder) ProtoMessage() {}
 
 func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[60]
+	mi := &file_shard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4751,7 +4917,7 @@ type LocateReply_Use struct {
 
 func (x *LocateReply_Use) Reset() {
 	*x = LocateReply_Use{}
-	mi := &file_shard_proto_msgTypes[61]
+	mi := &file_shard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4763,7 +4929,7 @@ func (x *LocateReply_Use) String() string {
 func (*LocateReply_Use) ProtoMessage() {}
 
 func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[61]
+	mi := &file_shard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4846,7 +5012,7 @@ type CrossingsReply_Crossing struct {
 
 func (x *CrossingsReply_Crossing) Reset() {
 	*x = CrossingsReply_Crossing{}
-	mi := &file_shard_proto_msgTypes[62]
+	mi := &file_shard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4858,7 +5024,7 @@ func (x *CrossingsReply_Crossing) String() string {
 func (*CrossingsReply_Crossing) ProtoMessage() {}
 
 func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[62]
+	mi := &file_shard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5198,19 +5364,24 @@ const file_shard_proto_rawDesc = "" +
 	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\x12\x1e\n" +
 	"\n" +
 	"sourceless\x18x \x01(\bR\n" +
-	"sourceless\"\xf0\x01\n" +
+	"sourceless\"\xaf\x02\n" +
 	"\n" +
 	"JudgeReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x127\n" +
 	"\bverdicts\x18\x02 \x03(\x0e2\x1b.realmfs.JudgeReply.VerdictR\bverdicts\x12%\n" +
-	"\x0eended_sessions\x18x \x03(\x04R\rendedSessions\x12(\n" +
-	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"<\n" +
+	"\x0eended_sessions\x18x \x03(\x04R\rendedSessions\x121\n" +
+	"\n" +
+	"successors\x18\x86\x03 \x03(\v2\x10.realmfs.VersionR\n" +
+	"successors\x12(\n" +
+	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"H\n" +
 	"\aVerdict\x12\n" +
 	"\n" +
 	"\x06STAGED\x10\x00\x12\t\n" +
 	"\x05NAMED\x10\x01\x12\f\n" +
 	"\bRELEASED\x10\x02\x12\f\n" +
-	"\bGIVEN_UP\x10\x03\"\x8c\x01\n" +
+	"\bGIVEN_UP\x10\x03\x12\n" +
+	"\n" +
+	"\x05SPARE\x10\x86\x03\"\x8c\x01\n" +
 	"\fNamedRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12&\n" +
@@ -5228,7 +5399,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x0eReleasingReply\x12\x12\n" +
 	"\x04soon\x18\x01 \x01(\bR\x04soon\"=\n" +
 	"\x12ShardStatusRequest\x12'\n" +
-	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\xd6\x03\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\x86\x04\n" +
 	"\vShardStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06inodes\x18\x02 \x01(\x04R\x06inodes\x12\x1f\n" +
@@ -5249,7 +5420,8 @@ const file_shard_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"readLeases\x12\x1a\n" +
 	"\bgiven_up\x18\xb4\x01 \x01(\x04R\agivenUp\x12\"\n" +
-	"\fbackup_bytes\x18\xfc\x02 \x01(\x04R\vbackupBytes\"7\n" +
+	"\fbackup_bytes\x18\xfc\x02 \x01(\x04R\vbackupBytes\x12.\n" +
+	"\x06coding\x18\x86\x03 \x01(\v2\x15.realmfs.CodingStatusR\x06coding\"7\n" +
 	"\fAuditRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"z\n" +
 	"\n" +
@@ -5299,7 +5471,20 @@ const file_shard_proto_rawDesc = "" +
 	"\bCrossing\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12$\n" +
 	"\x05entry\x18\x02 \x01(\v2\x0e.realmfs.EntryR\x05entry\x12\x1a\n" +
-	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshotB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\xc0\x01\n" +
+	"\fStripeTotals\x12\x12\n" +
+	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x18\n" +
+	"\astripes\x18\x02 \x01(\x03R\astripes\x12\x1d\n" +
+	"\n" +
+	"live_bytes\x18\x03 \x01(\x03R\tliveBytes\x12\x1d\n" +
+	"\n" +
+	"dead_bytes\x18\x04 \x01(\x03R\tdeadBytes\x12!\n" +
+	"\fparity_bytes\x18\x05 \x01(\x03R\vparityBytes\x12!\n" +
+	"\fbackup_bytes\x18\x06 \x01(\x03R\vbackupBytes\"z\n" +
+	"\fCodingStatus\x12-\n" +
+	"\x06totals\x18\x01 \x01(\v2\x15.realmfs.StripeTotalsR\x06totals\x12\x18\n" +
+	"\abacklog\x18\x02 \x01(\x04R\abacklog\x12!\n" +
+	"\fshared_bytes\x18\x03 \x01(\x04R\vsharedBytesB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_shard_proto_rawDescOnce sync.Once
@@ -5314,7 +5499,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_shard_proto_goTypes = []any{
 	(Lock_Kind)(0),                  // 0: realmfs.Lock.Kind
 	(JudgeReply_Verdict)(0),         // 1: realmfs.JudgeReply.Verdict
@@ -5374,129 +5559,134 @@ var file_shard_proto_goTypes = []any{
 	(*LocateReply)(nil),             // 55: realmfs.LocateReply
 	(*CrossingsRequest)(nil),        // 56: realmfs.CrossingsRequest
 	(*CrossingsReply)(nil),          // 57: realmfs.CrossingsReply
-	(*GlanceReply_File)(nil),        // 58: realmfs.GlanceReply.File
-	(*ListReply_Map)(nil),           // 59: realmfs.ListReply.Map
-	(*AttendReply_NewContext)(nil),  // 60: realmfs.AttendReply.NewContext
-	(*CommitReply_Limits)(nil),      // 61: realmfs.CommitReply.Limits
-	(*Staged_Holder)(nil),           // 62: realmfs.Staged.Holder
-	(*LocateReply_Use)(nil),         // 63: realmfs.LocateReply.Use
-	(*CrossingsReply_Crossing)(nil), // 64: realmfs.CrossingsReply.Crossing
-	(*LogPoint)(nil),                // 65: realmfs.LogPoint
-	(*Place)(nil),                   // 66: realmfs.Place
-	(*Entry)(nil),                   // 67: realmfs.Entry
-	(*Inode)(nil),                   // 68: realmfs.Inode
-	(*Object)(nil),                  // 69: realmfs.Object
-	(*Holder)(nil),                  // 70: realmfs.Holder
-	(*Snapshot)(nil),                // 71: realmfs.Snapshot
-	(*Context)(nil),                 // 72: realmfs.Context
-	(*Quota)(nil),                   // 73: realmfs.Quota
-	(*Xattr)(nil),                   // 74: realmfs.Xattr
-	(*Version)(nil),                 // 75: realmfs.Version
+	(*StripeTotals)(nil),            // 58: realmfs.StripeTotals
+	(*CodingStatus)(nil),            // 59: realmfs.CodingStatus
+	(*GlanceReply_File)(nil),        // 60: realmfs.GlanceReply.File
+	(*ListReply_Map)(nil),           // 61: realmfs.ListReply.Map
+	(*AttendReply_NewContext)(nil),  // 62: realmfs.AttendReply.NewContext
+	(*CommitReply_Limits)(nil),      // 63: realmfs.CommitReply.Limits
+	(*Staged_Holder)(nil),           // 64: realmfs.Staged.Holder
+	(*LocateReply_Use)(nil),         // 65: realmfs.LocateReply.Use
+	(*CrossingsReply_Crossing)(nil), // 66: realmfs.CrossingsReply.Crossing
+	(*LogPoint)(nil),                // 67: realmfs.LogPoint
+	(*Place)(nil),                   // 68: realmfs.Place
+	(*Entry)(nil),                   // 69: realmfs.Entry
+	(*Inode)(nil),                   // 70: realmfs.Inode
+	(*Object)(nil),                  // 71: realmfs.Object
+	(*Holder)(nil),                  // 72: realmfs.Holder
+	(*Snapshot)(nil),                // 73: realmfs.Snapshot
+	(*Context)(nil),                 // 74: realmfs.Context
+	(*Quota)(nil),                   // 75: realmfs.Quota
+	(*Xattr)(nil),                   // 76: realmfs.Xattr
+	(*Version)(nil),                 // 77: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
-	3,  // 0: realmfs.Header.leases:type_name -> realmfs.LeaseClaim
-	65, // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
-	2,  // 2: realmfs.RenewRequest.header:type_name -> realmfs.Header
-	4,  // 3: realmfs.RenewReply.leases:type_name -> realmfs.Leases
-	2,  // 4: realmfs.GlanceRequest.header:type_name -> realmfs.Header
-	58, // 5: realmfs.GlanceReply.files:type_name -> realmfs.GlanceReply.File
-	2,  // 6: realmfs.LookupRequest.header:type_name -> realmfs.Header
-	66, // 7: realmfs.LookupRequest.place:type_name -> realmfs.Place
-	67, // 8: realmfs.LookupReply.entry:type_name -> realmfs.Entry
-	68, // 9: realmfs.LookupReply.inode:type_name -> realmfs.Inode
-	69, // 10: realmfs.LookupReply.objects:type_name -> realmfs.Object
-	4,  // 11: realmfs.LookupReply.leases:type_name -> realmfs.Leases
-	68, // 12: realmfs.LookupReply.dir:type_name -> realmfs.Inode
-	14, // 13: realmfs.LookupReply.listings:type_name -> realmfs.ListReply
-	65, // 14: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
-	2,  // 15: realmfs.StatRequest.header:type_name -> realmfs.Header
-	68, // 16: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	69, // 17: realmfs.StatReply.objects:type_name -> realmfs.Object
-	4,  // 18: realmfs.StatReply.leases:type_name -> realmfs.Leases
-	14, // 19: realmfs.StatReply.listings:type_name -> realmfs.ListReply
-	65, // 20: realmfs.StatReply.point:type_name -> realmfs.LogPoint
-	2,  // 21: realmfs.ListRequest.header:type_name -> realmfs.Header
-	67, // 22: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	68, // 23: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	68, // 24: realmfs.ListReply.dir:type_name -> realmfs.Inode
-	4,  // 25: realmfs.ListReply.leases:type_name -> realmfs.Leases
-	59, // 26: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
-	65, // 27: realmfs.ListReply.point:type_name -> realmfs.LogPoint
-	2,  // 28: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	70, // 29: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
-	71, // 30: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
-	2,  // 31: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	68, // 32: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	69, // 33: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	72, // 34: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	73, // 35: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
-	65, // 36: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
-	2,  // 37: realmfs.AttendRequest.header:type_name -> realmfs.Header
-	2,  // 38: realmfs.FinishedRequest.header:type_name -> realmfs.Header
-	21, // 39: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
-	4,  // 40: realmfs.AttendReply.leases:type_name -> realmfs.Leases
-	60, // 41: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
-	2,  // 42: realmfs.CommitRequest.header:type_name -> realmfs.Header
-	26, // 43: realmfs.CommitRequest.steps:type_name -> realmfs.Step
-	27, // 44: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	61, // 45: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
-	65, // 46: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
-	28, // 47: realmfs.Step.changes:type_name -> realmfs.Changes
-	32, // 48: realmfs.Step.make:type_name -> realmfs.Make
-	33, // 49: realmfs.Step.link:type_name -> realmfs.Link
-	35, // 50: realmfs.Step.remove:type_name -> realmfs.Remove
-	36, // 51: realmfs.Step.rename:type_name -> realmfs.Rename
-	37, // 52: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
-	38, // 53: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
-	40, // 54: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	68, // 55: realmfs.Outcome.inodes:type_name -> realmfs.Inode
-	39, // 56: realmfs.Outcome.conflict:type_name -> realmfs.Lock
-	29, // 57: realmfs.Changes.files:type_name -> realmfs.FileChange
-	18, // 58: realmfs.Changes.claims:type_name -> realmfs.Claims
-	31, // 59: realmfs.FileChange.objects:type_name -> realmfs.Staged
-	30, // 60: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
-	69, // 61: realmfs.Staged.object:type_name -> realmfs.Object
-	62, // 62: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	66, // 63: realmfs.Make.place:type_name -> realmfs.Place
-	66, // 64: realmfs.Link.place:type_name -> realmfs.Place
-	66, // 65: realmfs.Remove.place:type_name -> realmfs.Place
-	34, // 66: realmfs.Remove.remover:type_name -> realmfs.Remover
-	66, // 67: realmfs.Rename.from:type_name -> realmfs.Place
-	66, // 68: realmfs.Rename.to:type_name -> realmfs.Place
-	34, // 69: realmfs.Rename.remover:type_name -> realmfs.Remover
-	30, // 70: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	74, // 71: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
-	0,  // 72: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
-	39, // 73: realmfs.SetLock.lock:type_name -> realmfs.Lock
-	2,  // 74: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	75, // 75: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
-	1,  // 76: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	65, // 77: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
-	2,  // 78: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	75, // 79: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	75, // 80: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	65, // 81: realmfs.NamedReply.point:type_name -> realmfs.LogPoint
-	2,  // 82: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
-	2,  // 83: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	2,  // 84: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	2,  // 85: realmfs.LossRequest.header:type_name -> realmfs.Header
-	75, // 86: realmfs.LossRequest.versions:type_name -> realmfs.Version
-	2,  // 87: realmfs.LossesRequest.header:type_name -> realmfs.Header
-	75, // 88: realmfs.LossesRequest.versions:type_name -> realmfs.Version
-	2,  // 89: realmfs.LocateRequest.header:type_name -> realmfs.Header
-	75, // 90: realmfs.LocateRequest.versions:type_name -> realmfs.Version
-	63, // 91: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
-	2,  // 92: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	64, // 93: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	69, // 94: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
-	72, // 95: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	73, // 96: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	67, // 97: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
-	98, // [98:98] is the sub-list for method output_type
-	98, // [98:98] is the sub-list for method input_type
-	98, // [98:98] is the sub-list for extension type_name
-	98, // [98:98] is the sub-list for extension extendee
-	0,  // [0:98] is the sub-list for field type_name
+	3,   // 0: realmfs.Header.leases:type_name -> realmfs.LeaseClaim
+	67,  // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
+	2,   // 2: realmfs.RenewRequest.header:type_name -> realmfs.Header
+	4,   // 3: realmfs.RenewReply.leases:type_name -> realmfs.Leases
+	2,   // 4: realmfs.GlanceRequest.header:type_name -> realmfs.Header
+	60,  // 5: realmfs.GlanceReply.files:type_name -> realmfs.GlanceReply.File
+	2,   // 6: realmfs.LookupRequest.header:type_name -> realmfs.Header
+	68,  // 7: realmfs.LookupRequest.place:type_name -> realmfs.Place
+	69,  // 8: realmfs.LookupReply.entry:type_name -> realmfs.Entry
+	70,  // 9: realmfs.LookupReply.inode:type_name -> realmfs.Inode
+	71,  // 10: realmfs.LookupReply.objects:type_name -> realmfs.Object
+	4,   // 11: realmfs.LookupReply.leases:type_name -> realmfs.Leases
+	70,  // 12: realmfs.LookupReply.dir:type_name -> realmfs.Inode
+	14,  // 13: realmfs.LookupReply.listings:type_name -> realmfs.ListReply
+	67,  // 14: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
+	2,   // 15: realmfs.StatRequest.header:type_name -> realmfs.Header
+	70,  // 16: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	71,  // 17: realmfs.StatReply.objects:type_name -> realmfs.Object
+	4,   // 18: realmfs.StatReply.leases:type_name -> realmfs.Leases
+	14,  // 19: realmfs.StatReply.listings:type_name -> realmfs.ListReply
+	67,  // 20: realmfs.StatReply.point:type_name -> realmfs.LogPoint
+	2,   // 21: realmfs.ListRequest.header:type_name -> realmfs.Header
+	69,  // 22: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	70,  // 23: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	70,  // 24: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	4,   // 25: realmfs.ListReply.leases:type_name -> realmfs.Leases
+	61,  // 26: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
+	67,  // 27: realmfs.ListReply.point:type_name -> realmfs.LogPoint
+	2,   // 28: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
+	72,  // 29: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
+	73,  // 30: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	2,   // 31: realmfs.AcquireRequest.header:type_name -> realmfs.Header
+	70,  // 32: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	71,  // 33: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	74,  // 34: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	75,  // 35: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	67,  // 36: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
+	2,   // 37: realmfs.AttendRequest.header:type_name -> realmfs.Header
+	2,   // 38: realmfs.FinishedRequest.header:type_name -> realmfs.Header
+	21,  // 39: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
+	4,   // 40: realmfs.AttendReply.leases:type_name -> realmfs.Leases
+	62,  // 41: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	2,   // 42: realmfs.CommitRequest.header:type_name -> realmfs.Header
+	26,  // 43: realmfs.CommitRequest.steps:type_name -> realmfs.Step
+	27,  // 44: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
+	63,  // 45: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
+	67,  // 46: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
+	28,  // 47: realmfs.Step.changes:type_name -> realmfs.Changes
+	32,  // 48: realmfs.Step.make:type_name -> realmfs.Make
+	33,  // 49: realmfs.Step.link:type_name -> realmfs.Link
+	35,  // 50: realmfs.Step.remove:type_name -> realmfs.Remove
+	36,  // 51: realmfs.Step.rename:type_name -> realmfs.Rename
+	37,  // 52: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
+	38,  // 53: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
+	40,  // 54: realmfs.Step.set_lock:type_name -> realmfs.SetLock
+	70,  // 55: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	39,  // 56: realmfs.Outcome.conflict:type_name -> realmfs.Lock
+	29,  // 57: realmfs.Changes.files:type_name -> realmfs.FileChange
+	18,  // 58: realmfs.Changes.claims:type_name -> realmfs.Claims
+	31,  // 59: realmfs.FileChange.objects:type_name -> realmfs.Staged
+	30,  // 60: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
+	71,  // 61: realmfs.Staged.object:type_name -> realmfs.Object
+	64,  // 62: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	68,  // 63: realmfs.Make.place:type_name -> realmfs.Place
+	68,  // 64: realmfs.Link.place:type_name -> realmfs.Place
+	68,  // 65: realmfs.Remove.place:type_name -> realmfs.Place
+	34,  // 66: realmfs.Remove.remover:type_name -> realmfs.Remover
+	68,  // 67: realmfs.Rename.from:type_name -> realmfs.Place
+	68,  // 68: realmfs.Rename.to:type_name -> realmfs.Place
+	34,  // 69: realmfs.Rename.remover:type_name -> realmfs.Remover
+	30,  // 70: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
+	76,  // 71: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	0,   // 72: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
+	39,  // 73: realmfs.SetLock.lock:type_name -> realmfs.Lock
+	2,   // 74: realmfs.JudgeRequest.header:type_name -> realmfs.Header
+	77,  // 75: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	1,   // 76: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
+	77,  // 77: realmfs.JudgeReply.successors:type_name -> realmfs.Version
+	67,  // 78: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
+	2,   // 79: realmfs.NamedRequest.header:type_name -> realmfs.Header
+	77,  // 80: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	77,  // 81: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	67,  // 82: realmfs.NamedReply.point:type_name -> realmfs.LogPoint
+	2,   // 83: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
+	2,   // 84: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	59,  // 85: realmfs.ShardStatus.coding:type_name -> realmfs.CodingStatus
+	2,   // 86: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	2,   // 87: realmfs.LossRequest.header:type_name -> realmfs.Header
+	77,  // 88: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	2,   // 89: realmfs.LossesRequest.header:type_name -> realmfs.Header
+	77,  // 90: realmfs.LossesRequest.versions:type_name -> realmfs.Version
+	2,   // 91: realmfs.LocateRequest.header:type_name -> realmfs.Header
+	77,  // 92: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	65,  // 93: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	2,   // 94: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	66,  // 95: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	58,  // 96: realmfs.CodingStatus.totals:type_name -> realmfs.StripeTotals
+	71,  // 97: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
+	74,  // 98: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	75,  // 99: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	69,  // 100: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	101, // [101:101] is the sub-list for method output_type
+	101, // [101:101] is the sub-list for method input_type
+	101, // [101:101] is the sub-list for extension type_name
+	101, // [101:101] is the sub-list for extension extendee
+	0,   // [0:101] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -5523,7 +5713,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   63,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

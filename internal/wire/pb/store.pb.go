@@ -75,22 +75,25 @@ func (ReserveRequest_Need) EnumDescriptor() ([]byte, []int) {
 type ReadRequest_Route int32
 
 const (
-	ReadRequest_DIRECT            ReadRequest_Route = 0 // The store reads its own disk.
-	ReadRequest_DIRECT_UNLESS_HOT ReadRequest_Route = 1 // If the range is hot, the store sends no bytes and says so.
-	ReadRequest_PROXY             ReadRequest_Route = 2 // The store serves a copy from its memory, and need not be in the group.
+	ReadRequest_DIRECT            ReadRequest_Route = 0   // The store reads its own disk.
+	ReadRequest_DIRECT_UNLESS_HOT ReadRequest_Route = 1   // If the range is hot, the store sends no bytes and says so.
+	ReadRequest_PROXY             ReadRequest_Route = 2   // The store serves a copy from its memory, and need not be in the group.
+	ReadRequest_STRIPE            ReadRequest_Route = 390 // Likewise, but the store gets the copy from the version's stripe, and rebuilds it if it must.
 )
 
 // Enum value maps for ReadRequest_Route.
 var (
 	ReadRequest_Route_name = map[int32]string{
-		0: "DIRECT",
-		1: "DIRECT_UNLESS_HOT",
-		2: "PROXY",
+		0:   "DIRECT",
+		1:   "DIRECT_UNLESS_HOT",
+		2:   "PROXY",
+		390: "STRIPE",
 	}
 	ReadRequest_Route_value = map[string]int32{
 		"DIRECT":            0,
 		"DIRECT_UNLESS_HOT": 1,
 		"PROXY":             2,
+		"STRIPE":            390,
 	}
 )
 
@@ -1582,19 +1585,20 @@ const file_store_proto_rawDesc = "" +
 	"\x04need\x18\x04 \x01(\x0e2\x1c.realmfs.ReserveRequest.NeedR\x04need\x12\x14\n" +
 	"\x05store\x18\x05 \x01(\rR\x05store\"#\n" +
 	"\rProspectReply\x12\x12\n" +
-	"\x04good\x18\x01 \x01(\bR\x04good\"\x8e\x02\n" +
+	"\x04good\x18\x01 \x01(\bR\x04good\"\x9b\x02\n" +
 	"\vReadRequest\x12*\n" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x121\n" +
 	"\x05route\x18\xc8\x01 \x01(\x0e2\x1a.realmfs.ReadRequest.RouteR\x05route\x12\"\n" +
 	"\fmap_position\x18\xc9\x01 \x01(\x04R\vmapPosition\x12\x15\n" +
-	"\x05store\x18\xca\x01 \x01(\rR\x05store\"5\n" +
+	"\x05store\x18\xca\x01 \x01(\rR\x05store\"B\n" +
 	"\x05Route\x12\n" +
 	"\n" +
 	"\x06DIRECT\x10\x00\x12\x15\n" +
 	"\x11DIRECT_UNLESS_HOT\x10\x01\x12\t\n" +
-	"\x05PROXY\x10\x02\"\xaa\x01\n" +
+	"\x05PROXY\x10\x02\x12\v\n" +
+	"\x06STRIPE\x10\x86\x03\"\xaa\x01\n" +
 	"\tReadReply\x12\x1c\n" +
 	"\tchecksums\x18\x01 \x03(\aR\tchecksums\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\x12*\n" +

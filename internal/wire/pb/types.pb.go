@@ -137,7 +137,7 @@ func (x Recovery_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Recovery_Stage.Descriptor instead.
 func (Recovery_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{18, 0}
+	return file_types_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Empty struct {
@@ -317,9 +317,13 @@ type Version struct {
 	Number  uint64                 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
 	// The writer draws these at random. Unless it is trusted, the stores put a digest
 	// of the whole write in their place. See package warrant.
-	DigestHigh    uint64 `protobuf:"fixed64,5,opt,name=digest_high,json=digestHigh,proto3" json:"digest_high,omitempty"`
-	DigestLow     uint64 `protobuf:"fixed64,6,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
-	Permit        []byte `protobuf:"bytes,7,opt,name=permit,proto3" json:"permit,omitempty"` // No part of the name, and never stored: the proof for stores.
+	DigestHigh uint64 `protobuf:"fixed64,5,opt,name=digest_high,json=digestHigh,proto3" json:"digest_high,omitempty"`
+	DigestLow  uint64 `protobuf:"fixed64,6,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
+	Permit     []byte `protobuf:"bytes,7,opt,name=permit,proto3" json:"permit,omitempty"` // No part of the name, and never stored: the proof for stores.
+	// The label of a version that has been coded says where its piece is. It is no part of the name, and
+	// only saves a question to the shard: it may be absent or out of date.
+	Column        uint32 `protobuf:"varint,390,opt,name=column,proto3" json:"column,omitempty"`
+	Stripe        uint64 `protobuf:"varint,391,opt,name=stripe,proto3" json:"stripe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +405,20 @@ func (x *Version) GetPermit() []byte {
 		return x.Permit
 	}
 	return nil
+}
+
+func (x *Version) GetColumn() uint32 {
+	if x != nil {
+		return x.Column
+	}
+	return 0
+}
+
+func (x *Version) GetStripe() uint64 {
+	if x != nil {
+		return x.Stripe
+	}
+	return 0
 }
 
 // Object is one line of an object map. Bytes that no object covers are zeros.
@@ -1509,7 +1527,7 @@ func (x *Store) GetMaintenanceEnded() int64 {
 type Group struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Members []uint32               `protobuf:"varint,2,rep,packed,name=members,proto3" json:"members,omitempty"` // Three stores.
+	Members []uint32               `protobuf:"varint,2,rep,packed,name=members,proto3" json:"members,omitempty"` // Three stores, or one in a column.
 	// Earlier members. They keep and serve their copies until all the present
 	// members have caught up, and are then taken off this list.
 	Former  []uint32 `protobuf:"varint,3,rep,packed,name=former,proto3" json:"former,omitempty"`
@@ -1517,6 +1535,7 @@ type Group struct {
 	Changed uint64   `protobuf:"varint,5,opt,name=changed,proto3" json:"changed,omitempty"`
 	// Stores that were replaced for being away, and get their places back if they return. The earliest comes first.
 	Displaced     []*Group_Displaced `protobuf:"bytes,200,rep,name=displaced,proto3" json:"displaced,omitempty"`
+	DataColumns   uint32             `protobuf:"varint,390,opt,name=data_columns,json=dataColumns,proto3" json:"data_columns,omitempty"` // Only in a column: how many columns of its set give back the rest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1593,20 +1612,105 @@ func (x *Group) GetDisplaced() []*Group_Displaced {
 	return nil
 }
 
+func (x *Group) GetDataColumns() uint32 {
+	if x != nil {
+		return x.DataColumns
+	}
+	return 0
+}
+
+// Coding is what an operator has decided about erasure coding.
+type Coding struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Enabled          bool                   `protobuf:"varint,1,opt,name=enabled,proto3" json:"enabled,omitempty"`
+	AfterNanoseconds int64                  `protobuf:"varint,2,opt,name=after_nanoseconds,json=afterNanoseconds,proto3" json:"after_nanoseconds,omitempty"` // The age at which data is cold.
+	DataColumns      uint32                 `protobuf:"varint,3,opt,name=data_columns,json=dataColumns,proto3" json:"data_columns,omitempty"`                // These two are the width of new stripes.
+	ParityColumns    uint32                 `protobuf:"varint,4,opt,name=parity_columns,json=parityColumns,proto3" json:"parity_columns,omitempty"`
+	Changed          uint64                 `protobuf:"varint,5,opt,name=changed,proto3" json:"changed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Coding) Reset() {
+	*x = Coding{}
+	mi := &file_types_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Coding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Coding) ProtoMessage() {}
+
+func (x *Coding) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Coding.ProtoReflect.Descriptor instead.
+func (*Coding) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Coding) GetEnabled() bool {
+	if x != nil {
+		return x.Enabled
+	}
+	return false
+}
+
+func (x *Coding) GetAfterNanoseconds() int64 {
+	if x != nil {
+		return x.AfterNanoseconds
+	}
+	return 0
+}
+
+func (x *Coding) GetDataColumns() uint32 {
+	if x != nil {
+		return x.DataColumns
+	}
+	return 0
+}
+
+func (x *Coding) GetParityColumns() uint32 {
+	if x != nil {
+		return x.ParityColumns
+	}
+	return 0
+}
+
+func (x *Coding) GetChanged() uint64 {
+	if x != nil {
+		return x.Changed
+	}
+	return 0
+}
+
 // MapChange brings a cluster map up to `position`. Records replace those with
 // the same id, and none is ever removed.
 type MapChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Stores        []*Store               `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
-	Groups        []*Group               `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	Groups        []*Group               `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"` // Replica groups, and then columns.
+	Coding        *Coding                `protobuf:"bytes,390,opt,name=coding,proto3" json:"coding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MapChange) Reset() {
 	*x = MapChange{}
-	mi := &file_types_proto_msgTypes[16]
+	mi := &file_types_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1722,7 @@ func (x *MapChange) String() string {
 func (*MapChange) ProtoMessage() {}
 
 func (x *MapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[16]
+	mi := &file_types_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1735,7 @@ func (x *MapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapChange.ProtoReflect.Descriptor instead.
 func (*MapChange) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{16}
+	return file_types_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MapChange) GetPosition() uint64 {
@@ -1651,6 +1755,13 @@ func (x *MapChange) GetStores() []*Store {
 func (x *MapChange) GetGroups() []*Group {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *MapChange) GetCoding() *Coding {
+	if x != nil {
+		return x.Coding
 	}
 	return nil
 }
@@ -1677,7 +1788,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_types_proto_msgTypes[17]
+	mi := &file_types_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1800,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[17]
+	mi := &file_types_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1813,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{17}
+	return file_types_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Cluster) GetId() uint64 {
@@ -1800,7 +1911,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_types_proto_msgTypes[18]
+	mi := &file_types_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1923,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[18]
+	mi := &file_types_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1936,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{18}
+	return file_types_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Recovery) GetEra() uint64 {
@@ -1901,7 +2012,7 @@ type LogPoint struct {
 
 func (x *LogPoint) Reset() {
 	*x = LogPoint{}
-	mi := &file_types_proto_msgTypes[19]
+	mi := &file_types_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2024,7 @@ func (x *LogPoint) String() string {
 func (*LogPoint) ProtoMessage() {}
 
 func (x *LogPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[19]
+	mi := &file_types_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2037,7 @@ func (x *LogPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPoint.ProtoReflect.Descriptor instead.
 func (*LogPoint) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{19}
+	return file_types_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogPoint) GetEra() uint64 {
@@ -1988,7 +2099,7 @@ type LogPoints struct {
 
 func (x *LogPoints) Reset() {
 	*x = LogPoints{}
-	mi := &file_types_proto_msgTypes[20]
+	mi := &file_types_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2111,7 @@ func (x *LogPoints) String() string {
 func (*LogPoints) ProtoMessage() {}
 
 func (x *LogPoints) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[20]
+	mi := &file_types_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2124,7 @@ func (x *LogPoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPoints.ProtoReflect.Descriptor instead.
 func (*LogPoints) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{20}
+	return file_types_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LogPoints) GetGroups() map[uint32]*LogPoint {
@@ -2035,7 +2146,7 @@ type Crew struct {
 
 func (x *Crew) Reset() {
 	*x = Crew{}
-	mi := &file_types_proto_msgTypes[21]
+	mi := &file_types_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2158,7 @@ func (x *Crew) String() string {
 func (*Crew) ProtoMessage() {}
 
 func (x *Crew) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[21]
+	mi := &file_types_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2171,7 @@ func (x *Crew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Crew.ProtoReflect.Descriptor instead.
 func (*Crew) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{21}
+	return file_types_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Crew) GetSeats() []*Seat {
@@ -2097,7 +2208,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_types_proto_msgTypes[22]
+	mi := &file_types_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2220,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[22]
+	mi := &file_types_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2233,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{22}
+	return file_types_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Seat) GetAddress() string {
@@ -2171,7 +2282,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_types_proto_msgTypes[23]
+	mi := &file_types_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2294,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[23]
+	mi := &file_types_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2307,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{23}
+	return file_types_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Quota) GetDir() uint64 {
@@ -2284,7 +2395,7 @@ type RestoreTrace struct {
 
 func (x *RestoreTrace) Reset() {
 	*x = RestoreTrace{}
-	mi := &file_types_proto_msgTypes[24]
+	mi := &file_types_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2407,7 @@ func (x *RestoreTrace) String() string {
 func (*RestoreTrace) ProtoMessage() {}
 
 func (x *RestoreTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[24]
+	mi := &file_types_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2420,7 @@ func (x *RestoreTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTrace.ProtoReflect.Descriptor instead.
 func (*RestoreTrace) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{24}
+	return file_types_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RestoreTrace) GetNumber() uint64 {
@@ -2444,7 +2555,7 @@ type Inode_Cut struct {
 
 func (x *Inode_Cut) Reset() {
 	*x = Inode_Cut{}
-	mi := &file_types_proto_msgTypes[25]
+	mi := &file_types_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2567,7 @@ func (x *Inode_Cut) String() string {
 func (*Inode_Cut) ProtoMessage() {}
 
 func (x *Inode_Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[25]
+	mi := &file_types_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2614,7 @@ type Group_Displaced struct {
 
 func (x *Group_Displaced) Reset() {
 	*x = Group_Displaced{}
-	mi := &file_types_proto_msgTypes[26]
+	mi := &file_types_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2626,7 @@ func (x *Group_Displaced) String() string {
 func (*Group_Displaced) ProtoMessage() {}
 
 func (x *Group_Displaced) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[26]
+	mi := &file_types_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2684,7 @@ const file_types_proto_rawDesc = "" +
 	"\x0eUNKNOWN_METHOD\x10n\";\n" +
 	"\aContext\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\x04R\x05realm\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xbf\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xf1\x01\n" +
 	"\aVersion\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x18\n" +
@@ -2583,7 +2694,9 @@ const file_types_proto_rawDesc = "" +
 	"digestHigh\x12\x1d\n" +
 	"\n" +
 	"digest_low\x18\x06 \x01(\x06R\tdigestLow\x12\x16\n" +
-	"\x06permit\x18\a \x01(\fR\x06permit\"\x9f\x01\n" +
+	"\x06permit\x18\a \x01(\fR\x06permit\x12\x17\n" +
+	"\x06column\x18\x86\x03 \x01(\rR\x06column\x12\x17\n" +
+	"\x06stripe\x18\x87\x03 \x01(\x04R\x06stripe\"\x9f\x01\n" +
 	"\x06Object\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
 	"\aversion\x18\x02 \x01(\v2\x10.realmfs.VersionR\aversion\x12\x16\n" +
@@ -2697,21 +2810,29 @@ const file_types_proto_rawDesc = "" +
 	"\aremoved\x18\v \x01(\bR\aremoved\x12\x1a\n" +
 	"\bcapacity\x18\f \x01(\x04R\bcapacity\x12,\n" +
 	"\x11maintenance_until\x18\xc8\x01 \x01(\x03R\x10maintenanceUntil\x12,\n" +
-	"\x11maintenance_ended\x18\xc9\x01 \x01(\x03R\x10maintenanceEnded\"\xf0\x01\n" +
+	"\x11maintenance_ended\x18\xc9\x01 \x01(\x03R\x10maintenanceEnded\"\x94\x02\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\rR\amembers\x12\x16\n" +
 	"\x06former\x18\x03 \x03(\rR\x06former\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12\x18\n" +
 	"\achanged\x18\x05 \x01(\x04R\achanged\x127\n" +
-	"\tdisplaced\x18\xc8\x01 \x03(\v2\x18.realmfs.Group.DisplacedR\tdisplaced\x1a<\n" +
+	"\tdisplaced\x18\xc8\x01 \x03(\v2\x18.realmfs.Group.DisplacedR\tdisplaced\x12\"\n" +
+	"\fdata_columns\x18\x86\x03 \x01(\rR\vdataColumns\x1a<\n" +
 	"\tDisplaced\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x19\n" +
-	"\bstand_in\x18\x02 \x01(\rR\astandIn\"w\n" +
+	"\bstand_in\x18\x02 \x01(\rR\astandIn\"\xb3\x01\n" +
+	"\x06Coding\x12\x18\n" +
+	"\aenabled\x18\x01 \x01(\bR\aenabled\x12+\n" +
+	"\x11after_nanoseconds\x18\x02 \x01(\x03R\x10afterNanoseconds\x12!\n" +
+	"\fdata_columns\x18\x03 \x01(\rR\vdataColumns\x12%\n" +
+	"\x0eparity_columns\x18\x04 \x01(\rR\rparityColumns\x12\x18\n" +
+	"\achanged\x18\x05 \x01(\x04R\achanged\"\xa1\x01\n" +
 	"\tMapChange\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12&\n" +
 	"\x06stores\x18\x02 \x03(\v2\x0e.realmfs.StoreR\x06stores\x12&\n" +
-	"\x06groups\x18\x03 \x03(\v2\x0e.realmfs.GroupR\x06groups\"\xaa\x02\n" +
+	"\x06groups\x18\x03 \x03(\v2\x0e.realmfs.GroupR\x06groups\x12(\n" +
+	"\x06coding\x18\x86\x03 \x01(\v2\x0f.realmfs.CodingR\x06coding\"\xaa\x02\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05metas\x18\x02 \x03(\tR\x05metas\x12\x16\n" +
@@ -2803,7 +2924,7 @@ func file_types_proto_rawDescGZIP() []byte {
 }
 
 var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_types_proto_goTypes = []any{
 	(Failure_Code)(0),          // 0: realmfs.Failure.Code
 	(Recovery_Stage)(0),        // 1: realmfs.Recovery.Stage
@@ -2823,45 +2944,47 @@ var file_types_proto_goTypes = []any{
 	(*Session)(nil),            // 15: realmfs.Session
 	(*Store)(nil),              // 16: realmfs.Store
 	(*Group)(nil),              // 17: realmfs.Group
-	(*MapChange)(nil),          // 18: realmfs.MapChange
-	(*Cluster)(nil),            // 19: realmfs.Cluster
-	(*Recovery)(nil),           // 20: realmfs.Recovery
-	(*LogPoint)(nil),           // 21: realmfs.LogPoint
-	(*LogPoints)(nil),          // 22: realmfs.LogPoints
-	(*Crew)(nil),               // 23: realmfs.Crew
-	(*Seat)(nil),               // 24: realmfs.Seat
-	(*Quota)(nil),              // 25: realmfs.Quota
-	(*RestoreTrace)(nil),       // 26: realmfs.RestoreTrace
-	(*Inode_Cut)(nil),          // 27: realmfs.Inode.Cut
-	(*Group_Displaced)(nil),    // 28: realmfs.Group.Displaced
-	nil,                        // 29: realmfs.LogPoints.GroupsEntry
+	(*Coding)(nil),             // 18: realmfs.Coding
+	(*MapChange)(nil),          // 19: realmfs.MapChange
+	(*Cluster)(nil),            // 20: realmfs.Cluster
+	(*Recovery)(nil),           // 21: realmfs.Recovery
+	(*LogPoint)(nil),           // 22: realmfs.LogPoint
+	(*LogPoints)(nil),          // 23: realmfs.LogPoints
+	(*Crew)(nil),               // 24: realmfs.Crew
+	(*Seat)(nil),               // 25: realmfs.Seat
+	(*Quota)(nil),              // 26: realmfs.Quota
+	(*RestoreTrace)(nil),       // 27: realmfs.RestoreTrace
+	(*Inode_Cut)(nil),          // 28: realmfs.Inode.Cut
+	(*Group_Displaced)(nil),    // 29: realmfs.Group.Displaced
+	nil,                        // 30: realmfs.LogPoints.GroupsEntry
 }
 var file_types_proto_depIdxs = []int32{
 	0,  // 0: realmfs.Failure.code:type_name -> realmfs.Failure.Code
 	5,  // 1: realmfs.Object.version:type_name -> realmfs.Version
 	7,  // 2: realmfs.Inode.xattrs:type_name -> realmfs.Xattr
 	4,  // 3: realmfs.Inode.context:type_name -> realmfs.Context
-	27, // 4: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
+	28, // 4: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
 	12, // 5: realmfs.Snapshot.hold:type_name -> realmfs.Hold
 	12, // 6: realmfs.Snapshot.later_holds:type_name -> realmfs.Hold
 	13, // 7: realmfs.Session.holder:type_name -> realmfs.Holder
-	28, // 8: realmfs.Group.displaced:type_name -> realmfs.Group.Displaced
+	29, // 8: realmfs.Group.displaced:type_name -> realmfs.Group.Displaced
 	16, // 9: realmfs.MapChange.stores:type_name -> realmfs.Store
 	17, // 10: realmfs.MapChange.groups:type_name -> realmfs.Group
-	23, // 11: realmfs.Cluster.crews:type_name -> realmfs.Crew
-	1,  // 12: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
-	29, // 13: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
-	24, // 14: realmfs.Crew.seats:type_name -> realmfs.Seat
-	10, // 15: realmfs.RestoreTrace.target:type_name -> realmfs.Place
-	11, // 16: realmfs.RestoreTrace.undo:type_name -> realmfs.Snapshot
-	11, // 17: realmfs.RestoreTrace.rescues:type_name -> realmfs.Snapshot
-	10, // 18: realmfs.RestoreTrace.set_aside_from:type_name -> realmfs.Place
-	21, // 19: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	18, // 11: realmfs.MapChange.coding:type_name -> realmfs.Coding
+	24, // 12: realmfs.Cluster.crews:type_name -> realmfs.Crew
+	1,  // 13: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
+	30, // 14: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
+	25, // 15: realmfs.Crew.seats:type_name -> realmfs.Seat
+	10, // 16: realmfs.RestoreTrace.target:type_name -> realmfs.Place
+	11, // 17: realmfs.RestoreTrace.undo:type_name -> realmfs.Snapshot
+	11, // 18: realmfs.RestoreTrace.rescues:type_name -> realmfs.Snapshot
+	10, // 19: realmfs.RestoreTrace.set_aside_from:type_name -> realmfs.Place
+	22, // 20: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }
@@ -2875,7 +2998,7 @@ func file_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_types_proto_rawDesc), len(file_types_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

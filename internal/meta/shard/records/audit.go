@@ -29,6 +29,7 @@ func Audit(state pebble.Reader, prefix kv.Key, shard realm.Shard, restoring Rest
 	a.checkFiling()
 	a.GivenUp = a.checkVersions()
 	a.checkBackups()
+	a.checkStripes()
 	a.checkEntries()
 	a.checkTree()
 	a.checkInodes()

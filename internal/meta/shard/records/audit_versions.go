@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"github.com/realmfs/realmfs/internal/meta/kv"
+	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -54,6 +55,13 @@ func (a audit) namedVersions() iter.Seq[kv.Key] {
 		for _, keys := range []kv.Key{a.liveKey(objectKind, nil), a.oldKeys(objectKind, nil)} {
 			for _, v := range kv.Under(a.state, keys) {
 				if !yield(a.versionKey(decode[pb.Object](v).Version)) {
+					return
+				}
+			}
+		}
+		for _, stripe := range a.Stripes(nil) {
+			for _, piece := range placement.Pieces(stripe) {
+				if !yield(a.versionKey(piece)) {
 					return
 				}
 			}

@@ -68,6 +68,16 @@ func (w *Writer) ExpireBackups(expired func(realm.Position) bool) {
 	}
 }
 
+// Backups returns the cuts of the backups that have not expired.
+func (r *Records) Backups() (cuts []realm.Position) {
+	for _, b := range r.backups {
+		if !b.Expired {
+			cuts = append(cuts, b.position)
+		}
+	}
+	return cuts
+}
+
 // BackupBytes returns how much file data only backups need.
 func (r Reader) BackupBytes() uint64 { return kv.GetUint(r.state, r.prefix.Byte(backupBytesKey)) }
 

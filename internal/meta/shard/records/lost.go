@@ -10,6 +10,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
+	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -22,18 +23,22 @@ const (
 	pageUses = locateBytes / useBytes
 )
 
-// VersionState reports whether some record names a version, and whether an operator has
-// given it up for lost.
+// VersionState reports what Names does, and whether an operator has given those copies up for lost.
 func (r Reader) VersionState(version *pb.Version) (named, lost bool) {
 	count := kv.GetUint(r.state, r.versionKey(version))
-	return count > 0, count&givenUp != 0
+	return needsCopies(count), count&givenUp != 0
+}
+
+// IsGivenUp reports whether an operator has given up what readers of a version need: its copies, or its piece.
+func (r Reader) IsGivenUp(version *pb.Version) bool {
+	return kv.GetUint(r.state, r.versionKey(r.Stored(version)))&givenUp != 0
 }
 
 // SetGivenUp marks a version or unmarks it, and reports whether that changed anything.
 func (w *Writer) SetGivenUp(version *pb.Version, lost bool) bool {
 	key := w.versionKey(version)
 	count := kv.GetUint(w.state, key)
-	if count == 0 || (count&givenUp != 0) == lost {
+	if !needsCopies(count) || (count&givenUp != 0) == lost {
 		return false
 	}
 	kv.PutUint(w.batch, key, count^givenUp)
@@ -65,12 +70,22 @@ func (w *Writer) countGivenUp(marked bool) {
 func Locate(state pebble.Reader, prefix kv.Key, shard realm.Shard, request *pb.LocateRequest) *pb.LocateReply {
 	r := Load(state, prefix, shard).Read(state)
 	sought := map[string]bool{} // The value says whether it has been given up.
+	seek := func(stored *pb.Version, lost bool) {
+		version := stored
+		if placement.IsColumn(stored.GetGroup()) {
+			version = r.VersionOf(stored)
+		}
+		// No file is read from parity, from a dead piece, or from copies that only a backup needs.
+		if version != nil && bytes.Equal(r.versionKey(r.Stored(version)), r.versionKey(stored)) {
+			sought[string(r.versionKey(version))] = lost
+		}
+	}
 	for _, version := range request.Versions {
-		sought[string(r.versionKey(version))] = false
+		seek(version, false)
 	}
 	for key, count := range kv.Under(state, prefix.Byte(versionKeys)) {
 		if kv.Key(count).UintAt(0)&givenUp != 0 {
-			sought[string(key)] = true
+			seek(r.versionAt(key), true)
 		}
 	}
 	reply, size := &pb.LocateReply{}, 0

@@ -28,6 +28,9 @@
 //	b backup version-key     a dropped record's name for a data version, which the backup needs (see backups.go)
 //	k version-key            the length of a data version that only backups name
 //	K                        the sum of those lengths
+//	s id                     pb.Stripe (see stripes.go)
+//	S                        pb.StripeTotals
+//	l version-key            the stripe and the column of a data version that is coded
 package records
 
 import (
@@ -70,6 +73,10 @@ const (
 	retainedKeys   = 'b'
 	backupOnlyKeys = 'k'
 	backupBytesKey = 'K'
+
+	stripeKeys      = 's'
+	stripeTotalsKey = 'S'
+	labelKeys       = 'l'
 )
 
 // oldShift turns a kind into the first byte of its old versions' keys.
@@ -88,6 +95,8 @@ type Records struct {
 
 	recent recent
 	kept   int // Old versions made since Load.
+
+	relabelled [251]uint64 // See Relabelled. The length is a prime, since inode numbers end alike.
 
 	linksMu sync.Mutex // Readers share the cache.
 	links   map[realm.Ino]link
@@ -447,20 +456,20 @@ func (r *Records) versionKey(version *pb.Version) kv.Key {
 		Uint(version.GetDigestHigh()).Uint(version.GetDigestLow())
 }
 
-// Names reports whether some record or backup names a data version.
+// Names reports whether the stores must keep a data version, or a piece, under that name.
 func (r Reader) Names(version *pb.Version) bool {
-	return kv.GetUint(r.state, r.versionKey(version)) > 0
+	return needsCopies(kv.GetUint(r.state, r.versionKey(version)))
 }
 
 // Named yields the data versions of a group that are named, after the given one. It
-// leaves out those that have been given up.
+// leaves out those that have been given up, and those whose pieces have replaced their copies.
 func (r Reader) Named(group uint32, after *pb.Version) iter.Seq[*pb.Version] {
 	return func(yield func(*pb.Version) bool) {
 		from := r.versionKey(&pb.Version{
 			Group: group, Session: after.GetSession(), Number: after.GetNumber(), DigestHigh: after.GetDigestHigh(), DigestLow: after.GetDigestLow(),
 		}).Next()
 		for key, count := range kv.Range(r.state, from, r.prefix.Byte(versionKeys).Uint(uint64(group)+1)) {
-			if kv.Key(count).UintAt(0)&givenUp != 0 {
+			if count := kv.Key(count).UintAt(0); count&givenUp != 0 || !needsCopies(count) {
 				continue
 			}
 			if !yield(r.versionAt(key)) {

@@ -25,6 +25,7 @@ type Writer struct {
 	// Watch, if set, sees each inode before it is stored, with its last state or nil.
 	Watch func(was, now *pb.Inode)
 
+	leaving        []*pb.Version // See leaveStripes.
 	recounted      []realm.Position
 	found          searches
 	objectSearches int // Their part of the work.
@@ -37,6 +38,7 @@ func (r *Records) Write(batch *kv.State, now realm.Position) *Writer {
 
 // Finish writes what the command's changes add up to.
 func (w *Writer) Finish() {
+	w.leaveStripes()
 	for _, sequence := range w.recounted {
 		if key := w.prefix.Byte(countKeys).Uint(uint64(sequence)); w.filed[sequence] == 0 {
 			delete(w.filed, sequence)

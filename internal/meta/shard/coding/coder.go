@@ -1,0 +1,193 @@
+// Package coding is the background work with which a shard's leader erasure-codes cold data.
+//
+// It works in passes over the shard's records. A pass codes the versions that have become cold, and codes again those
+// whose stripes waste too much room. It only makes proposals: the stores move and check the bytes, and the shard's
+// machine decides what counts. Nothing here survives a crash, or needs to. The next leader begins a new pass.
+package coding
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/meta/shard/records"
+	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+const (
+	// After a pass the coder rests for restPerScan times as long as it has read records, and at least for minRest.
+	restPerScan = 30
+	minRest     = 500 * time.Millisecond
+	// retryRest is added after a pass that could not finish its work.
+	retryRest = 2 * time.Second
+)
+
+// Shard is the leader for which a Coder works.
+type Shard interface {
+	// View keeps commands waiting until use has returned.
+	View(use func(State))
+	Propose(context.Context, *pb.StripeCommand) error
+}
+
+// State is a shard at one moment. Its Reader and Committable work only during the View.
+type State struct {
+	records.Reader
+	Cluster     *placement.Map
+	Index       uint64 // Of the last command.
+	Serving     bool   // False during a recovery.
+	Committable func(*pb.Version) bool
+}
+
+// Coder is safe for concurrent use.
+type Coder struct {
+	id    realm.Shard
+	shard Shard
+	node  *wire.Node
+	log   *slog.Logger
+
+	lastStripe uint64 // The last id that was given out. Only Run uses it.
+
+	mu     sync.Mutex
+	staged uint64  // The newest stripe of which a store has a staged piece.
+	done   outcome // Of the last pass that has ended.
+	left   int64   // The bytes that the present pass has yet to code, or that the last one could not.
+}
+
+// New returns a coder that does nothing until Run.
+func New(id realm.Shard, shard Shard, node *wire.Node, log *slog.Logger) *Coder {
+	return &Coder{id: id, shard: shard, node: node, log: log}
+}
+
+// Run returns when the context ends, which must be no later than the leadership does.
+func (c *Coder) Run(ctx context.Context) {
+	for rest := minRest; wire.Sleep(ctx, rest) == nil; {
+		rest = minRest
+		c.abandonStaged(ctx)
+		if p := c.nextPass(); p != nil {
+			if left := p.run(ctx); left > 0 {
+				rest += retryRest
+			}
+			rest = max(rest, restPerScan*p.scanning)
+		}
+	}
+}
+
+// NoteStaged takes the id of a stripe that is not sealed, and of which a store has a piece.
+func (c *Coder) NoteStaged(stripe uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.staged = max(c.staged, stripe)
+}
+
+// abandonStaged lets the stores drop the pieces of stripes that have failed, or that an earlier leader has begun.
+// It runs between passes, when this leader has none under way.
+func (c *Coder) abandonStaged(ctx context.Context) {
+	c.mu.Lock()
+	staged := c.staged
+	c.staged = 0
+	c.mu.Unlock()
+	var open bool
+	c.shard.View(func(s State) { open = staged > 0 && s.Serving && staged >= s.StripeTotals().Next })
+	if open {
+		_ = c.seal(ctx, staged, nil) // After a failure the store asks again.
+	}
+}
+
+func (c *Coder) seal(ctx context.Context, id uint64, encoded *pb.EncodeReply) error {
+	return c.shard.Propose(ctx, &pb.StripeCommand{What: &pb.StripeCommand_Seal_{Seal: &pb.StripeCommand_Seal{Id: id, Encoded: encoded}}})
+}
+
+// nextPass returns nil if a pass could find nothing to do.
+func (c *Coder) nextPass() (p *pass) {
+	c.shard.View(func(s State) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if s.Serving && inUse(s) && (s.Index != c.done.index || c.backlogLocked(s) > 0) {
+			p = newPass(c, s)
+			c.lastStripe = max(c.lastStripe, s.StripeTotals().Next)
+		}
+	})
+	return p
+}
+
+func inUse(s State) bool {
+	return s.Cluster.Coding != nil && (s.Cluster.Coding.Enabled || s.StripeTotals().Stripes > 0)
+}
+
+// Status returns how far the shard has got.
+func (c *Coder) Status() (status *pb.CodingStatus) {
+	c.shard.View(func(s State) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if inUse(s) {
+			status = &pb.CodingStatus{Totals: s.StripeTotals(), Backlog: uint64(c.backlogLocked(s)), SharedBytes: uint64(c.done.shared)}
+		}
+	})
+	return status
+}
+
+// backlogLocked is at least 1 while there may be work that no pass has seen, so that 0 can be believed.
+func (c *Coder) backlogLocked(s State) int64 {
+	policy, since := s.Cluster.Coding, time.Since(c.done.began)
+	after := time.Duration(policy.AfterNanoseconds)
+	bytes := c.left + c.done.young.coldAfter(since)
+	if causesOf(s) != c.done.causes || policy.Enabled && s.Index != c.done.index && since >= after {
+		return max(bytes, 1)
+	}
+	return bytes
+}
+
+func (c *Coder) addLeft(bytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.left = max(c.left+bytes, 0)
+}
+
+// outcome is what a pass has seen.
+type outcome struct {
+	began  time.Time
+	index  uint64
+	causes causes
+	young  ripening
+	shared int64 // The bytes of cold versions that take less room as copies.
+}
+
+// causes holds all that can make work, apart from new data.
+type causes struct {
+	policy, givenUp     uint64
+	stripes, live, dead int64
+	backups             realm.Position // The sum of their cuts.
+}
+
+func causesOf(s State) causes {
+	totals := s.StripeTotals()
+	found := causes{policy: s.Cluster.Coding.Changed, givenUp: s.Losses(), stripes: totals.Stripes, live: totals.LiveBytes, dead: totals.DeadBytes}
+	for _, cut := range s.Backups() {
+		found.backups += cut
+	}
+	return found
+}
+
+// ripening counts young bytes by when they will be cold.
+type ripening struct {
+	step  time.Duration
+	bytes [32]int64
+}
+
+func (r *ripening) add(wait time.Duration, bytes int64) {
+	r.bytes[min(int(wait/r.step), len(r.bytes)-1)] += bytes
+}
+
+// coldAfter may count bytes one step early.
+func (r *ripening) coldAfter(passed time.Duration) (cold int64) {
+	for i, bytes := range r.bytes {
+		if time.Duration(i)*r.step <= passed {
+			cold += bytes
+		}
+	}
+	return cold
+}

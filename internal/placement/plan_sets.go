@@ -1,0 +1,92 @@
+package placement
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// columnsPerStore has the same reasons as groupsPerStore.
+const columnsPerStore = 24
+
+// surveySet gives all columns of a set one size. They are filled alike, and nobody can measure one whose store is dead.
+func (p *planner) surveySet(set Set) {
+	var bytes uint64
+	var measured bool
+	for _, column := range set {
+		own, known := p.measure(column)
+		bytes, measured = max(bytes, own), measured || known
+	}
+	columns := make([]*group, len(set))
+	for i, column := range set {
+		columns[i] = &group{Group: column, bytes: bytes, measured: measured, set: columns}
+		p.charge(columns[i])
+	}
+	p.all = append(p.all, columns...)
+}
+
+// beside returns the stores with which a member should share no failure domain.
+func (g *group) beside(member uint32) (stores []uint32) {
+	if g.set == nil {
+		return others(g.Group, member)
+	}
+	for _, column := range g.set {
+		if column != g {
+			stores = append(stores, column.Members...)
+		}
+	}
+	return stores
+}
+
+// spread returns a group's members, or those of all columns of its set.
+func (g *group) spread() []uint32 {
+	if g.set == nil {
+		return g.Members
+	}
+	return append(g.beside(g.Members[0]), g.Members[0])
+}
+
+// safeWith returns how many of those stores must be sound for the data to outlast one more failure.
+func (g *group) safeWith() int {
+	if g.set == nil {
+		return Quorum
+	}
+	return int(g.DataColumns) + 1
+}
+
+// disused reports whether a column holds nothing, and will get nothing because its set has an earlier width.
+func (p *planner) disused(g *group) bool {
+	return g.set != nil && g.measured && g.bytes == 0 && p.SetOf(g.Id).Width() != WidthOf(p.Coding)
+}
+
+// newColumns forms the sets that the stores call for. Shards fill all sets alike, so columns are dealt out by count.
+// Like groups, further sets wait until the old ones are spread out.
+func (p *planner) newColumns(calm bool) (columns []*pb.Group) {
+	width, have, counts := WidthOf(p.Coding), 0, map[uint32]float64{}
+	for _, set := range p.Sets {
+		if set.Width() == width {
+			have++
+			for _, column := range set {
+				counts[column.Members[0]]++
+			}
+		}
+	}
+	if width.Data == 0 || have > 0 && !calm || countDomains(records(p.working)) < width.Columns() {
+		return nil
+	}
+	for n := range max(columnsPerStore*len(p.working)/width.Columns()-have, 0) {
+		candidates := slices.Clone(p.working)
+		rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+		for index := range width.Columns() {
+			best := slices.MinFunc(candidates, func(a, b *store) int {
+				return cmp.Compare((counts[a.Id]+0.5)/a.capacity(), (counts[b.Id]+0.5)/b.capacity())
+			})
+			counts[best.Id]++
+			candidates = slices.DeleteFunc(candidates, func(s *store) bool { return s.Domain == best.Domain })
+			columns = append(columns, &pb.Group{Id: columnID(uint32(len(p.Sets)+n+1), index), Members: []uint32{best.Id}, DataColumns: uint32(width.Data)})
+		}
+	}
+	return columns
+}
