@@ -140,6 +140,7 @@ func (s *survey) explainStores(cluster *placement.Map) {
 	s.explainExposure(cluster)
 	s.explainDomains(cluster)
 	s.explainRoom(cluster)
+	s.explainSets(cluster)
 	s.explainMoves(cluster)
 }
 

@@ -78,6 +78,9 @@ func (v version) message() *pb.Version {
 }
 
 func (v version) String() string {
+	if placement.IsColumn(v.group) {
+		return fmt.Sprintf("piece %d.%d of stripe %d (shard %d, set %d)", v.session, v.number, placement.StripeOf(v.message()), v.shard, placement.SetID(v.group))
+	}
 	return fmt.Sprintf("version %d.%d (shard %d, group %d)", v.session, v.number, v.shard, v.group)
 }
 
@@ -116,8 +119,8 @@ type fsck struct {
 
 // Fsck checks a running cluster, busy or not: that every meta node's copy of the
 // metadata is up to date and sound, that the shards' records agree
-// with each other, that every version they name is on all three of its stores
-// with the right checksums, that those are in as many failure domains as can be,
+// with each other, that every version they name is on all three of its stores, or has all the pieces
+// of its stripe, with the right checksums, that those are in as many failure domains as can be,
 // and that the stores hold nothing else. It changes
 // nothing, though a store repairs whatever it finds damaged. An error means
 // that the check could not be finished.
@@ -153,6 +156,9 @@ func Fsck(ctx context.Context, network wire.Network, metas []string, options Fsc
 			return nil, err
 		}
 	}
+	if err := f.acquitRebuildable(ctx); err != nil {
+		return nil, err
+	}
 	f.convict()
 	if err := f.checkDomains(ctx); err != nil {
 		return nil, err
@@ -181,7 +187,7 @@ func (f *fsck) firstPass(ctx context.Context) error {
 	f.countCopies(ctx, view)
 	var groups errgroup.Group
 	groups.SetLimit(groupsAtOnce)
-	for _, group := range view.Groups {
+	for _, group := range view.GroupsAndColumns() {
 		groups.Go(func() error {
 			found, err := f.compare(ctx, view, group, nil, true)
 			f.suspect(found)
@@ -194,7 +200,7 @@ func (f *fsck) firstPass(ctx context.Context) error {
 	// Only a store with more than it showed can hold copies of others' groups.
 	for i, copies := range f.countCopies(ctx, view) {
 		if store := view.Stores[i]; copies > f.listed[store.GetId()] {
-			for _, group := range view.Groups {
+			for _, group := range view.GroupsAndColumns() {
 				f.suspect(f.strays(ctx, store, group))
 			}
 		}
@@ -207,6 +213,11 @@ func (f *fsck) checkDomains(ctx context.Context) error {
 	for _, group := range view.Groups {
 		if view.Narrow(group) {
 			f.problem("replica group %d spans too few failure domains: it is %s", group.Id, whereIs(view.Map, group))
+		}
+	}
+	for _, set := range view.Sets {
+		if slices.ContainsFunc(set, view.Narrow) {
+			f.problem("set %d of coded data spans too few failure domains: it is %s", set.ID(), whereIs(view.Map, set[0]))
 		}
 	}
 	return err
@@ -335,7 +346,7 @@ func (f *fsck) compare(ctx context.Context, view view, group *pb.Group, outsider
 		}
 		for _, stray := range f.strays(ctx, view.Store(id), group) {
 			// An outsider rightly keeps what the group has too few copies of.
-			if elsewhere[stray.version] = true; !named[stray.version] || copies[stray.version] >= placement.Quorum {
+			if elsewhere[stray.version] = true; !named[stray.version] || copies[stray.version] >= placement.QuorumOf(group.GetId()) {
 				found = append(found, stray)
 			}
 		}
@@ -433,7 +444,7 @@ func (f *fsck) judge(ctx context.Context, view view, unnamed map[version][]uint3
 			switch verdict {
 			case pb.JudgeReply_RELEASED:
 				released = append(released, finding{leaked, store, v})
-			case pb.JudgeReply_STAGED:
+			case pb.JudgeReply_STAGED, pb.JudgeReply_SPARE:
 				staged++
 			}
 		}

@@ -51,6 +51,7 @@ func (r *Report) SafeToStop(names []string) StopVerdict {
 		}
 	}
 	verdict.Reasons = append(verdict.Reasons, r.groupsAtRisk(stopping)...)
+	verdict.Reasons = append(verdict.Reasons, r.setsAtRisk(stopping)...)
 	verdict.Safe = len(verdict.Reasons) == 0
 	return verdict
 }
@@ -86,27 +87,68 @@ func (r *Report) crewsAtRisk(stopping map[string]bool) (reasons []string) {
 
 // groupsAtRisk wants two members left that have caught up, in each replica group that relies on one of the stores.
 func (r *Report) groupsAtRisk(stopping map[string]bool) []string {
-	stores, unwell, count := map[uint32]StoreReport{}, map[string]bool{}, 0
-	for _, store := range r.Stores {
-		stores[store.ID] = store
-	}
-	stops := func(id uint32) bool { return stopping[stores[id].Address] }
+	risk := r.newRisk(stopping)
 	for _, group := range r.cluster.Groups {
-		staying := slices.DeleteFunc(slices.Clone(group.Members), stops)
-		lagging := slices.DeleteFunc(slices.Clone(staying), func(id uint32) bool { return stores[id].holdsAll(group) })
-		if len(staying)-len(lagging) >= placement.Quorum || !slices.ContainsFunc(placement.Holders(group), stops) {
-			continue
-		}
-		count++
-		for _, id := range lagging {
-			unwell[fmt.Sprintf("%s is %s", stores[id].Name, stores[id].State)] = true
+		risk.weigh(placement.Quorum, group)
+	}
+	return risk.reasons(fmt.Sprintf("%d replica groups would have fewer than %d stores that are up and caught up", len(r.cluster.Groups), placement.Quorum))
+}
+
+// setsAtRisk likewise wants one column more than a stripe can be read from.
+func (r *Report) setsAtRisk(stopping map[string]bool) []string {
+	risk := r.newRisk(stopping)
+	for _, set := range r.cluster.Sets {
+		risk.weigh(set.Width().Data+1, set...)
+	}
+	return risk.reasons(fmt.Sprintf("%d sets of coded data would have no parity to spare", len(r.cluster.Sets)))
+}
+
+// risk counts the replica groups, or the sets, that stopping some stores would leave with too few.
+type risk struct {
+	stores   map[uint32]StoreReport
+	stopping map[string]bool // By address.
+	count    int
+	unwell   map[string]bool // What is wrong with their other stores.
+}
+
+func (r *Report) newRisk(stopping map[string]bool) *risk {
+	found := &risk{stores: map[uint32]StoreReport{}, stopping: stopping, unwell: map[string]bool{}}
+	for _, store := range r.Stores {
+		found.stores[store.ID] = store
+	}
+	return found
+}
+
+func (r *risk) stops(id uint32) bool { return r.stopping[r.stores[id].Address] }
+
+// weigh takes one replica group or the columns of one set, and how many members it needs.
+func (r *risk) weigh(needed int, groups ...*pb.Group) {
+	var lagging []uint32
+	concerned := false
+	for _, group := range groups {
+		concerned = concerned || slices.ContainsFunc(placement.Holders(group), r.stops)
+		for _, id := range slices.DeleteFunc(slices.Clone(group.Members), r.stops) {
+			if r.stores[id].holdsAll(group) {
+				needed--
+			} else {
+				lagging = append(lagging, id)
+			}
 		}
 	}
-	if count == 0 {
+	if needed <= 0 || !concerned {
+		return
+	}
+	r.count++
+	for _, id := range lagging {
+		r.unwell[fmt.Sprintf("%s is %s", r.stores[id].Name, r.stores[id].State)] = true
+	}
+}
+
+func (r *risk) reasons(what string) []string {
+	if r.count == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("%d of %d replica groups would have fewer than %d stores that are up and caught up%s",
-		count, len(r.cluster.Groups), placement.Quorum, because(slices.Sorted(maps.Keys(unwell))))}
+	return []string{fmt.Sprintf("%d of %s%s", r.count, what, because(slices.Sorted(maps.Keys(r.unwell))))}
 }
 
 // holdsAll reports whether a store is known to have all of a group, though it may be busy with another.

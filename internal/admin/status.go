@@ -35,7 +35,7 @@ type Target struct {
 // Report is the state of a cluster.
 type Report struct {
 	// Healthy means that every server is up and caught up, that everything which was
-	// committed before the question has three copies, and that there is room to write.
+	// committed before the question has three copies or all of its coded pieces, and that there is room to write.
 	Healthy  bool      `json:"healthy"`
 	Troubles []Trouble `json:"troubles"` // Why it is not healthy.
 	Problems []string  `json:"problems"` // The same, each as one line.
@@ -50,6 +50,10 @@ type Report struct {
 	TrimBacklog uint64 `json:"trim_backlog"`
 	StoredBytes uint64 `json:"stored_bytes"` // Of file data, all copies counted.
 	TrashBytes  uint64 `json:"trash_bytes"`  // Likewise, of data that no shard knows. It goes when room is short.
+	// CodingBacklog is the bytes that are old enough to be coded, or must be coded again, and are not
+	// done yet. A shard that did not answer, or has yet to look, adds 1.
+	CodingBacklog uint64        `json:"coding_backlog"`
+	Erasure       ErasureReport `json:"erasure"`
 
 	// What became of overwritten versions, as in pb.ShardStatus. The late and the
 	// needless clones are the shards' corrections.
@@ -152,6 +156,9 @@ func (r *Report) Ill(trouble Trouble) {
 func (r *Report) awaits(format string, args ...any) {
 	r.Ill(Trouble{What: fmt.Sprintf(format, args...)})
 }
+
+// MetadataAnswered reports whether the timeline and all shards have answered, so that their sums are whole.
+func (r *Report) MetadataAnswered() bool { return r.cluster != nil }
 
 func (r *Report) unknown() {
 	r.Partial = true
@@ -455,6 +462,7 @@ func (s *survey) askTimeline(ctx context.Context) *placement.Map {
 	}
 	s.settled, s.OutAfterSeconds = a.reply.Settled, time.Duration(a.reply.OutAfterNanoseconds).Seconds()
 	s.noteRecovery(a.reply)
+	s.Erasure.ErasurePolicy = policyOf(cluster)
 	s.noteBackups(a.reply.Backups)
 	s.noteRestores(a.reply.Restores)
 	for _, c := range a.reply.Expiring {
@@ -477,9 +485,12 @@ func (s *survey) askShards(ctx context.Context) (uninformed []uint32) {
 			s.awaits("the leader of %s: %v", GroupName(shards[i].Group), a.err)
 		}
 		if a.reply == nil {
-			s.unknown()
+			if s.unknown(); s.Snapshots == nil || s.Erasure.DataPieces > 0 {
+				s.CodingBacklog++
+			}
 			continue
 		}
+		s.addCoding(a.reply.Coding)
 		s.TrimBacklog += a.reply.TrimBacklog
 		s.BackupBytes += a.reply.BackupBytes * placement.Replicas
 		s.Inodes += a.reply.Inodes

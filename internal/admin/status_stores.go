@@ -20,7 +20,7 @@ type StoreReport struct {
 	State   State  `json:"state"`
 	Why     string `json:"why,omitempty"` // Unless it is up.
 	Full    bool   `json:"full"`
-	// Groups counts the replica groups that rely on it.
+	// Groups counts the replica groups and the columns that rely on it.
 	Groups   int  `json:"groups"`
 	Draining bool `json:"draining"`
 	// MaintenanceUntil is zero unless it is in maintenance.
@@ -68,7 +68,7 @@ func (s *survey) askStores(ctx context.Context, cluster *placement.Map, uninform
 	}
 	stores, duties := s.storesToAsk(cluster), cluster.Duties()
 	required := map[uint32]uint64{} // The position with which each must have caught up.
-	for _, group := range cluster.Groups {
+	for _, group := range cluster.GroupsAndColumns() {
 		for _, member := range group.GetMembers() {
 			required[member] = max(required[member], group.GetSince())
 		}

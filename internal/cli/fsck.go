@@ -16,12 +16,12 @@ func newFsck() *cobra.Command {
 	var asJSON, giveUp, yes bool
 	cmd := &cobra.Command{
 		Use:   "fsck",
-		Short: "Check that all data has three sound copies, and that nothing else is stored",
+		Short: "Check that all data has its sound copies or pieces, and that nothing else is stored",
 		Long: `Check a running cluster, which may be in use meanwhile.
 
-Every version that the live tree, a snapshot or a backup names must be on three stores with
-the right checksums, in as many failure domains as the cluster allows, and the
-stores must hold nothing that nobody names. All the data is read. Directory
+Every version that the live tree, a snapshot or a backup names must be on three stores, or
+have all the pieces of its stripe. Those must have the right checksums, and be in as many
+failure domains as the cluster allows. The stores must hold nothing that nobody names. All the data is read. Directory
 entries must agree with their inodes, with the directory tree and with the table
 of snapshots. Every meta node that has a seat must be up to date, and reads all its
 files, at 8 MiB/s. The replicas of the timeline and of each shard must have the same
@@ -31,11 +31,11 @@ The exit code is 0 only if there is no problem.
 fsck changes nothing, but a server repairs a copy that it finds damaged, so a second
 run may be clean.
 
-A version of which no store has a copy is lost. fsck names each path that uses one, in
-the live tree and in snapshots. Until it is back or given up, its replica group is not
-whole, and the stores that may have it cannot be removed. --give-up ends that wait, and
-implies --quick. Reads of those bytes still fail with EIO, and never give zeros: delete
-the files, or write them anew.`,
+A version of which no store has a copy is lost, unless enough of its stripe is left.
+fsck names each path that uses one, in the live tree and in snapshots. Until it is back
+or given up, its replica group is not whole, and the stores that may have it cannot be
+removed. --give-up ends that wait, and implies --quick. Reads of those bytes still fail
+with EIO, and never give zeros: delete the files, or write them anew.`,
 		Example: `  realmfs fsck
   realmfs fsck --metas meta1:7100 --json
   realmfs fsck --give-up`,

@@ -80,7 +80,7 @@ func newRoot() *cobra.Command {
 	add("Moving data in and out:", newSync())
 	add("The processes of a cluster:", newInit(), newMeta(), newStore(), newMount())
 	add("Looking after a cluster:", newStatus(), newFsck(), newQuota(), newClients(), newTop(), newAudit(), newCredential(),
-		newShards(), newMetas(), newStores(), newBackup(), newForceRecovery(), newAcceptRecovery())
+		newShards(), newMetas(), newStores(), newErasure(), newBackup(), newForceRecovery(), newAcceptRecovery())
 	add("Measuring and testing:", newBench(), newFarm(), newTorture())
 	root.AddCommand(newVersion())
 	return root

@@ -95,10 +95,13 @@ func (f *targetFlags) statusUntil(ctx context.Context, wait time.Duration, done 
 }
 
 func printTroubles(say func(string, ...any), r *admin.Report, limit int) {
-	if r.Healthy {
-		say("Healthy: every server is up and caught up, and everything has three copies.")
-	} else {
+	switch {
+	case !r.Healthy:
 		say("Not healthy:")
+	case r.Erasure.Stripes > 0:
+		say("Healthy: every server is up and caught up, and everything has three copies or all of its coded pieces.")
+	default:
+		say("Healthy: every server is up and caught up, and everything has three copies.")
 	}
 	for _, trouble := range r.Troubles[:min(limit, len(r.Troubles))] {
 		say("  - %s", trouble.What)
@@ -157,6 +160,10 @@ func printStatus(out io.Writer, r *admin.Report, cluster *local.Cluster, all boo
 	say("Inodes\t%s%d, and %d old records for snapshots", least, r.Inodes, r.OldRecords)
 	say("Shards\t%s", shardShares(r))
 	say("Stored\t%s%s with all copies, in %s of disk", least, formatBytes(r.StoredBytes), formatBytes(r.DiskBytes))
+	if e := r.Erasure; e.Enabled || e.Stripes > 0 {
+		say("Coded\t%s%s in %s of stripes, and %s to go",
+			least, formatBytes(e.CodedBytes), formatBytes(e.CodedBytes+e.ParityBytes+e.DeadBytes), formatBytes(r.CodingBacklog))
+	}
 	say("Trash\t%s%s that no file has, kept for a week or until room is short", least, formatBytes(r.TrashBytes))
 	say("Backup\t%s", describeLastBackup(r))
 	say("Clones\t%s%d made by stores, and %d skipped because their snapshot was gone", least, r.ContextClones, r.ExpiredClones)

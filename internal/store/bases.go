@@ -44,7 +44,8 @@ func (s *store) fetchBase(ctx context.Context, base engine.ID) error {
 	peers := s.peers(base.Group)
 	holder, length, err := s.locate(ctx, base, peers)
 	if err != nil {
-		return err
+		// The copy of a coded base is only staged. It goes again in a moment, but the new version keeps its blocks.
+		return s.copyFromStripe(ctx, &s.callerDownloads, base, 0, err)
 	}
 	if err := wire.Charge(ctx, wire.Cost{Bulk: int(length)}); err != nil {
 		return err

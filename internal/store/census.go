@@ -54,7 +54,7 @@ func (s *store) accountForAll(ctx context.Context, d *doubts) bool {
 		return false
 	}
 	var open []*pb.Group
-	for _, group := range cluster.Groups {
+	for _, group := range cluster.GroupsAndColumns() {
 		isMember, own := slices.Contains(group.Members, s.id), standingIn(status, group.Id)
 		switch {
 		case d.accounted[group.Id]:

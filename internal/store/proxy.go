@@ -2,11 +2,13 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/process/cache"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/store/engine"
@@ -32,8 +34,8 @@ const (
 	proxyIdle  = time.Minute
 	// maxProxyFetches is for one credential. It is apart from maxBaseFetches, so that no write waits behind readers for its base.
 	maxProxyFetches = 64
-	// proxyFetchLimit is also how long a fetch can delay the store's shutdown.
-	proxyFetchLimit = 5 * time.Second
+	// A reader can do without a proxy, but not without a rebuild, which also moves ten times as much.
+	proxyFetchLimit, stripeFetchLimit = 5 * time.Second, time.Minute
 	// fetchWork is what a client pays for making a store look for a version at its peers, of any size.
 	fetchWork = time.Millisecond
 )
@@ -65,13 +67,18 @@ func (h *heat) count(id engine.ID, offset uint32) bool {
 
 // proxy is the copies that a store keeps for the clients that read through it.
 type proxy struct {
-	copies  *cache.Cache[engine.ID, *proxyCopy]
+	copies  *cache.Cache[proxyKey, *proxyCopy]
 	fetches *turns
 	reads   atomic.Uint64
 }
 
 func newProxy() *proxy {
-	return &proxy{copies: cache.New[engine.ID, *proxyCopy](proxyBytes), fetches: newTurns(maxProxyFetches)}
+	return &proxy{copies: cache.New[proxyKey, *proxyCopy](proxyBytes), fetches: newTurns(maxProxyFetches)}
+}
+
+// proxyKey has the label, so that one reader's false label cannot mislead another.
+type proxyKey struct {
+	id, stored engine.ID
 }
 
 // proxyCopy is a whole version.
@@ -82,24 +89,30 @@ type proxyCopy struct {
 	started atomic.Uint32
 }
 
-// readAsProxy never answers that it lacks the version, since that is for the group to say.
-func (s *store) readAsProxy(ctx context.Context, id engine.ID, r engine.Range, mapPosition uint64) (*pb.ReadReply, []byte, error) {
-	if s.ledger.currentMap().Group(id.Group) == nil {
-		if err := s.refresh(ctx, mapPosition); err != nil {
+// readAsProxy says that a version is lacking only of its stripe, since a group speaks for itself.
+func (s *store) readAsProxy(ctx context.Context, request *pb.ReadRequest) (*pb.ReadReply, []byte, error) {
+	id, toStripe, limit := idOf(request.Version), request.Route == pb.ReadRequest_STRIPE, proxyFetchLimit
+	key := proxyKey{id, idOf(placement.Stored(request.Version))}
+	if toStripe {
+		limit = stripeFetchLimit
+	}
+	if toStripe || s.ledger.currentMap().Group(key.stored.Group) == nil {
+		if err := s.refresh(ctx, request.MapPosition); err != nil {
 			return nil, nil, err
 		}
 	}
-	if s.proxy.copies.Find(id) == nil {
+	if s.proxy.copies.Find(key) == nil {
 		if err := wire.Charge(ctx, wire.Cost{Memory: realm.ObjectSize, Work: fetchWork}); err != nil {
 			return nil, nil, err
 		}
 	}
-	piece, isNew := s.proxy.copies.Claim(id)
+	piece, isNew := s.proxy.copies.Claim(key)
 	if isNew {
 		// The fetch outlives its caller. Otherwise a busy group would never get a copy through, and
 		// the readers who give up on their proxies would keep it busy.
-		fetching, cancel := context.WithTimeout(context.WithoutCancel(ctx), proxyFetchLimit)
-		data, sums, err := s.fetchForProxy(fetching, id)
+		fetching, cancel := context.WithTimeout(context.WithoutCancel(ctx), limit)
+		defer context.AfterFunc(s.running, cancel)()
+		data, sums, err := s.fetchForProxy(fetching, request)
 		cancel()
 		s.proxy.copies.Fill(piece, &proxyCopy{data: data, sums: sums}, cap(data), err)
 	}
@@ -108,32 +121,34 @@ func (s *store) readAsProxy(ctx context.Context, id engine.ID, r engine.Range, m
 	case <-ctx.Done():
 		return nil, nil, ctx.Err()
 	}
-	if piece.Err != nil {
+	if toStripe && errors.Is(piece.Err, errSourceless) && !errors.Is(piece.Err, errPiecesAway) {
+		return nil, nil, s.failure(id, piece.Err)
+	} else if piece.Err != nil {
 		return nil, nil, wire.Unavailable("this proxy has no copy of version %+v: %v", id, piece.Err)
 	}
 	s.proxy.reads.Add(1)
-	reply, data := piece.Data.read(r)
+	reply, data := piece.Data.read(engine.Range{Offset: request.Offset, Length: request.Length})
 	return reply, data, nil
 }
 
-// fetchForProxy gets a whole version with its checksums, from this store's own disk if it is there.
-func (s *store) fetchForProxy(ctx context.Context, id engine.ID) (data []byte, sums []uint32, err error) {
+// fetchForProxy gets a whole version with its checksums. It does not hold its turn to
+// wait for a store that is down, since the reader can ask that one itself.
+func (s *store) fetchForProxy(ctx context.Context, request *pb.ReadRequest) (data []byte, sums []uint32, err error) {
 	give, err := s.proxy.fetches.take(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer give()
-	own, err := s.engine.Read(id, engine.Range{Length: realm.ObjectSize})
-	if err == nil {
-		return own.Data, own.Sums, nil
+	var c *fetched
+	if request.Route == pb.ReadRequest_STRIPE {
+		c, err = s.readFromStripe(ctx, &s.callerDownloads, request.Version, 0, errSourceless)
+	} else {
+		c, err = s.readVersion(ctx, &s.callerDownloads, request.Version)
 	}
-	s.noteDamage(id, err)
-	// It does not hold its turn to wait for a store that is down. The reader can ask that one itself.
-	theirs, _, err := s.download(ctx, &s.callerDownloads, id, slices.DeleteFunc(s.peers(id.Group), (*pb.Store).GetDown), 0)
 	if err != nil {
 		return nil, nil, err
 	}
-	return theirs.whole.Data, theirs.whole.Sums, nil
+	return c.whole.Data, c.whole.Sums, nil
 }
 
 // read calls a range hot if another read has started in the same block. Clients cache

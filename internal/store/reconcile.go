@@ -202,7 +202,7 @@ func (s *store) heldByMembers(ctx context.Context, ids []engine.ID) (safe []engi
 			unanswered = errors.Join(unanswered, s.countCopies(ctx, member, ids, copies))
 		}
 	}
-	safe = slices.DeleteFunc(slices.Clone(ids), func(id engine.ID) bool { return copies[id] < placement.Quorum })
+	safe = slices.DeleteFunc(slices.Clone(ids), func(id engine.ID) bool { return copies[id] < placement.QuorumOf(id.Group) })
 	if len(safe) == len(ids) {
 		return safe, nil
 	}
@@ -284,6 +284,14 @@ func (s *store) judge(ctx context.Context, ids []engine.ID) (verdicts, error) {
 			}
 		case pb.JudgeReply_NAMED:
 			result.named = append(result.named, ids[i])
+		case pb.JudgeReply_SPARE:
+			if sound, _ := s.engine.Sound(ids[i]); sound && len(reply.Successors) > 0 {
+				s.spares.offer(spare{ids[i], reply.Successors[0]})
+				result.staged = append(result.staged, ids[i])
+			} else {
+				unknown = append(unknown, ids[i])
+			}
+			reply.Successors = reply.Successors[min(1, len(reply.Successors)):]
 		case pb.JudgeReply_GIVEN_UP:
 			sound, err := s.engine.Sound(ids[i])
 			switch {

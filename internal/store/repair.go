@@ -45,13 +45,19 @@ type effort struct {
 	slow     int  // How many earlier tries have ended with errSlow.
 }
 
-// fetch repairs a version from the group. It fails with engine.ErrAbsent if no store gave the version.
+// fetch repairs a version from the group, or else from its stripe. It fails with engine.ErrAbsent if no store gave the version.
 func (s *store) fetch(ctx context.Context, id engine.ID, try effort) error {
 	peers := s.peers(id.Group)
 	if !try.thorough {
 		peers = slices.DeleteFunc(peers, (*pb.Store).GetDown)
 	}
-	return s.copyFrom(ctx, &s.repairDownloads, id, peers, try.slow)
+	err := s.copyFrom(ctx, &s.repairDownloads, id, peers, try.slow)
+	if err != nil {
+		if err = s.copyFromStripe(ctx, &s.repairDownloads, id, try.slow, err); err == nil {
+			s.repaired.Add(1)
+		}
+	}
+	return err
 }
 
 // copyFrom gets a version from some peers, whole or from their damaged copies, and keeps it.

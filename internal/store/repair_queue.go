@@ -312,7 +312,7 @@ func (l *ledger) tried(id engine.ID, err error) {
 // have just changed, so they may have come back with what nobody else had.
 func (l *ledger) retryWith(stores []*pb.Store) {
 	for _, group := range slices.Collect(maps.Keys(l.backlogs)) {
-		peers := placement.Holders(l.cluster.Group(group))
+		peers := l.cluster.Sources(l.cluster.Group(group))
 		if slices.ContainsFunc(stores, func(store *pb.Store) bool { return !store.Down && slices.Contains(peers, store.Id) }) {
 			l.retry(group)
 		}
@@ -338,7 +338,7 @@ func (l *ledger) retry(group uint32) {
 
 // How urgent it is to copy what the store lacks of a group.
 const (
-	endangered = iota // A member is down.
+	endangered = iota // A member is down, of the group or of another column of its set.
 	routine
 	hopeless // No other store is up, so trying would only hold up the rest.
 )
@@ -346,9 +346,9 @@ const (
 func (l *ledger) urgency(id uint32) int {
 	group := l.cluster.Group(id)
 	switch {
-	case !slices.ContainsFunc(placement.Holders(group), func(store uint32) bool { return store != l.self && !l.cluster.Store(store).GetDown() }):
+	case !slices.ContainsFunc(l.cluster.Sources(group), func(store uint32) bool { return store != l.self && !l.cluster.Store(store).GetDown() }):
 		return hopeless
-	case l.cluster.Up(group) < placement.Replicas:
+	case slices.ContainsFunc(l.cluster.Kin(group), func(kin *pb.Group) bool { return l.cluster.Up(kin) < len(kin.Members) }):
 		return endangered
 	}
 	return routine

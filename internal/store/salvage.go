@@ -71,7 +71,7 @@ func graver(failure, answer error) error {
 	switch {
 	case errors.Is(failure, errSlow), errors.Is(answer, errSlow):
 		return errSlow
-	case wire.Is(answer, pb.Failure_LACKS):
+	case wire.Is(answer, pb.Failure_LACKS), errors.Is(answer, errSourceless):
 		return failure
 	}
 	return errUnfetched

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/store/engine"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -41,6 +42,10 @@ func idsOf(versions []*pb.Version) []engine.ID {
 
 func versionOf(id engine.ID) *pb.Version {
 	return &pb.Version{Group: id.Group, Shard: id.Shard, Session: id.Session, Number: id.Number, DigestHigh: id.Digest.High, DigestLow: id.Digest.Low}
+}
+
+func contextOf(c engine.Context) *pb.Context {
+	return &pb.Context{Realm: c.Realm, Sequence: c.Sequence}
 }
 
 func (s *store) checkVersion(ctx context.Context, id engine.ID) error {
@@ -169,6 +174,9 @@ func (s *store) write(ctx context.Context, request *pb.WriteRequest, data []byte
 // admitWrite checks that the group exists, and that the session is not fenced.
 func (s *store) admitWrite(ctx context.Context, request *pb.WriteRequest) error {
 	id := idOf(request.Version)
+	if placement.IsColumn(id.Group) {
+		return wire.Malformed("there is no replica group %d", id.Group)
+	}
 	if s.ledger.currentMap().Group(id.Group) == nil {
 		if err := s.refresh(ctx, request.MapPosition); err != nil {
 			return err
@@ -238,9 +246,10 @@ func (s *store) read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadRepl
 		return nil, nil, wire.Malformed("no object has %d bytes at %d", request.Length, request.Offset)
 	}
 	wanted := engine.Range{Offset: request.Offset, Length: request.Length}
-	if request.Route == pb.ReadRequest_PROXY {
-		return s.readAsProxy(ctx, id, wanted, request.MapPosition)
+	if request.Route == pb.ReadRequest_PROXY || request.Route == pb.ReadRequest_STRIPE {
+		return s.readAsProxy(ctx, request)
 	}
+	id = idOf(placement.Stored(request.Version))
 	hot := s.heat.count(id, request.Offset)
 	if hot && request.Route == pb.ReadRequest_DIRECT_UNLESS_HOT {
 		return &pb.ReadReply{Hot: true}, nil, nil
@@ -268,10 +277,7 @@ func (s *store) readOwn(id engine.ID, wanted engine.Range) (*pb.ReadReply, []byt
 		}
 		return nil, nil, s.failure(id, err)
 	}
-	reply := &pb.ReadReply{
-		Checksums: piece.Sums, Length: piece.Length,
-		Context: &pb.Context{Realm: piece.Context.Realm, Sequence: piece.Context.Sequence},
-	}
+	reply := &pb.ReadReply{Checksums: piece.Sums, Length: piece.Length, Context: contextOf(piece.Context)}
 	if piece.Family != (engine.ID{}) {
 		reply.Family = versionOf(piece.Family)
 	}

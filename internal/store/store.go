@@ -102,6 +102,7 @@ type store struct {
 	ledger *ledger
 
 	witness *witness
+	running context.Context // It ends with the incarnation, for work that outlives its caller.
 
 	joined      chan struct{} // Closed once the three fields below are set.
 	id          uint32
@@ -116,9 +117,12 @@ type store struct {
 	note *pb.StoreNote // What noteFile holds, or nil if that is damaged. The same loop uses it.
 
 	// What callers wait in line for: see docs/security.md.
-	reads, heavyWrites, baseFetches, rosterLookups *turns
-	// Repair has a flow of its own, so that it never waits for room behind what callers have asked for.
-	repairDownloads, callerDownloads wire.Flow
+	reads, heavyWrites, baseFetches, rosterLookups, rebuilds *turns
+	// Repair and coding have flows of their own, so that they never wait for room behind what callers have asked for.
+	repairDownloads, codingDownloads, callerDownloads wire.Flow
+
+	encodings slots
+	spares    *spares
 
 	kin     kin
 	transit transit
@@ -142,6 +146,7 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 	s := &store{
 		log: config.Log, node: wire.NewNode(config.Network), joined: make(chan struct{}),
 		reads: newTurns(maxReads), heavyWrites: newTurns(maxHeavyWrites), baseFetches: newTurns(maxBaseFetches), rosterLookups: newTurns(1),
+		rebuilds: newTurns(maxRebuilds), encodings: make(slots, maxEncodings), spares: newSpares(),
 		arrivals: map[engine.ID]*arrival{}, questions: map[uint32]*turns{},
 		proxy: newProxy(), witness: witness, nonce: rand.Uint64() | 1, inquiry: inquiry{turn: make(slots, 1)},
 	}
@@ -171,18 +176,22 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 	wire.StoreStatus.Handle(s.node, s.serveStatus)
 	wire.Knock.Handle(s.node, s.answerKnock)
 	wire.Inventory.Handle(s.node, s.inventory)
+	wire.Measure.Handle(s.node, s.measure)
+	wire.Encode.Handle(s.node, s.encode)
+	wire.PutCopy.HandleBulk(s.node, s.putCopy)
 	wire.Witness.Handle(s.node, func(context.Context, *pb.Empty) (*pb.LogPoint, error) {
 		return cmp.Or(witness.seen(timelineGroup), &pb.LogPoint{}), nil
 	})
 	dir.serveNote(s.node)
 	s.node.Consult(config.Metas)
+	loops, ctx := errgroup.WithContext(ctx)
+	s.running = ctx
 	stop, err := s.node.Listen(config.Listen)
 	if err != nil {
 		return err
 	}
 	defer stop()
 
-	loops, ctx := errgroup.WithContext(ctx)
 	loops.Go(func() error { return s.engine.Run(ctx) })
 	loops.Go(func() error {
 		if err := s.join(ctx, config, dir); err != nil {
@@ -191,6 +200,9 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 		loops.Go(func() error { s.scrubLoop(ctx, dir); return nil })
 		for _, loop := range []func(context.Context){s.reconcileLoop, s.judgeLoop, s.watchLoop, s.proxyLoop, s.waryLoop, s.awayLoop, s.trashLoop} {
 			loops.Go(func() error { loop(ctx); return nil })
+		}
+		for range spareWorkers {
+			loops.Go(func() error { s.spareLoop(ctx); return nil })
 		}
 		for in := range lanes {
 			loops.Go(func() error { s.repairLoop(ctx, in); return nil })

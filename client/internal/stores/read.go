@@ -48,70 +48,111 @@ func (a *Absence) Lasts(err error) bool {
 	return time.Since(a.since) >= wire.GoneAfter
 }
 
-// readFromGroup asks each possible holder once, moving on when one fails or is slow.
+// round is one try at each source of a version.
+type round struct {
+	*Pool
+	view    *view
+	request *pb.ReadRequest
+	least   int
+	sources []source
+	lines   []*wire.Line // Of the sources that have been asked.
+	answers chan readAnswer
+	delay   time.Duration // How long a source may be silent before the next holder is asked.
+	hedge   *time.Timer
+}
+
+type readAnswer struct {
+	source
+	line *wire.Line
+	data []byte
+	err  error
+}
+
+// patience returns how long the latest source may be silent.
+func (r *round) patience() time.Duration {
+	if next := len(r.lines); next < len(r.sources) && r.sources[next].decodes {
+		return max(r.delay, stripeHedge)
+	}
+	return r.delay
+}
+
+func (r *round) askNext(ctx context.Context) {
+	if len(r.lines) == len(r.sources) {
+		return
+	}
+	call, line := wire.WithLine(ctx)
+	a := readAnswer{source: r.sources[len(r.lines)], line: line}
+	r.lines = append(r.lines, line)
+	r.calls.Go(func() {
+		a.data, a.err = r.readFrom(call, a.source)
+		r.answers <- a
+	})
+	r.hedge.Reset(r.patience())
+}
+
+// hedgeIfSilent asks the next source, unless the latest is only in line.
+func (r *round) hedgeIfSilent(ctx context.Context, transfer *wire.Transfer) {
+	if len(r.lines) == len(r.sources) {
+		return
+	}
+	latest := len(r.lines) - 1
+	if wait := transfer.HedgeIn(r.lines[latest], r.patience()); wait > 0 {
+		r.hedge.Reset(wait)
+		return
+	}
+	if r.Hedged.Add(1); !r.sources[latest].decodes { // A decoder waits for others.
+		r.judge(r.sources[latest].store, false)
+	}
+	r.askNext(ctx)
+}
+
+// readFromGroup asks each possible source once, moving on when one fails or is slow.
 func (p *Pool) readFromGroup(ctx context.Context, transfer *wire.Transfer, request *pb.ReadRequest, least int) ([]byte, error) {
 	v, version := p.current.Load(), request.Version
 	sources := p.sources(v, version)
 	if len(sources) == 0 {
 		p.refresh()
-		return nil, fmt.Errorf("group %d is not in the map yet", version.GetGroup())
+		return nil, fmt.Errorf("group %d is not in the map yet", placement.Stored(version).GetGroup())
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer transfer.AfterSilence(readLimit, cancel)()
-	answers := make(chan answer, len(sources))
+	r := &round{Pool: p, view: v, request: request, least: least, sources: sources, answers: make(chan readAnswer, len(sources))}
 	// In a launch all three are busy, and asking them all would triple their work.
-	delay := max(minHedge+4*p.typical(&p.readTime), p.launching())
-	if p.expectsHot() {
-		delay = max(delay, proxyPatience)
+	if r.delay = max(minHedge+4*p.typical(&p.readTime), p.launching()); p.expectsHot() {
+		r.delay = max(r.delay, proxyPatience)
 	}
-	hedge := time.NewTimer(delay)
-	defer hedge.Stop()
+	r.hedge = time.NewTimer(r.delay)
+	defer r.hedge.Stop()
 
 	failure, hope := ErrGone, time.Duration(0)
-	silent := slices.ContainsFunc(sources, func(store uint32) bool { return !v.Store(store).GetDown() })
-	var lines []*wire.Line // Of the sources that have been asked.
-	askNext := func() {
-		if len(lines) < len(sources) {
-			store := sources[len(lines)]
-			call, line := wire.WithLine(ctx)
-			lines = append(lines, line)
-			p.calls.Go(func() { answers <- p.readFrom(call, v, store, request, least) })
-			hedge.Reset(delay)
-		}
-	}
-	askNext()
+	silent := slices.ContainsFunc(sources, func(s source) bool { return !v.Store(s.store).GetDown() })
+	r.askNext(ctx)
 	for answered, lacking := 0, 0; answered < len(sources); {
 		select {
-		case a := <-answers:
-			answered++
-			silent = silent && wire.Is(a.err, pb.Failure_UNAVAILABLE) && !errors.Is(a.err, wire.ErrOverloaded)
-			if a.err == nil {
-				transfer.Succeeded(lines[slices.Index(sources, a.store)])
+		case a := <-r.answers:
+			if answered++; !a.decodes {
+				silent = silent && wire.Is(a.err, pb.Failure_UNAVAILABLE) && !errors.Is(a.err, wire.ErrOverloaded)
+			}
+			switch {
+			case a.err == nil:
+				transfer.Succeeded(a.line)
 				return a.data, nil
-			} else if errors.Is(a.err, errRedirected) {
+			case errors.Is(a.err, errRedirected):
 				return nil, a.err
-			} else if !wire.Is(a.err, pb.Failure_LACKS) {
+			case !wire.Is(a.err, pb.Failure_LACKS):
 				if failure = a.err; hope > 0 && ctx.Err() != nil && !v.Store(a.store).GetDown() {
 					p.hopeLonger(version, 2*hope)
 				}
-			} else if lacking++; lacking == placement.Quorum {
-				hope = p.hopeFor(version)
-				defer transfer.AfterSilence(hope, cancel)()
+			case !a.decodes:
+				if lacking++; lacking == placement.Quorum {
+					hope = p.hopeFor(version)
+					defer transfer.AfterSilence(hope, cancel)()
+				}
 			}
-			askNext()
-		case <-hedge.C:
-			if len(lines) == len(sources) {
-				continue
-			}
-			latest := len(lines) - 1
-			if wait := transfer.HedgeIn(lines[latest], delay); wait > 0 {
-				hedge.Reset(wait)
-			} else {
-				p.Hedged.Add(1)
-				p.judge(sources[latest], false)
-				askNext()
-			}
+			r.askNext(ctx)
+		case <-r.hedge.C:
+			r.hedgeIfSilent(ctx, transfer)
 		}
 	}
 	if p.refresh(); silent {
@@ -138,20 +179,25 @@ func (p *Pool) hopeLonger(version *pb.Version, hope time.Duration) {
 }
 
 // readFrom also records how the store has done.
-func (p *Pool) readFrom(ctx context.Context, v *view, store uint32, request *pb.ReadRequest, least int) answer {
-	var data []byte
-	err := p.unlessStrangers(ctx, v.Store(store).GetAddress(), func() (err error) {
-		data, err = p.ask(ctx, v.Store(store), request, least)
+func (r *round) readFrom(ctx context.Context, from source) (data []byte, err error) {
+	store, request := r.view.Store(from.store), r.request
+	if from.decodes {
+		request = proto.CloneOf(request)
+		request.Route, request.MapPosition = pb.ReadRequest_STRIPE, uint64(r.view.Position)
+	}
+	err = r.unlessStrangers(ctx, store.GetAddress(), func() (err error) {
+		data, err = r.ask(ctx, store, request, r.least)
 		return err
 	})
 	if errors.Is(err, errDamaged) {
-		p.judge(store, false)
-		return answer{store: store, err: wire.Errorf(pb.Failure_LACKS, "store %d sent damaged bytes", store)}
+		r.judge(from.store, false)
+		return nil, wire.Errorf(pb.Failure_LACKS, "store %d sent damaged bytes", from.store)
 	}
-	if ctx.Err() == nil && !wire.Is(err, pb.Failure_LACKS) {
-		p.judge(store, err == nil || errors.Is(err, errRedirected))
+	// The failure of a decoder is mostly that of other stores, and must not turn writes away from it.
+	if ctx.Err() == nil && !wire.Is(err, pb.Failure_LACKS) && !from.decodes {
+		r.judge(from.store, err == nil || errors.Is(err, errRedirected))
 	}
-	return answer{store: store, data: data, err: err}
+	return data, err
 }
 
 // ask makes one call, and checks the bytes.
@@ -174,27 +220,4 @@ func (p *Pool) ask(ctx context.Context, store *pb.Store, request *pb.ReadRequest
 	p.observe(&p.readTime, time.Since(started))
 	p.FetchedBytes.Add(uint64(len(data)))
 	return data, nil
-}
-
-// sources lists whom to ask for a version, in order. Clients start at different
-// members, so that a hot asset loads all three. Among many stores each keeps to one
-// member, so that a group's assets cost it one connection.
-func (p *Pool) sources(v *view, version *pb.Version) []uint32 {
-	group := v.Group(version.GetGroup())
-	members := group.GetMembers()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	now, start := time.Now(), p.scatter(version.GetNumber())>>1
-	if v.manyStores() {
-		start = p.scatter(^uint64(group.GetId())) >> 1
-	}
-	var working, doubtful []uint32
-	for i := range uint64(len(members)) {
-		if store := members[(start+i)%uint64(len(members))]; p.working(v, store, now) {
-			working = append(working, store)
-		} else {
-			doubtful = append(doubtful, store)
-		}
-	}
-	return slices.Concat(working, doubtful, group.GetFormer())
 }

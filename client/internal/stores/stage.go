@@ -238,7 +238,7 @@ func (p *Pool) flatten(ctx context.Context, v *view, w *Write, patience time.Dur
 	if w.Keep == 0 {
 		return nil
 	}
-	if err := p.probe(ctx, v, p.sources(v, w.Base), 1, patience); err != nil {
+	if err := p.probe(ctx, v, storesOf(p.sources(v, w.Base)), 1, patience); err != nil {
 		return err
 	}
 	ctx, cancel := wire.WithSilenceLimit(ctx, max(patience, probeLimit))
@@ -298,7 +298,6 @@ type sending struct {
 
 type answer struct {
 	store uint32
-	data  []byte
 	err   error
 }
 

@@ -77,6 +77,8 @@ func (m meta) measureShard(ctx context.Context, s sheet, shard uint32) {
 	s.gauge("shard_old_records", "Records that are kept for snapshots.", status.OldRecords)
 	s.gauge("shard_trim_backlog", "Records and versions that wait to be trimmed or freed.", status.TrimBacklog)
 	s.gauge("shard_backup_bytes", "File data that only backups need, one copy counted.", status.BackupBytes)
+	s.gauge("shard_coded_bytes", "File data in stripes, without parity.", uint64(status.Coding.GetTotals().GetLiveBytes()))
+	s.gauge("shard_coding_backlog_bytes", "File data that is due to be coded, or coded again.", status.Coding.GetBacklog())
 	s.gauge("shard_leases", "Files that some client is writing.", status.Leases)
 	s.counter("shard_context_clones", "Clones that stores made because of a write's context.", status.ContextClones)
 	s.counter("shard_expired_clones", "Clones that were released at once, because their snapshot had been deleted.", status.ExpiredClones)

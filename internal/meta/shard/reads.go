@@ -492,7 +492,10 @@ func (l *leader) judge(_ context.Context, request *pb.JudgeRequest) (*pb.JudgeRe
 		l.group.View(func(state pebble.Reader) {
 			reply.Position = m.totals.Position
 			for _, version := range versions {
-				verdict := l.verdict(m.records.Read(state), version, reply)
+				verdict := m.verdict(state, version)
+				if placement.IsColumn(version.Group) && (verdict == pb.JudgeReply_STAGED || verdict == pb.JudgeReply_RELEASED) {
+					verdict = l.judgeLoosePiece(m.records.Read(state), version, reply)
+				}
 				reply.Verdicts = append(reply.Verdicts, verdict)
 				if verdict == pb.JudgeReply_RELEASED && m.sessions[realm.Session(version.Session)] == nil {
 					reply.EndedSessions = append(reply.EndedSessions, version.Session)
@@ -505,16 +508,14 @@ func (l *leader) judge(_ context.Context, request *pb.JudgeRequest) (*pb.JudgeRe
 	return reply, nil
 }
 
-func (l *leader) verdict(r records.Reader, version *pb.Version, reply *pb.JudgeReply) pb.JudgeReply_Verdict {
-	named, givenUp := r.VersionState(version)
+func (m *Machine) verdict(state pebble.Reader, version *pb.Version) pb.JudgeReply_Verdict {
+	named, givenUp := m.records.Read(state).VersionState(version)
 	switch {
 	case givenUp:
 		return pb.JudgeReply_GIVEN_UP
 	case named:
 		return pb.JudgeReply_NAMED
-	case placement.IsColumn(version.Group):
-		return l.judgeLoosePiece(r, version, reply)
-	case l.machine.committable(version):
+	case m.committable(version):
 		return pb.JudgeReply_STAGED
 	}
 	return pb.JudgeReply_RELEASED

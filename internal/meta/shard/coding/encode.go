@@ -74,8 +74,8 @@ func (p *pass) code(ctx context.Context, stripes [][]*pb.Stripe_Entry) {
 				return err
 			}
 			failures.Store(0)
-			coded.Add(sum(entries))
-			if p.addLeft(-sum(entries)); encoded.Busy {
+			coded.Add(sum(encoded.Stripe.Entries))
+			if p.addLeft(-sum(encoded.Stripe.Entries)); encoded.Busy {
 				_ = wire.Sleep(ctx, min(busyRest*took, maxBusyRest))
 			}
 			return nil

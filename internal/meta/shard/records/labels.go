@@ -69,9 +69,10 @@ func (r Reader) objectAt(record *pb.ObjectKey) (key kv.Key, v value) {
 }
 
 // Relabelled returns a number that rises when a record of the file is relabelled, and seldom otherwise.
-func (r *Records) Relabelled(ino uint64) uint64 { return r.relabelled[r.relabelBucket(ino)] }
+func (r *Records) Relabelled(ino uint64) uint64 { return r.relabelled[ino%relabelCounts] }
 
-func (r *Records) relabelBucket(ino uint64) uint64 { return ino % uint64(len(r.relabelled)) }
+// relabelCounts is a prime, since the numbers of a shard's inodes end alike.
+const relabelCounts = 16381
 
 // Relabel gives a record, if it is still there, the true label of its version.
 func (w *Writer) Relabel(record *pb.ObjectKey) {
@@ -79,7 +80,10 @@ func (w *Writer) Relabel(record *pb.ObjectKey) {
 	if v == nil {
 		return
 	}
-	w.relabelled[w.relabelBucket(record.Ino)]++
+	if w.relabelled == nil {
+		w.relabelled = map[uint64]uint64{}
+	}
+	w.relabelled[record.Ino%relabelCounts]++
 	object := decode[pb.Object](v)
 	object.Version = w.Labelled(object.Version)
 	v = kv.Encode(kv.Key(nil).Uint(uint64(v.born())), object)

@@ -96,7 +96,7 @@ type Records struct {
 	recent recent
 	kept   int // Old versions made since Load.
 
-	relabelled [251]uint64 // See Relabelled. The length is a prime, since inode numbers end alike.
+	relabelled map[uint64]uint64 // See Relabelled.
 
 	linksMu sync.Mutex // Readers share the cache.
 	links   map[realm.Ino]link
