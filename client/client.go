@@ -133,6 +133,7 @@ type Client struct {
 
 	tree      *tree.Tree[*inode]
 	interests map[realm.Shard]*interest
+	pins      pins
 	shortCut  shortCut
 }
 
@@ -150,6 +151,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	c := &Client{
 		config: config, meter: activity.NewMeter(time.Now()), poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
 		holdUps:   map[*File]*holdUp{},
+		pins:      pins{bySequence: map[uint64]*heldPin{}},
 		interests: map[realm.Shard]*interest{},
 	}
 	c.tree = newTree(c)

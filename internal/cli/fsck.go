@@ -21,9 +21,10 @@ func newFsck() *cobra.Command {
 
 Every version that the live tree, a snapshot or a backup names must be on three stores, or
 have all the pieces of its stripe. Those must have the right checksums, and be in as many
-failure domains as the cluster allows. The stores must hold nothing that nobody names. All the data is read. Directory
-entries must agree with their inodes, with the directory tree and with the table
-of snapshots. Every meta node that has a seat must be up to date, and reads all its
+failure domains as the cluster allows. The stores must hold nothing that nobody names.
+All the data is read. Directory entries must agree with their inodes, with the directory
+tree and with the table of snapshots.
+Every meta node that has a seat must be up to date, and reads all its
 files, at 8 MiB/s. The replicas of the timeline and of each shard must have the same
 records, which are compared at the same pace.
 The exit code is 0 only if there is no problem.

@@ -17,6 +17,9 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
+var errTooMany = errors.New("this user, machine or credential has pinned too many different states: " +
+	"pin fewer and larger directories, keep outputs out of them, or give the whole job one snapshot, as DIR@SNAPSHOT")
+
 type kind int
 
 const (
@@ -192,7 +195,9 @@ func (l *layout) sourceOf(m *mount, it *item) (source string, err error) {
 	case it.kind == otherMount, it.kind == live && !slices.ContainsFunc(it.inner, func(inner *item) bool { return inner.kind != otherMount }):
 		return "", nil
 	case it.kind == pinned:
-		if backing.Pinned, err = l.pin(m, it); err != nil {
+		if backing.Pinned, err = l.pin(m, it); errors.Is(err, syscall.EDQUOT) {
+			return "", errTooMany
+		} else if err != nil {
 			return "", err
 		}
 		// A view would start with nothing cached, so it is only for a snapshot that lacks a mount point.
@@ -216,7 +221,7 @@ func (l *layout) sourceOf(m *mount, it *item) (source string, err error) {
 
 func (l *layout) pin(m *mount, it *item) (source string, _ error) {
 	if it.detail == "" {
-		return m.task.Pin(it.dir, 0)
+		return m.task.Pin(it.dir, 0, it.covered()...)
 	}
 	snapshot, err := l.task.FindSnapshot(control.Subject{Dir: it.path}, it.detail)
 	if errors.Is(err, syscall.ENOENT) {
@@ -225,6 +230,17 @@ func (l *layout) pin(m *mount, it *item) (source string, _ error) {
 		return "", err
 	}
 	return m.task.Pin(it.dir, snapshot.Sequence)
+}
+
+// covered returns the inode numbers of the named directories that take the place of parts of this one.
+func (it *item) covered() (inos []uint64) {
+	for _, inner := range it.inner {
+		var stat unix.Statx_t
+		if inner.dir != nil && unix.Statx(int(inner.dir.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat) == nil {
+			inos = append(inos, stat.Ino)
+		}
+	}
+	return inos
 }
 
 // isPlainDirectory reports whether a path leads to a directory, by no symbolic link.

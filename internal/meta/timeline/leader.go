@@ -74,6 +74,8 @@ type leader struct {
 	browsing      sync.Map       // From a credential's serial to its turns in browse.
 	expiries      sync.WaitGroup // Deletions by schedules that wait for promises to run out.
 
+	pinWaits map[realm.Session]time.Duration // Only expirePins uses it.
+
 	shardLost      atomic.Bool            // Some shard has said that it needs a recovery.
 	recoveryAwaits atomic.Pointer[string] // For people, while one is under way.
 
@@ -105,6 +107,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	for wire.Sleep(ctx, tick) == nil {
 		l.tendRecovery()
 		l.fenceSilent()
+		l.expirePins()
 		l.tendMap()
 		l.tendCrews()
 		l.driveRestores()
@@ -145,6 +148,7 @@ func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, e
 		m := l.machine
 		cluster = m.cluster
 		status = &pb.TimelineStatus{Position: m.totals.Position, Snapshots: m.totals.Snapshots, Sessions: uint64(len(m.sessions))}
+		status.Pins = uint64(len(m.pins.snapshots))
 	}
 	err := l.browseAfter(ctx, glance, func(state pebble.Reader) {
 		then := &Machine{totals: kv.Get[pb.TimelineTotals](state, totalsKey)}

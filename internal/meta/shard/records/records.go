@@ -24,6 +24,7 @@
 //	a dir born name          empty: a version of the entry, written in a directory that a snapshot held
 //	L snapshot               empty: an inode with several links has been filed under it
 //	R snapshot               its reach: the newest other snapshot that has held an inode filed under it
+//	u dir                    its newest hidden snapshot, while nothing below it has changed
 //	B backup                 pb.Retention
 //	b backup version-key     a dropped record's name for a data version, which the backup needs (see backups.go)
 //	k version-key            the length of a data version that only backups name
@@ -69,6 +70,7 @@ const (
 	linkedKeys   = 'L'
 	reachKeys    = 'R'
 
+	unchangedKeys  = 'u'
 	backupKeys     = 'B'
 	retainedKeys   = 'b'
 	backupOnlyKeys = 'k'
@@ -89,9 +91,10 @@ type Records struct {
 	table     realm.Table
 	snapshots map[realm.Position]*pb.Snapshot
 	named     map[snapshotName]realm.Position
-	filed     map[realm.Position]uint64 // Deleted snapshots included.
-	deleted   []realm.Position          // Those that wait for trimming, ascending.
-	backups   []*backup                 // Ascending. Expired ones stay until they are trimmed.
+	filed     map[realm.Position]uint64    // Deleted snapshots included.
+	deleted   []realm.Position             // Those that wait for trimming, ascending.
+	unchanged map[realm.Ino]realm.Position // See unchanged.go.
+	backups   []*backup                    // Ascending. Expired ones stay until they are trimmed.
 
 	recent recent
 	kept   int // Old versions made since Load.
@@ -107,7 +110,10 @@ func Load(state pebble.Reader, prefix kv.Key, shard realm.Shard) *Records {
 	r := &Records{
 		prefix: prefix, shard: shard,
 		snapshots: map[realm.Position]*pb.Snapshot{}, filed: map[realm.Position]uint64{}, links: map[realm.Ino]link{},
-		named: map[snapshotName]realm.Position{},
+		named: map[snapshotName]realm.Position{}, unchanged: map[realm.Ino]realm.Position{},
+	}
+	for key, value := range kv.Under(state, prefix.Byte(unchangedKeys)) {
+		r.unchanged[realm.Ino(key.LastUint())] = realm.Position(kv.Key(value).UintAt(0))
 	}
 	for _, value := range kv.Under(state, prefix.Byte(snapshotKeys)) {
 		r.remember(kv.Decode[pb.Snapshot](value))
