@@ -25,11 +25,17 @@ import (
 //   - every file and snapshot can be read, and all that TestRecoveries checks holds;
 //   - every file and snapshot that was confirmed before the backup is there, and no later file;
 //   - expiring the backup frees all of the space.
-func TestBackups(t *testing.T) {
+func TestBackups(t *testing.T) { testBackups(t, Options{}) }
+
+// TestCodedBackups is TestBackups with all data being coded after a second.
+func TestCodedBackups(t *testing.T) { testBackups(t, Options{Stores: 6, CodeAfter: time.Second}) }
+
+func testBackups(t *testing.T, options Options) {
 	forSeeds(t, 1, func(t *trial) error {
 		ctx, cancel := context.WithTimeout(t.t.Context(), time.Hour)
 		defer cancel()
-		t.boot(Options{Metas: 3 * (1 + int(t.seed%3)), Shards: 4})
+		options.Metas, options.Shards = 3*(1+int(t.seed%3)), 4
+		t.boot(options)
 		a := &archive{
 			studio: &studio{trial: t, dirs: []string{"/"}, removed: map[string]bool{}, shown: map[uint64]map[string]string{}},
 			random: t.stream(), vault: simdisk.New(DiskCapacity),

@@ -31,6 +31,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
@@ -57,6 +58,8 @@ type Options struct {
 	// Place gives store k its failure domain and capacity. By default each is a domain,
 	// and has its whole disk.
 	Place func(k int) (domain string, capacity int64)
+	// CodeAfter, if set, enables erasure coding for data of that age.
+	CodeAfter time.Duration
 	// IndexHome is passed to each store.
 	IndexHome string
 	// CacheBytes and DirtyBytes are passed to each client.
@@ -121,10 +124,21 @@ func Start(t testing.TB, options Options) *Cluster {
 	if c.Router, err = wire.Discover(ctx, wire.NewNode(c.Net.Node("operator")), Names(c.Metas)); err == nil {
 		err = Await(ctx, c.Healthy)
 	}
+	if err == nil && options.CodeAfter > 0 {
+		err = c.EnableCoding(ctx, options.CodeAfter)
+	}
 	if err != nil {
 		t.Fatal("the cluster did not start:", err)
 	}
 	return c
+}
+
+// EnableCoding returns once the sets have been formed.
+func (c *Cluster) EnableCoding(ctx context.Context, after time.Duration) error {
+	if _, err := admin.EnableErasure(ctx, c.Net.Node("operator"), Names(c.Metas), after); err != nil {
+		return err
+	}
+	return Await(ctx, c.Healthy)
 }
 
 func (c *Cluster) requestFounding() {

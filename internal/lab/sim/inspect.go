@@ -147,8 +147,8 @@ type census struct {
 
 // Tidy passes if the cluster is healthy and keeps exactly what can be reached:
 // each version that the live tree or a snapshot shows is named by its shard and
-// sound on the three stores of its group, and there is no other, nor any lease,
-// lock, orphan or backlog. No file may be open or changing.
+// sound on the three stores of its group, or has a whole stripe in place of those. There is no
+// other, nor any lease, lock, orphan or backlog. No file may be open or changing.
 func (c *Cluster) Tidy(ctx context.Context) error {
 	if err := errors.Join(c.Healthy(ctx), c.NoRestores(ctx)); err != nil {
 		return err
@@ -170,7 +170,7 @@ func (c *Cluster) Tidy(ctx context.Context) error {
 			inodes, timeline.Snapshots, old, len(found.live), found.snapshots, found.held)
 	}
 	for _, store := range present(timeline) {
-		if err := c.checkStore(ctx, store, timeline.Map.Groups, found.versions); err != nil {
+		if err := c.checkStore(ctx, store, new(placement.Map).With(timeline.Map), found.versions); err != nil {
 			return err
 		}
 	}
@@ -184,7 +184,7 @@ func (c *Cluster) idleShards(ctx context.Context, position uint64) (inodes, old 
 		if err != nil {
 			return 0, 0, err
 		}
-		if status.TrimBacklog+status.Leases+status.Undecided > 0 {
+		if status.TrimBacklog+status.Leases+status.Undecided+status.Coding.GetBacklog() > 0 {
 			return 0, 0, fmt.Errorf("shard %d has not drained: %v", header.Shard, status)
 		}
 		audit, err := wire.Audit.Ask(ctx, c.Router, realm.Shard(header.Shard), &pb.AuditRequest{Header: header})
@@ -216,7 +216,9 @@ func (c *Cluster) count(ctx context.Context, found *census, snapshot, ino uint64
 			}
 			end = stat.Inode.Size
 			for _, object := range stat.Objects {
-				found.versions.add(object.Version)
+				if err := c.countVersion(ctx, found, header, object.Version); err != nil {
+					return err
+				}
 				found.held += min(snapshot, 1)
 				seen += uint64(object.Length)
 			}
@@ -258,10 +260,26 @@ func (c *Cluster) count(ctx context.Context, found *census, snapshot, ino uint64
 	return err
 }
 
-func (c *Cluster) checkStore(ctx context.Context, store *pb.Store, groups []*pb.Group, reachable versions) error {
+// countVersion adds a version, or all the pieces of its stripe. Its label must be true.
+func (c *Cluster) countVersion(ctx context.Context, found *census, header *pb.Header, v *pb.Version) error {
+	if v.Column == 0 {
+		found.versions.add(v)
+		return nil
+	}
+	in, err := wire.FindStripe.Ask(ctx, c.Router, realm.Shard(header.Shard), &pb.FindStripeRequest{Header: header, Version: v})
+	if err != nil || in.Stripe.GetId() != v.Stripe || placement.Piece(in.Stripe, int(in.Slot)).Group != v.Column {
+		return errors.Join(err, fmt.Errorf("the label of version %v is not true", v))
+	}
+	for _, piece := range placement.Pieces(in.Stripe) {
+		found.versions.add(piece)
+	}
+	return nil
+}
+
+func (c *Cluster) checkStore(ctx context.Context, store *pb.Store, cluster *placement.Map, reachable versions) error {
 	want := versions{}
 	for v := range reachable {
-		for _, member := range groups[v.Group-1].Members {
+		for _, member := range cluster.Group(v.Group).Members {
 			if member == store.Id {
 				want[v] = true
 			}
@@ -271,7 +289,7 @@ func (c *Cluster) checkStore(ctx context.Context, store *pb.Store, groups []*pb.
 	if err != nil {
 		return err
 	}
-	have, err := c.inventory(ctx, store, groups)
+	have, err := c.inventory(ctx, store, cluster.GroupsAndColumns())
 	if err != nil {
 		return err
 	}

@@ -25,13 +25,21 @@ import (
 //   - a snapshot shows what it always did, or is gone;
 //   - clients that lived through it see what a new one sees;
 //   - everything can be removed, and that frees all of the space.
-func TestRecoveries(t *testing.T) {
-	forSeeds(t, 3, func(t *trial) error {
+func TestRecoveries(t *testing.T) { testRecoveries(t, 3, Options{}) }
+
+// TestCodedRecoveries is TestRecoveries with all data being coded after a second.
+func TestCodedRecoveries(t *testing.T) {
+	testRecoveries(t, 1, Options{Stores: 6, CodeAfter: time.Second})
+}
+
+func testRecoveries(t *testing.T, seeds uint64, options Options) {
+	forSeeds(t, seeds, func(t *trial) error {
 		ctx, cancel := context.WithTimeout(t.t.Context(), 20*time.Minute)
 		defer cancel()
 		random := t.stream()
 		crews := 1 + int(t.seed%3)
-		t.boot(Options{Metas: 3 * crews, Shards: 4})
+		options.Metas, options.Shards = 3*crews, 4
+		t.boot(options)
 		s := &studio{trial: t, dirs: []string{"/"}, removed: map[string]bool{}, shown: map[uint64]map[string]string{}}
 		for i := range 3 {
 			s.clients = append(s.clients, t.Connect(fmt.Sprint("render", i)))

@@ -72,6 +72,7 @@ func Serve(router *wire.Router, outage func() bool, log *slog.Logger) *Dispatche
 	handle(d, wire.Standing, (*leader).standing)
 	handle(d, wire.Crossings, (*leader).crossings)
 	handle(d, wire.Locate, (*leader).locate)
+	handle(d, wire.FindStripe, (*leader).findStripe)
 	handle(d, wire.GiveUp, (*leader).giveUp)
 	handle(d, wire.Losses, (*leader).losses)
 	handle(d, wire.Found, (*leader).found)

@@ -135,7 +135,9 @@ func (c *Coder) backlogLocked(s State) int64 {
 	policy, since := s.Cluster.Coding, time.Since(c.done.began)
 	after := time.Duration(policy.AfterNanoseconds)
 	bytes := c.left + c.done.young.coldAfter(since)
-	if causesOf(s) != c.done.causes || policy.Enabled && s.Index != c.done.index && since >= after {
+	// A command since the last pass may have brought data that is cold by now, or ended the sharing of some.
+	unseen := policy.Enabled && s.Index != c.done.index && (since >= after || c.done.shared > 0)
+	if unseen || causesOf(s) != c.done.causes {
 		return max(bytes, 1)
 	}
 	return bytes
