@@ -345,7 +345,7 @@ func (p *planner) rebalance() {
 
 // choose returns the best store to take a member's place, or nil if none has room.
 func (p *planner) choose(g *group, leaver uint32, among []*store, room func(*store) uint64) (best *store) {
-	rest, weight, fewest := others(g.Group, leaver), p.weight(g), 0
+	rest, weight, fewest := g.beside(leaver), p.weight(g), 0
 	for _, s := range among {
 		neighbours := p.neighbours(s, rest)
 		better := best == nil || neighbours < fewest || neighbours == fewest && s.burden(weight) < best.burden(weight)

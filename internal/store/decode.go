@@ -23,6 +23,7 @@ const (
 	maxRebuilds = 8
 	// pieceSilence is how long the store of a piece may be silent before the piece is rebuilt, at ten times the cost.
 	pieceSilence = 500 * time.Millisecond
+	doubtSetFor  = time.Minute
 )
 
 // readWhole gets what is stored under one name, from this store's own disk if it is there. It waits for no store that is down.
@@ -91,8 +92,14 @@ func (s *store) rebuild(ctx context.Context, flow *wire.Flow, stripe *pb.Stripe,
 		return nil, err
 	}
 	defer give()
+	if err := s.probeIfDoubted(ctx, stripe, slot); err != nil {
+		return nil, err
+	}
 	pieces, err := s.gatherPieces(ctx, flow, stripe, slot, slow)
 	if err != nil {
+		if errors.Is(err, errSourceless) {
+			s.doubtedSets.Store(stripe.Set, time.Now())
+		}
 		return nil, err
 	} else if pieces[slot] != nil {
 		return pieces[slot], nil
@@ -103,6 +110,32 @@ func (s *store) rebuild(ctx context.Context, flow *wire.Flow, stripe *pb.Stripe,
 		return nil, graver(errSourceless, err)
 	}
 	return rebuilt[0], nil
+}
+
+// probeIfDoubted fails if too few pieces exist, and reads no bytes to find that out. It asks only in a set that has
+// lately lacked too many. Readers and repair try again and again there, and each try would read all that is left.
+func (s *store) probeIfDoubted(ctx context.Context, stripe *pb.Stripe, wanted int) error {
+	if since, doubted := s.doubtedSets.Load(stripe.Set); !doubted || time.Since(since.(time.Time)) > doubtSetFor {
+		return nil
+	}
+	slots, failure := s.rankPieces(stripe, wanted)
+	lacking := make([]bool, placement.WidthOf(stripe).Columns())
+	var probes sync.WaitGroup
+	for _, slot := range slots {
+		probes.Go(func() {
+			id := idOf(placement.Piece(stripe, slot))
+			if _, _, err := s.readOwn(id, engine.Range{}); err != nil {
+				_, _, err = s.locate(ctx, id, slices.DeleteFunc(s.peers(id.Group), (*pb.Store).GetDown))
+				lacking[slot] = errors.Is(err, errSourceless)
+			}
+		})
+	}
+	probes.Wait()
+	if left := slices.DeleteFunc(slots, func(slot int) bool { return lacking[slot] }); len(left) >= len(stripe.Entries) || !lacking[wanted] {
+		return nil
+	}
+	s.doubtedSets.Store(stripe.Set, time.Now())
+	return failure
 }
 
 // gatherPieces returns, by slot, as many sound pieces as the stripe has entries. It asks for one more

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/store/engine"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -52,7 +53,8 @@ func (s *store) fetch(ctx context.Context, id engine.ID, try effort) error {
 		peers = slices.DeleteFunc(peers, (*pb.Store).GetDown)
 	}
 	err := s.copyFrom(ctx, &s.repairDownloads, id, peers, try.slow)
-	if err != nil {
+	// A copy that its whole group lacks has mostly been released, which the shard says after the first try.
+	if err != nil && (placement.IsColumn(id.Group) || try.thorough) {
 		if err = s.copyFromStripe(ctx, &s.repairDownloads, id, try.slow, err); err == nil {
 			s.repaired.Add(1)
 		}

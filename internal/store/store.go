@@ -121,8 +121,9 @@ type store struct {
 	// Repair and coding have flows of their own, so that they never wait for room behind what callers have asked for.
 	repairDownloads, codingDownloads, callerDownloads wire.Flow
 
-	encodings slots
-	spares    *spares
+	encodings   slots
+	doubtedSets sync.Map // From the id of a set to when a stripe of it last lacked too many pieces.
+	spares      *spares
 
 	kin     kin
 	transit transit

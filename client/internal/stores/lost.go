@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -36,8 +37,14 @@ func (p *Pool) IsGone(ctx context.Context, version *pb.Version) bool {
 	return gone() && wire.Sleep(ctx, wire.LongPoll/4) == nil && gone()
 }
 
+// codedRetryRest spaces the tries at a coded version, since each failed one has asked a shard and many stores.
+const codedRetryRest = time.Second
+
 // Fetch is Read followed by GoneIfGivenUp.
 func (p *Pool) Fetch(ctx context.Context, version *pb.Version, offset, length, least int) ([]byte, error) {
 	data, err := p.Read(ctx, version, offset, length, least)
+	if err != nil && version.GetColumn() != 0 {
+		_ = wire.Sleep(ctx, codedRetryRest)
+	}
 	return data, p.GoneIfGivenUp(ctx, version, err)
 }
