@@ -75,6 +75,9 @@ are kept. The subcommands are its parts, for a cluster that you run yourself.`,
 			if config.DiskCache {
 				run += ", with a cache on disk"
 			}
+			if config.Erasure {
+				run += ", with erasure coding"
+			}
 			cmd.PrintErrln(run)
 			report, err := faults.Campaign(cmd.Context(), config, clusters)
 			if report == nil {
@@ -104,6 +107,7 @@ func registerTorture(cmd *cobra.Command, config *faults.Config) {
 	cmd.Flags().BoolVar(&config.Crowds, "crowds", false, crowdsHelp)
 	cmd.Flags().BoolVar(&config.Harsh, "harsh", false, "also use locks, make disks and links slow or faulty, fence mounts, and drain metas if there is a spare")
 	cmd.Flags().BoolVar(&config.DiskCache, "disk-cache", false, "give all mounts but one a shared cache on disk, and flip bits in it")
+	cmd.Flags().BoolVar(&config.Erasure, "erasure", false, "code all data after a second, and wipe two stores before the final audit")
 	cmd.Flags().BoolVar(&config.Wide, "wide", false, wideHelp)
 	cmd.Flags().BoolVar(&config.Scenarios, "scenarios", false, scenariosHelp)
 	cmd.Flags().IntVar(&config.StoreDisk, "store-disk", 0, "the size of each store's disk in `MIB` (default 4096)")

@@ -40,12 +40,15 @@ func (g *group) beside(member uint32) (stores []uint32) {
 	return stores
 }
 
-// spread returns a group's members, or those of all columns of its set.
-func (g *group) spread() []uint32 {
+// spread returns a group's members, or those of all columns of its set, in order.
+func (g *group) spread() (stores []uint32) {
 	if g.set == nil {
 		return g.Members
 	}
-	return append(g.beside(g.Members[0]), g.Members[0])
+	for _, column := range g.set {
+		stores = append(stores, column.Members...)
+	}
+	return stores
 }
 
 // safeWith returns how many of those stores must be sound for the data to outlast one more failure.

@@ -41,13 +41,13 @@ func (f *farm) joinSized(count int, domain string, capacity uint64) {
 }
 
 func (f *farm) health() map[uint32]Health {
-	health := map[uint32]Health{}
+	health, groups := map[uint32]Health{}, f.GroupsAndColumns()
 	for _, store := range f.Stores {
 		status := &pb.StoreStatus{
 			Incarnation: store.Incarnation, MapPosition: uint64(f.Position),
 			CapacityBytes: store.Capacity, StoredBytes: f.stored, FreeBytes: f.free,
 		}
-		for _, group := range f.Groups {
+		for _, group := range groups {
 			if slices.Contains(group.Members, store.Id) {
 				status.Groups = append(status.Groups, &pb.GroupStatus{Id: group.Id, Bytes: f.stored / groupsPerStore, Behind: f.behind[store.Id]})
 			}

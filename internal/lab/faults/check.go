@@ -15,8 +15,8 @@ import (
 func Plan(dir string, seed uint64, progress io.Writer) (runs []Config) {
 	everything := Config{TLS: true, Operator: true, Harsh: true, Crowds: true, Wide: true, Scenarios: true, Metas: 3}
 	plain := Config{Wide: true, Scenarios: true, Metas: 3}
-	spare, twoCrews, cached, narrow := everything, everything, everything, everything
-	spare.Metas, twoCrews.Metas, cached.DiskCache = 4, 6, true
+	spare, twoCrews, cached, narrow, coded := everything, everything, everything, everything, everything
+	spare.Metas, twoCrews.Metas, cached.DiskCache, coded.Erasure = 4, 6, true, true
 	narrow.Wide = false // These rounds leave too little room, or too slow a link, for its large writes.
 	for _, run := range []struct {
 		Config
@@ -33,6 +33,7 @@ func Plan(dir string, seed uint64, progress io.Writer) (runs []Config) {
 		{everything, "long-storm fences full"},
 		{cached, "storm grey blackout hard-case early-mount new-shard"},
 		{plain, "storm blackout storm hard-case storm"},
+		{coded, "storm blackout drain hard-case"},
 	} {
 		for _, leaseless := range []bool{false, true} {
 			run.Dir, run.Seed, run.Progress = dir, seed+uint64(len(runs)), progress

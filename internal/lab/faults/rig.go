@@ -127,6 +127,9 @@ func (r *rig) start(ctx context.Context) error {
 	if !r.heal(ctx) {
 		return errors.New("the new cluster did not become healthy")
 	}
+	if r.config.Erasure {
+		return r.command(ctx, "erasure", "enable", "--after", "1s")
+	}
 	return nil
 }
 

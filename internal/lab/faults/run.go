@@ -61,7 +61,9 @@ type Config struct {
 	StoreDisk int
 	// DiskCache gives some mounts a cache on a local disk, and damages it all the time.
 	DiskCache bool
-	Progress  io.Writer
+	// Erasure has all data coded after a second.
+	Erasure  bool
+	Progress io.Writer
 }
 
 // Flags returns the options of "realmfs torture" that ask for this run, but for its directory and seed.
@@ -72,7 +74,7 @@ func (c Config) Flags() []string {
 	}
 	switches := map[string]bool{
 		"--no-read-leases": c.NoReadLeases, "--tls": c.TLS, "--operator": c.Operator, "--crowds": c.Crowds,
-		"--wide": c.Wide, "--scenarios": c.Scenarios, "--harsh": c.Harsh, "--disk-cache": c.DiskCache,
+		"--wide": c.Wide, "--scenarios": c.Scenarios, "--harsh": c.Harsh, "--disk-cache": c.DiskCache, "--erasure": c.Erasure,
 	}
 	maps.DeleteFunc(switches, func(_ string, on bool) bool { return !on })
 	return append(flags, slices.Sorted(maps.Keys(switches))...)
@@ -262,6 +264,9 @@ func (r *rig) onMounts(ctx context.Context, args ...string) *exec.Cmd {
 // checks that deleting it frees all of the space.
 func (r *rig) finish(ctx context.Context) {
 	r.say("the faults have ended; auditing")
+	if r.config.Erasure && !r.loseParity(ctx) {
+		return
+	}
 	r.auditing.Store(true)
 	r.each(r.Nodes(local.Mount), r.Stop)
 	r.each(r.Nodes(local.Mount), func(node local.Node) error { r.revive(ctx, node); return nil })

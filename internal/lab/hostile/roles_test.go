@@ -62,6 +62,7 @@ func TestEachRoleMayCallTheseMethodsOnly(t *testing.T) {
 		wire.AcceptRecovery.ID, wire.AbortRestore.ID, wire.Crossings.ID, wire.Locate.ID, wire.GiveUp.ID)
 	administrator = append(administrator, wire.Pins.ID, wire.BreakPin.ID)
 	administrator = append(administrator, wire.ChangeBackups.ID, wire.StoreNote.ID, wire.ReadCut.ID)
+	administrator = append(administrator, wire.SetCoding.ID, wire.FindStripe.ID)
 	inStudio(t, func(s *studio) {
 		reader := s.holder(credential.Render)
 		reader.ReadOnly = true

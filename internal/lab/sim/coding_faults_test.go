@@ -176,6 +176,26 @@ func TestLateAndRepeatedCallsHarmNoStripe(t *testing.T) {
 	})
 }
 
+// The stores ask about their pieces before the shard has heard that the stripe is ready.
+func TestPiecesWaitForALateSeal(t *testing.T) {
+	withColdStore(t, Options{Stores: 6, Shards: 1}, func(s *coldStore) {
+		s.fill("/a", 3, 5000, 5000)
+		reply := make(chan struct{})
+		s.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			if call.Request.Method == wire.Encode.ID {
+				return simnet.Fate{HoldReply: reply}
+			}
+			return simnet.Fate{}
+		})
+		s.beginCoding()
+		time.Sleep(10 * time.Second)
+		close(reply)
+		if s.checkWhole(); s.atRest().Erasure.Stripes != 1 {
+			s.t.Error("the stripe was not sealed")
+		}
+	})
+}
+
 // Stores that acknowledged their pieces lose them before the shard hears of that.
 func TestAStripeIsNotSealedIfItsStoresHaveRestarted(t *testing.T) {
 	withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {

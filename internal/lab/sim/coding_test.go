@@ -427,3 +427,60 @@ func TestSnapshotsOfAPatchedObjectStayInCopies(t *testing.T) {
 		}
 	})
 }
+
+func TestCodingAndDeletingMakeRoomOnAFullCluster(t *testing.T) {
+	small := func(k int) (string, int64) { return fmt.Sprint("store", k), 16 << 20 }
+	withColdStore(t, Options{Stores: 6, Shards: 1, Place: small}, func(s *coldStore) {
+		frame := s.noise(100_000)
+		fillUp := func() int {
+			for start := len(s.files); ; {
+				name := fmt.Sprintf("/%04d", len(s.files))
+				if err := s.writer.FS().WriteFile(s.ctx, name, frame); errors.Is(err, syscall.ENOSPC) {
+					s.must(s.writer.FS().Unlink(s.ctx, name))
+					return len(s.files) - start
+				} else if s.must(err); len(s.files) > 1000 {
+					s.t.Fatal("the cluster never fills")
+				}
+				s.files[name] = frame
+			}
+		}
+		copied := fillUp()
+		before, err := s.writer.StatFS(s.ctx)
+		s.must(err)
+		s.code()
+		s.must(s.EnableCoding(s.ctx, time.Hour))
+		time.Sleep(5 * time.Second)
+		after, err := s.writer.StatFS(s.ctx)
+		// The size grows by what has been saved, as room for three copies.
+		if saved := uint64(copied * len(frame) * 4 / 9); err != nil || after.CapacityBytes < before.CapacityBytes+saved || after.CapacityBytes > before.CapacityBytes+saved*11/10 {
+			s.t.Errorf("df shows %+v after %+v: %v", after, before, err)
+		}
+		if more := fillUp(); more < copied/4 {
+			s.t.Errorf("%d files had filled the cluster, and coding them has made room for %d", copied, more)
+		}
+		// These are too few for a cluster that has room to code their stripes again.
+		for i := 0; i < copied; i += 30 {
+			delete(s.files, fmt.Sprintf("/%04d", i))
+			s.must(s.writer.FS().Unlink(s.ctx, fmt.Sprintf("/%04d", i)))
+		}
+		s.checkWhole()
+		s.must(s.writer.FS().WriteFile(s.ctx, "/last", frame))
+	})
+}
+
+func TestStatusKnowsOfSets(t *testing.T) {
+	withColdStore(t, Options{Stores: 6, Shards: 1, CodeAfter: time.Second}, func(s *coldStore) {
+		report := s.atRest()
+		one, two := report.SafeToStop([]string{"store0"}), report.SafeToStop([]string{"store0", "store1"})
+		if !one.Safe || !strings.Contains(fmt.Sprint(two.Reasons), "no parity to spare") {
+			s.t.Errorf("stopping one store: %+v; two: %+v", one, two)
+		}
+		for i, want := range []string{"lack some of their stores", "lack some of their stores", "lack more stores than they have parity"} {
+			s.Stores[i].Kill()
+			report, err := s.status(s.ctx)
+			if s.must(err); !strings.Contains(fmt.Sprint(report.Problems), want) {
+				s.t.Errorf("without %d stores, the problems are %q", i+1, report.Problems)
+			}
+		}
+	})
+}

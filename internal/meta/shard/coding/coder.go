@@ -8,6 +8,7 @@ package coding
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -130,6 +131,16 @@ func (c *Coder) Status() (status *pb.CodingStatus) {
 	return status
 }
 
+// FreesRoom reports whether the room of dead versions may be on its way back.
+func (c *Coder) FreesRoom() (soon bool) {
+	c.shard.View(func(s State) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		soon = inUse(s) && s.StripeTotals().DeadBytes > 0 && causesOf(s) != c.done.causes && c.done.failed == 0
+	})
+	return soon
+}
+
 // backlogLocked is at least 1 while there may be work that no pass has seen, so that 0 can be believed.
 func (c *Coder) backlogLocked(s State) int64 {
 	policy, since := s.Cluster.Coding, time.Since(c.done.began)
@@ -156,6 +167,7 @@ type outcome struct {
 	causes causes
 	young  ripening
 	shared int64 // The bytes of cold versions that take less room as copies.
+	failed int64 // The bytes that it could not code.
 }
 
 // causes holds all that can make work, apart from new data.
@@ -163,11 +175,13 @@ type causes struct {
 	policy, givenUp     uint64
 	stripes, live, dead int64
 	backups             realm.Position // The sum of their cuts.
+	full                bool           // No replica group has room.
 }
 
 func causesOf(s State) causes {
 	totals := s.StripeTotals()
 	found := causes{policy: s.Cluster.Coding.Changed, givenUp: s.Losses(), stripes: totals.Stripes, live: totals.LiveBytes, dead: totals.DeadBytes}
+	found.full = !slices.ContainsFunc(s.Cluster.Groups, s.Cluster.HasRoom)
 	for _, cut := range s.Backups() {
 		found.backups += cut
 	}

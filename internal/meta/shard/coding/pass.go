@@ -26,7 +26,6 @@ type pass struct {
 	newest  uint64 // Stripes from this id on are the pass's own.
 
 	scanning time.Duration // How long it has read records.
-	failed   int64         // The bytes that it could not code.
 }
 
 func newPass(c *Coder, s State) *pass {

@@ -13,7 +13,7 @@ import (
 // A stripe never changes. To free its room, its live versions move to new stripes.
 // journal/erasure-coding.md has what other values of these limits would cost.
 const (
-	// maxDead is how many dead bytes a shard keeps for each live one.
+	// maxDead is how many dead bytes a shard keeps for each live one, unless the cluster is full.
 	maxDead = 0.06
 	// A stripe is loose if it has more parity than a full one of equal versions, by this share of
 	// its size. Loose stripes are merged once that saves as large a share of theirs.
@@ -80,7 +80,11 @@ func (p *pass) surveyStripes(ctx context.Context) *stripeSurvey {
 	for w := range p.weighedStripes(ctx) {
 		s.add(w)
 	}
-	s.setQuotas()
+	if p.causes.full {
+		s.setQuotas(0)
+	} else {
+		s.setQuotas(maxDead)
+	}
 	return s
 }
 
@@ -97,10 +101,10 @@ func (s *stripeSurvey) add(w weighed) {
 }
 
 // setQuotas takes the emptiest stripes first, since they free the most for what must move.
-func (s *stripeSurvey) setQuotas() {
+func (s *stripeSurvey) setQuotas(deadPerLive float64) {
 	var excess int64
 	for grade := range grades {
-		excess += s.dead[grade] - int64(maxDead*float64(s.live[grade]))
+		excess += s.dead[grade] - int64(deadPerLive*float64(s.live[grade]))
 	}
 	for grade := grades - 1; grade >= 0 && excess > 0; grade-- {
 		s.quota[grade] = min(excess, s.dead[grade])
