@@ -463,8 +463,14 @@ func TestCodingAndDeletingMakeRoomOnAFullCluster(t *testing.T) {
 			delete(s.files, fmt.Sprintf("/%04d", i))
 			s.must(s.writer.FS().Unlink(s.ctx, fmt.Sprintf("/%04d", i)))
 		}
-		s.checkWhole()
-		s.must(s.writer.FS().WriteFile(s.ctx, "/last", frame))
+		s.must(Await(s.ctx, func(ctx context.Context) error {
+			report, err := s.status(ctx)
+			if err == nil && (report.Erasure.DeadBytes > 0 || report.Erasure.CodedBytes >= uint64(copied*len(frame))) {
+				err = fmt.Errorf("the room has not been freed: %+v", report.Erasure)
+			}
+			return err
+		}))
+		s.checkFiles()
 	})
 }
 
