@@ -130,8 +130,8 @@ func TestAStripeStaysWholeUntilItsSuccessorIsSealed(t *testing.T) {
 		s.code()
 		var spoilt atomic.Int64
 		s.Net.SetHook(func(call simnet.Call) simnet.Fate {
-			put := &pb.PutCopyRequest{}
-			if call.Request.Method == wire.PutCopy.ID && proto.Unmarshal(call.Request.Message, put) == nil && placement.HomeOf(put.Version) == 0 {
+			// It gets no piece at all, since spare pieces would make up for a loss.
+			if call.Request.Method == wire.Encode.ID {
 				spoilt.Add(1)
 				return simnet.Fate{Message: []byte{}}
 			}
@@ -189,6 +189,9 @@ func TestPiecesWaitForALateSeal(t *testing.T) {
 		})
 		s.beginCoding()
 		time.Sleep(10 * time.Second)
+		if report, err := s.status(s.ctx); err != nil || report.StoredBytes != (9+5)*5000 {
+			s.t.Errorf("the stores do not hold nine copies and five pieces: %v", err)
+		}
 		close(reply)
 		if s.checkWhole(); s.atRest().Erasure.Stripes != 1 {
 			s.t.Error("the stripe was not sealed")
