@@ -27,7 +27,7 @@ func (p *Pacer) Plan(m *Map, health map[uint32]Health, policy Policy) *pb.MapCha
 	if m.Position != p.position {
 		p.position, p.changed = m.Position, policy.Now
 	}
-	moving := slices.ContainsFunc(m.Groups, func(group *pb.Group) bool { return len(group.Former) > 0 })
+	moving := slices.ContainsFunc(m.GroupsAndColumns(), func(group *pb.Group) bool { return len(group.Former) > 0 })
 	rest := quietPlanEvery
 	if moving || policy.Now.Sub(p.changed) < quietPlanEvery {
 		rest = min(rest, time.Duration(len(m.Stores))*restPerStore)

@@ -78,6 +78,11 @@ func (s *store) admitStripe(ctx context.Context, request *pb.EncodeRequest) erro
 		len(stripe.Entries) == 0 || len(stripe.Entries) > int(stripe.DataColumns) {
 		return wire.Malformed("stripe %d does not fit set %d", stripe.GetId(), set)
 	}
+	for _, entry := range stripe.Entries {
+		if err := s.checkVersion(ctx, idOf(entry.Version)); err != nil {
+			return err
+		}
+	}
 	if s.keeping.Load() {
 		return wire.Unavailable("nothing is coded until an operator has accepted the recovery, since no copy could go")
 	}

@@ -61,7 +61,7 @@ func (l *ledger) addReview(group uint32, after time.Duration, lacking bool) {
 func (l *ledger) review(groups []uint32) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, group := range l.cluster.Groups {
+	for _, group := range l.cluster.GroupsAndColumns() {
 		if l.roleIn(group) == member {
 			groups = append(groups, group.Id)
 		}

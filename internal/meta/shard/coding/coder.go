@@ -79,6 +79,9 @@ func (c *Coder) Run(ctx context.Context) {
 
 // NoteStaged takes the id of a stripe that is not sealed, and of which a store has a piece.
 func (c *Coder) NoteStaged(stripe uint64) {
+	if stripe > placement.MaxStripe/4*3 {
+		return // No leader gives out such an id, and abandoning it would leave too few.
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.staged = max(c.staged, stripe)
