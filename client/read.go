@@ -76,12 +76,20 @@ func (f *File) plan(ctx context.Context, offset uint64, length int, retry bool) 
 			c.reader.AddNeighbours(plan, c.tree.Cache().Neighbours(n.node.Snapshot, n.Record()))
 		}
 		if ahead, wanted := f.reads.PageAhead(plan); wanted {
-			treeHost{c}.Go(func(ctx context.Context) {
-				ctx, cancel := context.WithTimeout(ctx, wire.LongPoll)
-				defer cancel()
-				_ = c.tree.Refresh(ctx, n.node.id(), ahead, false) // After a failure, the read that needs the page asks for it.
-			})
+			f.fetchPage(ahead, false)
+		}
+		if object, _ := n.Objects.Get(index); c.stores.WasMislabelled(object.GetVersion()) {
+			f.fetchPage(index, true)
 		}
 		return plan, nil
 	}
+}
+
+// fetchPage gets a page of the object map in the background. Reads do without it if that fails.
+func (f *File) fetchPage(index uint64, uncached bool) {
+	treeHost{f.client}.Go(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, wire.LongPoll)
+		defer cancel()
+		_ = f.client.tree.Refresh(ctx, f.inode.node.id(), index, uncached)
+	})
 }

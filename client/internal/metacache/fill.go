@@ -144,6 +144,9 @@ func (a Answer) File(file File) {
 	id := ID{a.tree.snapshot, inode.Ino}
 	known := a.cache.files[id]
 	if known != nil && known.holding == h && (known.Mapped || !file.Mapped) {
+		if file.Mapped && inode.Generation == known.Inode.Generation && len(file.Objects) == len(known.Objects) {
+			known.Objects = file.Objects // They are the same, but may have newer labels.
+		}
 		return
 	}
 	if !id.IsDir() { // It may have been written until just now.

@@ -46,6 +46,8 @@ type Pool struct {
 	detour       atomic.Uint64 // Whose turn it is in readByDetour.
 	detourFailed atomic.Pointer[time.Time]
 
+	mislabelled [256]atomic.Pointer[pb.Version] // By number. See WasMislabelled.
+
 	// GivenUp asks the shard whether a version has been given up. It is set before the first read.
 	GivenUp func(context.Context, *pb.Version) (bool, error)
 

@@ -136,7 +136,9 @@ func (p *Pool) readFromGroup(ctx context.Context, transfer *wire.Transfer, reque
 			}
 			switch {
 			case a.err == nil:
-				transfer.Succeeded(a.line)
+				if transfer.Succeeded(a.line); a.decodes && lacking > 0 {
+					p.mislabelledLike(version).Store(version)
+				}
 				return a.data, nil
 			case errors.Is(a.err, errRedirected):
 				return nil, a.err

@@ -3,6 +3,7 @@ package stores
 import (
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/placement"
@@ -73,4 +74,15 @@ func storesOf(sources []source) (stores []uint32) {
 		stores = append(stores, s.store)
 	}
 	return stores
+}
+
+// WasMislabelled reports, once, whether a recent read of this very record has found the version
+// only through its stripe. The map that the record came from then has old labels.
+func (p *Pool) WasMislabelled(version *pb.Version) bool {
+	note := p.mislabelledLike(version)
+	return version != nil && note.Load() == version && note.CompareAndSwap(version, nil)
+}
+
+func (p *Pool) mislabelledLike(version *pb.Version) *atomic.Pointer[pb.Version] {
+	return &p.mislabelled[version.GetNumber()%uint64(len(p.mislabelled))]
 }

@@ -248,7 +248,7 @@ func TestOnlyColdDataIsCodedAndOnlyWhileEnabled(t *testing.T) {
 
 func TestACodedVersionIsReadWithOneCall(t *testing.T) {
 	withColdStore(t, Options{Stores: 6, Shards: 1}, func(s *coldStore) {
-		s.fill("/a", 3, realm.ObjectSize, realm.ObjectSize)
+		s.fill("/a", 1, 3*realm.ObjectSize, 3*realm.ObjectSize)
 		early := s.Connect("early")
 		file, err := early.FS().Open(s.ctx, "/a/000", os.O_RDONLY, 0)
 		s.must(err)
@@ -260,10 +260,16 @@ func TestACodedVersionIsReadWithOneCall(t *testing.T) {
 		if s.checkFiles(); reads.Load() != before {
 			s.t.Errorf("three coded objects took %d calls, and their copies %d", reads.Load(), before)
 		}
-		// This client has a map without labels.
-		data := make([]byte, realm.ObjectSize)
-		if _, err := file.ReadAt(s.ctx, data, 0); err != nil || !bytes.Equal(data, s.files["/a/000"]) {
-			s.t.Errorf("a file that was coded while it was open reads otherwise: %v", err)
+		// This client has a map without labels, until its first object has shown that.
+		for _, offset := range []int{0, 100, 2 * realm.ObjectSize} {
+			time.Sleep(2 * time.Second)
+			data, reads := make([]byte, 100), s.countReads("")
+			if _, err := file.ReadAt(s.ctx, data, int64(offset)); err != nil || !bytes.Equal(data, s.files["/a/000"][offset:][:100]) {
+				s.t.Errorf("a file that was coded while it was open reads otherwise: %v", err)
+			}
+			if offset > 0 && reads.Load() > 1 {
+				s.t.Errorf("it still takes %d calls at byte %d", reads.Load(), offset)
+			}
 		}
 	})
 }
