@@ -965,3 +965,11 @@ Somebody who wrote none of them read these changes, and `verdicts.go` and `judge
 - The forwarders' tests got a setting after one had failed. They test what they did before, but no longer the default for small frames. The other tests of slow stores do.
 - A scenario's call that may wait for an earlier writer has no time limit at all once that mount is faulted during it, however briefly. Only a call that never returns is noticed.
 - A snapshot with `--flush` is excused in the same way by a fault of any mount.
+
+## Erasure coding
+
+- `Tidy` expects, for a version with a label, exactly the pieces of its stripe and no copy. It also wants the label true, and no coding backlog. Without coding it checks what it did.
+- The bodies of `TestRecoveries` and `TestBackups` take options, so that `TestCodedRecoveries` and `TestCodedBackups` can share them. Their seeds, loads and checks are unchanged.
+- `TestCoding`, the other tests in `sim/coding*_test.go`, `torture --erasure` and the planted bugs `coding-*.patch` are new. The whole check has one more run, at its end, so no other run's seed moves.
+- Three planted bugs were missed at first, since spare pieces and the trash made up for them. `TestAStripeStaysWholeUntilItsSuccessorIsSealed` now lets no piece be staged, and `TestPiecesWaitForALateSeal` counts the bytes before the seal.
+- The test of roles admits `SetCoding` and `FindStripe` for administrators. The stores of placement's tests also report columns.

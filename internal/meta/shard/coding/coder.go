@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// After a pass the coder rests for restPerScan times as long as it has read records, and at least for minRest.
+	// A pass and the rest after it take restPerScan times as long as it has read records. It rests at least for minRest.
 	restPerScan = 30
 	minRest     = 500 * time.Millisecond
 	// retryRest is added after a pass that could not finish its work.
@@ -72,7 +72,7 @@ func (c *Coder) Run(ctx context.Context) {
 			if left := p.run(ctx); left > 0 {
 				rest += retryRest
 			}
-			rest = max(rest, restPerScan*p.scanning)
+			rest = max(rest, restPerScan*p.scanning-time.Since(p.began))
 		}
 	}
 }

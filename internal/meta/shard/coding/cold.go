@@ -82,6 +82,10 @@ func (p *pass) surveyObjects(ctx context.Context) (cold int64) {
 // codeCold takes versions in the order of their files, so that those of a stripe tend to die together.
 func (p *pass) codeCold(ctx context.Context) {
 	cold := batch[*pb.Stripe_Entry]{size: stripesPerWindow * p.width.Data, use: func(entries []*pb.Stripe_Entry) {
+		if _, set := p.nextSet(); set == nil {
+			p.failed += sum(entries)
+			return
+		}
 		p.code(ctx, arrange(p.measure(ctx, p.codable(entries)), p.width))
 	}}
 	defer cold.flush()

@@ -46,18 +46,25 @@ func (p *pass) cluster() (cluster *placement.Map) {
 	return cluster
 }
 
+// nextSet returns the present map, and the set for a new stripe, or nil if none is to be made now.
+func (p *pass) nextSet() (*placement.Map, placement.Set) {
+	cluster := p.cluster()
+	if cluster.Coding.GetChanged() != p.policy.Changed || time.Now().After(p.turnEnds) {
+		return cluster, nil
+	}
+	return cluster, p.sets.choose(cluster, p.width)
+}
+
 // code makes several stripes at a time. It seals them in the order of their ids, since a seal abandons all before it.
 func (p *pass) code(ctx context.Context, stripes [][]*pb.Stripe_Entry) {
 	var underWay errgroup.Group
 	underWay.SetLimit(min(max(len(p.cluster().Stores)/storesPerStripe, minUnderWay), maxUnderWay))
 	var coded, failures atomic.Int64
-	var sets setChooser
 	last := make(chan struct{})
 	close(last)
 	for _, entries := range stripes {
-		cluster := p.cluster()
-		set := sets.choose(cluster, p.width)
-		if set == nil || cluster.Coding.GetChanged() != p.policy.Changed || failures.Load() >= maxFailures || ctx.Err() != nil {
+		cluster, set := p.nextSet()
+		if set == nil || failures.Load() >= maxFailures || ctx.Err() != nil {
 			break
 		}
 		stripe, previous, sealed := p.newStripe(set, entries), last, make(chan struct{})

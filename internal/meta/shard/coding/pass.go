@@ -13,8 +13,12 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// scanPage is how many records are read from one frozen state.
-const scanPage = 4096
+const (
+	// scanPage is how many records are read from one frozen state.
+	scanPage = 4096
+	// Coding all of a large shard takes weeks. So old stripes and cold data take turns of at least this length.
+	minTurn = 10 * time.Minute
+)
 
 // pass reads the stripes and the object records twice: first to size up the work, and then to do it.
 type pass struct {
@@ -26,6 +30,8 @@ type pass struct {
 	newest  uint64 // Stripes from this id on are the pass's own.
 
 	scanning time.Duration // How long it has read records.
+	turnEnds time.Time
+	sets     setChooser
 }
 
 func newPass(c *Coder, s State) *pass {
@@ -46,8 +52,11 @@ func (p *pass) run(ctx context.Context) (left int64) {
 	p.mu.Unlock()
 
 	// Old stripes come first, since room that deletions have freed may be waited for.
+	turn := max(minTurn, restPerScan*p.scanning)
+	p.turnEnds = time.Now().Add(turn)
 	p.tendStripes(ctx, stripes)
 	if cold > 0 {
+		p.turnEnds = time.Now().Add(turn)
 		p.codeCold(ctx)
 	}
 

@@ -1,0 +1,85 @@
+# Erasure coding
+
+## The problem
+
+Three copies made the sizing guide ask for 6 PB of disk to hold 1.5 PB. Saves must keep their three copies, so only cold data can be coded. The aims were 1.35 stored bytes for each
+on 14 stores, 1.45 after half of the files are deleted, 1.7 on six stores, and one call to read a MiB.
+
+## Three layouts
+
+| | Cut | Hashed | **Chosen** |
+|---|---|---|---|
+| A piece is | a tenth of a version | a whole version | a whole version |
+| Its column follows from | its name | its name | the shard's choice |
+| After deletions | nothing to do | survivors stay, and get new parity | survivors move to new stripes |
+| Calls for a MiB; entries in the stores' indexes | 10; 13 | 1; 1.3 | 1; 1.3 |
+| A disk of 8 ms and 200 MB/s gives | 12 MB/s | 77 MB/s | 77 MB/s |
+
+The plan was *hashed*, since a reader then needs to be told nothing. We compared the three in a model of one shard at 10+3, which is `tools/erasuremodel` in 1df68414. By count it has 45% sidecars of up to 64 kB,
+42% frames of 1 to 40 MB, 12% textures and scenes of up to 200 MB, and 1% caches of up to 2 GB. Half of the files are deleted in 50 steps, and the emptiest stripes are coded again above 4% of dead bytes.
+Each cell has the stored bytes at first and at the end, and then the bytes read and written for each deleted byte. *Cut* stores 1.30 throughout, and moves nothing.
+
+| Shard | Deleted | Hashed | Chosen |
+|---|---|---|---|
+| 0.25 GB, files of up to 4 MB, 26 sets | singly | 1.77, 2.14; 2.4, 2.0 | 1.31, 1.51; 2.3, 3.3 |
+| 10 GB, 26 sets | singly | 1.31, 1.49; 3.1, 1.2 | 1.30, 1.36; 0.09, 0.13 |
+| 500 GB, 26 sets | singly | 1.30, 1.36; 4.5, 1.4 | 1.30, 1.35; 0.08, 0.10 |
+| 500 GB, 26 sets | in runs of 50 | 1.30, 1.36; 4.0, 1.2 | 1.30, 1.34; 0, 0 |
+| 500 GB, 1,100 sets | singly | 1.31, 1.54; 4.1, 1.6 | 1.30, 1.35; 0.08, 0.10 |
+| 50 GB, files of up to 1 MiB | singly | 1.32, 1.46; 4.5, 1.6 | 1.30, 1.35; 4.8, 6.3 |
+| The same, above 8% of dead bytes | singly | 1.32, 1.52; 2.9, 1.1 | 1.30, 1.41; 3.0, 3.9 |
+
+A hash scatters a file over many stripes, so each deletion leaves holes in all of them. A shard that chooses puts neighbours together, and they die together. It also fills its stripes from one pool, not one for each set.
+*Chosen* loses where files of one object die singly: it writes four times as much. *Cut* is best on SSDs, and six times slower on the disks that cold data lives on.
+The model merges no short stripes, which overstates the last ratio of both in small pools. The product does merge them, and allows 6% of dead bytes.
+
+*Chosen* is also simpler. Stripes share no piece, so there is no count of dead pieces, no open stripe, and no order in which old and new must end. Pieces are staged and sealed as a save is staged and committed.
+And any data can move to a wider code later, where a hash ties a group to its set for good.
+
+## What choosing costs: labels
+
+| How a reader finds the column | Why, or why not |
+|---|---|
+| Ask the shard | A second call for each small file |
+| The shard looks it up for each object of a map | A read of its disk for each MiB, while commits wait |
+| **The object record repeats it** | Chosen. The seal rewrites the record in place, and a later pass does those of clones. |
+
+A label can be old, so any store serves a version through its stripe, and the client then fetches its map again. Diffs compare versions without their labels.
+
+## Finding cold data
+
+| Option | Why, or why not |
+|---|---|
+| A time in each version's count | Those keys are in the order of groups, and not of files. Every commit would store more. |
+| A queue that commits add to | It needs a scan all the same, for old data and for clones' labels. |
+| **The leader scans the object records** | Chosen. Saves do nothing new. It takes at most a thirtieth of a core for each shard, and nothing while the shard is idle. |
+
+We had meant to leave versions under 64 KiB in three copies. But then the tail of a file would survive only two failures, where its body survives three. Among 14 stores, 31% of all triples are a replica group.
+So everything is coded, even one last version with three pieces of parity.
+
+## When the shards go back
+
+A lost seal leaves a shard that expects copies which are gone. Waiting an hour before each seal would help only against short losses. So a data piece's name tells its version, and a store
+that is told that no stripe names a piece is also told where the bytes are expected. It puts them there before it lets go. Abandoned stripes take the same path, so it is in daily use.
+
+Backups do not rely on that, since it leaves one copy for a while. A seal passes the copies to the backups that know them. Counting backups as names of pieces would not do:
+a piece could then outlive its stripe's record, and nobody could rebuild it. So a dead stripe keeps its record while a backup has it.
+
+## What went wrong
+
+- The planner chose a column's new store without regard to the rest of its set. A drain then never ended, which a test showed.
+- Each column of a set waited for another to be replaced first, because each listed the set in its own order.
+- With too many stores gone, every retry of every reader and of repair read all that was left of its stripe. One test took 12 s of CPU. A store now probes a set that has lately failed, and a reader rests for a second: 1.8 s.
+- A late "keep" for a copy made a store fetch it back from the stripe. Repair now asks the shard first.
+- `coding_backlog` was 0 for a moment after the snapshots that shared a version's blocks had gone.
+
+## Can the tests fail?
+
+Nine mistakes are planted in `internal/lab/sim/testdata/coding-*.patch`, and each fails its test. Three were missed at first: the spare pieces and the trash had repaired the damage.
+
+## What is left
+
+- Pieces share segments with new data, so compaction may copy them more than once.
+- Tiny versions are not packed. Each stripe costs 13 writes, however small it is.
+- Nothing turns stripes back into copies.
+- A rebuild uses whole pieces, so four pieces that are damaged in different blocks are a loss.
