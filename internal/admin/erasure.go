@@ -105,7 +105,10 @@ func (s *survey) explainSets(cluster *placement.Map) {
 			if silent[column.Members[0]] {
 				lacking++
 			}
-			if len(column.Former) > 0 && !cluster.Narrow(column) {
+			if len(column.Former) == 0 {
+				continue
+			}
+			if s.MovingGroups++; !cluster.Narrow(column) { // A narrow one keeps its former members even if nothing moves.
 				moving++
 			}
 		}
@@ -132,7 +135,7 @@ func (s *survey) explainSets(cluster *placement.Map) {
 		What: "span too few failure domains", Response: "they move as soon as a store in another domain is up and has room",
 		Advice: "if this lasts, start or add stores in the other domains",
 	})
-	if s.MovingGroups += moving; moving > 0 {
+	if moving > 0 {
 		s.awaits("%d columns of coded data are being repaired or moved", moving)
 	}
 }
