@@ -65,6 +65,26 @@ that is told that no stripe names a piece is also told where the bytes are expec
 Backups do not rely on that, since it leaves one copy for a while. A seal passes the copies to the backups that know them. Counting backups as names of pieces would not do:
 a piece could then outlive its stripe's record, and nobody could rebuild it. So a dead stripe keeps its record while a backup has it.
 
+## Figures
+
+`scripts/measure-erasure` at 345ac62b, with FRAMES=400: 14 stores on one quiet machine of 32 cores, 3.2 GB of cold frames, and 70 saves a second for 10 s. A p99 therefore rests on seven saves.
+Our limit of 140 s cut all three runs short, so the last rows have gaps.
+
+| | Run 1 | Run 2 | Run 3 | Aim |
+|---|--:|--:|--:|---|
+| Stored bytes for each | 1.302 | 1.302 | 1.302 | 1.35 |
+| A cold read of copies, and of pieces, in MB/s | 136, 232 | 277, 255 | 242, 284 | 0.9 times |
+| The same with one store dead | 163 | 242 | 245 | |
+| p99 of a save alone, in ms | 53 | 38 | 38 | |
+| While coding | 102 | 48 | 57 | 1.2 times: **missed** |
+| While a wiped store is repaired | | 41 | 39 | 1.2 times |
+| After half of the files are deleted | | 46 | | 1.2 times: just missed |
+
+The repair and the recoding were over before those 10 s were, so their rows flatter. Nothing was measured on nearly full stores.
+Coding ran at 200 to 300 MB/s, several times the rate of the saves, with a rest of 11 times a stripe's work while clients write. The rest is now 60 times. That has not been measured yet.
+
+On a busy machine, 150 files of up to 4 MB took 1.34 bytes for each, and 1.38 after half were deleted. 18,000 files of up to 20 kB took 1.301, and were coded in 25 s.
+
 ## What went wrong
 
 - The planner chose a column's new store without regard to the rest of its set. A drain then never ended, which a test showed.
