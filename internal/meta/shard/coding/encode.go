@@ -21,7 +21,7 @@ const (
 	// A shard has one stripe under way for each storesPerStripe stores, within these bounds.
 	storesPerStripe, minUnderWay, maxUnderWay = 16, 2, 64
 	// While clients write, a stripe is followed by a rest that is busyRest times as long as it took.
-	busyRest, maxBusyRest = 60, 2 * time.Second
+	busyRest, maxBusyRest = 11, 2 * time.Second
 	// encodeLimit ends the wait for a store that is paused or cut off.
 	encodeLimit = 30 * time.Second
 	// After maxFailures stripes in a row have failed, the rest of a window is left to the next pass.
