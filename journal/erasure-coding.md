@@ -81,7 +81,9 @@ Our limit of 140 s cut all three runs short, so the last rows have gaps.
 | After half of the files are deleted | | 46 | | 1.2 times: just missed |
 
 The repair and the recoding were over before those 10 s were, so their rows flatter. Nothing was measured on nearly full stores.
-Coding ran at 200 to 300 MB/s, several times the rate of the saves, with a rest of 11 times a stripe's work while clients write. The rest is now 60 times. That has not been measured yet.
+Coding ran at 200 to 300 MB/s, several times the rate of the saves, with a rest of 11 times a stripe's work while clients write.
+A rest of 60 times (ff2c2d92, reverted) did not help. With 200 frames the p99 went from 46 to 160, from 36 to 73, and from 32 to 484 ms, the last on a disturbed host. So our guess that the pace was the cause is unproven.
+Untested suspects: the 14 stores share one disk, which also frees the copies; and a store counts as busy for only 250 ms after a write, so coding runs at full speed in every gap.
 
 On a busy machine, 150 files of up to 4 MB took 1.34 bytes for each, and 1.38 after half were deleted. 18,000 files of up to 20 kB took 1.301, and were coded in 25 s.
 
