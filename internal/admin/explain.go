@@ -141,6 +141,7 @@ func (s *survey) explainStores(cluster *placement.Map) {
 	s.explainDomains(cluster)
 	s.explainRoom(cluster)
 	s.explainSets(cluster)
+	s.explainSpares()
 	s.explainMoves(cluster)
 }
 

@@ -147,6 +147,11 @@ func Fsck(ctx context.Context, network wire.Network, metas []string, options Fsc
 	if err := f.compareReplicas(ctx, network, patience); err != nil {
 		return nil, err
 	}
+	if left, err := awaitSpares(ctx, router); err != nil {
+		return nil, err
+	} else if left > 0 {
+		f.problem("the stores have yet to settle about %d coded pieces that no stripe names, so data that seems lost may not be", left)
+	}
 	if err := f.firstPass(ctx); err != nil {
 		return nil, err
 	}

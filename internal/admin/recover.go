@@ -142,7 +142,7 @@ func stoppedTrouble(job RestoreReport) Trouble {
 }
 
 // AcceptRecovery lets the stores delete again, and with that gives up the data of
-// whatever the latest recovery has lost.
+// whatever the latest recovery has lost. It returns once the data of forgotten stripes is redundant again.
 func AcceptRecovery(ctx context.Context, network wire.Network, metas []string) (*RecoveryReport, error) {
 	router, err := connect(ctx, network, metas)
 	if err != nil {
@@ -158,5 +158,14 @@ func AcceptRecovery(ctx context.Context, network wire.Network, metas []string) (
 		return nil, errors.New("the recovery is not over yet; 'realmfs status' says what it awaits")
 	}
 	accepted, err := ask(ctx, router, wire.AcceptRecovery, realm.Timeline, &pb.AcceptRecoveryRequest{Era: status.Recovery.Era})
+	if err != nil {
+		return nil, err
+	}
+	// Accepting comes first, since it may free the room that this needs. It makes no store drop a piece that is needed.
+	left, err := awaitSpares(ctx, router)
+	if left > 0 {
+		err = fmt.Errorf("the recovery is accepted, but about %d coded pieces may still be the only copies of their data: "+
+			"wipe and remove no store, see 'realmfs status', and then run this again", left)
+	}
 	return reportRecovery(accepted, status), err
 }

@@ -70,6 +70,9 @@ were lost, in case a better copy of the metadata turns up. No space is freed mea
 and after a forced recovery the cluster is not healthy. This command gives that data up for good. Run
 'realmfs fsck' first, and look at the latest work.
 
+If the shards have forgotten stripes of coded data, it returns only once that data has its
+copies or its parity again. Wipe and remove no store before that.
+
 Every backup from before the recovery expires, but for one that was restored. So make a new one.`,
 		Example: `  realmfs accept-recovery --metas meta1:7100`,
 		Args:    cobra.NoArgs,

@@ -103,6 +103,8 @@ func Arrange(m *Map, health map[uint32]Health, request *pb.ArrangeStoresRequest,
 			return nil, fmt.Errorf("store %d has not been drained", id)
 		case duties[id] > 0:
 			return nil, fmt.Errorf("store %d has not been drained: %d replica groups may need its copies", id, duties[id])
+		case !store.Down && wanting != nil && health[id].Status.GetUnsettledPieces() > 0:
+			return nil, fmt.Errorf("store %d has coded pieces that may be the only copies of data that group %d lacks: wait until it has handed them over", id, wanting.Id)
 		case store.Down && wanting != nil:
 			return nil, fmt.Errorf("store %d is down, and may have the last copy of data that replica group %d lacks, if it once was in that group: "+
 				"start it, or else first deal with that group's stores %v: bring one back, or run 'realmfs fsck --give-up' and remove them too",
@@ -141,7 +143,7 @@ func checkDrain(m *Map, health map[uint32]Health, leavers, emptyGroups []uint32)
 				group.Members, group.Id)
 		}
 	}
-	var before, after []*pb.Store
+	var before, working, after []*pb.Store
 	var toMove, room uint64
 	for _, store := range m.Present() {
 		status := health[store.Id].Status
@@ -151,7 +153,9 @@ func checkDrain(m *Map, health map[uint32]Health, leavers, emptyGroups []uint32)
 			after, room = append(after, store), room+status.GetFreeBytes()+status.GetGarbageBytes()
 		}
 		if !store.Draining {
-			before = append(before, store)
+			if before = append(before, store); !store.Down {
+				working = append(working, store)
+			}
 		}
 	}
 	switch need := min(Replicas, countDomains(before)); {
@@ -159,7 +163,7 @@ func checkDrain(m *Map, health map[uint32]Health, leavers, emptyGroups []uint32)
 		return fmt.Errorf("that would leave %d working stores, and three copies need %d: add a store first", len(after), Replicas)
 	case countDomains(after) < need:
 		return fmt.Errorf("that would leave working stores in %d failure domains instead of %d: add a store in another domain first", countDomains(after), need)
-	case countDomains(after) < WidthOf(m.Coding).Columns():
+	case countDomains(after) < min(WidthOf(m.Coding).Columns(), countDomains(working)): // Dead stores may go: that makes nothing worse.
 		return fmt.Errorf("that would leave working stores in %d failure domains, and the %v code needs %d: add a store in another domain first",
 			countDomains(after), WidthOf(m.Coding), WidthOf(m.Coding).Columns())
 	case toMove > room:

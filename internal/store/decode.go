@@ -214,3 +214,13 @@ func (s *store) copyFromStripe(ctx context.Context, flow *wire.Flow, id engine.I
 	}
 	return s.stage(c.whole)
 }
+
+// brokenStripes returns the stripes of those pieces that repair has lately found too little to rebuild.
+func (s *store) brokenStripes(ids []engine.ID) (stripes []uint64) {
+	for _, id := range s.ledger.sourceless(ids) {
+		if placement.IsColumn(id.Group) {
+			stripes = append(stripes, placement.StripeOf(versionOf(id)))
+		}
+	}
+	return stripes
+}

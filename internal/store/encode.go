@@ -83,7 +83,7 @@ func (s *store) admitStripe(ctx context.Context, request *pb.EncodeRequest) erro
 			return err
 		}
 	}
-	if s.keeping.Load() {
+	if s.keeping.Load() && !request.Urgent {
 		return wire.Unavailable("nothing is coded until an operator has accepted the recovery, since no copy could go")
 	}
 	return nil
@@ -96,7 +96,7 @@ func (s *store) readEntries(ctx context.Context, stripe *pb.Stripe) (versions []
 	copies, failures := make([]*fetched, len(entries)), make([]error, len(entries))
 	var reads sync.WaitGroup
 	for i, entry := range entries {
-		reads.Go(func() { copies[i], failures[i] = s.readVersion(ctx, &s.codingDownloads, entry.Version) })
+		reads.Go(func() { copies[i], failures[i] = s.readEntry(ctx, entry) })
 	}
 	reads.Wait()
 	stripe.Entries = nil
@@ -113,6 +113,16 @@ func (s *store) readEntries(ctx context.Context, stripe *pb.Stripe) (versions []
 		return nil, wire.Unavailable("no version of stripe %d can be read: %v", stripe.Id, failures[0])
 	}
 	return versions, nil
+}
+
+// readEntry holds a version that comes from an earlier stripe against that stripe's checksum,
+// so that the writer's checksums still decide after any number of moves.
+func (s *store) readEntry(ctx context.Context, entry *pb.Stripe_Entry) (*fetched, error) {
+	c, err := s.readVersion(ctx, &s.codingDownloads, entry.Version)
+	if err == nil && entry.Version.Stripe != 0 && erasure.Checksum(c.whole.Sums) != entry.Checksum {
+		return s.readFromStripe(ctx, &s.codingDownloads, entry.Version, 0, erasure.ErrMismatch)
+	}
+	return c, err
 }
 
 // stagePieces puts each piece in its column. It also returns, by slot, what a read of each piece then gives.

@@ -64,6 +64,10 @@ type ledger struct {
 	reviews  map[uint32]*review      // Groups to reconcile.
 	away     map[uint32]bool         // Shards that have not answered, and are asked nothing until they do.
 
+	// What the store had of coded data when it joined, and has yet to settle: see spares.go.
+	inheritedColumns map[uint32]bool    // Until their first review is over.
+	inheritedPieces  map[engine.ID]bool // A part of staged.
+
 	// When the disk first and last had no room for a copy, since one last fitted.
 	firstRefusal, lastRefusal time.Time
 }
@@ -74,6 +78,7 @@ func newLedger() *ledger {
 		cluster: &placement.Map{}, news: make(chan struct{}), fenced: map[uint64]bool{},
 		staged: map[engine.ID]time.Time{}, backlogs: map[uint32]*backlog{}, reviews: map[uint32]*review{},
 		away: map[uint32]bool{}, shardAway: make(chan uint32, realm.MaxShards),
+		inheritedColumns: map[uint32]bool{}, inheritedPieces: map[engine.ID]bool{},
 	}
 }
 
@@ -222,6 +227,7 @@ func (l *ledger) describe(status *pb.StoreStatus, sizes map[uint32]int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	status.MapPosition = uint64(l.cluster.Position)
+	status.UnsettledPieces = uint64(len(l.inheritedColumns) + len(l.inheritedPieces))
 	status.OutOfRoom = len(l.backlogs) > 0 && l.lastRefusal.Sub(l.firstRefusal) >= outOfRoomAfter && time.Since(l.lastRefusal) < outOfRoomAfter
 	behind := l.behind()
 	if len(behind) == 0 {
@@ -255,7 +261,9 @@ func (l *ledger) stage(ids ...engine.ID) {
 	due := time.Now().Add(judgeAfter)
 	for _, id := range ids {
 		if _, known := l.staged[id]; known || len(l.staged) < maxStaged {
-			l.staged[id] = due
+			if l.staged[id] = due; l.inheritedColumns[id.Group] {
+				l.inheritedPieces[id] = true
+			}
 		} else {
 			l.addReview(id.Group, retryAfter, false)
 		}
@@ -291,6 +299,7 @@ func (l *ledger) named(ids []engine.ID) {
 			l.addReview(id.Group, retryAfter, false) // No release will come.
 		}
 		delete(l.staged, id)
+		delete(l.inheritedPieces, id)
 	}
 }
 
@@ -301,6 +310,7 @@ func (l *ledger) forget(ids []engine.ID) {
 	defer l.mu.Unlock()
 	for _, id := range ids {
 		delete(l.staged, id)
+		delete(l.inheritedPieces, id)
 		l.unwant(id)
 	}
 	l.tell()

@@ -257,7 +257,7 @@ type verdicts struct {
 // that were given up, it stops wanting what it lacks, and tells the shard of what it has.
 // It keeps a damaged copy of those, which may be all that is left, or not be damaged at all.
 func (s *store) judge(ctx context.Context, ids []engine.ID) (verdicts, error) {
-	request := &pb.JudgeRequest{Header: s.header(ids[0].Shard), Sourceless: s.ledger.anyGone(ids)}
+	request := &pb.JudgeRequest{Header: s.header(ids[0].Shard), Sourceless: s.ledger.anyGone(ids), BrokenStripes: s.brokenStripes(ids)}
 	for _, id := range ids {
 		request.Versions = append(request.Versions, versionOf(id))
 	}

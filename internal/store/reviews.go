@@ -171,7 +171,9 @@ func (l *ledger) advance(r *review, last bool) {
 		r.due = time.Now()
 		return
 	}
-	delete(l.reviews, r.group)
+	if delete(l.reviews, r.group); !r.again {
+		delete(l.inheritedColumns, r.group)
+	}
 	if r.skipped > 0 {
 		// The next routine review brings this forward, as does any change of the sources.
 		l.addReview(r.group, maxReconcileRest, true)

@@ -56,23 +56,63 @@ func (s *store) spareLoop(ctx context.Context) {
 	}
 }
 
-// handOver reports whether a spare may go: a quorum has its successor.
-func (s *store) handOver(ctx context.Context, one spare) bool {
-	cluster, holders := s.ledger.currentMap(), 0
-	for _, id := range cluster.Group(one.successor.Group).GetMembers() {
-		if member := cluster.Store(id); !member.Down && s.supply(ctx, member, one) == nil {
-			holders++
+// inherit takes the groups of which the store holds anything as it joins. Its status counts the columns
+// among them, and their spares, so that an operator can wait for those after a recovery.
+func (l *ledger) inherit(held []uint32) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, group := range held {
+		if placement.IsColumn(group) {
+			l.inheritedColumns[group] = true
+			l.addReview(group, 0, false)
 		}
 	}
-	return holders >= placement.QuorumOf(one.successor.Group)
+}
+
+// handOver reports whether a spare may go. Every store that is up must have its part of
+// the successor's copies or stripe, and that must be enough to outlast one more failure.
+func (s *store) handOver(ctx context.Context, one spare) bool {
+	cluster, holders, failed := s.ledger.currentMap(), 0, false
+	for _, id := range cluster.Group(one.successor.Group).GetMembers() {
+		if member := cluster.Store(id); !member.Down {
+			holders++
+			failed = s.supply(ctx, member, one) != nil || failed
+		}
+	}
+	if failed || holders < placement.QuorumOf(one.successor.Group) {
+		return false
+	}
+	return !placement.IsColumn(one.successor.Group) || s.hasParity(ctx, one.successor)
+}
+
+// hasParity reports whether a piece's stripe has more pieces than it needs, and lacks none at a store that is up.
+func (s *store) hasParity(ctx context.Context, of *pb.Version) bool {
+	found, err := askShard(ctx, s, wire.FindStripe, of.Shard, &pb.FindStripeRequest{Header: s.header(of.Shard), Version: of})
+	if err != nil || found.Stripe == nil {
+		return false
+	}
+	cluster, pieces := s.ledger.currentMap(), 0
+	for _, piece := range placement.Pieces(found.Stripe) {
+		if member := cluster.Store(cluster.Group(piece.Group).Members[0]); !member.Down {
+			if held, _ := s.askHeld(ctx, member, piece); !held {
+				return false
+			}
+			pieces++
+		}
+	}
+	return pieces > len(found.Stripe.Entries)
+}
+
+func (s *store) askHeld(ctx context.Context, member *pb.Store, version *pb.Version) (bool, error) {
+	call, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
+	reply, err := wire.Measure.Call(call, s.node, member.Address, &pb.MeasureRequest{Store: member.Id, Versions: []*pb.Version{version}})
+	return len(reply.GetSizes()) == 1 && reply.Sizes[0].Length > 0, err
 }
 
 // supply gives a member the successor of a spare, unless it has that.
 func (s *store) supply(ctx context.Context, member *pb.Store, one spare) error {
-	call, cancel := context.WithTimeout(ctx, askLimit)
-	defer cancel()
-	held, err := wire.Measure.Call(call, s.node, member.Address, &pb.MeasureRequest{Store: member.Id, Versions: []*pb.Version{one.successor}})
-	if err != nil || len(held.Sizes) == 1 && held.Sizes[0].Length > 0 {
+	if held, err := s.askHeld(ctx, member, one.successor); held || err != nil {
 		return err
 	}
 	about, data, err := s.readOwn(one.piece, engine.Range{Length: realm.ObjectSize})

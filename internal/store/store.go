@@ -270,6 +270,7 @@ func (s *store) join(ctx context.Context, config Config, dir *directory) error {
 	s.heedRecovery(reply.Recovery)
 	s.id, s.incarnation, s.key = reply.Id, reply.Incarnation, warrant.NewKey(reply.Secret)
 	s.ledger.join(reply)
+	s.ledger.inherit(s.heldGroups())
 	close(s.joined)
 	s.log.Info("joined", "store", s.id, "incarnation", s.incarnation, "versions", s.engine.Stats().Versions)
 	return nil

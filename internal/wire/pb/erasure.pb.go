@@ -577,6 +577,7 @@ type EncodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stripe        *Stripe                `protobuf:"bytes,1,opt,name=stripe,proto3" json:"stripe,omitempty"`
 	MapPosition   uint64                 `protobuf:"varint,2,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
+	Urgent        bool                   `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"` // The versions have lost their parity.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +624,13 @@ func (x *EncodeRequest) GetMapPosition() uint64 {
 		return x.MapPosition
 	}
 	return 0
+}
+
+func (x *EncodeRequest) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
 }
 
 type EncodeReply struct {
@@ -1104,10 +1112,11 @@ const file_erasure_proto_rawDesc = "" +
 	"\x05sizes\x18\x01 \x03(\v2\x1a.realmfs.MeasureReply.SizeR\x05sizes\x1a4\n" +
 	"\x04Size\x12\x16\n" +
 	"\x06length\x18\x01 \x01(\rR\x06length\x12\x14\n" +
-	"\x05share\x18\x02 \x01(\rR\x05share\"[\n" +
+	"\x05share\x18\x02 \x01(\rR\x05share\"s\n" +
 	"\rEncodeRequest\x12'\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x0f.realmfs.StripeR\x06stripe\x12!\n" +
-	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\"|\n" +
+	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12\x16\n" +
+	"\x06urgent\x18\x03 \x01(\bR\x06urgent\"|\n" +
 	"\vEncodeReply\x12'\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x0f.realmfs.StripeR\x06stripe\x120\n" +
 	"\aholders\x18\x02 \x03(\v2\x16.realmfs.Staged.HolderR\aholders\x12\x12\n" +

@@ -3359,8 +3359,9 @@ func (x *SetLock) GetTest() bool {
 type JudgeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Versions      []*Version             `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`        // At most wire.MaxVersionsPerPage.
-	Sourceless    bool                   `protobuf:"varint,120,opt,name=sourceless,proto3" json:"sourceless,omitempty"` // For wire.GoneAfter, the store has found no copy of one of them, though its group is up.
+	Versions      []*Version             `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`                                          // At most wire.MaxVersionsPerPage.
+	Sourceless    bool                   `protobuf:"varint,120,opt,name=sourceless,proto3" json:"sourceless,omitempty"`                                   // For wire.GoneAfter, the store has found no copy of one of them, though its group is up.
+	BrokenStripes []uint64               `protobuf:"varint,390,rep,packed,name=broken_stripes,json=brokenStripes,proto3" json:"broken_stripes,omitempty"` // Those of which the store has found too few pieces to rebuild its own.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3414,6 +3415,13 @@ func (x *JudgeRequest) GetSourceless() bool {
 		return x.Sourceless
 	}
 	return false
+}
+
+func (x *JudgeRequest) GetBrokenStripes() []uint64 {
+	if x != nil {
+		return x.BrokenStripes
+	}
+	return nil
 }
 
 type JudgeReply struct {
@@ -5358,13 +5366,14 @@ const file_shard_proto_rawDesc = "" +
 	"\aSetLock\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12!\n" +
 	"\x04lock\x18\x02 \x01(\v2\r.realmfs.LockR\x04lock\x12\x12\n" +
-	"\x04test\x18\x03 \x01(\bR\x04test\"\x85\x01\n" +
+	"\x04test\x18\x03 \x01(\bR\x04test\"\xad\x01\n" +
 	"\fJudgeRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12,\n" +
 	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\x12\x1e\n" +
 	"\n" +
 	"sourceless\x18x \x01(\bR\n" +
-	"sourceless\"\xaf\x02\n" +
+	"sourceless\x12&\n" +
+	"\x0ebroken_stripes\x18\x86\x03 \x03(\x04R\rbrokenStripes\"\xaf\x02\n" +
 	"\n" +
 	"JudgeReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x127\n" +

@@ -1025,16 +1025,19 @@ type StoreStatus struct {
 	Groups       []*GroupStatus `protobuf:"bytes,151,rep,name=groups,proto3" json:"groups,omitempty"`                                  // Those of which it holds or lacks anything, by id.
 	GarbageBytes uint64         `protobuf:"varint,152,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"` // What compaction would return if the store were full.
 	// What repair could still put here. Unlike a client, it may use the margin.
-	RoomBytes     uint64 `protobuf:"varint,153,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
-	OutOfRoom     bool   `protobuf:"varint,154,opt,name=out_of_room,json=outOfRoom,proto3" json:"out_of_room,omitempty"`     // For some seconds, no copy that it fetched has fitted.
-	HungSeconds   uint32 `protobuf:"varint,155,opt,name=hung_seconds,json=hungSeconds,proto3" json:"hung_seconds,omitempty"` // For how long its disk has not answered, once that is too long.
-	LatelyFull    bool   `protobuf:"varint,157,opt,name=lately_full,json=latelyFull,proto3" json:"lately_full,omitempty"`    // It is full, or was so lately that clients may still think so.
-	SpareBytes    uint64 `protobuf:"varint,280,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`    // Its margin, or the free bytes that nobody has reserved if those are fewer.
-	Listed        uint64 `protobuf:"varint,156,opt,name=listed,proto3" json:"listed,omitempty"`                              // Names that it has had from the shards since it started.
-	Reads         uint64 `protobuf:"varint,200,opt,name=reads,proto3" json:"reads,omitempty"`                                // Served from its disk since it started.
-	ProxyReads    uint64 `protobuf:"varint,201,opt,name=proxy_reads,json=proxyReads,proto3" json:"proxy_reads,omitempty"`    // Served as a proxy since it started.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RoomBytes   uint64 `protobuf:"varint,153,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
+	OutOfRoom   bool   `protobuf:"varint,154,opt,name=out_of_room,json=outOfRoom,proto3" json:"out_of_room,omitempty"`     // For some seconds, no copy that it fetched has fitted.
+	HungSeconds uint32 `protobuf:"varint,155,opt,name=hung_seconds,json=hungSeconds,proto3" json:"hung_seconds,omitempty"` // For how long its disk has not answered, once that is too long.
+	LatelyFull  bool   `protobuf:"varint,157,opt,name=lately_full,json=latelyFull,proto3" json:"lately_full,omitempty"`    // It is full, or was so lately that clients may still think so.
+	SpareBytes  uint64 `protobuf:"varint,280,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`    // Its margin, or the free bytes that nobody has reserved if those are fewer.
+	Listed      uint64 `protobuf:"varint,156,opt,name=listed,proto3" json:"listed,omitempty"`                              // Names that it has had from the shards since it started.
+	Reads       uint64 `protobuf:"varint,200,opt,name=reads,proto3" json:"reads,omitempty"`                                // Served from its disk since it started.
+	ProxyReads  uint64 `protobuf:"varint,201,opt,name=proxy_reads,json=proxyReads,proto3" json:"proxy_reads,omitempty"`    // Served as a proxy since it started.
+	// Pieces that it had when it joined, that no stripe names, and that it cannot yet let go.
+	// Each column that it has yet to compare with the shards adds 1.
+	UnsettledPieces uint64 `protobuf:"varint,390,opt,name=unsettled_pieces,json=unsettledPieces,proto3" json:"unsettled_pieces,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoreStatus) Reset() {
@@ -1252,6 +1255,13 @@ func (x *StoreStatus) GetReads() uint64 {
 func (x *StoreStatus) GetProxyReads() uint64 {
 	if x != nil {
 		return x.ProxyReads
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetUnsettledPieces() uint64 {
+	if x != nil {
+		return x.UnsettledPieces
 	}
 	return 0
 }
@@ -1621,7 +1631,7 @@ const file_store_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12$\n" +
 	"\x04base\x18\x02 \x01(\v2\x10.realmfs.VersionR\x04base\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12#\n" +
-	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\xce\x06\n" +
+	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\xfa\x06\n" +
 	"\vStoreStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1b\n" +
@@ -1657,7 +1667,8 @@ const file_store_proto_rawDesc = "" +
 	"\x06listed\x18\x9c\x01 \x01(\x04R\x06listed\x12\x15\n" +
 	"\x05reads\x18\xc8\x01 \x01(\x04R\x05reads\x12 \n" +
 	"\vproxy_reads\x18\xc9\x01 \x01(\x04R\n" +
-	"proxyReads\"\xb9\x01\n" +
+	"proxyReads\x12*\n" +
+	"\x10unsettled_pieces\x18\x86\x03 \x01(\x04R\x0funsettledPieces\"\xb9\x01\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +

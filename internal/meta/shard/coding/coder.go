@@ -53,51 +53,30 @@ type Coder struct {
 	lastStripe uint64 // The last id that was given out. Only Run uses it.
 
 	mu     sync.Mutex
-	staged uint64  // The newest stripe of which a store has a staged piece.
-	done   outcome // Of the last pass that has ended.
-	left   int64   // The bytes that the present pass has yet to code, or that the last one could not.
+	staged uint64          // The newest stripe of which a store has a staged piece.
+	broken map[uint64]bool // Stripes of which a store cannot rebuild its piece.
+	done   outcome         // Of the last pass that has ended.
+	left   int64           // The bytes that the present pass has yet to code, or that the last one could not.
 }
 
 // New returns a coder that does nothing until Run.
 func New(id realm.Shard, shard Shard, node *wire.Node, log *slog.Logger) *Coder {
-	return &Coder{id: id, shard: shard, node: node, log: log}
+	return &Coder{id: id, shard: shard, node: node, log: log, broken: map[uint64]bool{}}
 }
 
 // Run returns when the context ends, which must be no later than the leadership does.
 func (c *Coder) Run(ctx context.Context) {
-	for rest := minRest; wire.Sleep(ctx, rest) == nil; {
-		rest = minRest
-		c.abandonStaged(ctx)
-		if p := c.nextPass(); p != nil {
-			if left := p.run(ctx); left > 0 {
-				rest += retryRest
-			}
-			rest = max(rest, restPerScan*p.scanning-time.Since(p.began))
+	for due := time.Now(); wire.Sleep(ctx, minRest) == nil; {
+		if c.heedStores(ctx); time.Now().Before(due) {
+			continue
 		}
-	}
-}
-
-// NoteStaged takes the id of a stripe that is not sealed, and of which a store has a piece.
-func (c *Coder) NoteStaged(stripe uint64) {
-	if stripe > placement.MaxStripe/4*3 {
-		return // No leader gives out such an id, and abandoning it would leave too few.
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.staged = max(c.staged, stripe)
-}
-
-// abandonStaged lets the stores drop the pieces of stripes that have failed, or that an earlier leader has begun.
-// It runs between passes, when this leader has none under way.
-func (c *Coder) abandonStaged(ctx context.Context) {
-	c.mu.Lock()
-	staged := c.staged
-	c.staged = 0
-	c.mu.Unlock()
-	var open bool
-	c.shard.View(func(s State) { open = staged > 0 && s.Serving && staged >= s.StripeTotals().Next })
-	if open {
-		_ = c.seal(ctx, staged, nil) // After a failure the store asks again.
+		if p := c.nextPass(); p != nil {
+			var rest time.Duration
+			if left := p.run(ctx); left > 0 {
+				rest = retryRest
+			}
+			due = time.Now().Add(max(rest, restPerScan*p.scanning-time.Since(p.began)))
+		}
 	}
 }
 
@@ -112,7 +91,6 @@ func (c *Coder) nextPass() (p *pass) {
 		defer c.mu.Unlock()
 		if s.Serving && inUse(s) && (s.Index != c.done.index || c.backlogLocked(s) > 0) {
 			p = newPass(c, s)
-			c.lastStripe = max(c.lastStripe, s.StripeTotals().Next)
 		}
 	})
 	return p

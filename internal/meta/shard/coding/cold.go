@@ -128,11 +128,12 @@ func (p *pass) measure(ctx context.Context, entries []*pb.Stripe_Entry) (worthy 
 	return worthy
 }
 
-// askSizes asks one member of each version's group. A size is nil if that gave no answer.
+// askSizes asks one member of each version's group, or of the column in its label. A size is nil if that gave no answer.
 func (p *pass) askSizes(ctx context.Context, entries []*pb.Stripe_Entry) []*pb.MeasureReply_Size {
 	cluster, byStore := p.cluster(), map[uint32][]int{}
 	for i, entry := range entries {
-		up := slices.DeleteFunc(slices.Clone(cluster.Group(entry.Version.Group).GetMembers()), func(id uint32) bool { return cluster.Store(id).GetDown() })
+		members := cluster.Group(placement.Stored(entry.Version).Group).GetMembers()
+		up := slices.DeleteFunc(slices.Clone(members), func(id uint32) bool { return cluster.Store(id).GetDown() })
 		if len(up) > 0 {
 			store := up[rand.IntN(len(up))]
 			byStore[store] = append(byStore[store], i)
@@ -146,7 +147,7 @@ func (p *pass) askSizes(ctx context.Context, entries []*pb.Stripe_Entry) []*pb.M
 		calls.Go(func() {
 			request := &pb.MeasureRequest{Store: store}
 			for _, i := range indexes {
-				request.Versions = append(request.Versions, entries[i].Version)
+				request.Versions = append(request.Versions, placement.Stored(entries[i].Version))
 			}
 			if reply, _ := wire.Measure.Call(ctx, p.node, cluster.Store(store).GetAddress(), request); len(reply.GetSizes()) == len(indexes) {
 				for j, i := range indexes {

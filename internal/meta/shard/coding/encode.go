@@ -82,7 +82,7 @@ func (p *pass) code(ctx context.Context, stripes [][]*pb.Stripe_Entry) {
 			}
 			failures.Store(0)
 			coded.Add(sum(encoded.Stripe.Entries))
-			if p.addLeft(-sum(encoded.Stripe.Entries)); encoded.Busy {
+			if p.addLeft(-sum(encoded.Stripe.Entries)); encoded.Busy && !p.urgent {
 				_ = wire.Sleep(ctx, min(busyRest*took, maxBusyRest))
 			}
 			return nil
@@ -94,12 +94,16 @@ func (p *pass) code(ctx context.Context, stripes [][]*pb.Stripe_Entry) {
 	p.failed += sum(slices.Concat(stripes...)) - coded.Load()
 }
 
-// newStripe numbers stripes by the clock, so that a shard which has lost commands is unlikely to use an id again.
+// newID numbers stripes by the clock, so that a shard which has lost commands is unlikely to use an id again.
 // That would only delay the freeing of pieces, since equal names of pieces still mean equal bytes.
+func (c *Coder) newID() uint64 {
+	c.lastStripe = max(c.lastStripe+1, uint64(min(max(time.Now().UnixMilli(), 0), placement.MaxStripe/2)))
+	return c.lastStripe
+}
+
 func (p *pass) newStripe(set placement.Set, entries []*pb.Stripe_Entry) *pb.Stripe {
-	p.lastStripe = max(p.lastStripe+1, uint64(min(max(time.Now().UnixMilli(), 0), placement.MaxStripe/2)))
 	return &pb.Stripe{
-		Id: p.lastStripe, Shard: uint32(p.id), Set: set.ID(), Rotation: rand.Uint32N(uint32(len(set))),
+		Id: p.newID(), Shard: uint32(p.id), Set: set.ID(), Rotation: rand.Uint32N(uint32(len(set))),
 		DataColumns: uint32(p.width.Data), ParityColumns: uint32(p.width.Parity), Entries: entries,
 	}
 }
@@ -109,7 +113,7 @@ func (p *pass) encode(ctx context.Context, cluster *placement.Map, set placement
 	ctx, cancel := context.WithTimeout(ctx, encodeLimit)
 	defer cancel()
 	encoder := cluster.Store(set[stripe.Rotation].Members[0])
-	return wire.Encode.Call(ctx, p.node, encoder.Address, &pb.EncodeRequest{Stripe: stripe, MapPosition: uint64(cluster.Position)})
+	return wire.Encode.Call(ctx, p.node, encoder.Address, &pb.EncodeRequest{Stripe: stripe, MapPosition: uint64(cluster.Position), Urgent: p.urgent})
 }
 
 // setChooser remembers which sets can take stripes under one map.

@@ -28,6 +28,7 @@ type pass struct {
 	width   placement.Width
 	backups []realm.Position
 	newest  uint64 // Stripes from this id on are the pass's own.
+	urgent  bool   // It only rescues versions, and gives way to nothing.
 
 	scanning time.Duration // How long it has read records.
 	turnEnds time.Time
@@ -39,6 +40,7 @@ func newPass(c *Coder, s State) *pass {
 		Coder: c, outcome: outcome{began: time.Now(), index: s.Index, causes: causesOf(s)},
 		policy: s.Cluster.Coding, width: placement.WidthOf(s.Cluster.Coding), backups: s.Backups(), newest: s.StripeTotals().Next,
 	}
+	c.lastStripe = max(c.lastStripe, p.newest)
 	p.young.step = time.Duration(p.policy.AfterNanoseconds) / time.Duration(len(p.young.bytes))
 	return p
 }
@@ -72,6 +74,7 @@ func scan[R, T any](ctx context.Context, p *pass, list func(records.Reader, kv.K
 	return func(yield func(T) bool) {
 		var after kv.Key
 		for count := scanPage; count == scanPage; {
+			p.heedStores(ctx)
 			var r records.Reader
 			var frozen *kv.State
 			p.shard.View(func(s State) { r, frozen = s.FreezeSnapshot(realm.Live) })

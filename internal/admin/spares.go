@@ -1,0 +1,77 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// A recovery may forget stripes whose copies are gone. The stores then put the bytes of those
+// pieces where the shards expect them (store/spares.go). Until then that data has one copy, and looks lost.
+
+// sparesPatience is how long the stores may make no progress with that.
+const sparesPatience = time.Minute
+
+// awaitSpares returns 0 once the stores that are up have finished, or else about how many pieces they are stuck with.
+func awaitSpares(ctx context.Context, router *wire.Router) (left uint64, _ error) {
+	for changed := time.Now(); time.Since(changed) < sparesPatience; {
+		count, err := countSpares(ctx, router)
+		if err != nil || count == 0 {
+			return 0, err
+		} else if count != left {
+			left, changed = count, time.Now()
+		}
+		if err := wire.Sleep(ctx, wire.HeartbeatEvery); err != nil {
+			return 0, err
+		}
+	}
+	return left, nil
+}
+
+// countSpares adds 1 for each store that may have some, and has yet to look.
+func countSpares(ctx context.Context, router *wire.Router) (count uint64, _ error) {
+	timeline, err := ask(ctx, router, wire.TimelineStatus, realm.Timeline, &pb.Empty{})
+	if err != nil || timeline.Recovery == nil {
+		return 0, err
+	}
+	stores := new(placement.Map).With(timeline.Map).Present()
+	statuses := make([]*pb.StoreStatus, len(stores))
+	fanOut(stores, func(i int, store *pb.Store) {
+		statuses[i], _ = call(ctx, router.Node, store.Address, wire.StoreStatus, &pb.Empty{}, askLimit) // Silence is weighed below.
+	})
+	// The map may have forgotten that anything was coded, so only the stores can tell.
+	if slices.ContainsFunc(statuses, func(s *pb.StoreStatus) bool { return s != nil }) && !slices.ContainsFunc(statuses, hasPieces) {
+		return 0, nil
+	}
+	for i, status := range statuses {
+		count += status.GetUnsettledPieces()
+		if status.GetIncarnation() < timeline.Recovery.Era && (status != nil || !stores[i].Down) {
+			count++
+		}
+	}
+	return count, nil
+}
+
+func hasPieces(status *pb.StoreStatus) bool {
+	return slices.ContainsFunc(status.GetGroups(), func(group *pb.GroupStatus) bool { return placement.IsColumn(group.Id) })
+}
+
+// explainSpares speaks only while some data has no source, since most unsettled pieces are needed by nobody.
+func (s *survey) explainSpares() {
+	holders := s.storesThat(func(store StoreReport) bool { return store.status.GetUnsettledPieces() > 0 })
+	lacking := s.storesThat(func(store StoreReport) bool {
+		return slices.ContainsFunc(store.status.GetGroups(), func(group *pb.GroupStatus) bool { return group.Sourceless > 0 })
+	})
+	if s.Recovery != nil && len(holders) > 0 && len(lacking) > 0 {
+		s.Ill(Trouble{
+			What:     s.describe(holders, "has", "have") + " coded pieces that no stripe names, and that may be the only copies of some data",
+			Response: "the stores copy them to where the shards expect them, and reads of that data may fail until then",
+			Advice:   "wipe and remove no store; if this lasts, start the stores that are down, or make room",
+		})
+	}
+}

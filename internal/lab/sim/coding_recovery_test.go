@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+// forgetStripes codes some files, and puts the metas back to before that. With recoded, they
+// go back to before the survivors of a deletion moved to new stripes.
+func (s *coldStore) forgetStripes(recoded bool, meanwhile func()) {
+	if s.fill("/a", 30, 1000, 9000); recoded {
+		s.code()
+	}
+	s.atRest()
+	old := s.backUp(0)
+	if recoded {
+		s.deleteHalf()
+	}
+	s.code()
+	meanwhile()
+	s.must(old.restore(s.ctx))
+	_, err := s.awaitRecovery(s.ctx)
+	s.must(err)
+}
+
+// refuseCopies lets no store give another a copy or a piece.
+func (s *coldStore) refuseCopies() {
+	s.Net.SetHook(func(call simnet.Call) simnet.Fate {
+		if call.Request.Method == wire.PutCopy.ID {
+			return simnet.Fate{Message: []byte{}}
+		}
+		return simnet.Fate{}
+	})
+}
+
+func (s *coldStore) lostFiles() (paths []string) {
+	report, err := admin.Fsck(s.ctx, s.Net.Node("operator"), Names(s.Metas), admin.FsckOptions{Patience: time.Second})
+	s.must(err)
+	for _, file := range report.LostFiles {
+		paths = append(paths, file.Path)
+	}
+	return paths
+}
+
+func TestAcceptingARecoveryWaitsUntilForgottenStripesAreReplaced(t *testing.T) {
+	for _, recoded := range []bool{false, true} {
+		t.Run(fmt.Sprint("recoded=", recoded), func(t *testing.T) {
+			withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
+				s.forgetStripes(recoded, s.refuseCopies)
+				defer time.AfterFunc(10*time.Second, func() { s.Net.SetHook(nil) }).Stop()
+				s.must(s.acceptRecovery(s.ctx))
+				wipeAll(s.Stores[0], s.Stores[1])
+				s.checkFiles()
+			})
+		})
+	}
+}
+
+func TestOperatorsAreToldOfPiecesThatAreTheOnlyCopies(t *testing.T) {
+	withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
+		s.forgetStripes(false, s.refuseCopies)
+		if err := s.acceptRecovery(s.ctx); !strings.Contains(fmt.Sprint(err), "only copies") {
+			s.t.Errorf("accepting the recovery gives %v, though no piece can be copied", err)
+		}
+		report, err := s.status(s.ctx)
+		if s.must(err); !strings.Contains(fmt.Sprint(report.Problems), "only copies") {
+			s.t.Errorf("the problems are %q", report.Problems)
+		}
+		defer time.AfterFunc(20*time.Second, func() { s.Net.SetHook(nil) }).Stop()
+		if lost := s.lostFiles(); len(lost) > 0 {
+			s.t.Errorf("fsck calls %q lost, though their pieces were on their way", lost)
+		}
+	})
+}
+
+func TestSurvivorsOfForgottenStripesGetParityBeforeTheRecoveryIsAccepted(t *testing.T) {
+	withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
+		s.forgetStripes(true, func() {})
+		for pair := range slices.Chunk(s.Stores[:4], 2) {
+			time.Sleep(20 * time.Second)
+			wipeAll(pair...)
+		}
+		s.checkFiles()
+	})
+}
+
+func TestSurvivorsOfBrokenStripesGetParityWithoutAnOperator(t *testing.T) {
+	withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
+		s.fill("/a", 40, 1000, 9000)
+		s.code()
+		wipeAll(s.Stores[:3]...)
+		lost := s.unreadable()
+		wipeAll(s.Stores[3:5]...)
+		if still := s.unreadable(); len(lost) == 0 || !slices.Equal(lost, still) || !slices.Equal(lost, s.lostFiles()) {
+			s.t.Errorf("%q were lost, and after two more failures %q give EIO", lost, still)
+		}
+	})
+}
+
+// Parity is of no use without its stripe's record. Only the copies that a backup keeps make up for a lost store then.
+func TestARecoveryThatForgetsStripesWhileAStoreIsLost(t *testing.T) {
+	for _, backedUp := range []bool{false, true} {
+		withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
+			if s.fill("/kept", 60, 1000, 2000); backedUp {
+				_, err := s.createBackup(s.ctx, simdisk.New(DiskCapacity), "/vault", 1)
+				s.must(err)
+			}
+			s.forgetStripes(false, func() {
+				for _, meta := range s.Metas {
+					meta.Kill()
+				}
+				wipeAll(s.Stores[0])
+			})
+			lost := s.unreadable()
+			if named := s.lostFiles(); !slices.Equal(lost, named) || backedUp && strings.Contains(fmt.Sprint(lost), "/kept") {
+				s.t.Errorf("%q give EIO, and fsck names %q", lost, named)
+			}
+		})
+	}
+}
+
+func TestDeadStoresCanBeRemovedThoughTooFewDomainsAreLeft(t *testing.T) {
+	withColdStore(t, Options{Stores: 8, Shards: 1}, func(s *coldStore) {
+		s.fill("/a", 20, 1000, 9000)
+		s.code()
+		s.Stores[0].Kill()
+		s.Stores[1].Kill()
+		time.Sleep(20 * time.Second)
+		for _, dead := range s.Stores[:2] {
+			leaver, err := s.selectStore(s.ctx, dead)
+			s.must(errors.Join(err, leaver.Drain(s.ctx, func(int) {}), leaver.Remove(s.ctx)))
+		}
+		s.beginCoding()
+		if width := s.atRest().Erasure.Width().String(); width != "3+2" {
+			s.t.Errorf("with six domains left, the width is %s", width)
+		}
+		wipeAll(s.Stores[2], s.Stores[3])
+		s.checkFiles()
+	})
+}

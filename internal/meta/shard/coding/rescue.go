@@ -1,0 +1,100 @@
+package coding
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// The stores tell of two things that cannot wait for the next pass, which on a large shard may be hours away.
+// They keep telling until each is dealt with, so a note that is dropped does no harm.
+
+// heedStores must be called only while this leader has no stripe under way.
+func (c *Coder) heedStores(ctx context.Context) {
+	c.abandonStaged(ctx)
+	c.rescue(ctx)
+}
+
+// NoteStaged takes the id of a stripe that is not sealed, and of which a store has a piece.
+func (c *Coder) NoteStaged(stripe uint64) {
+	if stripe > placement.MaxStripe/4*3 {
+		return // No leader gives out such an id, and abandoning it would leave too few.
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.staged = max(c.staged, stripe)
+}
+
+// abandonStaged lets the stores drop the pieces of stripes that have failed, or that an earlier leader has begun.
+// It takes all ids up to the present, since the stores may not have found the newest of those yet.
+func (c *Coder) abandonStaged(ctx context.Context) {
+	c.mu.Lock()
+	staged := c.staged
+	c.staged = 0
+	c.mu.Unlock()
+	var open bool
+	c.shard.View(func(s State) { open = staged > 0 && s.Serving && staged >= s.StripeTotals().Next })
+	if open {
+		c.lastStripe = max(c.lastStripe, staged)
+		_ = c.seal(ctx, c.newID(), nil) // After a failure the store asks again.
+	}
+}
+
+// NoteBroken takes stripes that have too few pieces left for a rebuild.
+func (c *Coder) NoteBroken(stripes []uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, id := range stripes {
+		if len(c.broken) < maxBroken {
+			c.broken[id] = true
+		}
+	}
+}
+
+const maxBroken = 1 << 16
+
+// rescue moves what is left of broken stripes to new ones, since one more failure would lose it.
+// A broken stripe keeps all its pieces while any version is left in it, so a store that returns still completes it.
+func (c *Coder) rescue(ctx context.Context) {
+	c.mu.Lock()
+	broken := slices.Sorted(maps.Keys(c.broken))
+	clear(c.broken)
+	c.mu.Unlock()
+	for ids := range slices.Chunk(broken, stripesPerWindow) {
+		var p *pass
+		c.shard.View(func(s State) {
+			if s.Serving && inUse(s) {
+				p = newPass(c, s)
+			}
+		})
+		if p == nil || ctx.Err() != nil {
+			return
+		}
+		p.urgent, p.turnEnds = true, time.Now().Add(minTurn)
+		if _, set := p.nextSet(); set != nil {
+			p.code(ctx, arrange(p.survivors(ctx, ids), p.width))
+		}
+	}
+}
+
+// survivors returns the live entries of some stripes whose own pieces are sound.
+func (p *pass) survivors(ctx context.Context, stripes []uint64) (sound []*pb.Stripe_Entry) {
+	var live []*pb.Stripe_Entry
+	for _, id := range stripes {
+		p.shard.View(func(s State) {
+			if stripe := s.Stripe(id); stripe != nil {
+				live = append(live, weigh(stripe, nil, p.width).movable...)
+			}
+		})
+	}
+	for i, size := range p.askSizes(ctx, live) {
+		if size.GetLength() > 0 {
+			sound = append(sound, live[i])
+		}
+	}
+	return sound
+}
