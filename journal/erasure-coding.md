@@ -95,6 +95,27 @@ On a busy machine, 150 files of up to 4 MB took 1.34 bytes for each, and 1.38 af
 - A late "keep" for a copy made a store fetch it back from the stripe. Repair now asks the shard first.
 - `coding_backlog` was 0 for a moment after the snapshots that shared a version's blocks had gone.
 
+## A second reading
+
+Somebody who had written none of it read it all. The way from copies to a sealed stripe held. Five faults lay around it, and the first four each have a test in `sim/coding_recovery_test.go` that failed before.
+
+| Fault | Now |
+|---|---|
+| After a recovery that forgot stripes, `accept-recovery` returned while data had one copy, and `fsck` called all of it lost. Wiping two stores then lost 6 of 30 files. | Stores count the pieces that they had when they joined and have yet to settle. Both commands wait for that, `status` tells, and such a store cannot be removed. |
+| A spare piece went as soon as one successor had its bytes, even if that one's stripe had no parity left. | It stays until the successor's stripe lacks nothing at any store that is up, and can spare a piece. |
+| The survivors of a stripe with too few pieces kept one copy until an operator gave up the rest. | A store that cannot rebuild a piece tells the shard, which moves the survivors at once, also during a recovery. |
+| With two of 14 stores dead for good, neither could be removed, and so no narrower code chosen. | Draining a store that is down is not refused for the code's sake. |
+| Forgotten stripes were given up only between passes, which on a large shard are hours apart. | The coder attends to that twice a second, and between the pages of a scan. |
+
+A version that moves to a new stripe is now also held against its old stripe's checksum. Before, only its piece's own checksums counted.
+
+Accepting a recovery comes before the wait, not after it. On a full cluster, the room for the copies may have to come from what accepting frees.
+
+Two things were judged and left. Labels are rewritten in place, but no reader can get other bytes by one: a piece's name has the version's session, number, group and 64 bits of its digest, whatever the label says.
+And those 64 bits are all that a name has without TLS. With TLS the digest is a MAC, so a collision takes 2^32 writes to a store, and would only confuse two versions that the same session wrote under one number.
+
+Parity that described its own stripe would survive a forgotten seal together with a lost store. A piece has no room for that, so it would take three more writes and index entries for each stripe, and 4% more room for files of 4 kB. Backups cover the case at no cost, so it was not built.
+
 ## Can the tests fail?
 
 Nine mistakes are planted in `internal/lab/sim/testdata/coding-*.patch`, and each fails its test. Three were missed at first: the spare pieces and the trash had repaired the damage.

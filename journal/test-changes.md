@@ -994,3 +994,4 @@ Somebody who wrote none of them read these changes, and `verdicts.go` and `judge
 - `TestCoding`, the other tests in `sim/coding*_test.go`, `torture --erasure` and the planted bugs `coding-*.patch` are new. The whole check has one more run, at its end, so no other run's seed moves.
 - Three planted bugs were missed at first, since spare pieces and the trash made up for them. `TestAStripeStaysWholeUntilItsSuccessorIsSealed` now lets no piece be staged, and `TestPiecesWaitForALateSeal` counts the bytes before the seal.
 - The test of roles admits `SetCoding` and `FindStripe` for administrators. The stores of placement's tests also report columns.
+- The second reader checked the entries above, and added `sim/coding_recovery_test.go`. `TestARecoveryThatForgetsStripesLosesNoData` shares its set-up with those, unchanged. The tests with a `coldStore` run in parallel.

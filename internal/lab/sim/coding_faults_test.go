@@ -108,6 +108,7 @@ func (s *coldStore) beginCoding() {
 }
 
 func TestPowerFailsAtEachStepOfCoding(t *testing.T) {
+	t.Parallel()
 	for _, step := range codingSteps {
 		t.Run(step.name, func(t *testing.T) {
 			withColdStore(t, Options{Stores: 6, Shards: 1}, func(s *coldStore) {
@@ -125,6 +126,7 @@ func TestPowerFailsAtEachStepOfCoding(t *testing.T) {
 
 // While a new stripe cannot be finished, the old one must stay whole, with its dead pieces.
 func TestAStripeStaysWholeUntilItsSuccessorIsSealed(t *testing.T) {
+	t.Parallel()
 	withColdStore(t, Options{Stores: 6, Shards: 1}, func(s *coldStore) {
 		s.fill("/a", 30, 1000, 9000)
 		s.code()
@@ -149,6 +151,7 @@ func TestAStripeStaysWholeUntilItsSuccessorIsSealed(t *testing.T) {
 }
 
 func TestLateAndRepeatedCallsHarmNoStripe(t *testing.T) {
+	t.Parallel()
 	withColdStore(t, Options{Stores: 6, Shards: 1}, func(s *coldStore) {
 		var mu sync.Mutex
 		var calls []simnet.Call
@@ -178,6 +181,7 @@ func TestLateAndRepeatedCallsHarmNoStripe(t *testing.T) {
 
 // The stores ask about their pieces before the shard has heard that the stripe is ready.
 func TestPiecesWaitForALateSeal(t *testing.T) {
+	t.Parallel()
 	withColdStore(t, Options{Stores: 6, Shards: 1}, func(s *coldStore) {
 		s.fill("/a", 3, 5000, 5000)
 		reply := make(chan struct{})
@@ -201,6 +205,7 @@ func TestPiecesWaitForALateSeal(t *testing.T) {
 
 // Stores that acknowledged their pieces lose them before the shard hears of that.
 func TestAStripeIsNotSealedIfItsStoresHaveRestarted(t *testing.T) {
+	t.Parallel()
 	withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
 		s.fill("/a", 1, 5000, 5000)
 		var others []*Server // At least three of them get a piece.
@@ -248,6 +253,7 @@ func (s *coldStore) liesWithin(stripe *pb.Stripe, stores []*Server) bool {
 
 // The parity is damaged together with its checksums, as if the store that made it had bad memory.
 func TestNoCopyGoesForParityThatDoesNotDecode(t *testing.T) {
+	t.Parallel()
 	withColdStore(t, Options{Stores: 6, Shards: 1}, func(s *coldStore) {
 		s.fill("/a", 6, 5000, 5000)
 		var spoilt atomic.Int64
@@ -275,20 +281,11 @@ func TestNoCopyGoesForParityThatDoesNotDecode(t *testing.T) {
 
 // The metas go back to before coding was enabled, or to before the survivors of a deletion moved to new stripes.
 func TestARecoveryThatForgetsStripesLosesNoData(t *testing.T) {
+	t.Parallel()
 	for _, recoded := range []bool{false, true} {
 		withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
-			if s.fill("/a", 30, 1000, 9000); recoded {
-				s.code()
-			}
-			s.atRest()
-			old := s.backUp(0)
-			if recoded {
-				s.deleteHalf()
-			}
-			s.code()
-			s.must(old.restore(s.ctx))
-			_, err := s.awaitRecovery(s.ctx)
-			s.must(errors.Join(err, s.acceptRecovery(s.ctx)))
+			s.forgetStripes(recoded, func() {})
+			s.must(s.acceptRecovery(s.ctx))
 			s.checkFiles()
 			// The deleted files are back, without their data.
 			for i := range 30 {
@@ -304,6 +301,7 @@ func TestARecoveryThatForgetsStripesLosesNoData(t *testing.T) {
 }
 
 func TestBackupsKeepTheCopiesAndTheStripesThatTheyKnow(t *testing.T) {
+	t.Parallel()
 	withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
 		s.fill("/coded", 20, 1000, 1000)
 		s.code()
@@ -338,6 +336,7 @@ func TestBackupsKeepTheCopiesAndTheStripesThatTheyKnow(t *testing.T) {
 }
 
 func TestExpiringABackupFreesItsStripes(t *testing.T) {
+	t.Parallel()
 	withColdStore(t, Options{Stores: 6, Shards: 1}, func(s *coldStore) {
 		s.fill("/a", 6, 1000, 1000)
 		s.code()

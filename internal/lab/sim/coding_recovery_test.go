@@ -52,6 +52,7 @@ func (s *coldStore) lostFiles() (paths []string) {
 }
 
 func TestAcceptingARecoveryWaitsUntilForgottenStripesAreReplaced(t *testing.T) {
+	t.Parallel()
 	for _, recoded := range []bool{false, true} {
 		t.Run(fmt.Sprint("recoded=", recoded), func(t *testing.T) {
 			withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
@@ -66,6 +67,7 @@ func TestAcceptingARecoveryWaitsUntilForgottenStripesAreReplaced(t *testing.T) {
 }
 
 func TestOperatorsAreToldOfPiecesThatAreTheOnlyCopies(t *testing.T) {
+	t.Parallel()
 	withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
 		s.forgetStripes(false, s.refuseCopies)
 		if err := s.acceptRecovery(s.ctx); !strings.Contains(fmt.Sprint(err), "only copies") {
@@ -83,6 +85,7 @@ func TestOperatorsAreToldOfPiecesThatAreTheOnlyCopies(t *testing.T) {
 }
 
 func TestSurvivorsOfForgottenStripesGetParityBeforeTheRecoveryIsAccepted(t *testing.T) {
+	t.Parallel()
 	withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
 		s.forgetStripes(true, func() {})
 		for pair := range slices.Chunk(s.Stores[:4], 2) {
@@ -94,6 +97,7 @@ func TestSurvivorsOfForgottenStripesGetParityBeforeTheRecoveryIsAccepted(t *test
 }
 
 func TestSurvivorsOfBrokenStripesGetParityWithoutAnOperator(t *testing.T) {
+	t.Parallel()
 	withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
 		s.fill("/a", 40, 1000, 9000)
 		s.code()
@@ -108,6 +112,7 @@ func TestSurvivorsOfBrokenStripesGetParityWithoutAnOperator(t *testing.T) {
 
 // Parity is of no use without its stripe's record. Only the copies that a backup keeps make up for a lost store then.
 func TestARecoveryThatForgetsStripesWhileAStoreIsLost(t *testing.T) {
+	t.Parallel()
 	for _, backedUp := range []bool{false, true} {
 		withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
 			if s.fill("/kept", 60, 1000, 2000); backedUp {
@@ -129,6 +134,7 @@ func TestARecoveryThatForgetsStripesWhileAStoreIsLost(t *testing.T) {
 }
 
 func TestDeadStoresCanBeRemovedThoughTooFewDomainsAreLeft(t *testing.T) {
+	t.Parallel()
 	withColdStore(t, Options{Stores: 8, Shards: 1}, func(s *coldStore) {
 		s.fill("/a", 20, 1000, 9000)
 		s.code()

@@ -196,6 +196,7 @@ func wipeAll(servers ...*Server) {
 }
 
 func TestCodedDataTakesLittleRoomAndGivesItBack(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		stores               int
 		least, fresh, halved float64
@@ -217,6 +218,7 @@ func TestCodedDataTakesLittleRoomAndGivesItBack(t *testing.T) {
 }
 
 func TestDataThatTricklesInEndsInFullStripes(t *testing.T) {
+	t.Parallel()
 	withColdStore(t, Options{Stores: 7, Shards: 1, CodeAfter: time.Second}, func(s *coldStore) {
 		for i := range 12 {
 			s.fill(fmt.Sprint("/", i), 1, 5000, 5000)
@@ -228,6 +230,7 @@ func TestDataThatTricklesInEndsInFullStripes(t *testing.T) {
 }
 
 func TestOnlyColdDataIsCodedAndOnlyWhileEnabled(t *testing.T) {
+	t.Parallel()
 	withColdStore(t, Options{Stores: 6, Shards: 1, CodeAfter: 20 * time.Second}, func(s *coldStore) {
 		s.fill("/old", 3, 1000, 1000)
 		time.Sleep(15 * time.Second)
@@ -247,6 +250,7 @@ func TestOnlyColdDataIsCodedAndOnlyWhileEnabled(t *testing.T) {
 }
 
 func TestACodedVersionIsReadWithOneCall(t *testing.T) {
+	t.Parallel()
 	withColdStore(t, Options{Stores: 6, Shards: 1}, func(s *coldStore) {
 		s.fill("/a", 1, 3*realm.ObjectSize, 3*realm.ObjectSize)
 		early := s.Connect("early")
@@ -275,6 +279,7 @@ func TestACodedVersionIsReadWithOneCall(t *testing.T) {
 }
 
 func TestCodedDataSurvivesThreeOfFourteenStoresAndNotFour(t *testing.T) {
+	t.Parallel()
 	withColdStore(t, Options{Stores: 14, Shards: 1}, func(s *coldStore) {
 		s.fill("/a", 60, 100, 9000)
 		s.snapshot("before")
@@ -323,6 +328,7 @@ func TestCodedDataSurvivesThreeOfFourteenStoresAndNotFour(t *testing.T) {
 }
 
 func TestReadsWaitForStoresThatMayHaveTheMissingPieces(t *testing.T) {
+	t.Parallel()
 	withColdStore(t, Options{Stores: 6, Shards: 1}, func(s *coldStore) {
 		s.fill("/a", 20, 100, 9000)
 		s.code()
@@ -335,6 +341,7 @@ func TestReadsWaitForStoresThatMayHaveTheMissingPieces(t *testing.T) {
 }
 
 func TestColumnsOfDeadAndDrainedStoresMoveElsewhere(t *testing.T) {
+	t.Parallel()
 	withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
 		s.fill("/a", 40, 100, 9000)
 		s.code()
@@ -362,6 +369,7 @@ func TestColumnsOfDeadAndDrainedStoresMoveElsewhere(t *testing.T) {
 }
 
 func TestRottenPiecesAreRebuilt(t *testing.T) {
+	t.Parallel()
 	withColdStore(t, Options{Stores: 6, Shards: 1}, func(s *coldStore) {
 		s.fill("/a", 30, 100_000, 100_000)
 		s.code()
@@ -379,6 +387,7 @@ func TestRottenPiecesAreRebuilt(t *testing.T) {
 }
 
 func TestSnapshotsClonesAndRollbacksOfCodedData(t *testing.T) {
+	t.Parallel()
 	withColdStore(t, Options{Stores: 6}, func(s *coldStore) {
 		s.fill("/a", 6, 3000, 9000)
 		first, shot := s.snapshot("first"), client.Place{Dir: client.Root, Name: "a"}
@@ -415,6 +424,7 @@ func TestSnapshotsClonesAndRollbacksOfCodedData(t *testing.T) {
 }
 
 func TestSnapshotsOfAPatchedObjectStayInCopies(t *testing.T) {
+	t.Parallel()
 	withColdStore(t, Options{Stores: 6, Shards: 1}, func(s *coldStore) {
 		s.fill("/a", 1, 500_000, 500_000)
 		for i := range 10 {
@@ -435,6 +445,7 @@ func TestSnapshotsOfAPatchedObjectStayInCopies(t *testing.T) {
 }
 
 func TestCodingAndDeletingMakeRoomOnAFullCluster(t *testing.T) {
+	t.Parallel()
 	small := func(k int) (string, int64) { return fmt.Sprint("store", k), 16 << 20 }
 	withColdStore(t, Options{Stores: 6, Shards: 1, Place: small}, func(s *coldStore) {
 		frame := s.noise(100_000)
@@ -481,6 +492,7 @@ func TestCodingAndDeletingMakeRoomOnAFullCluster(t *testing.T) {
 }
 
 func TestStatusKnowsOfSets(t *testing.T) {
+	t.Parallel()
 	withColdStore(t, Options{Stores: 6, Shards: 1, CodeAfter: time.Second}, func(s *coldStore) {
 		report := s.atRest()
 		one, two := report.SafeToStop([]string{"store0"}), report.SafeToStop([]string{"store0", "store1"})
