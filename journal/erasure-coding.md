@@ -107,6 +107,9 @@ Somebody who had written none of it read it all. The way from copies to a sealed
 | With two of 14 stores dead for good, neither could be removed, and so no narrower code chosen. | Draining a store that is down is not refused for the code's sake. |
 | Forgotten stripes were given up only between passes, which on a large shard are hours apart. | The coder attends to that twice a second, and between the pages of a scan. |
 
+`TestCodingAndDeletingMakeRoomOnAFullCluster` failed in 3 of 13 runs. Dead bytes were freed only while the map showed every group as full, and a little compaction after an ENOSPC ended that.
+A cluster now also counts as full for ten minutes after a write has found no room. The test is unchanged.
+
 A version that moves to a new stripe is now also held against its old stripe's checksum. Before, only its piece's own checksums counted.
 
 Accepting a recovery comes before the wait, not after it. On a full cluster, the room for the copies may have to come from what accepting frees.

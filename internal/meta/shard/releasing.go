@@ -20,7 +20,7 @@ func (l *leader) releasing(_ context.Context, request *pb.ReleasingRequest) (*pb
 		_, queued := m.queues[queueID{store: request.Store, releases: true}]
 		reply.Soon = queued || untrimmed > 0 || len(m.cut) > 0 || l.orphansAreGoing(state, graced)
 	})
-	reply.Soon = reply.Soon || l.coder.FreesRoom()
+	reply.Soon = l.coder.FreesRoom() || reply.Soon
 	return reply, nil
 }
 

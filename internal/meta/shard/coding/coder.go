@@ -25,6 +25,9 @@ const (
 	minRest     = 500 * time.Millisecond
 	// retryRest is added after a pass that could not finish its work.
 	retryRest = 2 * time.Second
+	// fullFor is how long a cluster counts as full after a write has found no room. The map is not
+	// enough: a little compaction ends a store's being full, and leaves it all but full.
+	fullFor = 10 * time.Minute
 )
 
 // Shard is the leader for which a Coder works.
@@ -52,11 +55,12 @@ type Coder struct {
 
 	lastStripe uint64 // The last id that was given out. Only Run uses it.
 
-	mu     sync.Mutex
-	staged uint64          // The newest stripe of which a store has a staged piece.
-	broken map[uint64]bool // Stripes of which a store cannot rebuild its piece.
-	done   outcome         // Of the last pass that has ended.
-	left   int64           // The bytes that the present pass has yet to code, or that the last one could not.
+	mu      sync.Mutex
+	staged  uint64          // The newest stripe of which a store has a staged piece.
+	broken  map[uint64]bool // Stripes of which a store cannot rebuild its piece.
+	refused time.Time       // When a store last had no room for a write.
+	done    outcome         // Of the last pass that has ended.
+	left    int64           // The bytes that the present pass has yet to code, or that the last one could not.
 }
 
 // New returns a coder that does nothing until Run.
@@ -112,12 +116,13 @@ func (c *Coder) Status() (status *pb.CodingStatus) {
 	return status
 }
 
-// FreesRoom reports whether the room of dead versions may be on its way back.
+// FreesRoom is for a store that has no room for a write. It reports whether the room of dead versions may be on its way back.
 func (c *Coder) FreesRoom() (soon bool) {
 	c.shard.View(func(s State) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		soon = inUse(s) && s.StripeTotals().DeadBytes > 0 && causesOf(s) != c.done.causes && c.done.failed == 0
+		c.refused = time.Now()
+		soon = inUse(s) && s.StripeTotals().DeadBytes > 0 && c.causesLocked(s) != c.done.causes && c.done.failed == 0
 	})
 	return soon
 }
@@ -129,7 +134,7 @@ func (c *Coder) backlogLocked(s State) int64 {
 	bytes := c.left + c.done.young.coldAfter(since)
 	// A command since the last pass may have brought data that is cold by now, or ended the sharing of some.
 	unseen := policy.Enabled && s.Index != c.done.index && (since >= after || c.done.shared > 0)
-	if unseen || causesOf(s) != c.done.causes {
+	if unseen || c.causesLocked(s) != c.done.causes {
 		return max(bytes, 1)
 	}
 	return bytes
@@ -156,13 +161,14 @@ type causes struct {
 	policy, givenUp     uint64
 	stripes, live, dead int64
 	backups             realm.Position // The sum of their cuts.
-	full                bool           // No replica group has room.
+	full                bool           // No replica group has room, or a write has lately found none.
 }
 
-func causesOf(s State) causes {
+func (c *Coder) causesLocked(s State) causes {
 	totals := s.StripeTotals()
 	found := causes{policy: s.Cluster.Coding.Changed, givenUp: s.Losses(), stripes: totals.Stripes, live: totals.LiveBytes, dead: totals.DeadBytes}
-	found.full = !slices.ContainsFunc(s.Cluster.Groups, s.Cluster.HasRoom)
+	refused := time.Since(c.refused) < fullFor || c.refused.After(c.done.began)
+	found.full = refused || !slices.ContainsFunc(s.Cluster.Groups, s.Cluster.HasRoom)
 	for _, cut := range s.Backups() {
 		found.backups += cut
 	}

@@ -35,9 +35,10 @@ type pass struct {
 	sets     setChooser
 }
 
+// newPass needs the coder's lock.
 func newPass(c *Coder, s State) *pass {
 	p := &pass{
-		Coder: c, outcome: outcome{began: time.Now(), index: s.Index, causes: causesOf(s)},
+		Coder: c, outcome: outcome{began: time.Now(), index: s.Index, causes: c.causesLocked(s)},
 		policy: s.Cluster.Coding, width: placement.WidthOf(s.Cluster.Coding), backups: s.Backups(), newest: s.StripeTotals().Next,
 	}
 	c.lastStripe = max(c.lastStripe, p.newest)

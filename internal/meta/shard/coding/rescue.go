@@ -67,6 +67,8 @@ func (c *Coder) rescue(ctx context.Context) {
 	for ids := range slices.Chunk(broken, stripesPerWindow) {
 		var p *pass
 		c.shard.View(func(s State) {
+			c.mu.Lock()
+			defer c.mu.Unlock()
 			if s.Serving && inUse(s) {
 				p = newPass(c, s)
 			}
