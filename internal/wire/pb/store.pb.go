@@ -1035,7 +1035,8 @@ type StoreStatus struct {
 	ProxyReads  uint64 `protobuf:"varint,201,opt,name=proxy_reads,json=proxyReads,proto3" json:"proxy_reads,omitempty"`    // Served as a proxy since it started.
 	// Pieces that it had when it joined, that no stripe names, and that it cannot yet let go.
 	// Each column that it has yet to compare with the shards adds 1.
-	UnsettledPieces uint64 `protobuf:"varint,390,opt,name=unsettled_pieces,json=unsettledPieces,proto3" json:"unsettled_pieces,omitempty"`
+	UnsettledPieces uint64   `protobuf:"varint,390,opt,name=unsettled_pieces,json=unsettledPieces,proto3" json:"unsettled_pieces,omitempty"`
+	Program         *Program `protobuf:"bytes,270,opt,name=program,proto3" json:"program,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1264,6 +1265,13 @@ func (x *StoreStatus) GetUnsettledPieces() uint64 {
 		return x.UnsettledPieces
 	}
 	return 0
+}
+
+func (x *StoreStatus) GetProgram() *Program {
+	if x != nil {
+		return x.Program
+	}
+	return nil
 }
 
 // GroupStatus is how one store is doing with one replica group.
@@ -1631,7 +1639,7 @@ const file_store_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12$\n" +
 	"\x04base\x18\x02 \x01(\v2\x10.realmfs.VersionR\x04base\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12#\n" +
-	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\xfa\x06\n" +
+	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\xa7\a\n" +
 	"\vStoreStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1b\n" +
@@ -1668,7 +1676,8 @@ const file_store_proto_rawDesc = "" +
 	"\x05reads\x18\xc8\x01 \x01(\x04R\x05reads\x12 \n" +
 	"\vproxy_reads\x18\xc9\x01 \x01(\x04R\n" +
 	"proxyReads\x12*\n" +
-	"\x10unsettled_pieces\x18\x86\x03 \x01(\x04R\x0funsettledPieces\"\xb9\x01\n" +
+	"\x10unsettled_pieces\x18\x86\x03 \x01(\x04R\x0funsettledPieces\x12+\n" +
+	"\aprogram\x18\x8e\x02 \x01(\v2\x10.realmfs.ProgramR\aprogram\"\xb9\x01\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
@@ -1725,6 +1734,7 @@ var file_store_proto_goTypes = []any{
 	(*Version)(nil),             // 18: realmfs.Version
 	(*Context)(nil),             // 19: realmfs.Context
 	(*LogPoint)(nil),            // 20: realmfs.LogPoint
+	(*Program)(nil),             // 21: realmfs.Program
 }
 var file_store_proto_depIdxs = []int32{
 	18, // 0: realmfs.WriteRequest.version:type_name -> realmfs.Version
@@ -1748,15 +1758,16 @@ var file_store_proto_depIdxs = []int32{
 	18, // 18: realmfs.Overwrite.version:type_name -> realmfs.Version
 	18, // 19: realmfs.Overwrite.base:type_name -> realmfs.Version
 	14, // 20: realmfs.StoreStatus.groups:type_name -> realmfs.GroupStatus
-	18, // 21: realmfs.InventoryRequest.after:type_name -> realmfs.Version
-	18, // 22: realmfs.InventoryReply.versions:type_name -> realmfs.Version
-	18, // 23: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
-	18, // 24: realmfs.InventoryReply.resume:type_name -> realmfs.Version
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	21, // 21: realmfs.StoreStatus.program:type_name -> realmfs.Program
+	18, // 22: realmfs.InventoryRequest.after:type_name -> realmfs.Version
+	18, // 23: realmfs.InventoryReply.versions:type_name -> realmfs.Version
+	18, // 24: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
+	18, // 25: realmfs.InventoryReply.resume:type_name -> realmfs.Version
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }

@@ -1382,6 +1382,7 @@ type Session struct {
 	Client        string                 `protobuf:"bytes,2,opt,name=client,proto3" json:"client,omitempty"` // Host, process and mount point, for people.
 	Opened        int64                  `protobuf:"varint,3,opt,name=opened,proto3" json:"opened,omitempty"`
 	Holder        *Holder                `protobuf:"bytes,4,opt,name=holder,proto3" json:"holder,omitempty"` // The credential that opened it.
+	Program       *Program               `protobuf:"bytes,270,opt,name=program,proto3" json:"program,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1440,6 +1441,13 @@ func (x *Session) GetOpened() int64 {
 func (x *Session) GetHolder() *Holder {
 	if x != nil {
 		return x.Holder
+	}
+	return nil
+}
+
+func (x *Session) GetProgram() *Program {
+	if x != nil {
+		return x.Program
 	}
 	return nil
 }
@@ -1862,6 +1870,7 @@ type Cluster struct {
 	Revoked       []uint64 `protobuf:"fixed64,60,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`                        // The serial numbers of credentials, sorted.
 	Removed       []string `protobuf:"bytes,120,rep,name=removed,proto3" json:"removed,omitempty"`                                // Meta nodes that have left, oldest first. Mounts may still be given their addresses.
 	RestoredFrom  uint64   `protobuf:"varint,380,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"` // The number of the last backup that was restored, or 0.
+	Levels        *Levels  `protobuf:"bytes,270,opt,name=levels,proto3" json:"levels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1971,6 +1980,13 @@ func (x *Cluster) GetRestoredFrom() uint64 {
 		return x.RestoredFrom
 	}
 	return 0
+}
+
+func (x *Cluster) GetLevels() *Levels {
+	if x != nil {
+		return x.Levels
+	}
+	return nil
 }
 
 // Recovery describes the latest recovery from a loss of metadata. It begins an era:
@@ -2622,6 +2638,112 @@ func (x *RestoreTrace) GetTop() uint64 {
 	return 0
 }
 
+// Levels are the format levels that a cluster's programs must be able to run. They never fall, and 0 means level.Two.
+type Levels struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Servers       int32                  `protobuf:"varint,1,opt,name=servers,proto3" json:"servers,omitempty"`
+	Mounts        int32                  `protobuf:"varint,2,opt,name=mounts,proto3" json:"mounts,omitempty"` // The mount floor.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Levels) Reset() {
+	*x = Levels{}
+	mi := &file_types_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Levels) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Levels) ProtoMessage() {}
+
+func (x *Levels) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Levels.ProtoReflect.Descriptor instead.
+func (*Levels) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Levels) GetServers() int32 {
+	if x != nil {
+		return x.Servers
+	}
+	return 0
+}
+
+func (x *Levels) GetMounts() int32 {
+	if x != nil {
+		return x.Mounts
+	}
+	return 0
+}
+
+// Program is what a node runs.
+type Program struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Release       string                 `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"` // For people.
+	Level         int32                  `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`    // The highest.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Program) Reset() {
+	*x = Program{}
+	mi := &file_types_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Program) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Program) ProtoMessage() {}
+
+func (x *Program) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Program.ProtoReflect.Descriptor instead.
+func (*Program) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Program) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *Program) GetLevel() int32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
 // A cut hides the objects from its index on that are older than its generation. A
 // truncation has removed them from the file, and their records wait to be dropped.
 type Inode_Cut struct {
@@ -2635,7 +2757,7 @@ type Inode_Cut struct {
 
 func (x *Inode_Cut) Reset() {
 	*x = Inode_Cut{}
-	mi := &file_types_proto_msgTypes[27]
+	mi := &file_types_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2769,7 @@ func (x *Inode_Cut) String() string {
 func (*Inode_Cut) ProtoMessage() {}
 
 func (x *Inode_Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[27]
+	mi := &file_types_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2816,7 @@ type Group_Displaced struct {
 
 func (x *Group_Displaced) Reset() {
 	*x = Group_Displaced{}
-	mi := &file_types_proto_msgTypes[28]
+	mi := &file_types_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2706,7 +2828,7 @@ func (x *Group_Displaced) String() string {
 func (*Group_Displaced) ProtoMessage() {}
 
 func (x *Group_Displaced) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[28]
+	mi := &file_types_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,12 +2997,13 @@ const file_types_proto_rawDesc = "" +
 	"\x12ExpiringCredential\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x18\n" +
-	"\aexpires\x18\x03 \x01(\x03R\aexpires\"r\n" +
+	"\aexpires\x18\x03 \x01(\x03R\aexpires\"\x9f\x01\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x12\x16\n" +
 	"\x06opened\x18\x03 \x01(\x03R\x06opened\x12'\n" +
-	"\x06holder\x18\x04 \x01(\v2\x0f.realmfs.HolderR\x06holder\"\xb2\x03\n" +
+	"\x06holder\x18\x04 \x01(\v2\x0f.realmfs.HolderR\x06holder\x12+\n" +
+	"\aprogram\x18\x8e\x02 \x01(\v2\x10.realmfs.ProgramR\aprogram\"\xb2\x03\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -2920,7 +3043,7 @@ const file_types_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12&\n" +
 	"\x06stores\x18\x02 \x03(\v2\x0e.realmfs.StoreR\x06stores\x12&\n" +
 	"\x06groups\x18\x03 \x03(\v2\x0e.realmfs.GroupR\x06groups\x12(\n" +
-	"\x06coding\x18\x86\x03 \x01(\v2\x0f.realmfs.CodingR\x06coding\"\xaa\x02\n" +
+	"\x06coding\x18\x86\x03 \x01(\v2\x0f.realmfs.CodingR\x06coding\"\xd4\x02\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05metas\x18\x02 \x03(\tR\x05metas\x12\x16\n" +
@@ -2932,7 +3055,8 @@ const file_types_proto_rawDesc = "" +
 	"\atenures\x18\b \x01(\x04R\atenures\x12\x18\n" +
 	"\arevoked\x18< \x03(\x06R\arevoked\x12\x18\n" +
 	"\aremoved\x18x \x03(\tR\aremoved\x12$\n" +
-	"\rrestored_from\x18\xfc\x02 \x01(\x04R\frestoredFrom\"\xc1\x02\n" +
+	"\rrestored_from\x18\xfc\x02 \x01(\x04R\frestoredFrom\x12(\n" +
+	"\x06levels\x18\x8e\x02 \x01(\v2\x0f.realmfs.LevelsR\x06levels\"\xc1\x02\n" +
 	"\bRecovery\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12-\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x17.realmfs.Recovery.StageR\x05stage\x12\x12\n" +
@@ -2997,7 +3121,13 @@ const file_types_proto_rawDesc = "" +
 	"\arenamed\x18\xcd\x02 \x01(\bR\arenamed\x12$\n" +
 	"\rdeparted_from\x18\xcf\x02 \x01(\x04R\fdepartedFrom\x12\x17\n" +
 	"\x06shards\x18\xd0\x02 \x03(\rR\x06shards\x12\x11\n" +
-	"\x03top\x18\xd1\x02 \x01(\x04R\x03topB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\x03top\x18\xd1\x02 \x01(\x04R\x03top\":\n" +
+	"\x06Levels\x12\x18\n" +
+	"\aservers\x18\x01 \x01(\x05R\aservers\x12\x16\n" +
+	"\x06mounts\x18\x02 \x01(\x05R\x06mounts\"9\n" +
+	"\aProgram\x12\x18\n" +
+	"\arelease\x18\x01 \x01(\tR\arelease\x12\x14\n" +
+	"\x05level\x18\x02 \x01(\x05R\x05levelB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_types_proto_rawDescOnce sync.Once
@@ -3012,7 +3142,7 @@ func file_types_proto_rawDescGZIP() []byte {
 }
 
 var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_types_proto_goTypes = []any{
 	(Failure_Code)(0),          // 0: realmfs.Failure.Code
 	(Recovery_Stage)(0),        // 1: realmfs.Recovery.Stage
@@ -3043,38 +3173,42 @@ var file_types_proto_goTypes = []any{
 	(*Seat)(nil),               // 26: realmfs.Seat
 	(*Quota)(nil),              // 27: realmfs.Quota
 	(*RestoreTrace)(nil),       // 28: realmfs.RestoreTrace
-	(*Inode_Cut)(nil),          // 29: realmfs.Inode.Cut
-	(*Group_Displaced)(nil),    // 30: realmfs.Group.Displaced
-	nil,                        // 31: realmfs.LogPoints.GroupsEntry
+	(*Levels)(nil),             // 29: realmfs.Levels
+	(*Program)(nil),            // 30: realmfs.Program
+	(*Inode_Cut)(nil),          // 31: realmfs.Inode.Cut
+	(*Group_Displaced)(nil),    // 32: realmfs.Group.Displaced
+	nil,                        // 33: realmfs.LogPoints.GroupsEntry
 }
 var file_types_proto_depIdxs = []int32{
 	0,  // 0: realmfs.Failure.code:type_name -> realmfs.Failure.Code
 	5,  // 1: realmfs.Object.version:type_name -> realmfs.Version
 	7,  // 2: realmfs.Inode.xattrs:type_name -> realmfs.Xattr
 	4,  // 3: realmfs.Inode.context:type_name -> realmfs.Context
-	29, // 4: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
+	31, // 4: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
 	13, // 5: realmfs.Snapshot.hold:type_name -> realmfs.Hold
 	13, // 6: realmfs.Snapshot.later_holds:type_name -> realmfs.Hold
 	12, // 7: realmfs.Snapshot.hidden:type_name -> realmfs.Hidden
 	14, // 8: realmfs.Session.holder:type_name -> realmfs.Holder
-	30, // 9: realmfs.Group.displaced:type_name -> realmfs.Group.Displaced
-	17, // 10: realmfs.MapChange.stores:type_name -> realmfs.Store
-	18, // 11: realmfs.MapChange.groups:type_name -> realmfs.Group
-	19, // 12: realmfs.MapChange.coding:type_name -> realmfs.Coding
-	25, // 13: realmfs.Cluster.crews:type_name -> realmfs.Crew
-	1,  // 14: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
-	31, // 15: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
-	26, // 16: realmfs.Crew.seats:type_name -> realmfs.Seat
-	10, // 17: realmfs.RestoreTrace.target:type_name -> realmfs.Place
-	11, // 18: realmfs.RestoreTrace.undo:type_name -> realmfs.Snapshot
-	11, // 19: realmfs.RestoreTrace.rescues:type_name -> realmfs.Snapshot
-	10, // 20: realmfs.RestoreTrace.set_aside_from:type_name -> realmfs.Place
-	23, // 21: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	30, // 9: realmfs.Session.program:type_name -> realmfs.Program
+	32, // 10: realmfs.Group.displaced:type_name -> realmfs.Group.Displaced
+	17, // 11: realmfs.MapChange.stores:type_name -> realmfs.Store
+	18, // 12: realmfs.MapChange.groups:type_name -> realmfs.Group
+	19, // 13: realmfs.MapChange.coding:type_name -> realmfs.Coding
+	25, // 14: realmfs.Cluster.crews:type_name -> realmfs.Crew
+	29, // 15: realmfs.Cluster.levels:type_name -> realmfs.Levels
+	1,  // 16: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
+	33, // 17: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
+	26, // 18: realmfs.Crew.seats:type_name -> realmfs.Seat
+	10, // 19: realmfs.RestoreTrace.target:type_name -> realmfs.Place
+	11, // 20: realmfs.RestoreTrace.undo:type_name -> realmfs.Snapshot
+	11, // 21: realmfs.RestoreTrace.rescues:type_name -> realmfs.Snapshot
+	10, // 22: realmfs.RestoreTrace.set_aside_from:type_name -> realmfs.Place
+	23, // 23: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }
@@ -3088,7 +3222,7 @@ func file_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_types_proto_rawDesc), len(file_types_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
