@@ -995,6 +995,14 @@ Somebody who wrote none of them read these changes, and `verdicts.go` and `judge
 | `TestAStuckClientCanBeResetThoughAFellowHasTakenTheShare`, which was expected to fail, is gone | It is [a limit](bug-stuck-client-is-not-listed.md). A new test resets a client that no server lists. |
 | The cases of `TestAnErrorThatNoProgramReceivesReportsNoLoss` also run on a mount in a container | They are unchanged. |
 | Two planted bugs, `p1-loss-is-silent` and `pin-hides-lost-writes`, follow the new code | Each also removes the new report by a task's failure. |
+## Erasure coding
+
+- `Tidy` expects, for a version with a label, exactly the pieces of its stripe and no copy. It also wants the label true, and no coding backlog. Without coding it checks what it did.
+- The bodies of `TestRecoveries` and `TestBackups` take options, so that `TestCodedRecoveries` and `TestCodedBackups` can share them. Their seeds, loads and checks are unchanged.
+- `TestCoding`, the other tests in `sim/coding*_test.go`, `torture --erasure` and the planted bugs `coding-*.patch` are new. The whole check has one more run, at its end, so no other run's seed moves.
+- Three planted bugs were missed at first, since spare pieces and the trash made up for them. `TestAStripeStaysWholeUntilItsSuccessorIsSealed` now lets no piece be staged, and `TestPiecesWaitForALateSeal` counts the bytes before the seal.
+- The test of roles admits `SetCoding` and `FindStripe` for administrators. The stores of placement's tests also report columns.
+- The second reader checked the entries above, and added `sim/coding_recovery_test.go`. `TestARecoveryThatForgetsStripesLosesNoData` shares its set-up with those, unchanged. The tests with a `coldStore` run in parallel.
 ## Rolling upgrades
 
 - `realmfs torture` has the new rounds `upgrade` and `upgrade-kills`, which are played only when named, and the judge has the alarm "upgrade" for them. No older round, rule or limit has changed.
