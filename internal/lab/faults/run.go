@@ -65,7 +65,7 @@ type Config struct {
 	// DiskCache gives some mounts a cache on a local disk, and damages it all the time.
 	DiskCache bool
 	// Erasure has all data coded after a second.
-	Erasure  bool
+	Erasure bool
 	// OldRelease is the absolute path of the program that the nodes run until a round upgrades them. It has the level before this one's.
 	OldRelease string
 	Progress   io.Writer
