@@ -275,6 +275,8 @@ func (v *vandal) value(field protoreflect.FieldDescriptor, zero protoreflect.Val
 		return protoreflect.ValueOf(protoreflect.EnumNumber(number))
 	case protoreflect.Uint32Kind, protoreflect.Fixed32Kind:
 		return protoreflect.ValueOf(uint32(number))
+	case protoreflect.Int32Kind:
+		return protoreflect.ValueOf(int32(number))
 	case protoreflect.Int64Kind:
 		return protoreflect.ValueOf(int64(number))
 	default:
