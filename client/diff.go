@@ -78,7 +78,7 @@ func (c *Client) Diff(ctx context.Context, at Place, from, to uint64, options Di
 	shown := compare.Options{Exact: options.Exact, Progress: options.Progress}
 	if options.MayList != nil {
 		shown.MayList = func(dir *pb.Inode) bool {
-			return options.MayList(Attr{Node: Node{Ino: dir.Ino}, Mode: dir.Mode, UID: dir.Uid, GID: dir.Gid})
+			return options.MayList(Attr{Node: Node{Ino: dir.Ino}, Mode: dir.Mode, UID: dir.Uid, GID: dir.Gid, ACL: ACL(dir.AccessAcl)})
 		}
 	}
 	var changes []Change

@@ -23,6 +23,8 @@ type OpenOptions struct {
 	Flags int
 	// Mode, UID and GID are for a new file.
 	Mode, UID, GID uint32
+	// Umask is taken from the mode, unless the directory has a default ACL.
+	Umask uint32
 	// Check, if set, sees an existing file before anything is changed, and can
 	// refuse it.
 	Check func(*File, Attr) error
@@ -201,7 +203,7 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 func (c *Client) create(ctx context.Context, at Place, options OpenOptions) (*File, error) {
 	request := &pb.Make{
 		Mode: syscall.S_IFREG | options.Mode&^syscall.S_IFMT, Uid: options.UID, Gid: options.GID,
-		Lease: options.has(os.O_WRONLY | os.O_RDWR),
+		Umask: options.Umask, Lease: options.has(os.O_WRONLY | os.O_RDWR),
 	}
 	var f *File
 	began := time.Now()

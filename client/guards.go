@@ -14,7 +14,7 @@ import (
 // The directory's own .snap is a short cut to ANCESTOR/.snap/NAME/.../DIR. The long way
 // leads through the live ancestors of the snapshot's directory, and then through the
 // directories in the snapshot. Guards leaves out those of them that are above the live
-// directory too, with the same owner, group and mode, since the user is past them already.
+// directory too, with the same owner, group, mode and ACL, since the user is past them already.
 //
 // The error is EACCES if the credential's subtrees hide a part of the long way.
 func (c *Client) Guards(ctx context.Context, dir Node, snapshot Snapshot) (guards []Attr, _ error) {
@@ -27,7 +27,7 @@ func (c *Client) Guards(ctx context.Context, dir Node, snapshot Snapshot) (guard
 	}
 	note := func(attr Attr) {
 		now, above := passed[attr.Node.Ino]
-		if attr.Node.Ino != dir.Ino && (!above || now.Mode != attr.Mode || now.UID != attr.UID || now.GID != attr.GID) {
+		if attr.Node.Ino != dir.Ino && (!above || now.Access() != attr.Access()) {
 			guards = append(guards, attr)
 		}
 	}

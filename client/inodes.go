@@ -65,7 +65,7 @@ func (c *Client) attr(n *inode) Attr {
 		Node: n.node, Mode: r.Mode, UID: r.Uid, GID: r.Gid, Links: r.Links, Rdev: r.Rdev,
 		Size: r.Size, Allocated: min(r.Allocated, r.Size), Atime: r.Atime, Mtime: r.Mtime, Ctime: r.Ctime,
 		Generation: version.era + r.Generation, Writing: c.isUnfinished(n), Expires: n.Expiry(),
-		version:  version,
+		ACL: ACL(r.AccessAcl), version: version,
 		Rewrites: r.Rewrites, ReplacedSize: r.ReplacedSize,
 	}
 	for _, ch := range n.changes {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"os"
@@ -62,6 +63,7 @@ func (c *Client) checkLive(node Node) error {
 // Spec describes a new node.
 type Spec struct {
 	Mode     uint32 // As in mknod(2). Without a type, it is a regular file.
+	Umask    uint32 // It is taken from the mode, unless the directory has a default ACL.
 	UID, GID uint32
 	Rdev     uint32
 	Target   string // Of a symbolic link.
@@ -90,7 +92,7 @@ func (c *Client) Make(ctx context.Context, at Place, spec Spec) (Attr, error) {
 	default:
 		return Attr{}, syscall.EINVAL
 	}
-	request := &pb.Make{Mode: spec.Mode, Uid: spec.UID, Gid: spec.GID, Rdev: spec.Rdev}
+	request := &pb.Make{Mode: spec.Mode, Umask: spec.Umask, Uid: spec.UID, Gid: spec.GID, Rdev: spec.Rdev}
 	if spec.Mode&syscall.S_IFMT == syscall.S_IFLNK {
 		request.Target = []byte(spec.Target)
 	}
@@ -220,11 +222,15 @@ type AttrChange struct {
 	Atime, Mtime   *int64
 	// Abandoned makes a regular file count as unfinished until it is written again, as if its writer had been fenced.
 	Abandoned *bool
+	// ACL also sets the permission bits, unless it is empty and so removes the node's. Only a directory has a DefaultACL.
+	ACL, DefaultACL *ACL
+	// ClearSetgid goes with an ACL whose setter is not in the node's group.
+	ClearSetgid bool
 }
 
 // SetAttr changes attributes, after all that was written before.
 func (c *Client) SetAttr(ctx context.Context, node Node, change AttrChange) (Attr, error) {
-	if err := c.checkLive(node); err != nil {
+	if err := cmp.Or(c.checkLive(node), change.checkACLSizes()); err != nil {
 		return Attr{}, err
 	}
 	if change.Size != nil {
@@ -240,6 +246,7 @@ func (c *Client) SetAttr(ctx context.Context, node Node, change AttrChange) (Att
 			Ino: node.Ino, Mode: own(change.Mode), Uid: own(change.UID), Gid: own(change.GID),
 			Atime: own(change.Atime), Mtime: own(change.Mtime), Drop: privilegesToDrop(ctx), Owner: requiredOwner(ctx),
 			Abandoned: own(change.Abandoned),
+			AccessAcl: encodeACL(change.ACL), DefaultAcl: encodeACL(change.DefaultACL), ClearSetgid: change.ClearSetgid,
 		}
 		step := &pb.Step{Op: &pb.Step_SetAttr{SetAttr: request}}
 		if err := c.submit(ctx, c.operation(step, func() { c.tree.Doubt(c.inode(node)) }, nil)); err != nil {

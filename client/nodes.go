@@ -65,6 +65,8 @@ type Attr struct {
 	Mode, UID, GID, Links, Rdev uint32 // Mode is as in stat(2).
 	Size, Allocated             uint64
 	Atime, Mtime, Ctime         int64 // In nanoseconds since 1970.
+	// ACL is the access ACL, if there is one. Its entries that repeat the mode are blank. See [Client.ACLs].
+	ACL ACL
 	// Generation names the committed contents. Unless Dirty is set, the same
 	// inode and generation mean the same bytes.
 	Generation uint64

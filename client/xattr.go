@@ -79,7 +79,7 @@ func (c *Client) ListXattrs(ctx context.Context, node Node, fresh Freshness) ([]
 	return names, err
 }
 
-// SetXattr sets an extended attribute, with the flags of setxattr(2).
+// SetXattr sets an extended attribute, with the flags of setxattr(2). It sets no ACL, whatever the name: [Client.SetAttr] does.
 func (c *Client) SetXattr(ctx context.Context, node Node, name string, value []byte, flags int) error {
 	if flags&^(xattrCreate|xattrReplace) != 0 {
 		return syscall.EINVAL

@@ -20,21 +20,9 @@ type requester struct {
 	groups []uint32 // Those of its other groups that it has proved.
 }
 
-// mayAccess checks permission bits (fuse.R_OK and so on). A caller can prove that it belongs
-// to a group but not that it does not, so a stranger needs the group's bits as well as the others'.
+// mayAccess checks permissions (fuse.R_OK and so on) by the mode and the ACL.
 func mayAccess(who requester, attr client.Attr, want uint32) bool {
-	granted := attr.Mode
-	switch {
-	case who.Uid == 0:
-		return true
-	case who.Uid == attr.UID:
-		granted >>= 6
-	case who.Gid == attr.GID || slices.Contains(who.groups, attr.GID):
-		granted >>= 3
-	default:
-		granted &= granted >> 3
-	}
-	return granted&want == want
+	return who.Uid == 0 || attr.Access().Allows(who.Uid, append(slices.Clip(who.groups), who.Gid), want)
 }
 
 // maxProofs bounds the tokens that one user has proved groups for and not yet used.

@@ -70,7 +70,8 @@ const tickSlack = 25 * time.Millisecond
 
 // tell fills in an answer's attributes, and returns how long the kernel may keep them.
 func (f *fileSystem) tell(n *node, attr client.Attr, out *fuse.Attr) time.Duration {
-	*out = kernelAttr(attr)
+	*out = kernelAttr(f.enforceable(attr))
+	n.acl.tell(attr)
 	f.table.Tell(n, *out)
 	switch {
 	case n.ID.Snapshot != 0:
@@ -99,7 +100,7 @@ func (f *fileSystem) answer(n *node, attr client.Attr, out *fuse.AttrOut) {
 func (f *fileSystem) refreshAttr(n *node, attr client.Attr) {
 	f.acquire(&n.floorMu)
 	defer n.floorMu.Unlock()
-	latest := lastingAttr(attr)
+	latest := lastingAttr(f.enforceable(attr))
 	if n.floor != latest {
 		f.forgetAttr(n)
 		n.floor = latest
@@ -141,6 +142,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		return r.status(err)
 	}
 	f.answer(r.node, attr, out)
+	r.dropOvertakenACL(in.Unique, attr)
 	if handle == 0 {
 		r.revealMtime(attr, out)
 	}
@@ -228,7 +230,7 @@ func (r *request) setAttr(in *fuse.SetAttrIn) (attr client.Attr, err error) {
 	if change == (client.AttrChange{}) && !onlyDrop && !r.node.ID.ReadOnly() {
 		return r.client.Stat(r.ctx, r.node.ID, client.Recent)
 	}
-	return r.setAttrIfAllowed(in, change)
+	return r.setAttrIfAllowed(capabilitiesFor(in), change)
 }
 
 func attrChange(in *fuse.SetAttrIn) (change client.AttrChange) {

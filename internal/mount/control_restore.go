@@ -69,14 +69,7 @@ func (r controlled) Diff(name string, from, to uint64, options client.DiffOption
 	}
 	options.Reserve = r.metered(options.Reserve)
 	if r.caller.Uid != 0 {
-		known := map[[3]uint32]bool{} // Looking up the caller's groups is slow.
-		options.MayList = func(dir client.Attr) bool {
-			key := [3]uint32{dir.Mode, dir.UID, dir.GID}
-			if _, ok := known[key]; !ok {
-				known[key] = mayAccess(r.caller, dir, fuse.R_OK|fuse.X_OK)
-			}
-			return known[key]
-		}
+		options.MayList = func(dir client.Attr) bool { return mayAccess(r.caller, dir, fuse.R_OK|fuse.X_OK) }
 	}
 	return r.client.Diff(r.ctx, r.at(name), from, to, options)
 }

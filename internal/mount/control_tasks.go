@@ -7,8 +7,6 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -98,9 +96,10 @@ func (r controlled) AddToView(token uint64, name string, entry control.ViewEntry
 	if len(entry.Target) > realm.MaxTarget || slices.ContainsFunc(names, func(name string) bool { return realm.CheckName([]byte(name)) != 0 }) {
 		return syscall.EINVAL
 	}
-	var above []fuse.Attr // The parent comes first. The kernel has just walked there.
+	var above []client.Attr // The parent comes first. The kernel has just walked there.
 	for n := r.table.Parent(r.node); entry.Here && n != nil && len(above) < len(names); n = r.table.Parent(n) {
-		above = append(above, r.table.LastAttr(n))
+		told := r.table.LastAttr(n)
+		above = append(above, client.Attr{Mode: told.Mode, UID: told.Uid, GID: told.Gid, ACL: n.acl.latest()})
 	}
 	return r.tasks.with(r.caller.Uid, token, func(t *task) error {
 		top := t.sources[name]
@@ -112,7 +111,7 @@ func (r controlled) AddToView(token uint64, name string, entry control.ViewEntry
 		v := top.view
 		for i, name := range names {
 			if height := len(names) - 1 - i; height < len(above) {
-				v.attr.Mode, v.attr.UID, v.attr.GID = above[height].Mode, above[height].Uid, above[height].Gid
+				v.attr.Mode, v.attr.UID, v.attr.GID, v.attr.ACL = above[height].Mode, above[height].UID, above[height].GID, above[height].ACL
 			}
 			v = v.child(name)
 		}

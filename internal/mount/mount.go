@@ -59,6 +59,9 @@ type Config struct {
 	// Options are further mount options, such as "suid". Without any, the mount
 	// is nosuid and nodev. Root's mounts are always open to other users.
 	Options []string
+	// NoACLs spares the kernel its request for an ACL at each live step of a path that the caller does not own. It is off by
+	// default, since an ACL then lets nobody in. Turn it on where no ACLs are used. journal/acls.md has the figures.
+	NoACLs bool
 	// TableBytes is the memory for inodes that the kernel knows and does not use.
 	TableBytes int64
 	Trace      bool // Log every request of the kernel.
@@ -72,6 +75,7 @@ type fileSystem struct {
 
 	ctx    context.Context // Ends with the mount.
 	dir    string          // Where it is mounted.
+	noACLs bool
 	client *client.Client
 	top    client.Node // It is set with the client.
 	kernel *device.Device
@@ -118,6 +122,7 @@ func Run(ctx context.Context, config Config) error {
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		ctx:           serving,
 		dir:           dir,
+		noACLs:        config.NoACLs,
 		log:           config.Log,
 		tasks:         newTasks(),
 		moves:         newMoves(),
@@ -171,12 +176,14 @@ func options(config Config) fuse.MountOptions {
 		Name:          subtype,
 		Options:       append([]string{"default_permissions"}, config.Options...),
 		MaxBackground: 128,
+		EnableAcl:     !config.NoACLs,
 		EnableLocks:   true,
 		// A link's target never changes, and its inode is never used again.
 		EnableSymlinkCaching: true,
 		// With KILLPRIV_V2, the kernel does not ask for security.capability
-		// before each write.
-		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 |
+		// before each write. With DONT_MASK, it leaves the umask to the shard, which
+		// knows whether the directory has a default ACL.
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DONT_MASK | fuse.CAP_SETXATTR_EXT |
 			fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_IOCTL_DIR | fuse.CAP_NO_EXPORT_SUPPORT,
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 		Debug:                config.Trace,

@@ -9,11 +9,11 @@ import (
 )
 
 func (f *fileSystem) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	return f.make(interrupt, &in.InHeader, name, client.Spec{Mode: in.Mode | syscall.S_IFDIR}, out)
+	return f.make(interrupt, &in.InHeader, name, client.Spec{Mode: in.Mode | syscall.S_IFDIR, Umask: in.Umask}, out)
 }
 
 func (f *fileSystem) Mknod(interrupt <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	return f.make(interrupt, &in.InHeader, name, client.Spec{Mode: in.Mode, Rdev: in.Rdev}, out)
+	return f.make(interrupt, &in.InHeader, name, client.Spec{Mode: in.Mode, Umask: in.Umask, Rdev: in.Rdev}, out)
 }
 
 func (f *fileSystem) Symlink(interrupt <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {

@@ -37,6 +37,7 @@ type node struct {
 	guide      *guide    // Of a directory: whoever is moving its dentry (moved.go).
 	restsUntil time.Time // Set when that has failed.
 
+	acl     aclState
 	mapped  mapped.File
 	runs    runs
 	pushing atomic.Bool // Its owner (owner.go).

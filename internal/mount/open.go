@@ -111,7 +111,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 func (r *request) create(at place, in *fuse.CreateIn) (*client.File, error) {
 	return r.client.Open(r.ctx, at.ByID(), client.OpenOptions{
 		Flags: int(in.Flags)&(openFlags|os.O_EXCL) | os.O_CREATE,
-		Mode:  in.Mode & 0o7777, UID: in.Uid, GID: in.Gid,
+		Mode:  in.Mode & 0o7777, Umask: in.Umask, UID: in.Uid, GID: in.Gid,
 		Check: func(file *client.File, attr client.Attr) error { return r.mayOpenInstead(in, file, attr) },
 	})
 }

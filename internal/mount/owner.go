@@ -21,6 +21,7 @@ func (r *request) enterFresh(at place, attr client.Attr, checked inodes.LinkStat
 	newOwner := r.hasOtherOwner(r.table.Known(at, attr.Node), attr)
 	n := r.table.Enter(at, attr, checked)
 	r.fillEntry(at, n, attr, out)
+	n.acl.noteReceiver(r.caller.Pid, attr)
 	if newOwner {
 		out.SetAttrTimeout(0)
 	} else {
@@ -78,10 +79,10 @@ func (f *fileSystem) isOpenWithOtherOwner(n *node, attr client.Attr) bool {
 
 // setAttrIfAllowed has the shard check the owner again, if the kernel may have let the caller
 // through as that. The kernel's owner can be old, and another mount can change it at any time.
-// A caller whom the kernel cannot have taken for the owner has passed by a capability.
-func (r *request) setAttrIfAllowed(in *fuse.SetAttrIn, change client.AttrChange) (client.Attr, error) {
+// A caller whom the kernel cannot have taken for the owner has passed by the needed capabilities.
+func (r *request) setAttrIfAllowed(needed uint64, change client.AttrChange) (client.Attr, error) {
 	isTrusted := r.caller.Uid == 0 && !caller.IsVisible(r.caller.Pid) // Its capabilities cannot be seen, and root has them as a rule.
-	if needed := capabilitiesFor(in); needed != 0 && !isTrusted && r.table.MayPassForOwner(r.node, r.caller.Uid) {
+	if needed != 0 && !isTrusted && r.table.MayPassForOwner(r.node, r.caller.Uid) {
 		attr, err := r.client.SetAttr(client.AsOwner(r.ctx, r.caller.Uid), r.node.ID, change)
 		if client.Errno(err) != syscall.EPERM {
 			return attr, err

@@ -47,7 +47,7 @@ func FindTop(ctx context.Context, c *client.Client, path, name string, log *slog
 	if slices.ContainsFunc(guards, func(dir client.Attr) bool { return !mayAccess(self, dir, fuse.X_OK) }) {
 		return client.Node{}, fmt.Errorf("a directory above %q: %w", path, syscall.EACCES)
 	}
-	if self.Uid == 0 && slices.ContainsFunc(guards, func(dir client.Attr) bool { return dir.Mode&0o111 != 0o111 }) {
+	if self.Uid == 0 && slices.ContainsFunc(guards, func(dir client.Attr) bool { return dir.Access().SafeMode()&0o111 != 0o111 }) {
 		log.Warn("a directory above the snapshot keeps some users out, which here only those above the mount point can do", "path", path)
 	}
 	return client.Node{Snapshot: snapshot.Sequence, Ino: dir.Ino}, nil

@@ -1,37 +1,61 @@
 package mount
 
 import (
+	"slices"
 	"strings"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/acl"
 )
 
 // capabilityXattr is never stored, so no write has to remove it.
 const capabilityXattr = "security.capability"
 
-// isACL is true of attributes that would be stored and not obeyed. Refusing them
-// makes cp and rsync fall back to the mode bits.
-func isACL(name string) bool { return strings.HasPrefix(name, "system.") }
+// isForeign is true of attributes that would be stored and not obeyed, such as the ACLs of NFSv4.
+func isForeign(name string) bool { return strings.HasPrefix(name, "system.") && !acl.IsName(name) }
 
 func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
-	if isACL(name) {
+	if isForeign(name) {
 		return 0, fuse.ENOTSUP
-	} else if name == capabilityXattr {
+	} else if name == capabilityXattr || name == acl.AccessName && f.hasNoACL(in) {
 		return 0, fuse.ENODATA
 	}
 	r := f.begin(interrupt, in)
 	defer r.end()
-	if r.node.ID == madeUp {
-		return 0, fuse.ENODATA
-	}
-	value, err := withinMaxAge(&r, func(fresh client.Freshness) ([]byte, error) { return f.client.GetXattr(r.ctx, r.node.ID, name, fresh) })
+	value, err := r.getXattr(name)
 	if err != nil {
 		return 0, r.status(err)
 	}
 	return fill(dest, value)
+}
+
+func (r *request) getXattr(name string) ([]byte, error) {
+	if acl.IsName(name) {
+		return r.getACL(name)
+	} else if r.node.ID == madeUp {
+		return nil, syscall.ENODATA
+	}
+	return withinMaxAge(r, func(fresh client.Freshness) ([]byte, error) { return r.client.GetXattr(r.ctx, r.node.ID, name, fresh) })
+}
+
+// xattrNames includes the ACLs. It leaves out an ordinary attribute that a user of the library has given the name of one.
+func (r *request) xattrNames(fresh client.Freshness) ([]string, error) {
+	names, err := r.client.ListXattrs(r.ctx, r.node.ID, fresh)
+	if err != nil {
+		return nil, err
+	}
+	names = slices.DeleteFunc(names, acl.IsName)
+	access, inherited, err := r.client.ACLs(r.ctx, r.node.ID, client.Recent)
+	if access != "" {
+		names = append(names, acl.AccessName)
+	}
+	if inherited != "" {
+		names = append(names, acl.DefaultName)
+	}
+	return names, err
 }
 
 func (f *fileSystem) ListXAttr(interrupt <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
@@ -40,7 +64,7 @@ func (f *fileSystem) ListXAttr(interrupt <-chan struct{}, in *fuse.InHeader, des
 	if r.node.ID == madeUp {
 		return 0, fuse.OK
 	}
-	names, err := withinMaxAge(&r, func(fresh client.Freshness) ([]string, error) { return f.client.ListXattrs(r.ctx, r.node.ID, fresh) })
+	names, err := withinMaxAge(&r, r.xattrNames)
 	if err != nil {
 		return 0, r.status(err)
 	}
@@ -63,6 +87,9 @@ func fill(dest, value []byte) (uint32, fuse.Status) {
 func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	if acl.IsName(name) {
+		return r.status(r.setACL(name, value, in.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0))
+	}
 	err := r.mayChangeXattr(name)
 	if err == nil {
 		// The request's buffer is used again once this returns.
@@ -82,6 +109,9 @@ func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, in *fuse.InHeader, n
 	}
 	r := f.begin(interrupt, in)
 	defer r.end()
+	if acl.IsName(name) {
+		return r.status(r.setACL(name, nil, false))
+	}
 	err := r.mayChangeXattr(name)
 	if err == nil {
 		err = f.client.RemoveXattr(r.ctx, r.node.ID, name)
@@ -90,7 +120,7 @@ func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, in *fuse.InHeader, n
 }
 
 func (r *request) mayChangeXattr(name string) error {
-	if !r.node.ID.ReadOnly() && (isACL(name) || name == capabilityXattr) {
+	if !r.node.ID.ReadOnly() && (isForeign(name) || name == capabilityXattr) {
 		return syscall.ENOTSUP
 	}
 	return nil

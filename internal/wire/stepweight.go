@@ -35,5 +35,5 @@ func InodeWeight(inode *pb.Inode) int {
 	for _, xattr := range inode.GetXattrs() {
 		weight += ElementWeight + len(xattr.Name) + len(xattr.Value)
 	}
-	return weight
+	return weight + len(inode.GetAccessAcl()) + len(inode.GetDefaultAcl())
 }

@@ -171,7 +171,7 @@ func (a Answer) place(dir *pb.Inode) {
 }
 
 func sizeOf(inode *pb.Inode) int {
-	size := inodeBytes + len(inode.Name) + len(inode.Target) + 8*len(inode.Parents)
+	size := inodeBytes + len(inode.Name) + len(inode.Target) + 8*len(inode.Parents) + len(inode.AccessAcl) + len(inode.DefaultAcl)
 	for _, xattr := range inode.Xattrs {
 		size += entryBytes + len(xattr.Name) + len(xattr.Value)
 	}

@@ -19,6 +19,7 @@ const module = "github.com/realmfs/realmfs/"
 // A part is a directory and all beneath it that has no line of its own. Tests
 // may import anything.
 var mayImport = map[string][]string{
+	"internal/acl":            nil,
 	"internal/level":          nil,
 	"internal/realm":          nil,
 	"internal/credential":     nil,
@@ -80,7 +81,7 @@ var mayImport = map[string][]string{
 }
 
 // foundations may import only those before them. Everything else may import all.
-var foundations = []string{"internal/level", "internal/realm", "internal/credential", "internal/wire", "internal/placement"}
+var foundations = []string{"internal/acl", "internal/level", "internal/realm", "internal/credential", "internal/wire", "internal/placement"}
 
 func partOf(dir string) string {
 	for ; dir != "."; dir = path.Dir(dir) {

@@ -41,9 +41,9 @@ func (u *update) setAttr(op *pb.SetAttr, time int64) (*pb.Outcome, error) {
 	if op.GetUid() == realm.NoOwner || op.GetGid() == realm.NoOwner {
 		return nil, syscall.EINVAL
 	}
-	if op.Owner != nil {
-		if inode := u.Inode(realm.Ino(op.Ino), realm.Live); inode != nil && inode.Uid != *op.Owner {
-			return nil, syscall.EPERM
+	if op.Owner != nil || setsACL(op) {
+		if err := checkSetAttr(u.Inode(realm.Ino(op.Ino), realm.Live), op); err != nil {
+			return nil, err
 		}
 	}
 	return u.amend(op.Ino, time, func(inode *pb.Inode) {
@@ -51,6 +51,7 @@ func (u *update) setAttr(op *pb.SetAttr, time int64) (*pb.Outcome, error) {
 		if op.Mode != nil {
 			inode.Mode = inode.Mode&syscall.S_IFMT | *op.Mode&0o7777
 		}
+		setACLs(inode, op)
 		assign(&inode.Uid, op.Uid)
 		assign(&inode.Gid, op.Gid)
 		assign(&inode.Atime, op.Atime)
@@ -59,6 +60,16 @@ func (u *update) setAttr(op *pb.SetAttr, time int64) (*pb.Outcome, error) {
 			assign(&inode.Abandoned, op.Abandoned)
 		}
 	})
+}
+
+func checkSetAttr(inode *pb.Inode, op *pb.SetAttr) error {
+	switch {
+	case inode == nil:
+		return nil // amend refuses that.
+	case op.Owner != nil && inode.Uid != *op.Owner:
+		return syscall.EPERM
+	}
+	return checkACLs(inode, op)
 }
 
 func assign[T any](field, value *T) {

@@ -311,6 +311,7 @@ func (u *update) restoreAttributes(job *pb.Restore, ino realm.Ino) {
 	}
 	dir := u.Edit(ino)
 	dir.Mode, dir.Uid, dir.Gid, dir.Links, dir.Xattrs = was.Mode, was.Uid, was.Gid, was.Links, was.Xattrs
+	dir.AccessAcl, dir.DefaultAcl = was.AccessAcl, was.DefaultAcl
 	dir.Atime, dir.Mtime, dir.Ctime = was.Atime, was.Mtime, job.Time
 	u.Put(dir)
 }

@@ -118,7 +118,7 @@ func (s scope) stat(session uint64, ino realm.Ino, at realm.Position) (*pb.Inode
 	case s.hasOrWrites(session, inode, at):
 		return s.shown(inode, at), nil
 	case s.seesDir(ino, at):
-		inode.Xattrs = nil
+		inode.Xattrs, inode.DefaultAcl = nil, nil
 		return inode, nil
 	}
 	return nil, errHidden
@@ -131,7 +131,10 @@ func (s scope) guardOf(dir realm.Ino, at realm.Position) *pb.Inode {
 	for _, subtree := range s.Subtrees {
 		way := slices.Collect(s.Above(at, uint64(subtree)))
 		if inode := s.Inode(dir, at); inode != nil && slices.Contains(way[:slices.Index(way, top)+1], dir) {
-			return &pb.Inode{Ino: inode.Ino, Mode: inode.Mode, Uid: inode.Uid, Gid: inode.Gid, Links: 1, Parents: inode.Parents, Revision: 1}
+			return &pb.Inode{
+				Ino: inode.Ino, Mode: inode.Mode, Uid: inode.Uid, Gid: inode.Gid, AccessAcl: inode.AccessAcl,
+				Links: 1, Parents: inode.Parents, Revision: 1,
+			}
 		}
 	}
 	return nil

@@ -159,7 +159,7 @@ func (s *scale) addStep(step *pb.Step) bool {
 	if ino := subjectOf(step); ino != 0 {
 		s.addInode(uint64(ino))
 	}
-	s.weight += len(step.GetSetXattr().GetXattr().GetValue())
+	s.weight += len(step.GetSetXattr().GetXattr().GetValue()) + len(step.GetSetAttr().GetAccessAcl()) + len(step.GetSetAttr().GetDefaultAcl())
 	return s.addChanges(step.GetChanges())
 }
 

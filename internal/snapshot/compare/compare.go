@@ -238,6 +238,7 @@ func sameAttributes(a, b *pb.Inode) bool {
 
 func sameAccess(a, b *pb.Inode) bool {
 	return a != nil && b != nil && a.Mode == b.Mode && a.Uid == b.Uid && a.Gid == b.Gid &&
+		slices.Equal(a.AccessAcl, b.AccessAcl) && slices.Equal(a.DefaultAcl, b.DefaultAcl) &&
 		slices.EqualFunc(a.Xattrs, b.Xattrs, equal[*pb.Xattr])
 }
 

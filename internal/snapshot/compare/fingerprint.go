@@ -61,6 +61,7 @@ func describe(w io.Writer, kind string, e Edge, inode *pb.Inode) {
 	if !e.IsDir() {
 		fmt.Fprintf(w, " %d %d %d", inode.GetGeneration(), inode.GetSize(), inode.GetMtime())
 	}
+	fmt.Fprintf(w, " %q %q", inode.GetAccessAcl(), inode.GetDefaultAcl())
 	for _, attribute := range inode.GetXattrs() {
 		fmt.Fprintf(w, " %q %q", attribute.Name, attribute.Value)
 	}

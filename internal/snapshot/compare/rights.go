@@ -7,6 +7,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -172,12 +173,8 @@ func (r *rights) mayRevert(ctx context.Context, dir *pb.ChangedInodes_Pair) erro
 	return r.require(ctx, dir.Now.Ino, dir.Was.Uid == r.user.Uid && dir.Now.Uid == r.user.Uid)
 }
 
-// may checks permission bits, which an owner could give herself. She may be in a group that she
-// has not proved, so as a stranger she needs the group's bits as well as the others'.
+// may checks permissions, which an owner could give herself.
 func (r *rights) may(dir *pb.Inode, want uint32) bool {
-	granted := dir.Mode & (dir.Mode >> 3)
-	if slices.Contains(r.user.Groups, dir.Gid) {
-		granted = dir.Mode >> 3
-	}
-	return dir.Uid == r.user.Uid || granted&want == want
+	access := acl.File{Mode: dir.Mode, UID: dir.Uid, GID: dir.Gid, List: acl.List(dir.AccessAcl)}
+	return dir.Uid == r.user.Uid || access.Allows(r.user.Uid, r.user.Groups, want)
 }

@@ -2670,7 +2670,7 @@ func (x *Staged) GetHolders() []*Staged_Holder {
 }
 
 // Make creates a file, directory, symbolic link or special file: EEXIST if the
-// name is taken. The shard applies a setgid directory's group.
+// name is taken. The shard applies a setgid directory's group, and a default ACL.
 type Make struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Place         *Place                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
@@ -2680,7 +2680,8 @@ type Make struct {
 	Rdev          uint32                 `protobuf:"varint,5,opt,name=rdev,proto3" json:"rdev,omitempty"`
 	Target        []byte                 `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
 	Lease         bool                   `protobuf:"varint,7,opt,name=lease,proto3" json:"lease,omitempty"`
-	Tag           uint64                 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"` // For the new inode.
+	Tag           uint64                 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"`    // For the new inode.
+	Umask         uint32                 `protobuf:"varint,280,opt,name=umask,proto3" json:"umask,omitempty"` // Ignored if the directory has a default ACL.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2767,6 +2768,13 @@ func (x *Make) GetLease() bool {
 func (x *Make) GetTag() uint64 {
 	if x != nil {
 		return x.Tag
+	}
+	return 0
+}
+
+func (x *Make) GetUmask() uint32 {
+	if x != nil {
+		return x.Umask
 	}
 	return 0
 }
@@ -3014,16 +3022,20 @@ func (x *Rename) GetRemover() *Remover {
 
 // SetAttr needs no lease. Sizes change through FileChange.
 type SetAttr struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
-	Mode          *uint32                `protobuf:"varint,2,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
-	Uid           *uint32                `protobuf:"varint,3,opt,name=uid,proto3,oneof" json:"uid,omitempty"`
-	Gid           *uint32                `protobuf:"varint,4,opt,name=gid,proto3,oneof" json:"gid,omitempty"`
-	Atime         *int64                 `protobuf:"varint,5,opt,name=atime,proto3,oneof" json:"atime,omitempty"`
-	Mtime         *int64                 `protobuf:"varint,6,opt,name=mtime,proto3,oneof" json:"mtime,omitempty"`
-	Drop          *DropPrivileges        `protobuf:"bytes,110,opt,name=drop,proto3" json:"drop,omitempty"`                  // It comes before the rest.
-	Owner         *uint32                `protobuf:"varint,340,opt,name=owner,proto3,oneof" json:"owner,omitempty"`         // The step gets EPERM if the inode is another user's.
-	Abandoned     *bool                  `protobuf:"varint,220,opt,name=abandoned,proto3,oneof" json:"abandoned,omitempty"` // For a copy of a regular file that its writer had not finished.
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Ino       uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
+	Mode      *uint32                `protobuf:"varint,2,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
+	Uid       *uint32                `protobuf:"varint,3,opt,name=uid,proto3,oneof" json:"uid,omitempty"`
+	Gid       *uint32                `protobuf:"varint,4,opt,name=gid,proto3,oneof" json:"gid,omitempty"`
+	Atime     *int64                 `protobuf:"varint,5,opt,name=atime,proto3,oneof" json:"atime,omitempty"`
+	Mtime     *int64                 `protobuf:"varint,6,opt,name=mtime,proto3,oneof" json:"mtime,omitempty"`
+	Drop      *DropPrivileges        `protobuf:"bytes,110,opt,name=drop,proto3" json:"drop,omitempty"`                  // It comes before the rest.
+	Owner     *uint32                `protobuf:"varint,340,opt,name=owner,proto3,oneof" json:"owner,omitempty"`         // The step gets EPERM if the inode is another user's.
+	Abandoned *bool                  `protobuf:"varint,220,opt,name=abandoned,proto3,oneof" json:"abandoned,omitempty"` // For a copy of a regular file that its writer had not finished.
+	// An empty ACL removes the inode's. Any other access ACL also sets the permission bits, after `mode`.
+	AccessAcl     []byte `protobuf:"bytes,280,opt,name=access_acl,json=accessAcl,proto3,oneof" json:"access_acl,omitempty"`
+	DefaultAcl    []byte `protobuf:"bytes,281,opt,name=default_acl,json=defaultAcl,proto3,oneof" json:"default_acl,omitempty"`
+	ClearSetgid   bool   `protobuf:"varint,282,opt,name=clear_setgid,json=clearSetgid,proto3" json:"clear_setgid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3117,6 +3129,27 @@ func (x *SetAttr) GetOwner() uint32 {
 func (x *SetAttr) GetAbandoned() bool {
 	if x != nil && x.Abandoned != nil {
 		return *x.Abandoned
+	}
+	return false
+}
+
+func (x *SetAttr) GetAccessAcl() []byte {
+	if x != nil {
+		return x.AccessAcl
+	}
+	return nil
+}
+
+func (x *SetAttr) GetDefaultAcl() []byte {
+	if x != nil {
+		return x.DefaultAcl
+	}
+	return nil
+}
+
+func (x *SetAttr) GetClearSetgid() bool {
+	if x != nil {
+		return x.ClearSetgid
 	}
 	return false
 }
@@ -5124,7 +5157,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x06Holder\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
-	"\areceipt\x18\x03 \x01(\fR\areceipt\"\xb8\x01\n" +
+	"\areceipt\x18\x03 \x01(\fR\areceipt\"\xcf\x01\n" +
 	"\x04Make\x12$\n" +
 	"\x05place\x18\x01 \x01(\v2\x0e.realmfs.PlaceR\x05place\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -5133,7 +5166,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x04rdev\x18\x05 \x01(\rR\x04rdev\x12\x16\n" +
 	"\x06target\x18\x06 \x01(\fR\x06target\x12\x14\n" +
 	"\x05lease\x18\a \x01(\bR\x05lease\x12\x10\n" +
-	"\x03tag\x18x \x01(\x06R\x03tag\">\n" +
+	"\x03tag\x18x \x01(\x06R\x03tag\x12\x15\n" +
+	"\x05umask\x18\x98\x02 \x01(\rR\x05umask\">\n" +
 	"\x04Link\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12$\n" +
 	"\x05place\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x05place\"5\n" +
@@ -5150,7 +5184,7 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"no_replace\x18\x03 \x01(\bR\tnoReplace\x12\x1a\n" +
 	"\bexchange\x18\x04 \x01(\bR\bexchange\x12+\n" +
-	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\xca\x02\n" +
+	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\xd9\x03\n" +
 	"\aSetAttr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x17\n" +
 	"\x04mode\x18\x02 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
@@ -5160,7 +5194,12 @@ const file_shard_proto_rawDesc = "" +
 	"\x05mtime\x18\x06 \x01(\x03H\x04R\x05mtime\x88\x01\x01\x12+\n" +
 	"\x04drop\x18n \x01(\v2\x17.realmfs.DropPrivilegesR\x04drop\x12\x1a\n" +
 	"\x05owner\x18\xd4\x02 \x01(\rH\x05R\x05owner\x88\x01\x01\x12\"\n" +
-	"\tabandoned\x18\xdc\x01 \x01(\bH\x06R\tabandoned\x88\x01\x01B\a\n" +
+	"\tabandoned\x18\xdc\x01 \x01(\bH\x06R\tabandoned\x88\x01\x01\x12#\n" +
+	"\n" +
+	"access_acl\x18\x98\x02 \x01(\fH\aR\taccessAcl\x88\x01\x01\x12%\n" +
+	"\vdefault_acl\x18\x99\x02 \x01(\fH\bR\n" +
+	"defaultAcl\x88\x01\x01\x12\"\n" +
+	"\fclear_setgid\x18\x9a\x02 \x01(\bR\vclearSetgidB\a\n" +
 	"\x05_modeB\x06\n" +
 	"\x04_uidB\x06\n" +
 	"\x04_gidB\b\n" +
@@ -5168,7 +5207,9 @@ const file_shard_proto_rawDesc = "" +
 	"\x06_mtimeB\b\n" +
 	"\x06_ownerB\f\n" +
 	"\n" +
-	"_abandoned\"\x99\x01\n" +
+	"_abandonedB\r\n" +
+	"\v_access_aclB\x0e\n" +
+	"\f_default_acl\"\x99\x01\n" +
 	"\bSetXattr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12$\n" +
 	"\x05xattr\x18\x02 \x01(\v2\x0e.realmfs.XattrR\x05xattr\x12\x16\n" +

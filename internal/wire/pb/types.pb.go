@@ -584,7 +584,10 @@ type Inode struct {
 	// The size that the holder of the lease may have accepted, and has yet to commit. It ends with the lease.
 	Announced uint64 `protobuf:"varint,83,opt,name=announced,proto3" json:"announced,omitempty"`
 	// Drawn at random by its maker, and never changed. Inodes of earlier releases have 0. See wire.TagsDiffer.
-	Tag           uint64 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"`
+	Tag uint64 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"`
+	// POSIX ACLs, as package acl describes them. An extended attribute with the name of one means nothing.
+	AccessAcl     []byte `protobuf:"bytes,280,opt,name=access_acl,json=accessAcl,proto3" json:"access_acl,omitempty"`
+	DefaultAcl    []byte `protobuf:"bytes,281,opt,name=default_acl,json=defaultAcl,proto3" json:"default_acl,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -834,6 +837,20 @@ func (x *Inode) GetTag() uint64 {
 		return x.Tag
 	}
 	return 0
+}
+
+func (x *Inode) GetAccessAcl() []byte {
+	if x != nil {
+		return x.AccessAcl
+	}
+	return nil
+}
+
+func (x *Inode) GetDefaultAcl() []byte {
+	if x != nil {
+		return x.DefaultAcl
+	}
+	return nil
 }
 
 type Entry struct {
@@ -2664,7 +2681,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xa2\a\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xe4\a\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -2703,7 +2720,11 @@ const file_types_proto_rawDesc = "" +
 	"\vrolled_back\x18\xa2\x02 \x01(\x04R\n" +
 	"rolledBack\x12\x1c\n" +
 	"\tannounced\x18S \x01(\x04R\tannounced\x12\x10\n" +
-	"\x03tag\x18x \x01(\x06R\x03tag\x1aW\n" +
+	"\x03tag\x18x \x01(\x06R\x03tag\x12\x1e\n" +
+	"\n" +
+	"access_acl\x18\x98\x02 \x01(\fR\taccessAcl\x12 \n" +
+	"\vdefault_acl\x18\x99\x02 \x01(\fR\n" +
+	"defaultAcl\x1aW\n" +
 	"\x03Cut\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -179,6 +180,9 @@ func (p *Plan) make(op *pb.Make, view View) error {
 	if parent.Mode&syscall.S_ISGID != 0 {
 		p.Made.Gid = parent.Gid
 	}
+	if kind != syscall.S_IFLNK {
+		inheritACLs(p.Made, parent, op.Umask)
+	}
 	switch kind {
 	case syscall.S_IFREG, syscall.S_IFIFO, syscall.S_IFSOCK:
 	case syscall.S_IFCHR, syscall.S_IFBLK:
@@ -199,6 +203,15 @@ func (p *Plan) make(op *pb.Make, view View) error {
 	}
 	p.setEntry(op.Place, nil, &pb.Entry{Type: kind})
 	return nil
+}
+
+// inheritACLs applies a directory's default ACL to a new inode, or else the umask.
+func inheritACLs(made, parent *pb.Inode, umask uint32) {
+	inherited := acl.List(parent.DefaultAcl)
+	made.Mode, made.AccessAcl = inherited.NewMode(made.Mode, umask), []byte(inherited.Stored())
+	if made.Mode&syscall.S_IFMT == syscall.S_IFDIR {
+		made.DefaultAcl = []byte(inherited)
+	}
 }
 
 func (p *Plan) link(op *pb.Link, view View) error {

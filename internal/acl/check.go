@@ -1,0 +1,57 @@
+package acl
+
+import "slices"
+
+// File is what decides who may use a file or a directory.
+type File struct {
+	Mode, UID, GID uint32
+	List           List // As it is stored, or with the mode filled in.
+}
+
+// Allows reports whether a user other than root is sure to have some permissions.
+//
+// The user is known to belong to the given groups, and may belong to others. An entry for a
+// group can give less than everybody else has. So a user who is in none of the file's known
+// groups needs the permissions of every group, as well as those of the others.
+func (f File) Allows(uid uint32, groups []uint32, want uint32) bool {
+	grants := func(perm uint32) bool { return perm&want == want }
+	if uid == f.UID {
+		return grants(f.Mode >> 6)
+	}
+	list, mask := f.List, f.Mode>>3
+	if list == "" {
+		list = OfMode(f.Mode)
+	}
+	everyGroup := true
+	for e := range list.entries() {
+		granted := grants(e.Perm & mask)
+		if e.Tag == User && e.ID == uid {
+			return granted
+		}
+		if e.Tag == OwningGroup {
+			e.ID = f.GID
+		} else if e.Tag != Group {
+			continue
+		}
+		if granted && slices.Contains(groups, e.ID) {
+			return true
+		}
+		everyGroup = everyGroup && granted
+	}
+	return everyGroup && grants(f.Mode)
+}
+
+// SafeMode returns a mode that, without the list, gives nobody more than the list does.
+func (f File) SafeMode() uint32 {
+	mask := f.Mode >> 3 & 7
+	group, others := mask, f.Mode&7
+	for e := range f.List.entries() {
+		if e.Tag == User || e.Tag == OwningGroup { // A named user may be in the owning group.
+			group &= e.Perm
+		}
+		if e.Tag == User || e.Tag == Group {
+			others &= e.Perm & mask
+		}
+	}
+	return f.Mode&^0o77 | group<<3 | others
+}

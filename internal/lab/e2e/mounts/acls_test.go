@@ -1,0 +1,140 @@
+package mounts
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/acl"
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+)
+
+var aclSeeds = flag.Uint64("acl-seeds", 16, "how many sequences of random calls by several users to compare with a local disk")
+
+type user struct {
+	id     int // Also of the user's first group.
+	groups []int
+}
+
+var users = []user{{0, nil}, {1001, nil}, {1002, []int{500}}, {1003, []int{500, 501}}, {1004, []int{501, 1001}}}
+
+// become gives the calling thread, and no other, a user's rights and a umask. The
+// goroutine must stay locked to that thread until both end.
+func (u user) become(umask int) error {
+	err := errors.Join(unix.Unshare(unix.CLONE_FS), unix.Setfsuid(0), unix.Setgroups(u.groups), unix.Setfsgid(u.id), unix.Setfsuid(u.id))
+	unix.Umask(umask)
+	return err
+}
+
+func randomACL(random *rand.Rand) acl.List {
+	var entries []acl.Entry
+	add := func(tag acl.Tag, ids ...uint32) {
+		for _, id := range ids {
+			if id == 0 || random.IntN(3) == 0 {
+				entries = append(entries, acl.Entry{Tag: tag, ID: id, Perm: pick(random, 7, 7, 5, random.Uint32N(8))})
+			}
+		}
+	}
+	add(acl.Owner, 0)
+	add(acl.User, 1001, 1002, 1003)
+	add(acl.OwningGroup, 0)
+	add(acl.Group, 500, 501)
+	if len(entries) > 2 || random.IntN(2) == 0 {
+		add(acl.Mask, 0)
+	}
+	add(acl.Others, 0)
+	return acl.Of(entries...)
+}
+
+// describeAccess returns all that decides who may use a path.
+func describeAccess(path string) (any, error) {
+	var stat unix.Stat_t
+	if err := unix.Lstat(path, &stat); err != nil {
+		return nil, err
+	}
+	text := fmt.Sprintf("%o %d:%d", stat.Mode, stat.Uid, stat.Gid)
+	for _, name := range []string{acl.AccessName, acl.DefaultName} {
+		value := make([]byte, 256)
+		size, err := unix.Lgetxattr(path, name, value)
+		text += " " + outcome(fmt.Sprintf("%x", value[:max(size, 0)]), err)
+	}
+	return text, nil
+}
+
+// randomAccess returns a call that changes or depends on permissions.
+func randomAccess(random *rand.Rand) (text string, run func(path string) error) {
+	mode := pick(random, 0o777, 0o666, 0o2775, random.Uint32N(0o1000), random.Uint32N(0o4000))
+	list, name := randomACL(random), pick(random, acl.AccessName, acl.DefaultName)
+	owner, group := pick(random, -1, pick(random, users...).id), pick(random, 500, 501)
+	flags := pick(random, unix.O_RDONLY, unix.O_RDWR, unix.O_WRONLY|unix.O_CREAT, unix.O_RDONLY|unix.O_CREAT)
+	switch random.IntN(14) {
+	case 0, 1, 2, 3:
+		return fmt.Sprintf("set %s to %x", name, list), func(path string) error { return unix.Setxattr(path, name, []byte(list), 0) }
+	case 4:
+		return "remove " + name, func(path string) error { return unix.Removexattr(path, name) }
+	case 5:
+		return fmt.Sprintf("chmod %o", mode), func(path string) error { return unix.Chmod(path, mode) }
+	case 6:
+		return fmt.Sprintf("chown %d:%d", owner, group), func(path string) error { return unix.Chown(path, owner, group) }
+	case 7, 8:
+		return fmt.Sprintf("mkdir %o", mode), func(path string) error { return unix.Mkdir(path, mode) }
+	case 9:
+		return fmt.Sprintf("mknod %o", mode), func(path string) error { return unix.Mknod(path, unix.S_IFREG|mode, 0) }
+	case 10:
+		return "remove", os.Remove
+	}
+	return fmt.Sprintf("open %x %o", flags, mode), func(path string) error {
+		fd, err := unix.Open(path, flags|unix.O_CLOEXEC, mode)
+		if err != nil {
+			return err
+		}
+		return unix.Close(fd)
+	}
+}
+
+// compareAccess makes one call at a time, as any user and through either mount, and wants
+// the answers and the permissions that a local disk has. It ends its goroutine's thread.
+func compareAccess(seed uint64, d dirs, local string) error {
+	runtime.LockOSThread()
+	err := errors.Join(users[0].become(0), os.Mkdir(d.a, 0o777), os.Mkdir(local, 0o777))
+	random, story := rand.New(rand.NewPCG(seed, 0)), ""
+	for step := 0; step < 150 && err == nil; step++ {
+		who, umask := users[max(0, random.IntN(len(users)+2)-2)], pick(random, 0, 0o022, 0o077)
+		path := pick(random, "/.", "/a", "/a", "/b", "/a/a", "/a/b", "/b/a", "/a/a/a")
+		text, run := randomAccess(random)
+		caller, witness := pick(random, d.a, d.b), pick(random, d.a, d.b)
+		try := func(caller, witness string) string {
+			err = errors.Join(err, who.become(umask))
+			answer := outcome(nil, run(caller+path))
+			err = errors.Join(err, users[0].become(0))
+			return answer + ", " + outcome(describeAccess(witness+path))
+		}
+		got, want := try(caller, witness), try(local, local)
+		story += fmt.Sprintf("\n%v, umask %o, %s %s: %s", who, umask, text, path, got)
+		if got != want {
+			return fmt.Errorf("seed %d wanted %s at the end of:%s", seed, want, story)
+		}
+	}
+	return err
+}
+
+func testRandomAccess(t *testing.T, d dirs) {
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root can act as several users")
+	}
+	var seeds errgroup.Group
+	seeds.SetLimit(16)
+	local := labtest.Dir(t)
+	for seed := range *aclSeeds {
+		sub := fmt.Sprint("/", seed)
+		seeds.Go(func() error { return compareAccess(seed, dirs{d.a + sub, d.b + sub}, local+sub) })
+	}
+	check(t, seeds.Wait())
+}
