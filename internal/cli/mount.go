@@ -86,6 +86,7 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 	flags.DurationVar(&m.patience, "connect-timeout", time.Minute, "give up if the cluster has not answered after this long")
 	flags.BoolVar(&m.keepTrying, "keep-trying", false, "mount after that time all the same, and let calls wait for the cluster")
 	flags.StringVar(&config.Source, "source", "realmfs", "the `NAME` that df and the table of mounts show")
+	flags.BoolVar(&config.NoACLs, "no-acls", false, "spare the kernel its requests for ACLs; an ACL then keeps users out, but lets nobody in")
 	flags.BoolVar(&config.Trace, "trace", false, "log every request of the kernel")
 	flags.BoolVar(&m.background, "background", false, "leave the caller's working directory, and once mounted its session")
 	flags.Lookup("background").Hidden = true // It is for mount.realmfs.

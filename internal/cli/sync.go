@@ -46,7 +46,7 @@ DESTINATION has are left, unless you give --delete.
 It keeps owners, modes, times, hard links, holes, extended attributes and ACLs, and
 verifies what it writes. It names all that it could not copy or keep, and then exits
 with 1. Files whose size and time agree are skipped, so to resume, run it again.
-realmfs stores no ACLs: a file that loses one gets a mode that lets nobody else in.
+A file that cannot keep its ACL gets a mode that lets nobody else in.
 
 If SOURCE is a snapshot and DESTINATION is in realmfs, it ends by taking a snapshot of
 the same name there. The next snapshot is then sent as the changes since that one,

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"path"
-	"slices"
 	"syscall"
 
 	"github.com/realmfs/realmfs/internal/acl"

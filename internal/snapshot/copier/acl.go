@@ -4,14 +4,16 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+
+	"github.com/realmfs/realmfs/internal/acl"
 )
 
 // An ACL can deny what the mode grants, so dropping one could open a file to more users.
 // The functions here find a mode that does not.
 
 const (
-	accessACL  = "system.posix_acl_access"
-	defaultACL = "system.posix_acl_default"
+	accessACL  = acl.AccessName
+	defaultACL = acl.DefaultName
 	nfsACL     = "system.nfs4_acl"
 
 	groupAndOthers = 0o077
@@ -29,28 +31,10 @@ func allowedWithout(name string, value []byte) uint32 {
 }
 
 // leastGranted returns the rights that a POSIX ACL gives to every member of the file's
-// group, and those that it gives to everybody else. The numbers are little-endian:
-//
-//	| version: 4 | and for each entry: | tag: 2 | rights: 2 | id: 4 |
-func leastGranted(acl []byte) uint32 {
-	const header, entrySize = 4, 8
-	const namedUser, owningGroup, namedGroup, mask, others = 0x02, 0x04, 0x08, 0x10, 0x20
-	if len(acl) < header+entrySize || (len(acl)-header)%entrySize != 0 {
-		return 0
-	}
-	denied := map[uint16]uint32{} // By tag, what any of its entries lacks.
-	for entry := range slices.Chunk(acl[header:], entrySize) {
-		denied[binary.LittleEndian.Uint16(entry)] |= 0o7 &^ uint32(entry[2])
-	}
-	masked := func(tag uint16) uint32 {
-		if rights, present := denied[tag]; present {
-			return rights | denied[mask]
-		}
-		return 0
-	}
-	// A named user may be in either class. A named group takes nothing from a member of the file's group.
-	toGroup, toOthers := masked(owningGroup)|masked(namedUser), denied[others]|masked(namedUser)|masked(namedGroup)
-	return groupAndOthers &^ (toGroup<<3 | toOthers)
+// group, and those that it gives to everybody else.
+func leastGranted(value []byte) uint32 {
+	list, _ := acl.Parse(value) // A faulty one grants nothing.
+	return acl.File{Mode: list.ModeAfter(0), List: list}.SafeMode() & groupAndOthers
 }
 
 // repeatsMode reports whether an NFSv4 ACL names only the three classes of the mode, and passes

@@ -30,15 +30,16 @@ func TestSync(t *testing.T) {
 	}
 	cluster := labtest.Start(t, local.Options{Mounts: 2})
 	for name, test := range map[string]func(*testing.T, sites){
-		"all attributes survive an import and an export":       testAttributes,
-		"an ACL is reported, and its loss lets nobody in":      testLostACL,
-		"a file that has just been closed is finished":         testJustClosed,
-		"only what changed is sent":                            testOnlyChanges,
-		"a destination that has drifted is put right":          testDrift,
-		"a copy that was killed goes on, and shows no half":    testKilled,
-		"an unfinished frame is unfinished on the second site": testUnfinished,
-		"what cannot be copied or kept is reported":            testProblems,
-		"a request that makes no sense changes nothing":        testRefusals,
+		"all attributes survive an import and an export":        testAttributes,
+		"an ACL is reported, and its loss lets nobody in":       testLostACL,
+		"ACLs survive, and the destination's default adds none": testACLs,
+		"a file that has just been closed is finished":          testJustClosed,
+		"only what changed is sent":                             testOnlyChanges,
+		"a destination that has drifted is put right":           testDrift,
+		"a copy that was killed goes on, and shows no half":     testKilled,
+		"an unfinished frame is unfinished on the second site":  testUnfinished,
+		"what cannot be copied or kept is reported":             testProblems,
+		"a request that makes no sense changes nothing":         testRefusals,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -87,8 +88,27 @@ func testAttributes(t *testing.T, s sites) {
 	syncEqual(t, s.disk+"/old", s.first, "--checksum", "--delete")
 }
 
+func testACLs(t *testing.T, s sites) {
+	labtest.NeedTool(t, "setfacl")
+	labtest.NeedTool(t, "rsync")
+	labtest.Shell(t, s.disk, `mkdir -p old/shared; cd old; echo plain >shared/older; mkdir shared/private
+		echo secret >plate; setfacl --set u::rw,g::-,g:77:r,o::- plate; ln plate shared/link; ln -s ../plate shared/symlink
+		setfacl -m u:12:-,d:g:77:rwx shared; mkdir shared/inherits; echo start >shared/sparse; truncate -s 9M shared/sparse; echo end >>shared/sparse`)
+	isEqual := `differences=$(rsync -naHAXci --delete ` + s.disk + `/old/ ./); echo "$differences"; [[ -z $differences && $(stat -c %b shared/sparse) -lt 6000 ]]`
+	for _, name := range []string{"one", "two"} {
+		syncEqual(t, s.disk+"/old", s.first)
+		labtest.Shell(t, s.first, isEqual)
+		syncEqual(t, s.snapshot(t, name), s.second)
+		labtest.Shell(t, s.second, isEqual)
+		labtest.Shell(t, s.disk+"/old", `setfacl -m g:78:r plate; setfacl -k shared; setfacl -b shared/sparse`)
+	}
+}
+
 func testLostACL(t *testing.T, s sites) {
 	labtest.NeedTool(t, "setfacl")
+	s.first = labtest.Dir(t)
+	check(t, unix.Mount("none", s.first, "ramfs", 0, "")) // It stores no ACLs.
+	defer func() { check(t, unix.Unmount(s.first, unix.MNT_DETACH)) }()
 	labtest.Shell(t, s.disk, `mkdir -p old/shared; echo secret >old/plate; setfacl --set u::rw,g::-,g:77:r,o::- old/plate; setfacl -d -m g:77:rwx old/shared`)
 	refused(t, "not kept: plate: system.posix_acl_access", s.disk+"/old", s.first)
 	refused(t, "not kept: shared: system.posix_acl_default", s.disk+"/old", s.first)

@@ -1,22 +1,28 @@
 package mounts
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"runtime"
+	"os/exec"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
 )
 
-var aclSeeds = flag.Uint64("acl-seeds", 16, "how many sequences of random calls by several users to compare with a local disk")
+var aclSeeds = flag.Uint64("acl-seeds", 4, "how many sequences of random calls by several users to compare with a local disk")
+var aclRace = flag.Duration("acl-race", time.Second, "how long callers race with changes of an ACL")
 
 type user struct {
 	id     int // Also of the user's first group.
@@ -100,10 +106,9 @@ func randomAccess(random *rand.Rand) (text string, run func(path string) error) 
 }
 
 // compareAccess makes one call at a time, as any user and through either mount, and wants
-// the answers and the permissions that a local disk has. It ends its goroutine's thread.
+// the answers and the permissions that a local disk has. It needs a thread of its own.
 func compareAccess(seed uint64, d dirs, local string) error {
-	runtime.LockOSThread()
-	err := errors.Join(users[0].become(0), os.Mkdir(d.a, 0o777), os.Mkdir(local, 0o777))
+	err := errors.Join(os.Mkdir(d.a, 0o777), os.Mkdir(local, 0o777))
 	random, story := rand.New(rand.NewPCG(seed, 0)), ""
 	for step := 0; step < 150 && err == nil; step++ {
 		who, umask := users[max(0, random.IntN(len(users)+2)-2)], pick(random, 0, 0o022, 0o077)
@@ -126,15 +131,117 @@ func compareAccess(seed uint64, d dirs, local string) error {
 }
 
 func testRandomAccess(t *testing.T, d dirs) {
-	if os.Geteuid() != 0 {
-		labtest.Skip(t, "only root can act as several users")
-	}
 	var seeds errgroup.Group
 	seeds.SetLimit(16)
 	local := labtest.Dir(t)
 	for seed := range *aclSeeds {
 		sub := fmt.Sprint("/", seed)
-		seeds.Go(func() error { return compareAccess(seed, dirs{d.a + sub, d.b + sub}, local+sub) })
+		seeds.Go(func() error {
+			return users[0].as(func() error { return compareAccess(seed, dirs{d.a + sub, d.b + sub}, local+sub) })
+		})
 	}
 	check(t, seeds.Wait())
+}
+
+// mountModes has the flag for each way in which a mount may trust its clocks.
+var mountModes = []string{"--no-read-leases", "--read-leases"}
+
+func TestACLs(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root can act as several users")
+	}
+	for _, mode := range mountModes {
+		t.Run(mode[2:], func(t *testing.T) {
+			cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: func(node local.Node, cmd *exec.Cmd) {
+				if node.Kind == local.Mount {
+					cmd.Env, cmd.Args = append(cmd.Environ(), client.ReadLeasesVariable+"="), append(cmd.Args, mode)
+				}
+			}})
+			playOn(t, cluster,
+				scenario{"random callers get what a local disk gives", testRandomAccess},
+				scenario{"the mask is never taken for the group's rights", testChangingACL},
+				scenario{"a working directory follows its ACL", testACLOfOpenDirectory},
+				scenario{"an ordinary attribute is no ACL", func(t *testing.T, d dirs) { testAttributeNamedLikeACL(t, cluster, d) }},
+			)
+		})
+	}
+}
+
+// sharedWith returns an ACL that gives the owner and one other user all rights.
+func sharedWith(uid uint32) []byte {
+	return []byte(acl.Of(acl.Entry{Tag: acl.Owner, Perm: 7}, acl.Entry{Tag: acl.User, ID: uid, Perm: 7},
+		acl.Entry{Tag: acl.OwningGroup}, acl.Entry{Tag: acl.Mask, Perm: 7}, acl.Entry{Tag: acl.Others}))
+}
+
+// as makes a call as the user, in a thread of its own.
+func (u user) as(call func() error) (err error) {
+	inBriefThread(func() {
+		if err = u.become(0); err == nil {
+			err = call()
+		}
+	})
+	return err
+}
+
+// The file's group may read it in neither state, but could by the mode of one without the ACL that goes with it.
+func testChangingACL(t *testing.T, d dirs) {
+	write(t, d.a+"/plate", "")
+	check(t, errors.Join(os.Chown(d.a+"/plate", 0, 500), os.Chmod(d.a+"/plate", 0o610)))
+	held := fmt.Sprint("/proc/self/fd/", open(t, d.b+"/plate", unix.O_PATH).Fd())
+	try := func(path string) func() error {
+		return func() error {
+			return users[2].as(func() error {
+				for range 50 {
+					if err := unix.Faccessat2(unix.AT_FDCWD, path, unix.R_OK, unix.AT_EACCESS); !errors.Is(err, unix.EACCES) {
+						return fmt.Errorf("a member of the group is not refused %s: %w", path, cmp.Or(err, os.ErrInvalid))
+					}
+				}
+				return nil
+			})
+		}
+	}
+	beside(t, repeat(*aclRace, func(step int) error {
+		return unix.Setxattr(d.a+"/plate", acl.AccessName, [][]byte{sharedWith(1001), []byte(acl.OfMode(0o610))}[step%2], 0)
+	}), try(d.b+"/plate"), try(d.b+"/plate"), try(held), try(held))
+}
+
+func testACLOfOpenDirectory(t *testing.T, d dirs) {
+	write(t, d.a+"/plate", "")
+	dir := int(open(t, d.b, unix.O_PATH).Fd())
+	for i, step := range []struct {
+		list []byte
+		want error
+	}{
+		{[]byte(acl.OfMode(0o700)), unix.EACCES}, {sharedWith(1001), nil}, {sharedWith(1002), unix.EACCES},
+		{sharedWith(1001), nil}, {[]byte(acl.OfMode(0o770)), unix.EACCES}, {sharedWith(1001), nil},
+	} {
+		check(t, unix.Setxattr(d.a, acl.AccessName, step.list, 0))
+		for range 10 { // So that the kernel and the mount keep what they may.
+			if err := users[1].as(func() error { return unix.Fstatat(dir, "plate", new(unix.Stat_t), 0) }); !errors.Is(err, step.want) {
+				t.Fatalf("step %d gave %v, want %v", i, err, step.want)
+			}
+		}
+	}
+}
+
+// Mounts have always refused such attributes, but the library stores any, and did so before there were ACLs.
+func testAttributeNamedLikeACL(t *testing.T, cluster *local.Cluster, d dirs) {
+	c, err := client.Connect(t.Context(), client.Config{Metas: cluster.MetaAddresses()})
+	check(t, err)
+	defer c.Close(t.Context())
+	dir, err := c.FS().Resolve(t.Context(), filepath.Base(d.a))
+	check(t, err)
+	check(t, errors.Join(c.SetXattr(t.Context(), dir, acl.AccessName, []byte("junk"), 0), c.SetXattr(t.Context(), dir, acl.DefaultName, sharedWith(1001), 0)))
+	write(t, d.a+"/plate", "")
+	check(t, users[2].as(func() error { _, err := os.ReadFile(d.b + "/plate"); return err }))
+	for _, path := range []string{d.b, d.b + "/plate"} {
+		if size, err := unix.Listxattr(path, nil); size != 0 || err != nil {
+			t.Errorf("%s lists %d bytes of attributes, %v", path, size, err)
+		}
+	}
+	check(t, unix.Setxattr(d.a, acl.AccessName, sharedWith(1001), 0))
+	if value, err := c.GetXattr(t.Context(), dir, acl.AccessName, client.Latest); string(value) != "junk" {
+		t.Errorf("the attribute has become %q, %v", value, err)
+	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 )
@@ -116,9 +117,10 @@ func testFormerOwner(t *testing.T, d dirs) {
 	check(t, os.Mkdir(d.a+"/dir", 0o755))
 	for _, name := range []string{"/file", "/dir"} {
 		for call, change := range map[string]func(fd int) error{
-			"fchmod":  func(fd int) error { return unix.Fchmod(fd, 0o4777) },
-			"fchown":  func(fd int) error { return unix.Fchown(fd, formerOwner, formerOwner) },
-			"futimes": func(fd int) error { return unix.Futimes(fd, []unix.Timeval{{Sec: 1}, {Sec: 1}}) },
+			"fchmod":    func(fd int) error { return unix.Fchmod(fd, 0o4777) },
+			"fchown":    func(fd int) error { return unix.Fchown(fd, formerOwner, formerOwner) },
+			"fsetxattr": func(fd int) error { return unix.Fsetxattr(fd, acl.AccessName, sharedWith(formerOwner), 0) },
+			"futimes":   func(fd int) error { return unix.Futimes(fd, []unix.Timeval{{Sec: 1}, {Sec: 1}}) },
 		} {
 			fd := giveAway(t, d, name)
 			if err := asFormerOwner(0, func() error { return change(fd) }); !errors.Is(err, syscall.EPERM) {

@@ -20,7 +20,10 @@ import (
 
 // playAll gives each scenario a directory in a new cluster, one after the other.
 func playAll(t *testing.T, scenarios ...scenario) {
-	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	playOn(t, labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2}), scenarios...)
+}
+
+func playOn(t *testing.T, cluster *local.Cluster, scenarios ...scenario) {
 	for _, s := range scenarios {
 		t.Run(s.name, func(t *testing.T) {
 			d := dirs{filepath.Join(cluster.MountPath(0), s.name), filepath.Join(cluster.MountPath(1), s.name)}

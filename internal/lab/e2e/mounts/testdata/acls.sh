@@ -1,4 +1,6 @@
 # Needs: root setpriv setfacl getfacl rsync
+cp "$(command -v realmfs)" "$T/realmfs"
+PATH=$T:$PATH
 denied='Permission denied'
 acl() { getfacl -cnpE "$1" | xargs; }
 
@@ -67,17 +69,48 @@ setfacl -m "$(seq -s, -f 'u:%g:r' 2001 2507)" "$A/crowd"
 fails 'too long' setfacl -m u:2508:r "$A/crowd"
 is 511 grep -c : <(getfacl -cp "$B/crowd")
 
-# A mount that spares the kernel its questions about ACLs gives nobody more than they do, and still copies them.
-mkdir quick
-realmfs mount quick --metas "$METAS" --no-acls 2>/dev/null &
-trap 'kill $!; wait' EXIT
-quick=$T/quick/${A##*/}
-until [[ -d $quick ]]; do sleep 0.05; done
-cp -a "$T/plate" "$quick/second"
-is "$(acl "$T/plate")" acl "$B/second"
-is secret as 1001 cat "$quick/second"
-fails "$denied" as 1003:500 cat "$quick/second"
-fails 'not permitted' as 1003 setfacl -m u:1003:r "$quick/second"
-setfacl -m u:1002:-,g::r,o::r "$A/second"
-fails "$denied" as 1002:500 cat "$quick/second"
-fails "$denied" as 1002 cat "$quick/second"
+# A rollback does not destroy what an ACL protects, though the mask shows as the group's right to write.
+mkdir -m 777 "$A/open" "$A/open/sq12"
+install -d -m 750 -g 500 "$A/open/sq12/published"
+setfacl -m u:1002:rwx "$A/open/sq12/published"
+touch "$A/open/sq12/published/frame"
+as 1001 mkdir "$A/open/mine" "$A/open/mine/.snap/empty"
+as 1001 mv "$A/open/sq12" "$A/open/mine"
+fails 'change "sq12/published", which was moved' as 1001:500 realmfs snapshot rollback "$A/open/mine" empty --yes
+setfacl -m u:1001:rwx "$A/open/mine/sq12/published"
+as 1001 realmfs snapshot rollback "$A/open/mine" empty --yes >/dev/null
+
+# In a pinned task the kernel keeps all that it has learnt, and still judges each user. The directories on the way count too.
+mkdir -p "$A/vault/assets"
+cp -a "$T/plate" "$A/vault/assets"
+setfacl -m u:1001:- "$A/vault"
+mkdir "$A/vault/.snap/v1"
+export -f as is fails
+realmfs pin "$A/vault/assets@v1" -- bash -ec '
+  for round in 1 2; do
+    is secret as 1002 cat "$A/vault/assets/plate"
+    fails "Permission denied" as 1003:500 cat "$A/vault/assets/plate"
+    fails "Permission denied" as 1001 cat "$A/vault/assets/plate"
+  done'
+is secret as 1002 realmfs pin "$A/vault/assets@v1" -- cat "$A/vault/assets/plate"
+
+ln -s realmfs mount.realmfs
+mkdir other
+attach() { ./mount.realmfs "$METAS" "$T/other" -o "$1,log=$T/log"; }
+trap 'umount --lazy --quiet "$T/other" || true' EXIT
+attach "snapshot=/${A##*/}/vault@v1"
+is secret as 1002 cat other/assets/plate
+fails "$denied" as 1003:500 cat other/assets/plate
+fails "$denied" as 1001 cat other/assets/plate
+is "$(acl "$A/vault")" acl other
+umount other
+
+# A mount that spares the kernel its questions about ACLs gives nobody more than they do.
+attach no-acls
+plate=other/${A##*/}/shot/plate
+is secret as 1001 cat "$plate"
+fails "$denied" as 1003:500 cat "$plate"
+fails 'not supported' setfacl -m u:1003:r "$plate"
+setfacl -m u:1002:-,g::r,o::r "$A/shot/plate"
+fails "$denied" as 1002:500 cat "$plate"
+fails "$denied" as 1002 cat "$plate"
