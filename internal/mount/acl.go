@@ -4,18 +4,23 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/acl"
+	"github.com/realmfs/realmfs/internal/mount/caller"
 )
 
 // The kernel enforces ACLs. It forgets a node's ACL whenever it asks for the node's attributes or is told to drop them,
 // and asks for it when it next checks a caller who is not the owner. So the mode and the ACL come in two requests.
 // The mode's group bits are the mask if there is an ACL, and the group's rights if there is none. This file
 // therefore keeps the kernel from judging by a mode that goes with an ACL while it believes that there is none.
+
+// oldMaskLimit is how long the calls that were under way when an ACL was removed are taken to last.
+const oldMaskLimit = 10 * time.Second
 
 // aclState is what the kernel has been told of a node's access ACL.
 type aclState struct {
@@ -25,9 +30,9 @@ type aclState struct {
 
 type toldACL struct {
 	mu      sync.Mutex
-	latest  acl.List // It goes with the latest attributes in any answer,
-	checked acl.List // and this with those in the latest answer to a GETATTR.
-	cleared uint32   // A thread that has been given attributes without an ACL since the node last had one, or 0.
+	latest  acl.List  // It goes with the latest attributes in any answer,
+	checked acl.List  // and this with those in the latest answer to a GETATTR.
+	removed time.Time // When latest last became empty.
 }
 
 // fullACL returns a node's access ACL with the entries that repeat the mode.
@@ -39,9 +44,10 @@ func (s *aclState) tell(attr client.Attr) {
 		s.told.CompareAndSwap(nil, &toldACL{})
 	}
 	s.ifEverSet(func(t *toldACL) {
-		if t.latest = fullACL(attr); t.latest != "" {
-			t.cleared = 0
+		if t.latest != "" && attr.ACL == "" {
+			t.removed = time.Now()
 		}
+		t.latest = fullACL(attr)
 	})
 }
 
@@ -58,13 +64,6 @@ func (s *aclState) latest() (list acl.List) {
 	return list
 }
 
-// noteReceiver records that a thread goes on with these attributes or later ones.
-func (s *aclState) noteReceiver(thread uint32, attr client.Attr) {
-	if attr.ACL == "" {
-		s.ifEverSet(func(t *toldACL) { t.cleared = thread })
-	}
-}
-
 // dropOvertakenACL precedes the answer to a GETATTR. If that brings a new ACL, and another caller has asked
 // for the ACL since this request was sent, the kernel may have the old one again and must drop it.
 func (r *request) dropOvertakenACL(request uint64, attr client.Attr) {
@@ -73,8 +72,6 @@ func (r *request) dropOvertakenACL(request uint64, attr client.Attr) {
 		list := fullACL(attr)
 		if list != t.checked && state.lastAsked.Load() > request {
 			r.forgetAttr(r.node)
-		} else if list == "" {
-			t.cleared = r.caller.Pid
 		}
 		t.checked = list
 	})
@@ -104,14 +101,21 @@ func (r *request) accessACL() (list acl.List, err error) {
 	if isGone(err) { // It may still be somebody's working directory.
 		return r.node.acl.latest(), nil
 	}
-	list = fullACL(attr)
-	r.node.acl.ifEverSet(func(t *toldACL) {
-		// This caller may still have the mode from before the ACL was removed. A list that repeats the new mode overrides that.
-		if list == "" && (t.cleared != r.caller.Pid || r.caller.Pid == 0) {
-			list = acl.OfMode(attr.Mode)
-		}
-	})
-	return list, err
+	if attr.ACL == "" && r.mayJudgeByOldMask() {
+		return acl.OfMode(attr.Mode), err // It overrides the kernel's mode.
+	}
+	return fullACL(attr), err
+}
+
+// mayJudgeByOldMask reports whether the kernel may be checking the caller with a mode from before the ACL was removed.
+func (r *request) mayJudgeByOldMask() (may bool) {
+	r.node.acl.ifEverSet(func(t *toldACL) { may = t.latest != "" || time.Since(t.removed) < oldMaskLimit })
+	if !may {
+		return false
+	}
+	var watch caller.Watch
+	defer watch.Close()
+	return !watch.SystemCall(r.caller.Pid).ReadsXattr()
 }
 
 func (r *request) getACL(name string) (value []byte, err error) {
@@ -141,9 +145,8 @@ func (r *request) setACL(name string, value []byte, clearSetgid bool) error {
 		change = client.AttrChange{DefaultACL: &list}
 	}
 	attr, err := r.setAttrIfAllowed(1<<unix.CAP_FOWNER, change)
-	if err == nil { // The kernel now drops the attributes that it has.
+	if err == nil {
 		r.node.acl.tell(attr)
-		r.node.acl.noteReceiver(r.caller.Pid, attr)
 	}
 	return err
 }

@@ -21,7 +21,6 @@ func (r *request) enterFresh(at place, attr client.Attr, checked inodes.LinkStat
 	newOwner := r.hasOtherOwner(r.table.Known(at, attr.Node), attr)
 	n := r.table.Enter(at, attr, checked)
 	r.fillEntry(at, n, attr, out)
-	n.acl.noteReceiver(r.caller.Pid, attr)
 	if newOwner {
 		out.SetAttrTimeout(0)
 	} else {

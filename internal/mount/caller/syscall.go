@@ -60,6 +60,11 @@ func (c SystemCall) Splices() bool {
 	return c.Number == unix.SYS_SPLICE || c.Number == unix.SYS_SENDFILE || c.Number == unix.SYS_COPY_FILE_RANGE
 }
 
+// ReadsXattr reports whether the call is getxattr or one of its variants.
+func (c SystemCall) ReadsXattr() bool {
+	return c.Number == unix.SYS_GETXATTR || c.Number == unix.SYS_LGETXATTR || c.Number == unix.SYS_FGETXATTR || c.Number == unix.SYS_GETXATTRAT
+}
+
 // ChecksEveryStep reports whether the call asks for the attributes of all that it looks up, symbolic links aside.
 func (c SystemCall) ChecksEveryStep() bool {
 	switch flags := c.Count; c.Number {

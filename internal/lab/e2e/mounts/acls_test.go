@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -162,6 +163,7 @@ func TestACLs(t *testing.T) {
 				scenario{"random callers get what a local disk gives", testRandomAccess},
 				scenario{"the mask is never taken for the group's rights", testChangingACL},
 				scenario{"a working directory follows its ACL", testACLOfOpenDirectory},
+				scenario{"asking for them costs no call to a server", testCallsOfAStranger},
 				scenario{"an ordinary attribute is no ACL", func(t *testing.T, d dirs) { testAttributeNamedLikeACL(t, cluster, d) }},
 			)
 		})
@@ -187,14 +189,14 @@ func (u user) as(call func() error) (err error) {
 // The file's group may read it in neither state, but could by the mode of one without the ACL that goes with it.
 func testChangingACL(t *testing.T, d dirs) {
 	write(t, d.a+"/plate", "")
-	check(t, errors.Join(os.Chown(d.a+"/plate", 0, 500), os.Chmod(d.a+"/plate", 0o610)))
+	check(t, errors.Join(os.Chown(d.a+"/plate", 0, 500), unix.Setxattr(d.a+"/plate", acl.AccessName, sharedWith(1001), 0)))
 	held := fmt.Sprint("/proc/self/fd/", open(t, d.b+"/plate", unix.O_PATH).Fd())
 	try := func(path string) func() error {
 		return func() error {
 			return users[2].as(func() error {
 				for range 50 {
 					if err := unix.Faccessat2(unix.AT_FDCWD, path, unix.R_OK, unix.AT_EACCESS); !errors.Is(err, unix.EACCES) {
-						return fmt.Errorf("a member of the group is not refused %s: %w", path, cmp.Or(err, os.ErrInvalid))
+						return fmt.Errorf("a member of the group is not refused %s: %w", path, cmp.Or(err, errors.New("success")))
 					}
 				}
 				return nil
@@ -244,4 +246,13 @@ func testAttributeNamedLikeACL(t *testing.T, cluster *local.Cluster, d dirs) {
 	if value, err := c.GetXattr(t.Context(), dir, acl.AccessName, client.Latest); string(value) != "junk" {
 		t.Errorf("the attribute has become %q, %v", value, err)
 	}
+}
+
+// The kernel asks for each directory's ACL, and one stat still asks each of the four shards once at most.
+func testCallsOfAStranger(t *testing.T, d dirs) {
+	path := strings.Repeat("/d", 20)
+	check(t, os.MkdirAll(d.a+path, 0o755))
+	awaitLeases(t, d.b, 2*4-1, func() {
+		check(t, users[1].as(func() error { return unix.Fstatat(unix.AT_FDCWD, d.b+path, new(unix.Stat_t), 0) }))
+	})
 }
