@@ -40,6 +40,7 @@ type node struct {
 	task    atomic.Pointer[task] // Set if only one task can reach the node (origins.go).
 	finders finders
 
+	acl     aclState
 	mapped  mapped.File
 	runs    runs
 	pushing atomic.Bool // Its owner (owner.go).
