@@ -23,9 +23,13 @@ type OpenOptions struct {
 	Flags int
 	// Mode, UID and GID are for a new file.
 	Mode, UID, GID uint32
+	// Umask is taken from the mode, unless the directory has a default ACL.
+	Umask uint32
 	// Check, if set, sees an existing file before anything is changed, and can
 	// refuse it.
 	Check func(*File, Attr) error
+
+	origin Origin
 }
 
 func (o OpenOptions) has(flags int) bool { return o.Flags&flags != 0 }
@@ -46,6 +50,8 @@ type File struct {
 	sessionsLost uint64
 
 	// Guarded by Client.mu.
+	users           Origin // Who has opened it, or has taken locks through it.
+	authors         Origin // Who has made its changes that are not yet committed.
 	closed          bool
 	closing         bool              // Its locks are ending.
 	released        bool              // It was closed by the kernel, which heeds no error.
@@ -74,10 +80,11 @@ func (c *Client) newFile(n *inode, options OpenOptions) *File {
 		mappable: options.has(os.O_RDWR), openedAt: c.tree.Stamp().Tick,
 		client: c, inode: n, writable: options.has(os.O_WRONLY | os.O_RDWR),
 		synchronous: options.has(os.O_SYNC | syscall.O_DSYNC), opened: c.position.Load(),
-		sessionsLost: c.counters.SessionsLost,
+		sessionsLost: c.counters.SessionsLost, users: options.origin,
 	}
 	if n.handles++; f.writable {
 		n.writers++
+		c.writers[f] = true
 	}
 	c.track(n)
 	return f
@@ -154,7 +161,7 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 	var attr Attr
 	var readOnly bool
 	began := time.Now()
-	if options.changes() {
+	if options.origin = originOf(ctx); options.changes() {
 		// A handle that is opened after a fence must not be counted with the old session.
 		c.mu.Lock()
 		err := c.awaitVerdictLocked(ctx)
@@ -186,6 +193,9 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 	if err == nil && (readOnly || attr.Node.ReadOnly()) && options.changes() {
 		err = syscall.EROFS
 	}
+	if err == nil && options.changes() && options.origin.HasFailed() {
+		err = errTaskFailed // A write-back has no caller, so it could not be refused later.
+	}
 	if err == nil && options.has(os.O_TRUNC) {
 		err = f.Truncate(ctx, 0)
 	}
@@ -203,10 +213,11 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 func (c *Client) create(ctx context.Context, at Place, options OpenOptions) (*File, error) {
 	request := &pb.Make{
 		Mode: syscall.S_IFREG | options.Mode&^syscall.S_IFMT, Uid: options.UID, Gid: options.GID,
-		Lease: options.has(os.O_WRONLY | os.O_RDWR),
+		Umask: options.Umask, Lease: options.has(os.O_WRONLY | os.O_RDWR),
 	}
 	var f *File
 	began := time.Now()
+	options.origin = originOf(ctx)
 	err := c.make(ctx, at, request, true, func(op *operation, n *inode, _ *pb.Outcome) {
 		// If the lease has been recalled already, its release is in the log, and waits for this answer.
 		if request.Lease && n.lease.state == unleased {
@@ -259,7 +270,7 @@ func (f *File) Sync(ctx context.Context) error {
 	if err == nil {
 		err = f.confirmLocked(ctx, f.flushed == 0 && f.writes > 0 && !f.synchronous)
 	}
-	return f.reportLocked(cmp.Or(err, f.lostMappedWritesLocked()))
+	return f.reportLocked(cmp.Or(err, f.lostMappedWritesLocked(true)))
 }
 
 // confirmLocked commits the log. If the handle seems to be done, and is the file's only
@@ -300,7 +311,7 @@ func (f *File) confirmLocked(ctx context.Context, done bool) error {
 func (f *File) Flush(ctx context.Context) error {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
-	return f.tellKernelLocked(cmp.Or(f.flushLocked(ctx), f.lostMappedWritesLocked()))
+	return f.tellKernelLocked(cmp.Or(f.flushLocked(ctx), f.lostMappedWritesLocked(false)))
 }
 
 func (f *File) flushLocked(ctx context.Context) error {
@@ -367,6 +378,7 @@ func (f *File) dropLocked() {
 	f.closed = true
 	f.endSaveLocked()
 	n.handles--
+	delete(c.writers, f)
 	n.mappers = slices.DeleteFunc(n.mappers, func(other *File) bool { return other == f })
 	if f.fencedLocked() {
 		n.fenced--

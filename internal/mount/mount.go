@@ -41,6 +41,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/mount/device"
 	"github.com/realmfs/realmfs/internal/mount/inodes"
@@ -59,10 +60,15 @@ type Config struct {
 	// Options are further mount options, such as "suid". Without any, the mount
 	// is nosuid and nodev. Root's mounts are always open to other users.
 	Options []string
+	// NoACLs spares the kernel its request for an ACL at each live step of a path that the caller does not own. It is off by
+	// default, since an ACL then lets nobody in. Turn it on where no ACLs are used. journal/acls.md has the figures.
+	NoACLs bool
 	// TableBytes is the memory for inodes that the kernel knows and does not use.
 	TableBytes int64
-	Trace      bool // Log every request of the kernel.
-	Log        *slog.Logger
+	// HostProc is where the host's procfs is, for a mount whose callers are in another pid namespace. Empty means /proc.
+	HostProc string
+	Trace    bool // Log every request of the kernel.
+	Log      *slog.Logger
 }
 
 // fileSystem answers the kernel. What it leaves out gets ENOSYS, and the kernel
@@ -72,9 +78,11 @@ type fileSystem struct {
 
 	ctx    context.Context // Ends with the mount.
 	dir    string          // Where it is mounted.
+	noACLs bool
 	client *client.Client
 	top    client.Node // It is set with the client.
 	kernel *device.Device
+	host   caller.Host
 	log    *slog.Logger
 	table  *table
 	moves  *moves
@@ -86,9 +94,10 @@ type fileSystem struct {
 	dirs   handles[listing]
 	copies atomic.Int64 // The memory that originals of mapped pages take.
 
-	walkers walkers
-	reopens expectedCalls[uint32] // By their threads (open.go).
-	relinks expectedCalls[linkCall]
+	walkers  walkers
+	reopens  expectedCalls[uint32]      // By their threads (open.go).
+	renewals expectedCalls[client.Node] // By their files (origins.go).
+	relinks  expectedCalls[linkCall]
 
 	mappings mapped.Set
 	ownOpens ownOpens
@@ -118,6 +127,8 @@ func Run(ctx context.Context, config Config) error {
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		ctx:           serving,
 		dir:           dir,
+		host:          caller.Host(cmp.Or(config.HostProc, "/proc")),
+		noACLs:        config.NoACLs,
 		log:           config.Log,
 		tasks:         newTasks(),
 		moves:         newMoves(),
@@ -165,18 +176,28 @@ const subtype = "realmfs"
 // with one that answers nothing for 30 s, the longest pause that is promised to lose nothing. Its writers get errors.
 func ClearDead(dir string) error { return device.ClearDead(dir, subtype, 30*time.Second) }
 
+// CheckHostProc fails unless a directory has the procfs of the host.
+func CheckHostProc(dir string) error {
+	if !caller.Host(dir).ShowsAll() {
+		return fmt.Errorf("%s does not show all processes of the machine: bind the host's /proc there", dir)
+	}
+	return nil
+}
+
 func options(config Config) fuse.MountOptions {
 	return fuse.MountOptions{
 		FsName:        cmp.Or(config.Source, "realmfs"),
 		Name:          subtype,
 		Options:       append([]string{"default_permissions"}, config.Options...),
 		MaxBackground: 128,
+		EnableAcl:     !config.NoACLs,
 		EnableLocks:   true,
 		// A link's target never changes, and its inode is never used again.
 		EnableSymlinkCaching: true,
 		// With KILLPRIV_V2, the kernel does not ask for security.capability
-		// before each write.
-		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 |
+		// before each write. With DONT_MASK, it leaves the umask to the shard, which
+		// knows whether the directory has a default ACL.
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DONT_MASK | fuse.CAP_SETXATTR_EXT |
 			fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_IOCTL_DIR | fuse.CAP_NO_EXPORT_SUPPORT,
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 		Debug:                config.Trace,

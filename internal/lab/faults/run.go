@@ -66,6 +66,8 @@ type Config struct {
 	DiskCache bool
 	// Site puts all mounts but the first behind a long link, with site caches that fail all the time.
 	Site bool
+	// Erasure has all data coded after a second.
+	Erasure bool
 	// OldRelease is the absolute path of the program that the nodes run until a round upgrades them. It has the level before this one's.
 	OldRelease string
 	Progress   io.Writer
@@ -83,7 +85,8 @@ func (c Config) Flags() []string {
 	switches := map[string]bool{
 		"--no-read-leases": c.NoReadLeases, "--tls": c.TLS, "--operator": c.Operator, "--crowds": c.Crowds,
 		"--wide": c.Wide, "--scenarios": c.Scenarios, "--tasks": c.Tasks, "--light": c.Light, "--harsh": c.Harsh, "--disk-cache": c.DiskCache,
-		"--site": c.Site,
+		"--site":    c.Site,
+		"--erasure": c.Erasure,
 	}
 	maps.DeleteFunc(switches, func(_ string, on bool) bool { return !on })
 	return append(flags, slices.Sorted(maps.Keys(switches))...)
@@ -204,9 +207,6 @@ func Run(ctx context.Context, config Config) (*history.Report, error) {
 	if r.emptied {
 		report.Checked[history.CheckedEmptied]++
 	}
-	if r.resets > 0 {
-		report.Excused[history.ExcusedResets] = r.resets
-	}
 	text, err := json.MarshalIndent(report, "", "  ")
 	if len(report.Violations) == 0 {
 		err = errors.Join(err, os.RemoveAll(r.disks.dir))
@@ -225,7 +225,6 @@ func (r *rig) torture(ctx context.Context) error {
 		return err
 	}
 	var operator sync.WaitGroup
-	operator.Go(func() { r.resetContainedMount(loading) })
 	if r.config.Operator && r.config.TLS {
 		operator.Go(func() { r.revokeInTurn(loading) })
 	}
@@ -280,6 +279,9 @@ func (r *rig) onMounts(ctx context.Context, args ...string) *exec.Cmd {
 // checks that deleting it frees all of the space.
 func (r *rig) finish(ctx context.Context) {
 	r.say("the faults have ended; auditing")
+	if r.config.Erasure && !r.loseParity(ctx) {
+		return
+	}
 	r.auditing.Store(true)
 	r.each(r.Nodes(local.Mount), r.Stop)
 	r.each(r.Nodes(local.Mount), func(node local.Node) error { r.revive(ctx, node); return nil })
