@@ -71,7 +71,7 @@ type readAnswer struct {
 // patience returns how long the latest source may be silent.
 func (r *round) patience() time.Duration {
 	if next := len(r.lines); next < len(r.sources) && r.sources[next].decodes {
-		return max(r.delay, stripeHedge)
+		return max(r.delay, stripeHedge+r.node.FirstCall())
 	}
 	return r.delay
 }
@@ -122,6 +122,7 @@ func (p *Pool) readFromGroup(ctx context.Context, transfer *wire.Transfer, reque
 	if r.delay = max(minHedge+4*p.typical(&p.readTime), p.launching()); p.expectsHot() {
 		r.delay = max(r.delay, proxyPatience)
 	}
+	r.delay += p.node.FirstCall()
 	r.hedge = time.NewTimer(r.delay)
 	defer r.hedge.Stop()
 
@@ -168,7 +169,7 @@ type versionKey struct{ session, number uint64 }
 func (p *Pool) hopeFor(version *pb.Version) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return max(p.hopes[versionKey{version.GetSession(), version.GetNumber()}], lastHope)
+	return max(p.hopes[versionKey{version.GetSession(), version.GetNumber()}], lastHope+p.node.FirstCall())
 }
 
 func (p *Pool) hopeLonger(version *pb.Version, hope time.Duration) {
