@@ -239,6 +239,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A load from the last page of a file that another mount had shortened hung, beside fstat or write](bug-mount-last-page-of-a-shrunk-file-hangs.md) | Fixed |
 | [The pruner could take a pinned task's binds away, once a live directory above them was removed](bug-pruner-drops-a-view.md) | Fixed |
 | [A snapshot waited for a whole cp, if its target was renamed meanwhile](bug-mount-long-copy-holds-up-snapshots.md) | Fixed |
+| [A distant mount without a trusted clock breaks the judge's time limits](bug-distant-walks-exceed-the-time-limits.md) | Open |
 | [A file with links below very many directories holds up its shard at each change](bug-one-search-is-never-split.md) | Open |
 | [An overload of hundreds of stores went on after its load had ended](bug-overloaded-stores-never-recover.md) | Fixed |
 | [Mounts that share an address and use up its budget wait minutes for a `stat`](bug-paced-calls-starve.md) | Partly fixed |

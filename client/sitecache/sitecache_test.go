@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
@@ -52,7 +53,7 @@ func atSite(t *testing.T, test func(*site)) {
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Minute)
 		defer cancel()
 		s := &site{t: t, ctx: ctx, dir: t.TempDir(), caches: map[string]*Cache{}}
-		s.Cluster = sim.Start(t, sim.Options{Shards: 1, Clients: credential.Holder{Role: credential.Render}, Configure: func(c *client.Config) {
+		s.Cluster = sim.Start(t, sim.Options{Shards: 1, Stores: 6, Clients: credential.Holder{Role: credential.Render}, Configure: func(c *client.Config) {
 			c.SiteCaches = slices.Concat(cacheNames[s.nodes%3:], cacheNames[:s.nodes%3]) // The order must not matter.
 		}})
 		for _, name := range cacheNames {
@@ -337,6 +338,26 @@ func TestADistantSaveSendsItsBytesOnce(t *testing.T) {
 			if sent := carried() - before; sent < size || sent > size*11/10 || node.Counters().Calls["ping"] > uint64(len(s.Stores)) {
 				t.Errorf("a save of %d bytes sent %d, with the calls %v", size, sent, node.Counters().Calls)
 			}
+		}
+	})
+}
+
+func TestCachesFetchCodedVersions(t *testing.T) {
+	atSite(t, func(s *site) {
+		s.ok(s.EnableCoding(s.ctx, time.Second))
+		time.Sleep(time.Second)
+		s.ok(sim.Await(s.ctx, func(ctx context.Context) error {
+			report, err := admin.Status(ctx, s.Net.Node("operator"), admin.Target{Metas: sim.Names(s.Metas)})
+			if err == nil && (report.Erasure.Stripes == 0 || report.CodingBacklog+report.TrimBacklog > 0) {
+				err = errors.New("the scene is not coded yet")
+			}
+			return err
+		}))
+		s.Stores[0].Kill()
+		s.Stores[1].Kill()
+		node := s.node()
+		if s.render(node); node.Counters().FetchedBytes != 0 {
+			t.Error("the node went past the caches")
 		}
 	})
 }
