@@ -15,4 +15,4 @@ The mount at home took 2.8 s at most.
 **What would help** Fewer round trips for each call would give a factor of about three in a container. But 157 entries at even one round trip each take 11 s.
 So the limit can be kept only by a reader who pins or mounts the snapshot. The judge could instead time each system call, which would change a test, and has not been done.
 
-**Test** The command above. No test in the suite runs it.
+**Test** `TestADistantReaderWithoutClocksWalksASnapshotInFiveSeconds`, in the simulation. No test in the suite runs the command above.
