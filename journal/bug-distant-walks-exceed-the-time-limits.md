@@ -6,7 +6,7 @@
 
 **Seen** `realmfs torture --site --no-read-leases --tls --erasure --tasks --seed 2 --duration 50s` found 13 violations of P5 and of progress, and no wrong answer.
 Ten were readings of a whole tree and three were removals of one. They waited 5 to 38 s while nothing was faulted, where 5 s are allowed. All were on the two mounts that were 70 ms away.
-Seed 1 with leases and TLS passed.
+With leases, seed 1 passed with TLS, and seed 3 with coding and tasks too.
 
 **Cause** The judge times such a reading as one call. Without a trusted clock, each of its system calls waits for a round trip, since the way to `.snap` is live.
 The time went with the size: 0.30 s for each entry, of 134 and of 157. On the mount in a container, which [asks at every step of a path](one-round-trip.md), it was 0.94 s for each, of 51 and of 57.
