@@ -199,11 +199,17 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 	return f, nil
 }
 
-// create makes a file and takes its lease, in one commit.
+// CreateUnnamed makes a file that has no name, as O_TMPFILE does. Link can give it one, in any
+// directory. Otherwise it goes when it is closed, or when this client's session ends.
+func (c *Client) CreateUnnamed(ctx context.Context, dir Node, options OpenOptions) (*File, error) {
+	return c.create(ctx, Place{Dir: dir}, options)
+}
+
+// create makes a file and takes its lease, in one commit. The name is empty only for CreateUnnamed.
 func (c *Client) create(ctx context.Context, at Place, options OpenOptions) (*File, error) {
 	request := &pb.Make{
 		Mode: syscall.S_IFREG | options.Mode&^syscall.S_IFMT, Uid: options.UID, Gid: options.GID,
-		Umask: options.Umask, Lease: options.has(os.O_WRONLY | os.O_RDWR),
+		Umask: options.Umask, Lease: options.has(os.O_WRONLY | os.O_RDWR), Unnamed: at.Name == "",
 	}
 	var f *File
 	began := time.Now()

@@ -35,12 +35,12 @@ func (w *Write) newPatches(n *inode) (patches []patch) {
 	}
 	to := from + uint64(len(w.Data))
 	for _, index := range []uint64{from / realm.ObjectSize, (to - 1) / realm.ObjectSize} {
-		kept, patched := n.Record().Size, false
+		kept, patched := oplog.Share(n.Record().Size, index), false
 		for _, ch := range n.changes {
-			kept, patched = min(kept, ch.Kept), patched || ch.Patches[index] != nil
+			kept, patched = min(kept, ch.KeptOf(index)), patched || ch.Patches[index] != nil
 		}
-		if !patched && oplog.Share(kept, index) > 0 {
-			patches = append(patches, patch{index, oplog.Share(from, index), oplog.Share(to, index), oplog.Share(kept, index)})
+		if !patched && kept > 0 {
+			patches = append(patches, patch{index, oplog.Share(from, index), oplog.Share(to, index), kept})
 		}
 	}
 	return patches

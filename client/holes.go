@@ -4,12 +4,28 @@ import (
 	"context"
 	"syscall"
 
+	"github.com/realmfs/realmfs/client/internal/oplog"
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
+// Each object of a file is data up to some length, and a hole from there to its end.
+
+// dataIn returns how many bytes at the start of an object are data, with the uncommitted
+// changes. It cannot tell if the object's page of the map is not known.
+func (n *inode) dataIn(index uint64) (length int, known bool) {
+	view := oplog.View{Index: index, To: realm.ObjectSize, Keep: oplog.Share(n.Record().Size, index)}
+	for _, ch := range n.changes {
+		view.Apply(ch.Delta)
+	}
+	if view.Keep <= view.Dirty.End() {
+		return view.Dirty.End(), true
+	}
+	object, known := n.Objects.Get(index)
+	return max(min(view.Keep, int(object.GetLength())), view.Dirty.End()), known
+}
+
 // Find returns the first byte of data, or of a hole, from an offset on, as lseek(2)
-// does with SEEK_DATA and SEEK_HOLE. Zeros at the start of an object count as data,
-// and so does all of a file that has uncommitted changes.
+// does with SEEK_DATA and SEEK_HOLE. Zeros at the start of an object count as data.
 func (f *File) Find(ctx context.Context, offset uint64, hole bool) (uint64, error) {
 	c, n := f.client, f.inode
 	c.mu.Lock()
@@ -26,17 +42,15 @@ func (f *File) Find(ctx context.Context, offset uint64, hole bool) (uint64, erro
 		return 0, syscall.ENXIO
 	}
 	for offset < n.size() {
-		index, dataEnd, next := offset/realm.ObjectSize, n.size(), n.size()
-		if len(n.changes) == 0 {
-			object, known := n.Objects.Get(index)
-			if !known {
-				if err := c.tree.Refresh(ctx, n.node.id(), index, false); err != nil {
-					return 0, err
-				}
-				continue
+		index := offset / realm.ObjectSize
+		length, known := n.dataIn(index)
+		if !known {
+			if err := c.tree.Refresh(ctx, n.node.id(), index, false); err != nil {
+				return 0, err
 			}
-			dataEnd, next = index*realm.ObjectSize+uint64(object.GetLength()), (index+1)*realm.ObjectSize
+			continue
 		}
+		dataEnd, next := index*realm.ObjectSize+uint64(length), (index+1)*realm.ObjectSize
 		if hole && dataEnd < next {
 			return min(max(offset, dataEnd), n.size()), nil
 		} else if !hole && offset < dataEnd {

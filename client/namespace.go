@@ -104,7 +104,11 @@ func (c *Client) Make(ctx context.Context, at Place, spec Spec) (Attr, error) {
 }
 
 func (c *Client) make(ctx context.Context, at Place, request *pb.Make, pin bool, made func(*operation, *inode, *pb.Outcome)) error {
-	if err := c.checkChange(at, syscall.EEXIST); err != nil {
+	err := c.checkChange(at, syscall.EEXIST)
+	if request.Unnamed {
+		err = c.checkLive(at.Dir)
+	}
+	if err != nil {
 		return err
 	}
 	request.Place, request.Tag = at.encode(), rand.Uint64()|1
@@ -119,7 +123,9 @@ func (c *Client) make(ctx context.Context, at Place, request *pb.Make, pin bool,
 				return err
 			}
 			c.tree.Absorb(n, outcome.Inodes[0], sent.Stamp)
-			c.tree.Remember(at.key(), n.node.id(), c.tree.Stamp())
+			if !request.Unnamed {
+				c.tree.Remember(at.key(), n.node.id(), c.tree.Stamp())
+			}
 			made(op, n, outcome)
 			return nil
 		})

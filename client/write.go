@@ -146,12 +146,21 @@ func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 	change := admission{file: f, write: &Write{}, sizeAfter: func(uint64) uint64 { return size }}
 	err := change.await(ctx, toResize)
 	if err == nil && (mayShorten || size > f.inode.size()) {
-		s, was := change.session, f.inode.size()
-		s.log.Truncate(f.inode, f, size).DropPrivileges(privilegesToDrop(ctx))
-		f.noteChangeLocked(s, was)
-		s.log.CutIfLong()
+		f.logSizeLocked(ctx, change.session, size)
 	}
-	c.reviewLocked(f.inode)
+	return f.endResizeLocked(ctx, &change, err)
+}
+
+func (f *File) logSizeLocked(ctx context.Context, s *session, size uint64) {
+	was := f.inode.size()
+	s.log.Truncate(f.inode, f, size).DropPrivileges(privilegesToDrop(ctx))
+	f.noteChangeLocked(s, was)
+	s.log.CutIfLong()
+}
+
+// endResizeLocked follows a truncation or a punch, which has been logged unless there is an error.
+func (f *File) endResizeLocked(ctx context.Context, change *admission, err error) error {
+	f.client.reviewLocked(f.inode)
 	if err == nil && (f.synchronous || change.session.tookMuchRoom(f.inode)) {
 		err = f.confirmLocked(ctx, false)
 	}

@@ -86,6 +86,10 @@ func (l *lobby) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	return l.after(&in.InHeader, func() fuse.Status { return l.fileSystem.OpenDir(interrupt, in, out) })
 }
 
+func (l *lobby) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
+	return l.after(&in.InHeader, func() fuse.Status { return l.fileSystem.Tmpfile(interrupt, in, out) })
+}
+
 func (l *lobby) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return l.after(&in.InHeader, func() fuse.Status { return l.fileSystem.SetAttr(interrupt, in, out) })
 }

@@ -104,7 +104,8 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 
 // Fallocate reserves nothing, because every write takes new space anyway.
 func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
-	if in.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0 {
+	const zeroing = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
+	if in.Mode&^(zeroing|unix.FALLOC_FL_KEEP_SIZE) != 0 {
 		return fuse.ENOTSUP
 	}
 	r := f.begin(interrupt, &in.InHeader)
@@ -114,6 +115,9 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 	}
 	if in.Uid != 0 { // The kernel has no flag for this.
 		r.dropPrivileges()
+	}
+	if in.Mode&zeroing != 0 {
+		return r.status(r.punch(in))
 	}
 	r.node.pages.BeginChange()
 	err := f.files.get(in.Fh).Extend(r.ctx, in.Offset+in.Length)

@@ -69,7 +69,7 @@ type Config struct {
 }
 
 // fileSystem answers the kernel. What it leaves out gets ENOSYS, and the kernel
-// then does without: statx and O_TMPFILE.
+// then does without: statx.
 type fileSystem struct {
 	fuse.RawFileSystem
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"syscall"
 	"time"
@@ -95,6 +96,28 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 	if err != nil {
 		return r.endOpen(err)
 	}
+	return r.created(at, file, in, out)
+}
+
+// Tmpfile is an open with O_TMPFILE.
+func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
+	r := f.begin(interrupt, &in.InHeader)
+	defer r.end()
+	file, err := f.client.CreateUnnamed(r.ctx, r.node.ID, client.OpenOptions{
+		Flags: int(in.Flags) & syscall.O_ACCMODE, Mode: in.Mode & 0o7777, Umask: in.Umask, UID: in.Uid, GID: in.Gid,
+	})
+	if err != nil {
+		return r.status(err)
+	}
+	// The table enters a node only under a name, so this one gets an impossible name for a moment.
+	at := place{Dir: r.node, Name: fmt.Sprint("/", file.Node().Ino)}
+	defer func() { f.table.Move(f.table.Dentry(at), place{}) }()
+	return r.created(at, file, in, out)
+}
+
+// created gives the kernel a node and a handle in one answer.
+func (r *request) created(at place, file *client.File, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
+	f := r.fileSystem
 	attr, err := file.Stat(r.ctx, client.Recent)
 	if err != nil {
 		_ = file.Close(f.ctx) // The first error is the one to tell.

@@ -17,6 +17,8 @@ const (
 	MaxStepWeight = 64 << 20
 	// MaxStepFiles bounds each list of files in a step.
 	MaxStepFiles = 2048
+	// MaxHoles bounds the holes that a step punches in one file.
+	MaxHoles = 16
 	// SureStepFiles is how many files a step may change, and how many release, whatever they weigh.
 	SureStepFiles = 256
 

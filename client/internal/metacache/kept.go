@@ -172,7 +172,7 @@ func (a Answer) isOnlyWriter(file *pb.Inode) bool {
 func (k *Kept) editNames(h *holding, outcomes []*pb.Outcome) bool {
 	for i, outcome := range outcomes {
 		places := wire.PlacesOf(k.steps[i])
-		if !slices.ContainsFunc(places, func(at *pb.Place) bool { return wire.ContentsLease(at.Dir) == h.key.lease }) {
+		if k.steps[i].GetMake().GetUnnamed() || !slices.ContainsFunc(places, func(at *pb.Place) bool { return wire.ContentsLease(at.Dir) == h.key.lease }) {
 			continue
 		}
 		occupants := h.occupantsAfter(k.steps[i], outcome)

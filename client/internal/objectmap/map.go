@@ -68,7 +68,11 @@ func (m *Map) shrink(around uint64) {
 // Apply moves the map on by one generation, as the shard did.
 func (m *Map) Apply(change *pb.FileChange) {
 	if change.Cut != nil {
-		m.cut(*change.Cut)
+		m.Size = min(m.Size, *change.Cut)
+		m.punch(*change.Cut, realm.MaxFileSize)
+	}
+	for _, hole := range change.Holes {
+		m.punch(hole.From, hole.To)
 	}
 	var number uint64
 	for _, staged := range change.Objects {
@@ -87,14 +91,18 @@ func (m *Map) Apply(change *pb.FileChange) {
 	m.shrink(number)
 }
 
-func (m *Map) cut(size uint64) {
-	m.Size = min(m.Size, size)
+// punch removes the bytes from one offset to another, which is the end of an object.
+func (m *Map) punch(from, to uint64) {
 	for _, objects := range m.pages {
 		for index, o := range objects {
-			if start := index * realm.ObjectSize; start >= size {
+			start := index * realm.ObjectSize
+			if start >= to {
+				continue
+			}
+			if start >= from {
 				delete(objects, index)
-			} else if start+uint64(o.Length) > size {
-				objects[index] = &pb.Object{Index: index, Version: o.Version, Length: uint32(size - start), Sequence: o.Sequence}
+			} else if start+uint64(o.Length) > from {
+				objects[index] = &pb.Object{Index: index, Version: o.Version, Length: uint32(from - start), Sequence: o.Sequence}
 			}
 		}
 	}

@@ -18,11 +18,12 @@ const (
 )
 
 // Delta is all that one stretch of the log did to one file: the first Kept
-// bytes of the earlier contents, overlaid with the patches, Size bytes in all.
+// bytes of the earlier contents less the holes, overlaid with the patches, Size bytes in all.
 type Delta struct {
 	Before  uint64 // The earlier size.
 	Kept    uint64 // At most Before and Size.
 	Size    uint64
+	Holes   []Hole            // In order. They touch neither each other nor Kept.
 	Patches map[uint64]*Patch // By object index. None is empty or reaches past Size.
 	Cost    int64             // What it counts for in the backlog. It never falls.
 
@@ -77,8 +78,15 @@ func (d *Delta) Write(offset uint64, data []byte) {
 // Truncate sets the size. A patch that loses bytes no longer counts as sent.
 func (d *Delta) Truncate(size uint64) {
 	d.Kept, d.Size = min(d.Kept, size), size
+	d.absorbHoles()
+	d.trimPatches(func(index uint64) int { return Share(size, index) })
+}
+
+// trimPatches leaves of each patch what lies in the first so many bytes of its object.
+func (d *Delta) trimPatches(spared func(index uint64) int) {
 	for index, patch := range d.Patches {
-		if length := Share(size, index); length <= patch.All[0].Offset {
+		length := spared(index)
+		if length <= patch.All[0].Offset {
 			delete(d.Patches, index)
 		} else if length < patch.All.End() {
 			*patch = Patch{All: patch.All.Within(0, length)}
@@ -86,17 +94,17 @@ func (d *Delta) Truncate(size uint64) {
 	}
 }
 
-// Cuts reports whether the delta drops any of the earlier contents.
+// Cuts reports whether the delta drops the end of the earlier contents.
 func (d *Delta) Cuts() bool { return d.Kept < d.Before }
 
 // Touches reports whether the delta may change an object's line in the map.
 func (d *Delta) Touches(index uint64) bool {
-	return d.Patches[index] != nil || Share(d.Kept, index) < Share(d.Before, index)
+	return d.Patches[index] != nil || d.KeptOf(index) < Share(d.Before, index)
 }
 
 // NeedsBase reports whether earlier bytes may show through a patch.
 func (d *Delta) NeedsBase(index uint64) bool {
-	return !d.Patches[index].All.Covers(0, Share(d.Kept, index))
+	return !d.Patches[index].All.Covers(0, d.KeptOf(index))
 }
 
 // Underlay frees a patch of its base, if earlier deltas wrote all that shows through
@@ -108,7 +116,7 @@ func (d *Delta) Underlay(index uint64, earlier []*Delta) bool {
 	}
 	whole.Apply(d)
 	own, all := d.Patches[index].All.Bytes(), whole.Dirty.Bytes()
-	if !whole.Dirty.Covers(0, Share(d.Kept, index)) || all > maxUnderlay*own {
+	if !whole.Dirty.Covers(0, d.KeptOf(index)) || all > maxUnderlay*own {
 		return false
 	}
 	*d.Patches[index] = Patch{All: whole.Dirty}
@@ -141,7 +149,7 @@ type View struct {
 
 // Apply lays a delta over the view.
 func (v *View) Apply(d *Delta) {
-	kept := Share(d.Kept, v.Index)
+	kept := d.KeptOf(v.Index)
 	v.Keep = min(v.Keep, kept)
 	v.Dirty = v.Dirty.Within(0, kept)
 	if patch := d.Patches[v.Index]; patch != nil {

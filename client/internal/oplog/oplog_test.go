@@ -19,12 +19,16 @@ func TestViewsOfDeltasMatchAPlainBuffer(t *testing.T) {
 		want := append(slices.Clone(committed), make([]byte, 2*half-len(committed))...)
 		deltas := []*Delta{NewDelta(start + uint64(len(committed)))}
 		for step := range 20 {
-			switch d, at := deltas[len(deltas)-1], random.IntN(2*half); random.IntN(6) {
+			switch d, at := deltas[len(deltas)-1], random.IntN(2*half); random.IntN(7) {
 			case 0:
 				deltas = append(deltas, NewDelta(d.Size))
 			case 1:
 				d.Truncate(start + uint64(at))
 				clear(want[at:])
+			case 2:
+				objects := at/half + 1
+				d.Punch(Hole{start + uint64(at), uint64(objects) * realm.ObjectSize})
+				clear(want[at : objects*half])
 			default:
 				data := bytes.Repeat([]byte{byte(step + 1)}, 1+random.IntN(min(12, 2*half-at)))
 				d.Write(start+uint64(at), d.Copy(data))

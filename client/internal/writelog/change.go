@@ -37,6 +37,9 @@ func (c Changes) Staging() bool {
 // Open reports whether the file has a change in the open stretch.
 func (c Changes) Open() bool { return len(c) > 0 && !c[len(c)-1].sealed }
 
+// HaveRoomForHole reports whether one more hole may be logged before the next cut.
+func (c Changes) HaveRoomForHole() bool { return !c.Open() || len(c.last().Holes) < wire.MaxHoles }
+
 func (c Changes) last() *Change { return c[len(c)-1] }
 
 // Size returns a file's size with its uncommitted changes.
@@ -97,12 +100,25 @@ func (l *Log) Write(inode Inode, author Handle, offset uint64, data []byte, piec
 func (l *Log) Truncate(inode Inode, author Handle, size uint64) *Change {
 	ch := l.openChange(inode, author)
 	ch.Truncate(size)
+	l.dropOutdatedJobs(ch)
+	return ch
+}
+
+// Punch logs a hole, and abandons the versions that it outdates. See HaveRoomForHole.
+func (l *Log) Punch(inode Inode, author Handle, hole oplog.Hole) {
+	ch := l.openChange(inode, author)
+	cost := ch.Cost
+	ch.Punch(hole)
+	l.charge(ch.Cost - cost)
+	l.dropOutdatedJobs(ch)
+}
+
+func (l *Log) dropOutdatedJobs(ch *Change) {
 	for index := range ch.jobs {
 		if patch := ch.Patches[index]; patch == nil || !patch.Sent {
 			l.dropJob(ch, index)
 		}
 	}
-	return ch
 }
 
 // openChange returns the open stretch's change to a file, for one more write.
@@ -161,6 +177,9 @@ func (ch *Change) encode() *pb.FileChange {
 	}
 	if ch.Cuts() {
 		file.Cut = new(ch.Kept)
+	}
+	for _, hole := range ch.Holes {
+		file.Holes = append(file.Holes, &pb.Hole{From: hole.From, To: hole.To})
 	}
 	for _, index := range slices.Sorted(maps.Keys(ch.jobs)) {
 		file.Objects = append(file.Objects, ch.jobs[index].staged.Record())

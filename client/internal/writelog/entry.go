@@ -56,7 +56,7 @@ func NewOperation(operation Operation, crosses bool) *Entry {
 func newChangesEntry(changes []*Change) *Entry {
 	e := &Entry{shard: changes[0].span.Shard, Changes: changes}
 	for _, ch := range changes {
-		e.bytes += recordBytes * (1 + len(ch.Patches))
+		e.bytes += recordBytes * (1 + len(ch.Patches) + len(ch.Holes))
 		e.crosses = e.crosses || ch.span.Shard != e.shard
 	}
 	return e

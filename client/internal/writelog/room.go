@@ -19,7 +19,7 @@ func unsent(patch *oplog.Patch) bool { return patch != nil && (!patch.Sent || le
 
 // footprint is the most that a store needs for one version of a patch.
 func (ch *Change) footprint(index uint64) int64 {
-	return stores.Footprint(max(oplog.Share(ch.Kept, index), ch.Patches[index].All.End()))
+	return stores.Footprint(max(ch.KeptOf(index), ch.Patches[index].All.End()))
 }
 
 // Footprint returns the most that the stores need, each, for all that the log has yet to stage.

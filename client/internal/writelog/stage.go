@@ -127,7 +127,7 @@ func (l *Log) startJob(ch *Change, index uint64) {
 	}
 	j.Write.Awaited = len(ch.Patches) == 1 && (ch.sealed || l.open.cutWanted)
 	if ch.NeedsBase(index) {
-		j.Write.Keep = oplog.Share(ch.Kept, index)
+		j.Write.Keep = ch.KeptOf(index)
 	}
 	earlier, since := ch.jobs[index], int64(patch.Since.Bytes())
 	if earlier != nil && since < j.bytes/2 {

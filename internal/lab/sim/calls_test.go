@@ -43,6 +43,9 @@ var plans = []weighted{
 }
 
 func (w *worker) planAny() call {
+	if w.punching && w.oneIn(4) {
+		return pick(w.random, (*worker).planPunch, (*worker).planPunch, (*worker).planOpenUnnamed, (*worker).planLinkOpen)(w)
+	}
 	for {
 		if kind := pick(w.random, plans...); w.random.IntN(24) < kind.weight {
 			return kind.plan(w)
@@ -50,8 +53,9 @@ func (w *worker) planAny() call {
 	}
 }
 
+const maxHandles = 4
+
 func (w *worker) planOpen() call {
-	const maxHandles = 4
 	if len(w.handles) >= maxHandles {
 		return w.planClose()
 	}

@@ -24,6 +24,7 @@ type tree map[id]*node
 type node struct {
 	uid, mode, gid, links uint32
 	rewrites              int
+	unnamed               bool // It was made without a name, and has never had one.
 	atime                 int64
 	target                string
 	data                  []byte

@@ -42,6 +42,8 @@ type trial struct {
 	start time.Time
 	// largeOneIn is how rarely a write is large or far out. Those cost the most.
 	largeOneIn int
+	// With punching, the calls include punches and files without a name.
+	punching bool
 	// filled is set once disks have been full, so that ENOSPC is a fair answer.
 	filled atomic.Bool
 	// dataGate, while set, holds up the commits that name staged versions.

@@ -139,6 +139,9 @@ func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error)
 		if step.GetMake().Lease && made.Mode&syscall.S_IFMT == syscall.S_IFREG {
 			made.Writer = uint64(session)
 		}
+		if step.GetMake().Unnamed {
+			u.noteUnnamed(made, realm.Ino(step.GetMake().Place.Dir))
+		}
 	}
 	overtaken := u.overtaken(part) // The step may end those leases.
 	outcome := u.carryOut(session, part, plan.Made)

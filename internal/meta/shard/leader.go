@@ -236,7 +236,7 @@ func (l *leader) reapAll(doomed []*pb.ShardCommand_Orphan) error {
 			for ; len(doomed) > 0; doomed = doomed[1:] {
 				ino := realm.Ino(doomed[0].Ino)
 				_, leased := l.machine.leases[ino]
-				if !leased && kv.Get[pb.Remains](state, l.machine.keys.orphans.Uint(doomed[0].Since).Uint(uint64(ino))) != nil {
+				if !leased && !l.machine.isBeingLinked(ino) && kv.Get[pb.Remains](state, l.machine.keys.orphans.Uint(doomed[0].Since).Uint(uint64(ino))) != nil {
 					return
 				}
 				l.guests.forget(ino)

@@ -416,7 +416,7 @@ func (u *update) reap(orphans []*pb.ShardCommand_Orphan) {
 	for _, orphan := range orphans {
 		ino, key := realm.Ino(orphan.Ino), u.keys.orphans.Uint(orphan.Since).Uint(orphan.Ino)
 		remains := kv.Get[pb.Remains](u.state, key)
-		if _, leased := u.leases[ino]; remains == nil || leased {
+		if _, leased := u.leases[ino]; remains == nil || leased || u.isBeingLinked(ino) {
 			continue
 		}
 		if remains.Inode == nil {

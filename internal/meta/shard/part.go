@@ -54,11 +54,12 @@ func (u *update) check(session realm.Session, part *pb.Part) error {
 
 func (u *update) checkLink(edit *pb.Part_LinkEdit) error {
 	ino := realm.Ino(edit.Ino)
-	parents := u.Inode(ino, realm.Live).GetParents()
+	inode := u.Inode(ino, realm.Live)
+	parents := inode.GetParents()
 	switch {
 	case edit.From != 0 && !slices.Contains(parents, edit.From):
 		return errReplan
-	case len(parents) == 0:
+	case inode == nil || len(parents) == 0 && inode.UnnamedSince == nil:
 		return syscall.ENOENT
 	case edit.From == 0 && len(parents) >= realm.MaxLinks:
 		return syscall.EMLINK
@@ -81,7 +82,10 @@ func (u *update) checkChanges(session realm.Session, changes *pb.Changes) error 
 		if u.leases[ino].session != session || inode.Generation != file.Base {
 			return syscall.ESTALE
 		}
-		if len(inode.Cuts) >= maxCuts && keptBy(file) < inode.Size {
+		if !soundHoles(file) {
+			return syscall.EINVAL
+		}
+		if len(inode.Cuts)+len(removedBy(file, inode.Size)) > maxCuts {
 			return errManyCuts
 		}
 		if files[file.Ino] || file.Size > realm.MaxFileSize {
@@ -197,6 +201,7 @@ func (u *update) changeLink(inode *pb.Inode, edit *pb.Part_LinkEdit, time int64)
 	}
 	if edit.To != 0 {
 		inode.Parents = append(inode.Parents, edit.To)
+		u.adopt(inode)
 	}
 	if !realm.Ino(inode.Ino).IsDir() || len(inode.Parents) == 0 {
 		inode.Links = uint32(len(inode.Parents))
@@ -243,7 +248,7 @@ func (u *update) changeObjects(file *pb.Inode, change *pb.FileChange) {
 	for _, staged := range change.Objects {
 		u.putObject(file, staged.Object)
 	}
-	if kept := keptBy(change); kept < file.Size {
-		u.truncate(file, kept)
+	for _, hole := range removedBy(change, file.Size) {
+		u.punch(file, hole)
 	}
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -13,18 +14,18 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// A truncation and the end of a session can be neither refused nor split, and either can
+// A truncation, a punch and the end of a session can be neither refused nor split, and each can
 // be any amount of work. So each command does a bounded part of that work, and the leader
 // sweeps up the rest in commands of its own.
 //
-// The objects that a truncation has yet to drop are hidden by a cut in the inode (see
+// The objects that a truncation or a punch has yet to drop are hidden by a cut in the inode (see
 // records.Hidden). The files of a session that has ended stay leased, marked or locked
 // until they are swept, just as if the session had ended a moment later.
 
 const (
-	// dropsPerCommand is how many objects the truncations of one command, or a sweep, look at.
+	// dropsPerCommand is how many objects the truncations and punches of one command, or a sweep, look at.
 	dropsPerCommand = 256
-	// maxCuts bounds an inode's list of cuts. A further truncation waits for the sweep.
+	// maxCuts bounds an inode's list of cuts. A further truncation or punch waits for the sweep.
 	maxCuts = 64
 	// sweepWeight is how much of a session's files one sweep frees.
 	sweepWeight = maxCommandWeight / 8
@@ -32,7 +33,7 @@ const (
 	maxObjects = realm.MaxFileSize / realm.ObjectSize
 )
 
-var errManyCuts = wire.Unavailable("the file is being truncated faster than its objects can be dropped")
+var errManyCuts = wire.Unavailable("the file is being truncated or punched faster than its objects can be dropped")
 
 // loadSet reads the numbers in which some keys end.
 func loadSet[N ~uint64](state pebble.Reader, prefix kv.Key) map[N]bool {
@@ -51,20 +52,41 @@ func keptBy(change *pb.FileChange) uint64 {
 	return change.Size
 }
 
-// truncate removes all but so many bytes of what earlier generations wrote to a file. The
-// first object may keep a part, so that one is never left to the sweep.
-func (u *update) truncate(file *pb.Inode, kept uint64) {
-	first := kept / realm.ObjectSize
-	for object := range u.Objects(realm.Ino(file.Ino), first, objectCount(file.Size), realm.Live) {
+// soundHoles reports whether a change's holes are as pb.Hole says.
+func soundHoles(change *pb.FileChange) bool {
+	var end uint64
+	for _, hole := range change.Holes {
+		if hole.From < end || hole.To <= hole.From || hole.To%realm.ObjectSize != 0 {
+			return false
+		}
+		end = hole.To
+	}
+	return len(change.Holes) <= wire.MaxHoles && end <= keptBy(change)
+}
+
+// removedBy returns the ranges that a change removes from a file of some size. A
+// truncation is a hole that has no end.
+func removedBy(change *pb.FileChange, size uint64) []*pb.Hole {
+	if keptBy(change) >= size {
+		return change.Holes
+	}
+	return append(slices.Clip(change.Holes), &pb.Hole{From: keptBy(change), To: realm.MaxFileSize})
+}
+
+// punch removes what earlier generations wrote to a range of a file. The first object may
+// keep a part, so that one is never left to the sweep.
+func (u *update) punch(file *pb.Inode, hole *pb.Hole) {
+	first, end := hole.From/realm.ObjectSize, hole.To/realm.ObjectSize
+	for object := range u.Objects(realm.Ino(file.Ino), first, min(end, objectCount(file.Size)), realm.Live) {
 		if object.Generation == file.Generation {
 			continue
 		}
 		if u.drops >= u.dropsPerCommand && object.Index > first {
-			u.addCut(file, object.Index)
+			u.addCut(file, object.Index, end)
 			return
 		}
 		u.drops++
-		left := kept - min(kept, object.Index*realm.ObjectSize)
+		left := hole.From - min(hole.From, object.Index*realm.ObjectSize)
 		if records.Hidden(file, object) {
 			left = 0
 		}
@@ -75,15 +97,24 @@ func (u *update) truncate(file *pb.Inode, kept uint64) {
 	}
 }
 
-// addCut replaces the cuts that the new one covers, so the list rises in both index and generation.
-func (u *update) addCut(file *pb.Inode, index uint64) {
-	file.Cuts = slices.DeleteFunc(file.Cuts, func(cut *pb.Inode_Cut) bool { return cut.Index >= index })
-	file.Cuts = append(file.Cuts, &pb.Inode_Cut{Index: index, Generation: file.Generation, Position: uint64(u.Now)})
+// withCut adds the newest cut to a list, in place of those that it covers.
+func withCut(cuts []*pb.Inode_Cut, newest *pb.Inode_Cut) []*pb.Inode_Cut {
+	covered := func(cut *pb.Inode_Cut) bool {
+		return cut.Index >= newest.Index && records.EndOf(cut) <= records.EndOf(newest)
+	}
+	return append(slices.DeleteFunc(cuts, covered), newest)
+}
+
+func (u *update) addCut(file *pb.Inode, index, end uint64) {
+	if end == maxObjects {
+		end = 0
+	}
+	file.Cuts = withCut(file.Cuts, &pb.Inode_Cut{Index: index, End: end, Generation: file.Generation, Position: uint64(u.Now)})
 	u.cut[realm.Ino(file.Ino)] = true
 	kv.Set(u.state, u.keys.cut.Uint(file.Ino), nil)
 }
 
-// sweepFile drops hidden objects from the first cut on, and moves the cut past them.
+// sweepFile drops hidden objects from the lowest cut on, and moves the cuts past them.
 func (u *update) sweepFile(ino realm.Ino) {
 	if len(u.Inode(ino, realm.Live).GetCuts()) > 0 { // It may have been reaped.
 		file := u.Edit(ino)
@@ -98,20 +129,32 @@ func (u *update) sweepFile(ino realm.Ino) {
 }
 
 func (u *update) dropHidden(file *pb.Inode) {
-	for object := range u.Objects(realm.Ino(file.Ino), file.Cuts[0].Index, maxObjects, realm.Live) {
-		for len(file.Cuts) > 1 && file.Cuts[1].Index <= object.Index {
-			file.Cuts = file.Cuts[1:]
+	for len(file.Cuts) > 0 {
+		lowest := slices.MinFunc(file.Cuts, func(a, b *pb.Inode_Cut) int { return cmp.Compare(a.Index, b.Index) })
+		for object := range u.Objects(realm.Ino(file.Ino), lowest.Index, records.EndOf(lowest), realm.Live) {
+			if u.drops >= u.dropsPerCommand {
+				moveCuts(file, object.Index)
+				return
+			}
+			u.drops++
+			if records.Hidden(file, object) {
+				u.SetObject(file, &pb.Object{Index: object.Index})
+			}
 		}
-		file.Cuts[0].Index = object.Index
-		if u.drops >= u.dropsPerCommand {
-			return
-		}
-		u.drops++
-		if records.Hidden(file, object) {
-			u.SetObject(file, &pb.Object{Index: object.Index})
+		moveCuts(file, records.EndOf(lowest))
+	}
+}
+
+// moveCuts notes that no object below an index is hidden any more.
+func moveCuts(file *pb.Inode, index uint64) {
+	cuts := file.Cuts
+	file.Cuts = nil
+	for _, cut := range cuts {
+		cut.Index = max(cut.Index, index)
+		if cut.Index < records.EndOf(cut) {
+			file.Cuts = withCut(file.Cuts, cut)
 		}
 	}
-	file.Cuts = nil
 }
 
 // sweepSession frees the files of a session that has ended, until the command has

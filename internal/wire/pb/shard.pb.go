@@ -69,7 +69,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{37, 0}
+	return file_shard_proto_rawDescGZIP(), []int{38, 0}
 }
 
 type JudgeReply_Verdict int32
@@ -122,7 +122,7 @@ func (x JudgeReply_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JudgeReply_Verdict.Descriptor instead.
 func (JudgeReply_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{40, 0}
+	return file_shard_proto_rawDescGZIP(), []int{41, 0}
 }
 
 // Header opens every request to a shard. The shard catches up with `position`,
@@ -2484,6 +2484,7 @@ type FileChange struct {
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
 	Base          uint64                 `protobuf:"varint,2,opt,name=base,proto3" json:"base,omitempty"`      // The generation that this change was made to.
 	Cut           *uint64                `protobuf:"varint,3,opt,name=cut,proto3,oneof" json:"cut,omitempty"`  // First drop all bytes from here on,
+	Holes         []*Hole                `protobuf:"bytes,280,rep,name=holes,proto3" json:"holes,omitempty"`   // and those in these holes,
 	Objects       []*Staged              `protobuf:"bytes,4,rep,name=objects,proto3" json:"objects,omitempty"` // then put these in the map,
 	Size          uint64                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`      // then set the size.
 	Mtime         int64                  `protobuf:"varint,6,opt,name=mtime,proto3" json:"mtime,omitempty"`
@@ -2543,6 +2544,13 @@ func (x *FileChange) GetCut() uint64 {
 	return 0
 }
 
+func (x *FileChange) GetHoles() []*Hole {
+	if x != nil {
+		return x.Holes
+	}
+	return nil
+}
+
 func (x *FileChange) GetObjects() []*Staged {
 	if x != nil {
 		return x.Objects
@@ -2571,6 +2579,60 @@ func (x *FileChange) GetDrop() *DropPrivileges {
 	return nil
 }
 
+// Hole is the bytes [from, to), where `to` is the end of an object. A change's holes are
+// in order, share no object, and lie within what it keeps. It has wire.MaxHoles at most.
+type Hole struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hole) Reset() {
+	*x = Hole{}
+	mi := &file_shard_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hole) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hole) ProtoMessage() {}
+
+func (x *Hole) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hole.ProtoReflect.Descriptor instead.
+func (*Hole) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Hole) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Hole) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 // DropPrivileges clears setuid, and clears setgid if the file's group may execute
 // it, or if any of these groups of the writers is not the file's.
 type DropPrivileges struct {
@@ -2582,7 +2644,7 @@ type DropPrivileges struct {
 
 func (x *DropPrivileges) Reset() {
 	*x = DropPrivileges{}
-	mi := &file_shard_proto_msgTypes[28]
+	mi := &file_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +2656,7 @@ func (x *DropPrivileges) String() string {
 func (*DropPrivileges) ProtoMessage() {}
 
 func (x *DropPrivileges) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[28]
+	mi := &file_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +2669,7 @@ func (x *DropPrivileges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropPrivileges.ProtoReflect.Descriptor instead.
 func (*DropPrivileges) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{28}
+	return file_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DropPrivileges) GetGroups() []uint32 {
@@ -2627,7 +2689,7 @@ type Staged struct {
 
 func (x *Staged) Reset() {
 	*x = Staged{}
-	mi := &file_shard_proto_msgTypes[29]
+	mi := &file_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2701,7 @@ func (x *Staged) String() string {
 func (*Staged) ProtoMessage() {}
 
 func (x *Staged) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[29]
+	mi := &file_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2714,7 @@ func (x *Staged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged.ProtoReflect.Descriptor instead.
 func (*Staged) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{29}
+	return file_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Staged) GetObject() *Object {
@@ -2672,23 +2734,25 @@ func (x *Staged) GetHolders() []*Staged_Holder {
 // Make creates a file, directory, symbolic link or special file: EEXIST if the
 // name is taken. The shard applies a setgid directory's group, and a default ACL.
 type Make struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Place         *Place                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
-	Mode          uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
-	Uid           uint32                 `protobuf:"varint,3,opt,name=uid,proto3" json:"uid,omitempty"`
-	Gid           uint32                 `protobuf:"varint,4,opt,name=gid,proto3" json:"gid,omitempty"`
-	Rdev          uint32                 `protobuf:"varint,5,opt,name=rdev,proto3" json:"rdev,omitempty"`
-	Target        []byte                 `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
-	Lease         bool                   `protobuf:"varint,7,opt,name=lease,proto3" json:"lease,omitempty"`
-	Tag           uint64                 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"`    // For the new inode.
-	Umask         uint32                 `protobuf:"varint,280,opt,name=umask,proto3" json:"umask,omitempty"` // Ignored if the directory has a default ACL.
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Place  *Place                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
+	Mode   uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
+	Uid    uint32                 `protobuf:"varint,3,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid    uint32                 `protobuf:"varint,4,opt,name=gid,proto3" json:"gid,omitempty"`
+	Rdev   uint32                 `protobuf:"varint,5,opt,name=rdev,proto3" json:"rdev,omitempty"`
+	Target []byte                 `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
+	Lease  bool                   `protobuf:"varint,7,opt,name=lease,proto3" json:"lease,omitempty"`
+	Tag    uint64                 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"`    // For the new inode.
+	Umask  uint32                 `protobuf:"varint,280,opt,name=umask,proto3" json:"umask,omitempty"` // Ignored if the directory has a default ACL.
+	// A regular file gets no name, as with O_TMPFILE. It is an orphan until a Link gives it one.
+	Unnamed       bool `protobuf:"varint,281,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Make) Reset() {
 	*x = Make{}
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +2764,7 @@ func (x *Make) String() string {
 func (*Make) ProtoMessage() {}
 
 func (x *Make) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +2777,7 @@ func (x *Make) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Make.ProtoReflect.Descriptor instead.
 func (*Make) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{30}
+	return file_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Make) GetPlace() *Place {
@@ -2779,6 +2843,13 @@ func (x *Make) GetUmask() uint32 {
 	return 0
 }
 
+func (x *Make) GetUnnamed() bool {
+	if x != nil {
+		return x.Unnamed
+	}
+	return false
+}
+
 type Link struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
@@ -2789,7 +2860,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +2872,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +2885,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{31}
+	return file_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Link) GetIno() uint64 {
@@ -2842,7 +2913,7 @@ type Remover struct {
 
 func (x *Remover) Reset() {
 	*x = Remover{}
-	mi := &file_shard_proto_msgTypes[32]
+	mi := &file_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +2925,7 @@ func (x *Remover) String() string {
 func (*Remover) ProtoMessage() {}
 
 func (x *Remover) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[32]
+	mi := &file_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +2938,7 @@ func (x *Remover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remover.ProtoReflect.Descriptor instead.
 func (*Remover) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{32}
+	return file_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Remover) GetUid() uint32 {
@@ -2895,7 +2966,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_shard_proto_msgTypes[33]
+	mi := &file_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +2978,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[33]
+	mi := &file_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +2991,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{33}
+	return file_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Remove) GetPlace() *Place {
@@ -2957,7 +3028,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_shard_proto_msgTypes[34]
+	mi := &file_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3040,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[34]
+	mi := &file_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3053,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{34}
+	return file_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Rename) GetFrom() *Place {
@@ -3042,7 +3113,7 @@ type SetAttr struct {
 
 func (x *SetAttr) Reset() {
 	*x = SetAttr{}
-	mi := &file_shard_proto_msgTypes[35]
+	mi := &file_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3054,7 +3125,7 @@ func (x *SetAttr) String() string {
 func (*SetAttr) ProtoMessage() {}
 
 func (x *SetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[35]
+	mi := &file_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3067,7 +3138,7 @@ func (x *SetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr.ProtoReflect.Descriptor instead.
 func (*SetAttr) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{35}
+	return file_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetAttr) GetIno() uint64 {
@@ -3167,7 +3238,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_shard_proto_msgTypes[36]
+	mi := &file_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3179,7 +3250,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[36]
+	mi := &file_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3192,7 +3263,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{36}
+	return file_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SetXattr) GetIno() uint64 {
@@ -3246,7 +3317,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_shard_proto_msgTypes[37]
+	mi := &file_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3329,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[37]
+	mi := &file_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3342,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{37}
+	return file_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -3335,7 +3406,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_shard_proto_msgTypes[38]
+	mi := &file_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3347,7 +3418,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[38]
+	mi := &file_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3360,7 +3431,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{38}
+	return file_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SetLock) GetIno() uint64 {
@@ -3396,7 +3467,7 @@ type JudgeRequest struct {
 
 func (x *JudgeRequest) Reset() {
 	*x = JudgeRequest{}
-	mi := &file_shard_proto_msgTypes[39]
+	mi := &file_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3408,7 +3479,7 @@ func (x *JudgeRequest) String() string {
 func (*JudgeRequest) ProtoMessage() {}
 
 func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[39]
+	mi := &file_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3421,7 +3492,7 @@ func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeRequest.ProtoReflect.Descriptor instead.
 func (*JudgeRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{39}
+	return file_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *JudgeRequest) GetHeader() *Header {
@@ -3458,7 +3529,7 @@ type JudgeReply struct {
 
 func (x *JudgeReply) Reset() {
 	*x = JudgeReply{}
-	mi := &file_shard_proto_msgTypes[40]
+	mi := &file_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3470,7 +3541,7 @@ func (x *JudgeReply) String() string {
 func (*JudgeReply) ProtoMessage() {}
 
 func (x *JudgeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[40]
+	mi := &file_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3483,7 +3554,7 @@ func (x *JudgeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeReply.ProtoReflect.Descriptor instead.
 func (*JudgeReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{40}
+	return file_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *JudgeReply) GetPosition() uint64 {
@@ -3530,7 +3601,7 @@ type NamedRequest struct {
 
 func (x *NamedRequest) Reset() {
 	*x = NamedRequest{}
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3542,7 +3613,7 @@ func (x *NamedRequest) String() string {
 func (*NamedRequest) ProtoMessage() {}
 
 func (x *NamedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3555,7 +3626,7 @@ func (x *NamedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedRequest.ProtoReflect.Descriptor instead.
 func (*NamedRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{41}
+	return file_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *NamedRequest) GetHeader() *Header {
@@ -3598,7 +3669,7 @@ type NamedReply struct {
 
 func (x *NamedReply) Reset() {
 	*x = NamedReply{}
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3610,7 +3681,7 @@ func (x *NamedReply) String() string {
 func (*NamedReply) ProtoMessage() {}
 
 func (x *NamedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3623,7 +3694,7 @@ func (x *NamedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedReply.ProtoReflect.Descriptor instead.
 func (*NamedReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{42}
+	return file_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NamedReply) GetPosition() uint64 {
@@ -3665,7 +3736,7 @@ type ReleasingRequest struct {
 
 func (x *ReleasingRequest) Reset() {
 	*x = ReleasingRequest{}
-	mi := &file_shard_proto_msgTypes[43]
+	mi := &file_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3677,7 +3748,7 @@ func (x *ReleasingRequest) String() string {
 func (*ReleasingRequest) ProtoMessage() {}
 
 func (x *ReleasingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[43]
+	mi := &file_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3690,7 +3761,7 @@ func (x *ReleasingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasingRequest.ProtoReflect.Descriptor instead.
 func (*ReleasingRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{43}
+	return file_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReleasingRequest) GetHeader() *Header {
@@ -3716,7 +3787,7 @@ type ReleasingReply struct {
 
 func (x *ReleasingReply) Reset() {
 	*x = ReleasingReply{}
-	mi := &file_shard_proto_msgTypes[44]
+	mi := &file_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3728,7 +3799,7 @@ func (x *ReleasingReply) String() string {
 func (*ReleasingReply) ProtoMessage() {}
 
 func (x *ReleasingReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[44]
+	mi := &file_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3741,7 +3812,7 @@ func (x *ReleasingReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasingReply.ProtoReflect.Descriptor instead.
 func (*ReleasingReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{44}
+	return file_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReleasingReply) GetSoon() bool {
@@ -3760,7 +3831,7 @@ type ShardStatusRequest struct {
 
 func (x *ShardStatusRequest) Reset() {
 	*x = ShardStatusRequest{}
-	mi := &file_shard_proto_msgTypes[45]
+	mi := &file_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3772,7 +3843,7 @@ func (x *ShardStatusRequest) String() string {
 func (*ShardStatusRequest) ProtoMessage() {}
 
 func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[45]
+	mi := &file_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3785,7 +3856,7 @@ func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatusRequest.ProtoReflect.Descriptor instead.
 func (*ShardStatusRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{45}
+	return file_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ShardStatusRequest) GetHeader() *Header {
@@ -3821,7 +3892,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_shard_proto_msgTypes[46]
+	mi := &file_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3833,7 +3904,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[46]
+	mi := &file_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3846,7 +3917,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{46}
+	return file_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ShardStatus) GetPosition() uint64 {
@@ -3959,7 +4030,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_shard_proto_msgTypes[47]
+	mi := &file_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3971,7 +4042,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[47]
+	mi := &file_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3984,7 +4055,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{47}
+	return file_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AuditRequest) GetHeader() *Header {
@@ -4006,7 +4077,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4018,7 +4089,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4031,7 +4102,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{48}
+	return file_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *AuditReply) GetPosition() uint64 {
@@ -4075,7 +4146,7 @@ type LossRequest struct {
 
 func (x *LossRequest) Reset() {
 	*x = LossRequest{}
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4087,7 +4158,7 @@ func (x *LossRequest) String() string {
 func (*LossRequest) ProtoMessage() {}
 
 func (x *LossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4100,7 +4171,7 @@ func (x *LossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRequest.ProtoReflect.Descriptor instead.
 func (*LossRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{49}
+	return file_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LossRequest) GetHeader() *Header {
@@ -4131,7 +4202,7 @@ type LossesRequest struct {
 
 func (x *LossesRequest) Reset() {
 	*x = LossesRequest{}
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4143,7 +4214,7 @@ func (x *LossesRequest) String() string {
 func (*LossesRequest) ProtoMessage() {}
 
 func (x *LossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4156,7 +4227,7 @@ func (x *LossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossesRequest.ProtoReflect.Descriptor instead.
 func (*LossesRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{50}
+	return file_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LossesRequest) GetHeader() *Header {
@@ -4205,7 +4276,7 @@ type LossesReply struct {
 
 func (x *LossesReply) Reset() {
 	*x = LossesReply{}
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4217,7 +4288,7 @@ func (x *LossesReply) String() string {
 func (*LossesReply) ProtoMessage() {}
 
 func (x *LossesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4230,7 +4301,7 @@ func (x *LossesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossesReply.ProtoReflect.Descriptor instead.
 func (*LossesReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{51}
+	return file_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LossesReply) GetGivenUp() bool {
@@ -4267,7 +4338,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4279,7 +4350,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4292,7 +4363,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{52}
+	return file_shard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LocateRequest) GetHeader() *Header {
@@ -4326,7 +4397,7 @@ type LocateReply struct {
 
 func (x *LocateReply) Reset() {
 	*x = LocateReply{}
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4338,7 +4409,7 @@ func (x *LocateReply) String() string {
 func (*LocateReply) ProtoMessage() {}
 
 func (x *LocateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4351,7 +4422,7 @@ func (x *LocateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply.ProtoReflect.Descriptor instead.
 func (*LocateReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{53}
+	return file_shard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LocateReply) GetUses() []*LocateReply_Use {
@@ -4380,7 +4451,7 @@ type CrossingsRequest struct {
 
 func (x *CrossingsRequest) Reset() {
 	*x = CrossingsRequest{}
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4392,7 +4463,7 @@ func (x *CrossingsRequest) String() string {
 func (*CrossingsRequest) ProtoMessage() {}
 
 func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4405,7 +4476,7 @@ func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsRequest.ProtoReflect.Descriptor instead.
 func (*CrossingsRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{54}
+	return file_shard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *CrossingsRequest) GetHeader() *Header {
@@ -4433,7 +4504,7 @@ type CrossingsReply struct {
 
 func (x *CrossingsReply) Reset() {
 	*x = CrossingsReply{}
-	mi := &file_shard_proto_msgTypes[55]
+	mi := &file_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4445,7 +4516,7 @@ func (x *CrossingsReply) String() string {
 func (*CrossingsReply) ProtoMessage() {}
 
 func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[55]
+	mi := &file_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4458,7 +4529,7 @@ func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply.ProtoReflect.Descriptor instead.
 func (*CrossingsReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{55}
+	return file_shard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CrossingsReply) GetPosition() uint64 {
@@ -4494,7 +4565,7 @@ type GlanceReply_File struct {
 
 func (x *GlanceReply_File) Reset() {
 	*x = GlanceReply_File{}
-	mi := &file_shard_proto_msgTypes[56]
+	mi := &file_shard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4506,7 +4577,7 @@ func (x *GlanceReply_File) String() string {
 func (*GlanceReply_File) ProtoMessage() {}
 
 func (x *GlanceReply_File) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[56]
+	mi := &file_shard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4561,7 +4632,7 @@ type ListReply_Map struct {
 
 func (x *ListReply_Map) Reset() {
 	*x = ListReply_Map{}
-	mi := &file_shard_proto_msgTypes[57]
+	mi := &file_shard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4573,7 +4644,7 @@ func (x *ListReply_Map) String() string {
 func (*ListReply_Map) ProtoMessage() {}
 
 func (x *ListReply_Map) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[57]
+	mi := &file_shard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4613,7 +4684,7 @@ type AttendReply_NewContext struct {
 
 func (x *AttendReply_NewContext) Reset() {
 	*x = AttendReply_NewContext{}
-	mi := &file_shard_proto_msgTypes[58]
+	mi := &file_shard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4625,7 +4696,7 @@ func (x *AttendReply_NewContext) String() string {
 func (*AttendReply_NewContext) ProtoMessage() {}
 
 func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[58]
+	mi := &file_shard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4665,7 +4736,7 @@ type CommitReply_Limits struct {
 
 func (x *CommitReply_Limits) Reset() {
 	*x = CommitReply_Limits{}
-	mi := &file_shard_proto_msgTypes[59]
+	mi := &file_shard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4677,7 +4748,7 @@ func (x *CommitReply_Limits) String() string {
 func (*CommitReply_Limits) ProtoMessage() {}
 
 func (x *CommitReply_Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[59]
+	mi := &file_shard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4718,7 +4789,7 @@ type Staged_Holder struct {
 
 func (x *Staged_Holder) Reset() {
 	*x = Staged_Holder{}
-	mi := &file_shard_proto_msgTypes[60]
+	mi := &file_shard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4730,7 +4801,7 @@ func (x *Staged_Holder) String() string {
 func (*Staged_Holder) ProtoMessage() {}
 
 func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[60]
+	mi := &file_shard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4743,7 +4814,7 @@ func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged_Holder.ProtoReflect.Descriptor instead.
 func (*Staged_Holder) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{29, 0}
+	return file_shard_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *Staged_Holder) GetStore() uint32 {
@@ -4784,7 +4855,7 @@ type LocateReply_Use struct {
 
 func (x *LocateReply_Use) Reset() {
 	*x = LocateReply_Use{}
-	mi := &file_shard_proto_msgTypes[61]
+	mi := &file_shard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4796,7 +4867,7 @@ func (x *LocateReply_Use) String() string {
 func (*LocateReply_Use) ProtoMessage() {}
 
 func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[61]
+	mi := &file_shard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4809,7 +4880,7 @@ func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply_Use.ProtoReflect.Descriptor instead.
 func (*LocateReply_Use) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{53, 0}
+	return file_shard_proto_rawDescGZIP(), []int{54, 0}
 }
 
 func (x *LocateReply_Use) GetSnapshot() uint64 {
@@ -4879,7 +4950,7 @@ type CrossingsReply_Crossing struct {
 
 func (x *CrossingsReply_Crossing) Reset() {
 	*x = CrossingsReply_Crossing{}
-	mi := &file_shard_proto_msgTypes[62]
+	mi := &file_shard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4891,7 +4962,7 @@ func (x *CrossingsReply_Crossing) String() string {
 func (*CrossingsReply_Crossing) ProtoMessage() {}
 
 func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[62]
+	mi := &file_shard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4904,7 +4975,7 @@ func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply_Crossing.ProtoReflect.Descriptor instead.
 func (*CrossingsReply_Crossing) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{55, 0}
+	return file_shard_proto_rawDescGZIP(), []int{56, 0}
 }
 
 func (x *CrossingsReply_Crossing) GetDir() uint64 {
@@ -5138,17 +5209,21 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"unfinished\x18F \x03(\x04R\n" +
 	"unfinished\x12\x12\n" +
-	"\x04mark\x18G \x01(\x04R\x04mark\"\xd3\x01\n" +
+	"\x04mark\x18G \x01(\x04R\x04mark\"\xf9\x01\n" +
 	"\n" +
 	"FileChange\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x04R\x04base\x12\x15\n" +
-	"\x03cut\x18\x03 \x01(\x04H\x00R\x03cut\x88\x01\x01\x12)\n" +
+	"\x03cut\x18\x03 \x01(\x04H\x00R\x03cut\x88\x01\x01\x12$\n" +
+	"\x05holes\x18\x98\x02 \x03(\v2\r.realmfs.HoleR\x05holes\x12)\n" +
 	"\aobjects\x18\x04 \x03(\v2\x0f.realmfs.StagedR\aobjects\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\x04R\x04size\x12\x14\n" +
 	"\x05mtime\x18\x06 \x01(\x03R\x05mtime\x12+\n" +
 	"\x04drop\x18n \x01(\v2\x17.realmfs.DropPrivilegesR\x04dropB\x06\n" +
-	"\x04_cut\"(\n" +
+	"\x04_cut\"*\n" +
+	"\x04Hole\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\"(\n" +
 	"\x0eDropPrivileges\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\"\xbf\x01\n" +
 	"\x06Staged\x12'\n" +
@@ -5157,7 +5232,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x06Holder\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
-	"\areceipt\x18\x03 \x01(\fR\areceipt\"\xcf\x01\n" +
+	"\areceipt\x18\x03 \x01(\fR\areceipt\"\xea\x01\n" +
 	"\x04Make\x12$\n" +
 	"\x05place\x18\x01 \x01(\v2\x0e.realmfs.PlaceR\x05place\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -5167,7 +5242,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x06target\x18\x06 \x01(\fR\x06target\x12\x14\n" +
 	"\x05lease\x18\a \x01(\bR\x05lease\x12\x10\n" +
 	"\x03tag\x18x \x01(\x06R\x03tag\x12\x15\n" +
-	"\x05umask\x18\x98\x02 \x01(\rR\x05umask\">\n" +
+	"\x05umask\x18\x98\x02 \x01(\rR\x05umask\x12\x19\n" +
+	"\aunnamed\x18\x99\x02 \x01(\bR\aunnamed\">\n" +
 	"\x04Link\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12$\n" +
 	"\x05place\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x05place\"5\n" +
@@ -5355,7 +5431,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_shard_proto_goTypes = []any{
 	(Lock_Kind)(0),                  // 0: realmfs.Lock.Kind
 	(JudgeReply_Verdict)(0),         // 1: realmfs.JudgeReply.Verdict
@@ -5387,157 +5463,159 @@ var file_shard_proto_goTypes = []any{
 	(*Outcome)(nil),                 // 27: realmfs.Outcome
 	(*Changes)(nil),                 // 28: realmfs.Changes
 	(*FileChange)(nil),              // 29: realmfs.FileChange
-	(*DropPrivileges)(nil),          // 30: realmfs.DropPrivileges
-	(*Staged)(nil),                  // 31: realmfs.Staged
-	(*Make)(nil),                    // 32: realmfs.Make
-	(*Link)(nil),                    // 33: realmfs.Link
-	(*Remover)(nil),                 // 34: realmfs.Remover
-	(*Remove)(nil),                  // 35: realmfs.Remove
-	(*Rename)(nil),                  // 36: realmfs.Rename
-	(*SetAttr)(nil),                 // 37: realmfs.SetAttr
-	(*SetXattr)(nil),                // 38: realmfs.SetXattr
-	(*Lock)(nil),                    // 39: realmfs.Lock
-	(*SetLock)(nil),                 // 40: realmfs.SetLock
-	(*JudgeRequest)(nil),            // 41: realmfs.JudgeRequest
-	(*JudgeReply)(nil),              // 42: realmfs.JudgeReply
-	(*NamedRequest)(nil),            // 43: realmfs.NamedRequest
-	(*NamedReply)(nil),              // 44: realmfs.NamedReply
-	(*ReleasingRequest)(nil),        // 45: realmfs.ReleasingRequest
-	(*ReleasingReply)(nil),          // 46: realmfs.ReleasingReply
-	(*ShardStatusRequest)(nil),      // 47: realmfs.ShardStatusRequest
-	(*ShardStatus)(nil),             // 48: realmfs.ShardStatus
-	(*AuditRequest)(nil),            // 49: realmfs.AuditRequest
-	(*AuditReply)(nil),              // 50: realmfs.AuditReply
-	(*LossRequest)(nil),             // 51: realmfs.LossRequest
-	(*LossesRequest)(nil),           // 52: realmfs.LossesRequest
-	(*LossesReply)(nil),             // 53: realmfs.LossesReply
-	(*LocateRequest)(nil),           // 54: realmfs.LocateRequest
-	(*LocateReply)(nil),             // 55: realmfs.LocateReply
-	(*CrossingsRequest)(nil),        // 56: realmfs.CrossingsRequest
-	(*CrossingsReply)(nil),          // 57: realmfs.CrossingsReply
-	(*GlanceReply_File)(nil),        // 58: realmfs.GlanceReply.File
-	(*ListReply_Map)(nil),           // 59: realmfs.ListReply.Map
-	(*AttendReply_NewContext)(nil),  // 60: realmfs.AttendReply.NewContext
-	(*CommitReply_Limits)(nil),      // 61: realmfs.CommitReply.Limits
-	(*Staged_Holder)(nil),           // 62: realmfs.Staged.Holder
-	(*LocateReply_Use)(nil),         // 63: realmfs.LocateReply.Use
-	(*CrossingsReply_Crossing)(nil), // 64: realmfs.CrossingsReply.Crossing
-	(*LogPoint)(nil),                // 65: realmfs.LogPoint
-	(*Place)(nil),                   // 66: realmfs.Place
-	(*Entry)(nil),                   // 67: realmfs.Entry
-	(*Inode)(nil),                   // 68: realmfs.Inode
-	(*Object)(nil),                  // 69: realmfs.Object
-	(*Holder)(nil),                  // 70: realmfs.Holder
-	(*Snapshot)(nil),                // 71: realmfs.Snapshot
-	(*Context)(nil),                 // 72: realmfs.Context
-	(*Quota)(nil),                   // 73: realmfs.Quota
-	(*Xattr)(nil),                   // 74: realmfs.Xattr
-	(*Version)(nil),                 // 75: realmfs.Version
+	(*Hole)(nil),                    // 30: realmfs.Hole
+	(*DropPrivileges)(nil),          // 31: realmfs.DropPrivileges
+	(*Staged)(nil),                  // 32: realmfs.Staged
+	(*Make)(nil),                    // 33: realmfs.Make
+	(*Link)(nil),                    // 34: realmfs.Link
+	(*Remover)(nil),                 // 35: realmfs.Remover
+	(*Remove)(nil),                  // 36: realmfs.Remove
+	(*Rename)(nil),                  // 37: realmfs.Rename
+	(*SetAttr)(nil),                 // 38: realmfs.SetAttr
+	(*SetXattr)(nil),                // 39: realmfs.SetXattr
+	(*Lock)(nil),                    // 40: realmfs.Lock
+	(*SetLock)(nil),                 // 41: realmfs.SetLock
+	(*JudgeRequest)(nil),            // 42: realmfs.JudgeRequest
+	(*JudgeReply)(nil),              // 43: realmfs.JudgeReply
+	(*NamedRequest)(nil),            // 44: realmfs.NamedRequest
+	(*NamedReply)(nil),              // 45: realmfs.NamedReply
+	(*ReleasingRequest)(nil),        // 46: realmfs.ReleasingRequest
+	(*ReleasingReply)(nil),          // 47: realmfs.ReleasingReply
+	(*ShardStatusRequest)(nil),      // 48: realmfs.ShardStatusRequest
+	(*ShardStatus)(nil),             // 49: realmfs.ShardStatus
+	(*AuditRequest)(nil),            // 50: realmfs.AuditRequest
+	(*AuditReply)(nil),              // 51: realmfs.AuditReply
+	(*LossRequest)(nil),             // 52: realmfs.LossRequest
+	(*LossesRequest)(nil),           // 53: realmfs.LossesRequest
+	(*LossesReply)(nil),             // 54: realmfs.LossesReply
+	(*LocateRequest)(nil),           // 55: realmfs.LocateRequest
+	(*LocateReply)(nil),             // 56: realmfs.LocateReply
+	(*CrossingsRequest)(nil),        // 57: realmfs.CrossingsRequest
+	(*CrossingsReply)(nil),          // 58: realmfs.CrossingsReply
+	(*GlanceReply_File)(nil),        // 59: realmfs.GlanceReply.File
+	(*ListReply_Map)(nil),           // 60: realmfs.ListReply.Map
+	(*AttendReply_NewContext)(nil),  // 61: realmfs.AttendReply.NewContext
+	(*CommitReply_Limits)(nil),      // 62: realmfs.CommitReply.Limits
+	(*Staged_Holder)(nil),           // 63: realmfs.Staged.Holder
+	(*LocateReply_Use)(nil),         // 64: realmfs.LocateReply.Use
+	(*CrossingsReply_Crossing)(nil), // 65: realmfs.CrossingsReply.Crossing
+	(*LogPoint)(nil),                // 66: realmfs.LogPoint
+	(*Place)(nil),                   // 67: realmfs.Place
+	(*Entry)(nil),                   // 68: realmfs.Entry
+	(*Inode)(nil),                   // 69: realmfs.Inode
+	(*Object)(nil),                  // 70: realmfs.Object
+	(*Holder)(nil),                  // 71: realmfs.Holder
+	(*Snapshot)(nil),                // 72: realmfs.Snapshot
+	(*Context)(nil),                 // 73: realmfs.Context
+	(*Quota)(nil),                   // 74: realmfs.Quota
+	(*Xattr)(nil),                   // 75: realmfs.Xattr
+	(*Version)(nil),                 // 76: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
 	3,  // 0: realmfs.Header.leases:type_name -> realmfs.LeaseClaim
-	65, // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
+	66, // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
 	2,  // 2: realmfs.RenewRequest.header:type_name -> realmfs.Header
 	4,  // 3: realmfs.RenewReply.leases:type_name -> realmfs.Leases
 	2,  // 4: realmfs.GlanceRequest.header:type_name -> realmfs.Header
-	58, // 5: realmfs.GlanceReply.files:type_name -> realmfs.GlanceReply.File
+	59, // 5: realmfs.GlanceReply.files:type_name -> realmfs.GlanceReply.File
 	2,  // 6: realmfs.LookupRequest.header:type_name -> realmfs.Header
-	66, // 7: realmfs.LookupRequest.place:type_name -> realmfs.Place
-	67, // 8: realmfs.LookupReply.entry:type_name -> realmfs.Entry
-	68, // 9: realmfs.LookupReply.inode:type_name -> realmfs.Inode
-	69, // 10: realmfs.LookupReply.objects:type_name -> realmfs.Object
+	67, // 7: realmfs.LookupRequest.place:type_name -> realmfs.Place
+	68, // 8: realmfs.LookupReply.entry:type_name -> realmfs.Entry
+	69, // 9: realmfs.LookupReply.inode:type_name -> realmfs.Inode
+	70, // 10: realmfs.LookupReply.objects:type_name -> realmfs.Object
 	4,  // 11: realmfs.LookupReply.leases:type_name -> realmfs.Leases
-	68, // 12: realmfs.LookupReply.dir:type_name -> realmfs.Inode
+	69, // 12: realmfs.LookupReply.dir:type_name -> realmfs.Inode
 	14, // 13: realmfs.LookupReply.listings:type_name -> realmfs.ListReply
-	65, // 14: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
+	66, // 14: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
 	2,  // 15: realmfs.StatRequest.header:type_name -> realmfs.Header
-	68, // 16: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	69, // 17: realmfs.StatReply.objects:type_name -> realmfs.Object
+	69, // 16: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	70, // 17: realmfs.StatReply.objects:type_name -> realmfs.Object
 	4,  // 18: realmfs.StatReply.leases:type_name -> realmfs.Leases
 	14, // 19: realmfs.StatReply.listings:type_name -> realmfs.ListReply
-	65, // 20: realmfs.StatReply.point:type_name -> realmfs.LogPoint
+	66, // 20: realmfs.StatReply.point:type_name -> realmfs.LogPoint
 	2,  // 21: realmfs.ListRequest.header:type_name -> realmfs.Header
-	67, // 22: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	68, // 23: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	68, // 24: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	68, // 22: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	69, // 23: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	69, // 24: realmfs.ListReply.dir:type_name -> realmfs.Inode
 	4,  // 25: realmfs.ListReply.leases:type_name -> realmfs.Leases
-	59, // 26: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
-	65, // 27: realmfs.ListReply.point:type_name -> realmfs.LogPoint
+	60, // 26: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
+	66, // 27: realmfs.ListReply.point:type_name -> realmfs.LogPoint
 	2,  // 28: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	70, // 29: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
-	71, // 30: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	71, // 29: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
+	72, // 30: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
 	2,  // 31: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	68, // 32: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	69, // 33: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	72, // 34: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	73, // 35: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
-	65, // 36: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
+	69, // 32: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	70, // 33: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	73, // 34: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	74, // 35: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	66, // 36: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
 	2,  // 37: realmfs.AttendRequest.header:type_name -> realmfs.Header
 	2,  // 38: realmfs.FinishedRequest.header:type_name -> realmfs.Header
 	21, // 39: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
 	4,  // 40: realmfs.AttendReply.leases:type_name -> realmfs.Leases
-	60, // 41: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	61, // 41: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
 	2,  // 42: realmfs.CommitRequest.header:type_name -> realmfs.Header
 	26, // 43: realmfs.CommitRequest.steps:type_name -> realmfs.Step
 	27, // 44: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	61, // 45: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
-	65, // 46: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
+	62, // 45: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
+	66, // 46: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
 	28, // 47: realmfs.Step.changes:type_name -> realmfs.Changes
-	32, // 48: realmfs.Step.make:type_name -> realmfs.Make
-	33, // 49: realmfs.Step.link:type_name -> realmfs.Link
-	35, // 50: realmfs.Step.remove:type_name -> realmfs.Remove
-	36, // 51: realmfs.Step.rename:type_name -> realmfs.Rename
-	37, // 52: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
-	38, // 53: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
-	40, // 54: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	68, // 55: realmfs.Outcome.inodes:type_name -> realmfs.Inode
-	39, // 56: realmfs.Outcome.conflict:type_name -> realmfs.Lock
+	33, // 48: realmfs.Step.make:type_name -> realmfs.Make
+	34, // 49: realmfs.Step.link:type_name -> realmfs.Link
+	36, // 50: realmfs.Step.remove:type_name -> realmfs.Remove
+	37, // 51: realmfs.Step.rename:type_name -> realmfs.Rename
+	38, // 52: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
+	39, // 53: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
+	41, // 54: realmfs.Step.set_lock:type_name -> realmfs.SetLock
+	69, // 55: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	40, // 56: realmfs.Outcome.conflict:type_name -> realmfs.Lock
 	29, // 57: realmfs.Changes.files:type_name -> realmfs.FileChange
 	18, // 58: realmfs.Changes.claims:type_name -> realmfs.Claims
-	31, // 59: realmfs.FileChange.objects:type_name -> realmfs.Staged
-	30, // 60: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
-	69, // 61: realmfs.Staged.object:type_name -> realmfs.Object
-	62, // 62: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	66, // 63: realmfs.Make.place:type_name -> realmfs.Place
-	66, // 64: realmfs.Link.place:type_name -> realmfs.Place
-	66, // 65: realmfs.Remove.place:type_name -> realmfs.Place
-	34, // 66: realmfs.Remove.remover:type_name -> realmfs.Remover
-	66, // 67: realmfs.Rename.from:type_name -> realmfs.Place
-	66, // 68: realmfs.Rename.to:type_name -> realmfs.Place
-	34, // 69: realmfs.Rename.remover:type_name -> realmfs.Remover
-	30, // 70: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	74, // 71: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
-	0,  // 72: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
-	39, // 73: realmfs.SetLock.lock:type_name -> realmfs.Lock
-	2,  // 74: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	75, // 75: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
-	1,  // 76: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	65, // 77: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
-	2,  // 78: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	75, // 79: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	75, // 80: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	65, // 81: realmfs.NamedReply.point:type_name -> realmfs.LogPoint
-	2,  // 82: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
-	2,  // 83: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	2,  // 84: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	2,  // 85: realmfs.LossRequest.header:type_name -> realmfs.Header
-	75, // 86: realmfs.LossRequest.versions:type_name -> realmfs.Version
-	2,  // 87: realmfs.LossesRequest.header:type_name -> realmfs.Header
-	75, // 88: realmfs.LossesRequest.versions:type_name -> realmfs.Version
-	2,  // 89: realmfs.LocateRequest.header:type_name -> realmfs.Header
-	75, // 90: realmfs.LocateRequest.versions:type_name -> realmfs.Version
-	63, // 91: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
-	2,  // 92: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	64, // 93: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	69, // 94: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
-	72, // 95: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	73, // 96: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	67, // 97: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
-	98, // [98:98] is the sub-list for method output_type
-	98, // [98:98] is the sub-list for method input_type
-	98, // [98:98] is the sub-list for extension type_name
-	98, // [98:98] is the sub-list for extension extendee
-	0,  // [0:98] is the sub-list for field type_name
+	30, // 59: realmfs.FileChange.holes:type_name -> realmfs.Hole
+	32, // 60: realmfs.FileChange.objects:type_name -> realmfs.Staged
+	31, // 61: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
+	70, // 62: realmfs.Staged.object:type_name -> realmfs.Object
+	63, // 63: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	67, // 64: realmfs.Make.place:type_name -> realmfs.Place
+	67, // 65: realmfs.Link.place:type_name -> realmfs.Place
+	67, // 66: realmfs.Remove.place:type_name -> realmfs.Place
+	35, // 67: realmfs.Remove.remover:type_name -> realmfs.Remover
+	67, // 68: realmfs.Rename.from:type_name -> realmfs.Place
+	67, // 69: realmfs.Rename.to:type_name -> realmfs.Place
+	35, // 70: realmfs.Rename.remover:type_name -> realmfs.Remover
+	31, // 71: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
+	75, // 72: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	0,  // 73: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
+	40, // 74: realmfs.SetLock.lock:type_name -> realmfs.Lock
+	2,  // 75: realmfs.JudgeRequest.header:type_name -> realmfs.Header
+	76, // 76: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	1,  // 77: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
+	66, // 78: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
+	2,  // 79: realmfs.NamedRequest.header:type_name -> realmfs.Header
+	76, // 80: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	76, // 81: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	66, // 82: realmfs.NamedReply.point:type_name -> realmfs.LogPoint
+	2,  // 83: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
+	2,  // 84: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	2,  // 85: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	2,  // 86: realmfs.LossRequest.header:type_name -> realmfs.Header
+	76, // 87: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	2,  // 88: realmfs.LossesRequest.header:type_name -> realmfs.Header
+	76, // 89: realmfs.LossesRequest.versions:type_name -> realmfs.Version
+	2,  // 90: realmfs.LocateRequest.header:type_name -> realmfs.Header
+	76, // 91: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	64, // 92: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	2,  // 93: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	65, // 94: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	70, // 95: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
+	73, // 96: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	74, // 97: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	68, // 98: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	99, // [99:99] is the sub-list for method output_type
+	99, // [99:99] is the sub-list for method input_type
+	99, // [99:99] is the sub-list for extension type_name
+	99, // [99:99] is the sub-list for extension extendee
+	0,  // [0:99] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -5557,14 +5635,14 @@ func file_shard_proto_init() {
 		(*Step_SetLock)(nil),
 	}
 	file_shard_proto_msgTypes[27].OneofWrappers = []any{}
-	file_shard_proto_msgTypes[35].OneofWrappers = []any{}
+	file_shard_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   63,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -580,8 +580,11 @@ type Inode struct {
 	// It orders the files of one shard, whatever their writers' clocks say.
 	WrittenIndex uint64 `protobuf:"varint,172,opt,name=written_index,json=writtenIndex,proto3" json:"written_index,omitempty"`
 	// Of an orphan: the directories above its last link, which decide who may use it.
-	Ancestors []uint64     `protobuf:"varint,75,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
-	Cuts      []*Inode_Cut `protobuf:"bytes,240,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	Ancestors []uint64 `protobuf:"varint,75,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
+	// Set for a file that was made without a name and has never had one: the Raft index
+	// under which it is listed as an orphan. No other orphan can be given a link.
+	UnnamedSince *uint64      `protobuf:"varint,282,opt,name=unnamed_since,json=unnamedSince,proto3,oneof" json:"unnamed_since,omitempty"`
+	Cuts         []*Inode_Cut `protobuf:"bytes,240,rep,name=cuts,proto3" json:"cuts,omitempty"`
 	// Of a directory: the number of the last rollback that changed its names. It ties the pages of a listing together.
 	RolledBack uint64 `protobuf:"varint,290,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
 	// The size that the holder of the lease may have accepted, and has yet to commit. It ends with the lease.
@@ -819,6 +822,13 @@ func (x *Inode) GetAncestors() []uint64 {
 		return x.Ancestors
 	}
 	return nil
+}
+
+func (x *Inode) GetUnnamedSince() uint64 {
+	if x != nil && x.UnnamedSince != nil {
+		return *x.UnnamedSince
+	}
+	return 0
 }
 
 func (x *Inode) GetCuts() []*Inode_Cut {
@@ -2528,13 +2538,14 @@ func (x *RestoreTrace) GetTop() uint64 {
 	return 0
 }
 
-// A cut hides the objects from its index on that are older than its generation. A
-// truncation has removed them from the file, and their records wait to be dropped.
+// A cut hides the objects in [index, end) that are older than its generation. A
+// truncation or a punch has removed them from the file, and their records wait to be dropped.
 type Inode_Cut struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"` // Of the truncation. No later snapshot holds what it hides.
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"` // Of the change. No later snapshot holds what it hides.
+	End           uint64                 `protobuf:"varint,280,opt,name=end,proto3" json:"end,omitempty"`         // 0 if it has none.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2586,6 +2597,13 @@ func (x *Inode_Cut) GetGeneration() uint64 {
 func (x *Inode_Cut) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
+	}
+	return 0
+}
+
+func (x *Inode_Cut) GetEnd() uint64 {
+	if x != nil {
+		return x.End
 	}
 	return 0
 }
@@ -2691,7 +2709,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x8a\b\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xda\b\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -2726,7 +2744,8 @@ const file_types_proto_rawDesc = "" +
 	"\brewrites\x18\xaa\x01 \x01(\rR\brewrites\x12$\n" +
 	"\rreplaced_size\x18\xab\x01 \x01(\x04R\freplacedSize\x12$\n" +
 	"\rwritten_index\x18\xac\x01 \x01(\x04R\fwrittenIndex\x12\x1c\n" +
-	"\tancestors\x18K \x03(\x04R\tancestors\x12'\n" +
+	"\tancestors\x18K \x03(\x04R\tancestors\x12)\n" +
+	"\runnamed_since\x18\x9a\x02 \x01(\x04H\x00R\funnamedSince\x88\x01\x01\x12'\n" +
 	"\x04cuts\x18\xf0\x01 \x03(\v2\x12.realmfs.Inode.CutR\x04cuts\x12 \n" +
 	"\vrolled_back\x18\xa2\x02 \x01(\x04R\n" +
 	"rolledBack\x12\x1c\n" +
@@ -2735,13 +2754,15 @@ const file_types_proto_rawDesc = "" +
 	"\n" +
 	"access_acl\x18\x98\x02 \x01(\fR\taccessAcl\x12 \n" +
 	"\vdefault_acl\x18\x99\x02 \x01(\fR\n" +
-	"defaultAcl\x1aW\n" +
+	"defaultAcl\x1aj\n" +
 	"\x03Cut\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"A\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x11\n" +
+	"\x03end\x18\x98\x02 \x01(\x04R\x03endB\x10\n" +
+	"\x0e_unnamed_since\"A\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x12\n" +
@@ -2980,6 +3001,7 @@ func file_types_proto_init() {
 	if File_types_proto != nil {
 		return
 	}
+	file_types_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

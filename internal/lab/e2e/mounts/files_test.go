@@ -35,7 +35,6 @@ var fileScenarios = []scenario{
 func testPosix(t *testing.T, d dirs) {
 	for _, name := range slices.Sorted(maps.Keys(posixtest.All)) {
 		switch name {
-		case "Tmpfile": // There is no O_TMPFILE; see docs/semantics.md.
 		case "FcntlFlockLocksFile": // It wants a process to conflict with itself, and fails on ext4 too.
 		case "OpenSymlinkRace": // It is among the slow scenarios.
 		default:

@@ -165,10 +165,7 @@ func (p *Plan) make(op *pb.Make, view View) error {
 	if op.Uid == realm.NoOwner || op.Gid == realm.NoOwner {
 		return wire.Refused(syscall.EINVAL)
 	}
-	if err := vacant(op.Place, view); err != nil {
-		return err
-	}
-	parent, err := view.Inode(realm.Ino(op.Place.Dir))
+	parent, err := parentFor(op, view)
 	if err != nil {
 		return err
 	}
@@ -201,8 +198,34 @@ func (p *Plan) make(op *pb.Make, view View) error {
 	default:
 		return wire.Refused(syscall.EINVAL)
 	}
-	p.setEntry(op.Place, nil, &pb.Entry{Type: kind})
+	if op.Unnamed {
+		p.Made.Links, p.Made.Parents, p.Made.Name = 0, nil, nil
+	} else {
+		p.setEntry(op.Place, nil, &pb.Entry{Type: kind})
+	}
 	return nil
+}
+
+// parentFor returns the directory in which something is to be made, if it can be.
+func parentFor(op *pb.Make, view View) (*pb.Inode, error) {
+	dir := realm.Ino(op.Place.GetDir())
+	var err error
+	switch {
+	case !op.Unnamed:
+		err = vacant(op.Place, view)
+	case !dir.IsDir():
+		err = wire.Refused(syscall.ENOTDIR)
+	case op.Mode&syscall.S_IFMT != syscall.S_IFREG:
+		err = wire.Refused(syscall.EINVAL)
+	}
+	if err != nil {
+		return nil, err
+	}
+	parent, err := view.Inode(dir)
+	if err == nil && op.Unnamed && parent.Links == 0 {
+		return nil, wire.Refused(syscall.ENOENT)
+	}
+	return parent, err
 }
 
 // inheritACLs applies a directory's default ACL to a new inode, or else the umask.

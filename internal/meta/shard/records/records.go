@@ -33,6 +33,7 @@ package records
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"math"
 	"sync"
@@ -408,14 +409,17 @@ func (r Reader) List(dir realm.Ino, after []byte, at realm.Position, limit int, 
 	return nil
 }
 
-// Hidden reports whether a truncation has removed an object from this state of its file,
+// Hidden reports whether a truncation or a punch has removed an object from this state of its file,
 // though the record is still there.
 func Hidden(file *pb.Inode, object *pb.Object) bool { return cutHiding(file, object) != nil }
+
+// EndOf returns the index after the last one that a cut covers.
+func EndOf(cut *pb.Inode_Cut) uint64 { return cmp.Or(cut.End, realm.MaxFileSize/realm.ObjectSize) }
 
 // cutHiding returns the oldest cut that hides an object, or nil.
 func cutHiding(file *pb.Inode, object *pb.Object) *pb.Inode_Cut {
 	for _, cut := range file.Cuts {
-		if object.Index >= cut.Index && object.Generation < cut.Generation {
+		if object.Index >= cut.Index && object.Index < EndOf(cut) && object.Generation < cut.Generation {
 			return cut
 		}
 	}
