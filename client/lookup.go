@@ -53,6 +53,10 @@ func (c *Client) Lookup(ctx context.Context, at Place) (attr Attr, err error) {
 		return Attr{}, err
 	case at.Name == realm.SnapDir:
 		return c.lookupSnapDir(ctx, at.Dir)
+	case at.Dir.SnapDir && !at.Dir.ByTime && at.Name == byTimeDir:
+		attr, err = c.lookupSnapDir(ctx, Node{Ino: at.Dir.Ino})
+		attr.Node.ByTime = err == nil
+		return attr, err
 	case at.Dir.SnapDir:
 		return c.lookupSnapshot(ctx, at)
 	}

@@ -75,7 +75,7 @@ func (c *Client) Make(ctx context.Context, at Place, spec Spec) (Attr, error) {
 	case 0:
 		spec.Mode |= syscall.S_IFREG
 	case syscall.S_IFDIR:
-		if at.Dir.SnapDir {
+		if at.Dir.SnapDir && !at.Dir.ByTime {
 			snapshot, err := c.CreateSnapshot(ctx, at.Dir, at.Name, SnapshotOptions{UID: spec.UID})
 			if err != nil {
 				return Attr{}, err
@@ -173,7 +173,7 @@ func (c *Client) statChanged(ctx context.Context, node Node) (Attr, error) {
 // Remove is rmdir(2) if dir is set, and else unlink(2). Removing a directory from
 // a .snap deletes that snapshot.
 func (c *Client) Remove(ctx context.Context, at Place, dir bool) error {
-	if at.Dir.SnapDir && dir {
+	if at.Dir.SnapDir && !at.Dir.ByTime && dir {
 		return c.DeleteSnapshot(ctx, at.Dir, at.Name)
 	}
 	if err := c.checkChange(at, syscall.EPERM); err != nil {

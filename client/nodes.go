@@ -16,6 +16,8 @@ type Node struct {
 	Ino      uint64
 	// SnapDir marks the .snap of the live directory Ino. Snapshots have none.
 	SnapDir bool
+	// ByTime, with SnapDir, marks .snap/_by-time, where the same snapshots are named by their times.
+	ByTime bool `json:",omitzero"`
 }
 
 // Root is the top directory.

@@ -266,6 +266,9 @@ func (c *Client) findSnapshot(ctx context.Context, dir Node, name string) (Snaps
 // which it was taken. A client that keeps passing one name asks the timeline to promise that the
 // snapshot stays, and then asks no shard (R17).
 func (c *Client) SnapshotAt(ctx context.Context, at Place) (sequence, dir uint64, err error) {
+	if at.Dir.ByTime {
+		return c.snapshotByTime(ctx, at)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	cache := c.tree.Cache()
@@ -335,7 +338,7 @@ func (c *Client) statSnapshot(ctx context.Context, top Node) (attr Attr, err err
 // listSnapshots returns all that are left unless it is given a limit. They come from the shard by
 // age, so each page by name costs the whole list.
 func (c *Client) listSnapshots(ctx context.Context, dir Node, after string, limit int) (Page, error) {
-	snapshots, err := c.Snapshots(ctx, dir)
+	snapshots, err := c.snapshotsIn(ctx, dir)
 	if err != nil {
 		return Page{}, err
 	}

@@ -14,6 +14,7 @@ import (
 
 // Inode numbers stay far below these bits, and tools may take them as signed.
 const (
+	byTimeBit   = 1 << 60
 	snapDirBit  = 1 << 61
 	snapshotBit = 1 << 62
 )
@@ -23,6 +24,8 @@ const (
 // on every mount, and far from those of other snapshots.
 func inodeNumber(id client.Node) uint64 {
 	switch {
+	case id.ByTime:
+		return id.Ino | snapDirBit | byTimeBit
 	case id.SnapDir:
 		return id.Ino | snapDirBit
 	case id.Snapshot != 0:
@@ -156,7 +159,9 @@ func (r *request) stat() (client.Attr, error) {
 	} else if r.node.canMove() {
 		return r.statInPlace(ctx)
 	} else if r.node.ID.SnapDir { // Its mode and owner are its directory's, and must be the latest too.
-		return r.client.Lookup(ctx, client.Place{Dir: client.Node{Ino: r.node.ID.Ino}, Name: realm.SnapDir})
+		attr, err := r.client.Lookup(ctx, client.Place{Dir: client.Node{Ino: r.node.ID.Ino}, Name: realm.SnapDir})
+		attr.Node = r.node.ID
+		return attr, err
 	} else if r.node.ID == client.Root && r.needsWalk() {
 		attr, _, err := r.client.StatDir(ctx, client.Root, client.Latest)
 		return attr, err

@@ -30,13 +30,16 @@ func (r *request) checkGuards(snapshot client.Snapshot) error {
 
 // checkInherited is checkGuards for a name in .snap. The kernel keeps no such name, so
 // every caller comes here.
-func (r *request) checkInherited(ctx context.Context, name string) error {
-	if !r.node.ID.SnapDir || !strings.HasPrefix(name, "_") || r.caller.Uid == 0 {
+func (r *request) checkInherited(ctx context.Context, name string, found client.Node) error {
+	mayBeInherited := r.node.ID.ByTime || r.node.ID.SnapDir && strings.HasPrefix(name, "_")
+	if !mayBeInherited || found.Snapshot == 0 || r.caller.Uid == 0 {
 		return nil
 	}
 	sequence, dir, err := r.client.SnapshotAt(ctx, client.Place{Dir: r.node.ID, Name: name})
 	if err != nil {
 		return err
+	} else if sequence != found.Snapshot { // The name has passed to another since.
+		return syscall.ENOENT
 	}
 	inWalk := *r
 	inWalk.ctx = ctx

@@ -39,7 +39,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	ctx := r.checkedContext()
 	attr, err := f.client.Lookup(ctx, at.ByID())
 	if err == nil {
-		err = r.checkInherited(ctx, name)
+		err = r.checkInherited(ctx, name, attr.Node)
 	}
 	if err == nil {
 		err = r.found(at, attr, out)

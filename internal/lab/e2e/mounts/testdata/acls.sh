@@ -62,6 +62,8 @@ setfacl -b "$A/past/gate"
 inherited=$B/past/gate/inner/.snap/_s_$(stat -c %i "$A/past")
 fails "$denied" as 1002 ls "$inherited"
 as 1003 ls "$inherited"
+fails "$denied" as 1002 ls "$B/past/gate/inner/.snap/_by-time/"@GMT*
+as 1003 ls "$B/past/gate/inner/.snap/_by-time/"@GMT*
 
 # The longest ACL fits, and a longer one changes nothing.
 touch "$A/crowd"

@@ -1,0 +1,69 @@
+# A workstation works through Samba on one mount, while the farm works on the other.
+if [[ ! -v SAMBA_STATE ]]; then
+  exec "$EXAMPLES/../../scripts/with-samba" "$B" bash -c "$BASH_EXECUTION_STRING"
+fi
+smb() { smbclient //127.0.0.1/shows --timeout 150 -U "${user:-root}%secret" -c "$1"; }
+get() { smb "get $1 -" 2>/dev/null; }
+# versions PATH: what Previous Versions lists, oldest first.
+versions() { smb "allinfo $1" | grep '^@GMT' | sort; }
+# history PATH: the contents of each of those.
+history() { for version in $(versions "$1"); do get "$version/$1"; done | xargs; }
+
+mkdir -p "$A/show/shot"
+echo one >frame
+smb 'cd show/shot; put frame; mkdir notes; put frame notes/a; rename notes/a notes/b'
+is one cat "$A/show/shot/notes/b"
+
+# All snapshots are previous versions: those named by hand, an ancestor's, and several in one second.
+mkdir "$A/show/.snap/for the client"
+for text in two three; do
+  echo $text >"$A/show/shot/frame"
+  mkdir "$A/show/shot/.snap/$text"
+done
+echo four >"$A/show/shot/frame"
+is four get show/shot/frame
+is 'one two three' history show/shot/frame
+
+# A deleted file is reached through a version of a folder above it.
+rm "$A/show/shot/notes/b"
+first=$(versions show)
+is one get "$first/show/shot/notes/b"
+# Samba 4.17 lists a deleted folder in such a version, but opens its files only by way of .snap.
+rmdir "$A/show/shot/notes"
+[[ $(smb "ls $first/show/shot/notes/*") == *'  b  '* ]]
+is one get '"show/.snap/for the client/shot/notes/b"'
+fails NT_STATUS_ smb "put frame $first/show/shot/frame"
+is one get "$first/show/shot/frame"
+
+# A snapshot can be taken and opened by name, and names made of times cannot change snapshots.
+smb 'mkdir show/.snap/approved'
+is four get show/.snap/approved/shot/frame
+fails 'Read-only' mkdir "$A/show/.snap/_by-time/new"
+fails 'Read-only' rmdir "$A/show/.snap/_by-time/$first"
+
+# ACLs hold for workstations, in previous versions too.
+echo secret >"$A/plate"
+chmod 600 "$A/plate"
+mkdir "$A/.snap/private"
+setfacl -m u:nobody:r "$A/plate"
+user=nobody is secret get plate
+user=nobody fails ACCESS_DENIED smb "get $(versions plate)/plate -"
+
+# The gateway is fenced while one user has a file open, and another's copy has stalled. The others go on, and the copy fails aloud.
+await() { until "$@"; do sleep 0.05; done; }
+ask() { touch "$SIGNALS/$1" && await test ! -e "$SIGNALS/$1"; }
+mkfifo slow
+smb 'open show/shot/frame; !touch opened && sleep 600' &>/dev/null &
+await test -e opened
+ask pause-stores
+exec 8<>slow
+smb 'put slow show/half' &>copying 8>&- &
+copy=$!
+head -c 17M /dev/zero >slow 8>&- &
+await test -s "$B/show/half"
+ask fence
+await smb 'put frame show/after'
+is one cat "$A/show/after"
+exec 8>&-
+wait $copy || true
+grep NT_STATUS_ copying
