@@ -8,6 +8,7 @@ import (
 
 	"github.com/realmfs/realmfs/client/internal/stores"
 	"github.com/realmfs/realmfs/client/internal/writelog"
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -66,7 +67,7 @@ func newNonce() uint64 {
 
 func (c *Client) openSession(ctx context.Context, nonce uint64) error {
 	started := time.Now()
-	reply, err := ask(ctx, c, wire.OpenSession, realm.Timeline, &pb.OpenSessionRequest{Client: c.config.Name, Nonce: nonce})
+	reply, err := ask(ctx, c, wire.OpenSession, realm.Timeline, &pb.OpenSessionRequest{Client: c.config.Name, Nonce: nonce, Program: wire.ThisProgram()})
 	if err != nil {
 		return err
 	}
@@ -74,6 +75,9 @@ func (c *Client) openSession(ctx context.Context, nonce uint64) error {
 		if _, err := c.heartbeat(ctx, &pb.HeartbeatRequest{}); err != nil {
 			return err
 		}
+	}
+	if c.config.OnSession != nil {
+		c.config.OnSession(SessionKey{c.router.Node.Cluster(), reply.Session, reply.Pass})
 	}
 	c.heard(reply.Session)
 	c.mu.Lock()
@@ -165,7 +169,7 @@ func (c *Client) beat() (reopen bool) {
 	if wire.Barred(err) && c.barred == nil {
 		c.barred = err
 		c.changed.raise()
-		c.config.Log.Error("the cluster has shut this client out: put a new credential in its file", "cause", err)
+		c.config.Log.Error("the cluster has shut this client out: put a new credential in its file, unless it needs a later release", "cause", err)
 	} else if err == nil {
 		c.barred = nil // One server's clock was wrong.
 		c.sawAliveLocked(s, started)
@@ -205,6 +209,9 @@ func (c *Client) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*
 	}
 	c.router.SetCrowd(reply.Sessions)
 	c.router.Learn(reply.Roster)
+	if err := wire.CheckMountFloor(c.router.Cluster(), level.Highest); err != nil {
+		return nil, err
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.enterEra(reply.Era)
@@ -222,6 +229,8 @@ func (c *Client) admitLocked(ctx context.Context) (*session, error) {
 		switch {
 		case c.closed:
 			return nil, errClosed
+		case originOf(ctx).HasFailed():
+			return nil, errTaskFailed
 		case c.stuckLocked():
 			if err := c.refuseIfStuckLocked(ctx); err != nil {
 				return nil, err
@@ -251,7 +260,7 @@ func (c *Client) loseLocked(s *session, cause error) {
 	for n := range c.tree.All() {
 		n.fenced, n.writers, n.unfinished = n.fenced+n.writers, 0, false
 	}
-	c.config.Log.Error("lost the session", "session", s.id, "cause", cause, "held_up_by", c.describeHoldUpsLocked())
+	c.config.Log.Error("lost the session", "session", s.id, "cause", cause, "held_up_by", c.describeHoldUpsLocked(wire.MaxHoldUps))
 	c.beatSoon()
 }
 
@@ -265,11 +274,12 @@ func (c *Client) abandonLocked(s *session) {
 	c.tree.ResetCache()
 	s.cancel()
 	failure := errAgain
+	for f := range c.writers {
+		c.chargeLocked(f.users)
+	}
+	clear(c.writers)
 	for n := range c.tree.All() {
 		c.loseLocksLocked(n)
-		if n.writers > 0 || len(n.changes) > 0 {
-			c.losses++
-		}
 		if n.hasMappedChanges() { // Their authors have only carried the pages.
 			c.holdUpForMappedWritesLocked(n.mappers)
 		}
@@ -278,7 +288,7 @@ func (c *Client) abandonLocked(s *session) {
 			for _, author := range ch.Authors {
 				f := author.(*File)
 				f.lost = errLost
-				if !f.closed || f.released {
+				if !c.chargeLocked(f.authors) && (!f.closed || f.released) {
 					c.holdUpLocked(f).writes = true
 				}
 			}

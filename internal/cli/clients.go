@@ -46,18 +46,7 @@ no leader it fails after 10 seconds, though the other shards have carried out th
 			Args: cobra.ExactArgs(1),
 			RunE: flags.act(admin.Fence, "Fenced"),
 		},
-		&cobra.Command{
-			Use:   "reset SESSION",
-			Short: "Let a stuck client accept changes again",
-			Long: `Let a stuck client accept changes again.
-
-A client that has lost writes refuses all changes until each program concerned has
-been given an error. One that has lost locks does so until their holders have let go.
-'realmfs clients list' names the files. A program that has exited cannot be told, so
-its job may count as done: run that job again, and then reset the client.`,
-			Args: cobra.ExactArgs(1),
-			RunE: flags.act(admin.Reset, "Reset"),
-		},
+		newReset(&flags),
 	)
 	return cmd
 }
@@ -72,7 +61,7 @@ func (f *clientsFlags) list(cmd *cobra.Command) error {
 			return printJSON(cmd, clients)
 		}
 		say, flush := newTable(cmd.OutOrStdout())
-		say("SESSION\tSTATE\tSINCE\tCREDENTIAL\tCLIENT")
+		say("SESSION\tSTATE\tSINCE\tCREDENTIAL\tCLIENT\tRELEASE\tLEVEL")
 		for _, client := range clients {
 			state := "active"
 			if client.Stuck {
@@ -80,7 +69,8 @@ func (f *clientsFlags) list(cmd *cobra.Command) error {
 			} else if silent := time.Duration(client.SilentSeconds) * time.Second; silent > 2*wire.HeartbeatEvery {
 				state = "silent for " + silent.String()
 			}
-			say("%d\t%s\t%s\t%s\t%s", client.Session, state, client.Opened.Format(time.DateTime), cmp.Or(client.Credential, "-"), harmless(client.Name))
+			say("%d\t%s\t%s\t%s\t%s\t%s\t%d", client.Session, state, client.Opened.Format(time.DateTime), cmp.Or(client.Credential, "-"),
+				harmless(client.Name), harmless(cmp.Or(client.Release, "-")), client.Level)
 		}
 		if err := flush(); err != nil {
 			return err
@@ -110,7 +100,7 @@ func (f *clientsFlags) act(action clientAction, done string) func(*cobra.Command
 			if f.json {
 				return printJSON(cmd, client)
 			}
-			cmd.Printf("%s session %d (%s).\n", done, client.Session, harmless(client.Name))
+			printAction(cmd, done, client)
 			return nil
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -51,6 +52,11 @@ are kept. The subcommands are its parts, for a cluster that you run yourself.`,
 					return err
 				}
 			}
+			if config.OldRelease != "" {
+				if config.OldRelease, err = filepath.Abs(config.OldRelease); err != nil {
+					return err
+				}
+			}
 			config.Progress = cmd.ErrOrStderr()
 			run := fmt.Sprintf("Commit %s, %s from seed %d, %v each, in %s", builtFrom(), count(clusters, "cluster"), config.Seed, config.Duration, config.Dir)
 			if config.NoReadLeases {
@@ -83,6 +89,9 @@ are kept. The subcommands are its parts, for a cluster that you run yourself.`,
 			if config.DiskCache {
 				run += ", with a cache on disk"
 			}
+			if config.Erasure {
+				run += ", with erasure coding"
+			}
 			cmd.PrintErrln(run)
 			report, err := faults.Campaign(cmd.Context(), config, clusters)
 			if report == nil {
@@ -112,11 +121,13 @@ func registerTorture(cmd *cobra.Command, config *faults.Config) {
 	cmd.Flags().BoolVar(&config.Crowds, "crowds", false, crowdsHelp)
 	cmd.Flags().BoolVar(&config.Harsh, "harsh", false, "also use locks, make disks and links slow or faulty, fence mounts, and drain metas if there is a spare")
 	cmd.Flags().BoolVar(&config.DiskCache, "disk-cache", false, "give all mounts but one a shared cache on disk, and flip bits in it")
+	cmd.Flags().BoolVar(&config.Erasure, "erasure", false, "code all data after a second, and wipe two stores before the final audit")
 	cmd.Flags().BoolVar(&config.Wide, "wide", false, wideHelp)
 	cmd.Flags().BoolVar(&config.Scenarios, "scenarios", false, scenariosHelp)
 	cmd.Flags().BoolVar(&config.Tasks, "tasks", false, tasksHelp)
 	cmd.Flags().BoolVar(&config.Light, "light", false, lightHelp)
 	cmd.Flags().IntVar(&config.StoreDisk, "store-disk", 0, "the size of each store's disk in `MIB` (default 4096)")
+	cmd.Flags().StringVar(&config.OldRelease, "old-release", "", "start the cluster with this `PROGRAM`, of the level before, for a round to upgrade it")
 	cmd.Flags().IntVar(&config.Metas, "metas", 3, "meta processes; four are a crew and a spare")
 }
 

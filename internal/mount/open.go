@@ -37,6 +37,12 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		}
 		return fuse.EROFS
 	}
+	if !r.node.ID.ReadOnly() {
+		r.attribute(0)
+		if in.Flags&openFlags != syscall.O_RDONLY && r.renewIfAmbiguous() {
+			return fuse.Status(syscall.ESTALE)
+		}
+	}
 	return r.endOpen(r.open(in, out))
 }
 
@@ -123,7 +129,7 @@ func (r *request) created(at place, file *client.File, in *fuse.CreateIn, out *f
 		_ = file.Close(f.ctx) // The first error is the one to tell.
 		return r.status(err)
 	}
-	r.node = f.enter(at, attr, &out.EntryOut)
+	r.node = r.enter(at, attr, &out.EntryOut)
 	r.node.impose(attr, false, &out.Attr)
 	if err = r.opened(file, in.Flags, &out.OpenOut); err != nil {
 		f.table.Forget(r.node.Number, 1)

@@ -64,7 +64,11 @@ type Config struct {
 	StoreDisk int
 	// DiskCache gives some mounts a cache on a local disk, and damages it all the time.
 	DiskCache bool
-	Progress  io.Writer
+	// Erasure has all data coded after a second.
+	Erasure bool
+	// OldRelease is the absolute path of the program that the nodes run until a round upgrades them. It has the level before this one's.
+	OldRelease string
+	Progress   io.Writer
 }
 
 // Flags returns the options of "realmfs torture" that ask for this run, but for its directory and seed.
@@ -73,9 +77,13 @@ func (c Config) Flags() []string {
 	if c.StoreDisk != 0 {
 		flags = append(flags, "--store-disk", strconv.Itoa(c.StoreDisk))
 	}
+	if c.OldRelease != "" {
+		flags = append(flags, "--old-release", c.OldRelease)
+	}
 	switches := map[string]bool{
 		"--no-read-leases": c.NoReadLeases, "--tls": c.TLS, "--operator": c.Operator, "--crowds": c.Crowds,
 		"--wide": c.Wide, "--scenarios": c.Scenarios, "--tasks": c.Tasks, "--light": c.Light, "--harsh": c.Harsh, "--disk-cache": c.DiskCache,
+		"--erasure": c.Erasure,
 	}
 	maps.DeleteFunc(switches, func(_ string, on bool) bool { return !on })
 	return append(flags, slices.Sorted(maps.Keys(switches))...)
@@ -193,9 +201,6 @@ func Run(ctx context.Context, config Config) (*history.Report, error) {
 	if r.emptied {
 		report.Checked[history.CheckedEmptied]++
 	}
-	if r.resets > 0 {
-		report.Excused[history.ExcusedResets] = r.resets
-	}
 	text, err := json.MarshalIndent(report, "", "  ")
 	if len(report.Violations) == 0 {
 		err = errors.Join(err, os.RemoveAll(r.disks.dir))
@@ -214,7 +219,6 @@ func (r *rig) torture(ctx context.Context) error {
 		return err
 	}
 	var operator sync.WaitGroup
-	operator.Go(func() { r.resetContainedMount(loading) })
 	if r.config.Operator && r.config.TLS {
 		operator.Go(func() { r.revokeInTurn(loading) })
 	}
@@ -266,6 +270,9 @@ func (r *rig) onMounts(ctx context.Context, args ...string) *exec.Cmd {
 // checks that deleting it frees all of the space.
 func (r *rig) finish(ctx context.Context) {
 	r.say("the faults have ended; auditing")
+	if r.config.Erasure && !r.loseParity(ctx) {
+		return
+	}
 	r.auditing.Store(true)
 	r.each(r.Nodes(local.Mount), r.Stop)
 	r.each(r.Nodes(local.Mount), func(node local.Node) error { r.revive(ctx, node); return nil })

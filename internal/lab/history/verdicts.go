@@ -17,11 +17,8 @@ const (
 	Repair     = "repair"
 	Drain      = "drain"
 	EarlyMount = "early mount"
+	Upgrade    = "upgrade"
 )
-
-// ExcusedResets counts, in Report.Excused, how often a fenced mount needed an operator.
-// The run goes on after that, but Y3 is broken.
-const ExcusedResets = "EIO until an operator reset the mount"
 
 // CheckedRounds is what Report.Checked counts of the rounds of one kind.
 func CheckedRounds(name string) string { return "rounds of " + name }
@@ -58,6 +55,7 @@ func promisesOfRules() map[string]string {
 		Drain:           "O12 O16 O20",
 		EarlyMount:      "O2",
 		Backups:         "O27",
+		Upgrade:         "O19",
 	}
 }
 
@@ -100,6 +98,8 @@ func evidence() map[string]string {
 		CheckedRounds("drain"):           "O12",
 		CheckedRounds("meta-drain"):      "O16 O20",
 		CheckedRounds("rolling"):         "O18",
+		CheckedRounds("upgrade"):         "O18 O19",
+		CheckedRounds("upgrade-kills"):   "O19",
 		CheckedRounds("forced-recovery"): "O21 O22",
 		CheckedSpoiledCache:              "O9",
 	}
@@ -122,9 +122,6 @@ type Verdict struct {
 func (r *Report) Broken() (ids []string) {
 	for _, v := range r.Violations {
 		ids = append(ids, v.Breaks...)
-	}
-	if r.Excused[ExcusedResets] > 0 {
-		ids = append(ids, "Y3")
 	}
 	slices.SortFunc(ids, compareIDs)
 	return slices.Compact(ids)

@@ -78,6 +78,7 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.ReportMeta, (*leader).reportMeta)
 	handle(s, wire.Arrange, (*leader).arrange)
 	handle(s, wire.ArrangeStores, (*leader).arrangeStores)
+	handle(s, wire.SetCoding, (*leader).setCoding)
 	handle(s, wire.Restore, (*leader).restore)
 	handle(s, wire.AbortRestore, (*leader).abortRestore)
 	handle(s, wire.Keep, (*leader).keep)
@@ -89,6 +90,8 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.Deeds, (*leader).deeds)
 	handle(s, wire.AcceptRecovery, (*leader).acceptRecovery)
 	handle(s, wire.ChangeBackups, (*leader).changeBackups)
+	handle(s, wire.UpgradeStatus, (*leader).upgradeStatus)
+	handle(s, wire.FinishUpgrade, (*leader).finishUpgrade)
 	handle(s, wire.Spread, (*leader).spread)
 	handle(s, wire.Arrival, (*leader).arrival)
 	return s

@@ -137,7 +137,7 @@ func (x Recovery_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Recovery_Stage.Descriptor instead.
 func (Recovery_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{19, 0}
+	return file_types_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type Empty struct {
@@ -317,9 +317,13 @@ type Version struct {
 	Number  uint64                 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
 	// The writer draws these at random. Unless it is trusted, the stores put a digest
 	// of the whole write in their place. See package warrant.
-	DigestHigh    uint64 `protobuf:"fixed64,5,opt,name=digest_high,json=digestHigh,proto3" json:"digest_high,omitempty"`
-	DigestLow     uint64 `protobuf:"fixed64,6,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
-	Permit        []byte `protobuf:"bytes,7,opt,name=permit,proto3" json:"permit,omitempty"` // No part of the name, and never stored: the proof for stores.
+	DigestHigh uint64 `protobuf:"fixed64,5,opt,name=digest_high,json=digestHigh,proto3" json:"digest_high,omitempty"`
+	DigestLow  uint64 `protobuf:"fixed64,6,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
+	Permit     []byte `protobuf:"bytes,7,opt,name=permit,proto3" json:"permit,omitempty"` // No part of the name, and never stored: the proof for stores.
+	// The label of a version that has been coded says where its piece is. It is no part of the name, and
+	// only saves a question to the shard: it may be absent or out of date.
+	Column        uint32 `protobuf:"varint,390,opt,name=column,proto3" json:"column,omitempty"`
+	Stripe        uint64 `protobuf:"varint,391,opt,name=stripe,proto3" json:"stripe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +405,20 @@ func (x *Version) GetPermit() []byte {
 		return x.Permit
 	}
 	return nil
+}
+
+func (x *Version) GetColumn() uint32 {
+	if x != nil {
+		return x.Column
+	}
+	return 0
+}
+
+func (x *Version) GetStripe() uint64 {
+	if x != nil {
+		return x.Stripe
+	}
+	return 0
 }
 
 // Object is one line of an object map. Bytes that no object covers are zeros.
@@ -1391,6 +1409,7 @@ type Session struct {
 	Client        string                 `protobuf:"bytes,2,opt,name=client,proto3" json:"client,omitempty"` // Host, process and mount point, for people.
 	Opened        int64                  `protobuf:"varint,3,opt,name=opened,proto3" json:"opened,omitempty"`
 	Holder        *Holder                `protobuf:"bytes,4,opt,name=holder,proto3" json:"holder,omitempty"` // The credential that opened it.
+	Program       *Program               `protobuf:"bytes,270,opt,name=program,proto3" json:"program,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1449,6 +1468,13 @@ func (x *Session) GetOpened() int64 {
 func (x *Session) GetHolder() *Holder {
 	if x != nil {
 		return x.Holder
+	}
+	return nil
+}
+
+func (x *Session) GetProgram() *Program {
+	if x != nil {
+		return x.Program
 	}
 	return nil
 }
@@ -1616,7 +1642,7 @@ func (x *Store) GetMaintenanceEnded() int64 {
 type Group struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Members []uint32               `protobuf:"varint,2,rep,packed,name=members,proto3" json:"members,omitempty"` // Three stores.
+	Members []uint32               `protobuf:"varint,2,rep,packed,name=members,proto3" json:"members,omitempty"` // Three stores, or one in a column.
 	// Earlier members. They keep and serve their copies until all the present
 	// members have caught up, and are then taken off this list.
 	Former  []uint32 `protobuf:"varint,3,rep,packed,name=former,proto3" json:"former,omitempty"`
@@ -1624,6 +1650,7 @@ type Group struct {
 	Changed uint64   `protobuf:"varint,5,opt,name=changed,proto3" json:"changed,omitempty"`
 	// Stores that were replaced for being away, and get their places back if they return. The earliest comes first.
 	Displaced     []*Group_Displaced `protobuf:"bytes,200,rep,name=displaced,proto3" json:"displaced,omitempty"`
+	DataColumns   uint32             `protobuf:"varint,390,opt,name=data_columns,json=dataColumns,proto3" json:"data_columns,omitempty"` // Only in a column: how many columns of its set give back the rest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1700,20 +1727,105 @@ func (x *Group) GetDisplaced() []*Group_Displaced {
 	return nil
 }
 
+func (x *Group) GetDataColumns() uint32 {
+	if x != nil {
+		return x.DataColumns
+	}
+	return 0
+}
+
+// Coding is what an operator has decided about erasure coding.
+type Coding struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Enabled          bool                   `protobuf:"varint,1,opt,name=enabled,proto3" json:"enabled,omitempty"`
+	AfterNanoseconds int64                  `protobuf:"varint,2,opt,name=after_nanoseconds,json=afterNanoseconds,proto3" json:"after_nanoseconds,omitempty"` // The age at which data is cold.
+	DataColumns      uint32                 `protobuf:"varint,3,opt,name=data_columns,json=dataColumns,proto3" json:"data_columns,omitempty"`                // These two are the width of new stripes.
+	ParityColumns    uint32                 `protobuf:"varint,4,opt,name=parity_columns,json=parityColumns,proto3" json:"parity_columns,omitempty"`
+	Changed          uint64                 `protobuf:"varint,5,opt,name=changed,proto3" json:"changed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Coding) Reset() {
+	*x = Coding{}
+	mi := &file_types_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Coding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Coding) ProtoMessage() {}
+
+func (x *Coding) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Coding.ProtoReflect.Descriptor instead.
+func (*Coding) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Coding) GetEnabled() bool {
+	if x != nil {
+		return x.Enabled
+	}
+	return false
+}
+
+func (x *Coding) GetAfterNanoseconds() int64 {
+	if x != nil {
+		return x.AfterNanoseconds
+	}
+	return 0
+}
+
+func (x *Coding) GetDataColumns() uint32 {
+	if x != nil {
+		return x.DataColumns
+	}
+	return 0
+}
+
+func (x *Coding) GetParityColumns() uint32 {
+	if x != nil {
+		return x.ParityColumns
+	}
+	return 0
+}
+
+func (x *Coding) GetChanged() uint64 {
+	if x != nil {
+		return x.Changed
+	}
+	return 0
+}
+
 // MapChange brings a cluster map up to `position`. Records replace those with
 // the same id, and none is ever removed.
 type MapChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Stores        []*Store               `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
-	Groups        []*Group               `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	Groups        []*Group               `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"` // Replica groups, and then columns.
+	Coding        *Coding                `protobuf:"bytes,390,opt,name=coding,proto3" json:"coding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MapChange) Reset() {
 	*x = MapChange{}
-	mi := &file_types_proto_msgTypes[17]
+	mi := &file_types_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1837,7 @@ func (x *MapChange) String() string {
 func (*MapChange) ProtoMessage() {}
 
 func (x *MapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[17]
+	mi := &file_types_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1850,7 @@ func (x *MapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapChange.ProtoReflect.Descriptor instead.
 func (*MapChange) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{17}
+	return file_types_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MapChange) GetPosition() uint64 {
@@ -1762,6 +1874,13 @@ func (x *MapChange) GetGroups() []*Group {
 	return nil
 }
 
+func (x *MapChange) GetCoding() *Coding {
+	if x != nil {
+		return x.Coding
+	}
+	return nil
+}
+
 // Cluster is the roster: which meta node hosts which Raft group (see package
 // roster). The timeline is group 0, and the shards are 1 to `shards`.
 type Cluster struct {
@@ -1778,13 +1897,14 @@ type Cluster struct {
 	Revoked       []uint64 `protobuf:"fixed64,60,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`                        // The serial numbers of credentials, sorted.
 	Removed       []string `protobuf:"bytes,120,rep,name=removed,proto3" json:"removed,omitempty"`                                // Meta nodes that have left, oldest first. Mounts may still be given their addresses.
 	RestoredFrom  uint64   `protobuf:"varint,380,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"` // The number of the last backup that was restored, or 0.
+	Levels        *Levels  `protobuf:"bytes,270,opt,name=levels,proto3" json:"levels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_types_proto_msgTypes[18]
+	mi := &file_types_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1916,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[18]
+	mi := &file_types_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1929,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{18}
+	return file_types_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Cluster) GetId() uint64 {
@@ -1889,6 +2009,13 @@ func (x *Cluster) GetRestoredFrom() uint64 {
 	return 0
 }
 
+func (x *Cluster) GetLevels() *Levels {
+	if x != nil {
+		return x.Levels
+	}
+	return nil
+}
+
 // Recovery describes the latest recovery from a loss of metadata. It begins an era:
 // a stretch of the timeline whose positions are above all that were ever used.
 type Recovery struct {
@@ -1907,7 +2034,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_types_proto_msgTypes[19]
+	mi := &file_types_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2046,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[19]
+	mi := &file_types_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2059,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{19}
+	return file_types_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Recovery) GetEra() uint64 {
@@ -2008,7 +2135,7 @@ type LogPoint struct {
 
 func (x *LogPoint) Reset() {
 	*x = LogPoint{}
-	mi := &file_types_proto_msgTypes[20]
+	mi := &file_types_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2147,7 @@ func (x *LogPoint) String() string {
 func (*LogPoint) ProtoMessage() {}
 
 func (x *LogPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[20]
+	mi := &file_types_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2160,7 @@ func (x *LogPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPoint.ProtoReflect.Descriptor instead.
 func (*LogPoint) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{20}
+	return file_types_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LogPoint) GetEra() uint64 {
@@ -2095,7 +2222,7 @@ type LogPoints struct {
 
 func (x *LogPoints) Reset() {
 	*x = LogPoints{}
-	mi := &file_types_proto_msgTypes[21]
+	mi := &file_types_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2234,7 @@ func (x *LogPoints) String() string {
 func (*LogPoints) ProtoMessage() {}
 
 func (x *LogPoints) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[21]
+	mi := &file_types_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2247,7 @@ func (x *LogPoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPoints.ProtoReflect.Descriptor instead.
 func (*LogPoints) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{21}
+	return file_types_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LogPoints) GetGroups() map[uint32]*LogPoint {
@@ -2142,7 +2269,7 @@ type Crew struct {
 
 func (x *Crew) Reset() {
 	*x = Crew{}
-	mi := &file_types_proto_msgTypes[22]
+	mi := &file_types_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2281,7 @@ func (x *Crew) String() string {
 func (*Crew) ProtoMessage() {}
 
 func (x *Crew) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[22]
+	mi := &file_types_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2294,7 @@ func (x *Crew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Crew.ProtoReflect.Descriptor instead.
 func (*Crew) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{22}
+	return file_types_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Crew) GetSeats() []*Seat {
@@ -2204,7 +2331,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_types_proto_msgTypes[23]
+	mi := &file_types_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2343,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[23]
+	mi := &file_types_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2356,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{23}
+	return file_types_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Seat) GetAddress() string {
@@ -2278,7 +2405,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_types_proto_msgTypes[24]
+	mi := &file_types_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2417,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[24]
+	mi := &file_types_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2430,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{24}
+	return file_types_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Quota) GetDir() uint64 {
@@ -2391,7 +2518,7 @@ type RestoreTrace struct {
 
 func (x *RestoreTrace) Reset() {
 	*x = RestoreTrace{}
-	mi := &file_types_proto_msgTypes[25]
+	mi := &file_types_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2530,7 @@ func (x *RestoreTrace) String() string {
 func (*RestoreTrace) ProtoMessage() {}
 
 func (x *RestoreTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[25]
+	mi := &file_types_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2543,7 @@ func (x *RestoreTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTrace.ProtoReflect.Descriptor instead.
 func (*RestoreTrace) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{25}
+	return file_types_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RestoreTrace) GetNumber() uint64 {
@@ -2538,6 +2665,112 @@ func (x *RestoreTrace) GetTop() uint64 {
 	return 0
 }
 
+// Levels are the format levels that a cluster's programs must be able to run. They never fall, and 0 means level.Two.
+type Levels struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Servers       int32                  `protobuf:"varint,1,opt,name=servers,proto3" json:"servers,omitempty"`
+	Mounts        int32                  `protobuf:"varint,2,opt,name=mounts,proto3" json:"mounts,omitempty"` // The mount floor.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Levels) Reset() {
+	*x = Levels{}
+	mi := &file_types_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Levels) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Levels) ProtoMessage() {}
+
+func (x *Levels) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Levels.ProtoReflect.Descriptor instead.
+func (*Levels) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Levels) GetServers() int32 {
+	if x != nil {
+		return x.Servers
+	}
+	return 0
+}
+
+func (x *Levels) GetMounts() int32 {
+	if x != nil {
+		return x.Mounts
+	}
+	return 0
+}
+
+// Program is what a node runs.
+type Program struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Release       string                 `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"` // For people.
+	Level         int32                  `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`    // The highest.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Program) Reset() {
+	*x = Program{}
+	mi := &file_types_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Program) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Program) ProtoMessage() {}
+
+func (x *Program) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Program.ProtoReflect.Descriptor instead.
+func (*Program) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Program) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *Program) GetLevel() int32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
 // A cut hides the objects in [index, end) that are older than its generation. A
 // truncation or a punch has removed them from the file, and their records wait to be dropped.
 type Inode_Cut struct {
@@ -2552,7 +2785,7 @@ type Inode_Cut struct {
 
 func (x *Inode_Cut) Reset() {
 	*x = Inode_Cut{}
-	mi := &file_types_proto_msgTypes[26]
+	mi := &file_types_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2797,7 @@ func (x *Inode_Cut) String() string {
 func (*Inode_Cut) ProtoMessage() {}
 
 func (x *Inode_Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[26]
+	mi := &file_types_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2851,7 @@ type Group_Displaced struct {
 
 func (x *Group_Displaced) Reset() {
 	*x = Group_Displaced{}
-	mi := &file_types_proto_msgTypes[27]
+	mi := &file_types_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +2863,7 @@ func (x *Group_Displaced) String() string {
 func (*Group_Displaced) ProtoMessage() {}
 
 func (x *Group_Displaced) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[27]
+	mi := &file_types_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2921,7 @@ const file_types_proto_rawDesc = "" +
 	"\x0eUNKNOWN_METHOD\x10n\";\n" +
 	"\aContext\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\x04R\x05realm\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xbf\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xf1\x01\n" +
 	"\aVersion\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x18\n" +
@@ -2698,7 +2931,9 @@ const file_types_proto_rawDesc = "" +
 	"digestHigh\x12\x1d\n" +
 	"\n" +
 	"digest_low\x18\x06 \x01(\x06R\tdigestLow\x12\x16\n" +
-	"\x06permit\x18\a \x01(\fR\x06permit\"\x9f\x01\n" +
+	"\x06permit\x18\a \x01(\fR\x06permit\x12\x17\n" +
+	"\x06column\x18\x86\x03 \x01(\rR\x06column\x12\x17\n" +
+	"\x06stripe\x18\x87\x03 \x01(\x04R\x06stripe\"\x9f\x01\n" +
 	"\x06Object\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
 	"\aversion\x18\x02 \x01(\v2\x10.realmfs.VersionR\aversion\x12\x16\n" +
@@ -2804,12 +3039,13 @@ const file_types_proto_rawDesc = "" +
 	"\x12ExpiringCredential\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x18\n" +
-	"\aexpires\x18\x03 \x01(\x03R\aexpires\"r\n" +
+	"\aexpires\x18\x03 \x01(\x03R\aexpires\"\x9f\x01\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x12\x16\n" +
 	"\x06opened\x18\x03 \x01(\x03R\x06opened\x12'\n" +
-	"\x06holder\x18\x04 \x01(\v2\x0f.realmfs.HolderR\x06holder\"\xb2\x03\n" +
+	"\x06holder\x18\x04 \x01(\v2\x0f.realmfs.HolderR\x06holder\x12+\n" +
+	"\aprogram\x18\x8e\x02 \x01(\v2\x10.realmfs.ProgramR\aprogram\"\xb2\x03\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -2827,21 +3063,29 @@ const file_types_proto_rawDesc = "" +
 	"\aremoved\x18\v \x01(\bR\aremoved\x12\x1a\n" +
 	"\bcapacity\x18\f \x01(\x04R\bcapacity\x12,\n" +
 	"\x11maintenance_until\x18\xc8\x01 \x01(\x03R\x10maintenanceUntil\x12,\n" +
-	"\x11maintenance_ended\x18\xc9\x01 \x01(\x03R\x10maintenanceEnded\"\xf0\x01\n" +
+	"\x11maintenance_ended\x18\xc9\x01 \x01(\x03R\x10maintenanceEnded\"\x94\x02\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\rR\amembers\x12\x16\n" +
 	"\x06former\x18\x03 \x03(\rR\x06former\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12\x18\n" +
 	"\achanged\x18\x05 \x01(\x04R\achanged\x127\n" +
-	"\tdisplaced\x18\xc8\x01 \x03(\v2\x18.realmfs.Group.DisplacedR\tdisplaced\x1a<\n" +
+	"\tdisplaced\x18\xc8\x01 \x03(\v2\x18.realmfs.Group.DisplacedR\tdisplaced\x12\"\n" +
+	"\fdata_columns\x18\x86\x03 \x01(\rR\vdataColumns\x1a<\n" +
 	"\tDisplaced\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x19\n" +
-	"\bstand_in\x18\x02 \x01(\rR\astandIn\"w\n" +
+	"\bstand_in\x18\x02 \x01(\rR\astandIn\"\xb3\x01\n" +
+	"\x06Coding\x12\x18\n" +
+	"\aenabled\x18\x01 \x01(\bR\aenabled\x12+\n" +
+	"\x11after_nanoseconds\x18\x02 \x01(\x03R\x10afterNanoseconds\x12!\n" +
+	"\fdata_columns\x18\x03 \x01(\rR\vdataColumns\x12%\n" +
+	"\x0eparity_columns\x18\x04 \x01(\rR\rparityColumns\x12\x18\n" +
+	"\achanged\x18\x05 \x01(\x04R\achanged\"\xa1\x01\n" +
 	"\tMapChange\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12&\n" +
 	"\x06stores\x18\x02 \x03(\v2\x0e.realmfs.StoreR\x06stores\x12&\n" +
-	"\x06groups\x18\x03 \x03(\v2\x0e.realmfs.GroupR\x06groups\"\xaa\x02\n" +
+	"\x06groups\x18\x03 \x03(\v2\x0e.realmfs.GroupR\x06groups\x12(\n" +
+	"\x06coding\x18\x86\x03 \x01(\v2\x0f.realmfs.CodingR\x06coding\"\xd4\x02\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05metas\x18\x02 \x03(\tR\x05metas\x12\x16\n" +
@@ -2853,7 +3097,8 @@ const file_types_proto_rawDesc = "" +
 	"\atenures\x18\b \x01(\x04R\atenures\x12\x18\n" +
 	"\arevoked\x18< \x03(\x06R\arevoked\x12\x18\n" +
 	"\aremoved\x18x \x03(\tR\aremoved\x12$\n" +
-	"\rrestored_from\x18\xfc\x02 \x01(\x04R\frestoredFrom\"\xc1\x02\n" +
+	"\rrestored_from\x18\xfc\x02 \x01(\x04R\frestoredFrom\x12(\n" +
+	"\x06levels\x18\x8e\x02 \x01(\v2\x0f.realmfs.LevelsR\x06levels\"\xc1\x02\n" +
 	"\bRecovery\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12-\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x17.realmfs.Recovery.StageR\x05stage\x12\x12\n" +
@@ -2918,7 +3163,13 @@ const file_types_proto_rawDesc = "" +
 	"\arenamed\x18\xcd\x02 \x01(\bR\arenamed\x12$\n" +
 	"\rdeparted_from\x18\xcf\x02 \x01(\x04R\fdepartedFrom\x12\x17\n" +
 	"\x06shards\x18\xd0\x02 \x03(\rR\x06shards\x12\x11\n" +
-	"\x03top\x18\xd1\x02 \x01(\x04R\x03topB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\x03top\x18\xd1\x02 \x01(\x04R\x03top\":\n" +
+	"\x06Levels\x12\x18\n" +
+	"\aservers\x18\x01 \x01(\x05R\aservers\x12\x16\n" +
+	"\x06mounts\x18\x02 \x01(\x05R\x06mounts\"9\n" +
+	"\aProgram\x12\x18\n" +
+	"\arelease\x18\x01 \x01(\tR\arelease\x12\x14\n" +
+	"\x05level\x18\x02 \x01(\x05R\x05levelB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_types_proto_rawDescOnce sync.Once
@@ -2933,7 +3184,7 @@ func file_types_proto_rawDescGZIP() []byte {
 }
 
 var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_types_proto_goTypes = []any{
 	(Failure_Code)(0),          // 0: realmfs.Failure.Code
 	(Recovery_Stage)(0),        // 1: realmfs.Recovery.Stage
@@ -2954,46 +3205,52 @@ var file_types_proto_goTypes = []any{
 	(*Session)(nil),            // 16: realmfs.Session
 	(*Store)(nil),              // 17: realmfs.Store
 	(*Group)(nil),              // 18: realmfs.Group
-	(*MapChange)(nil),          // 19: realmfs.MapChange
-	(*Cluster)(nil),            // 20: realmfs.Cluster
-	(*Recovery)(nil),           // 21: realmfs.Recovery
-	(*LogPoint)(nil),           // 22: realmfs.LogPoint
-	(*LogPoints)(nil),          // 23: realmfs.LogPoints
-	(*Crew)(nil),               // 24: realmfs.Crew
-	(*Seat)(nil),               // 25: realmfs.Seat
-	(*Quota)(nil),              // 26: realmfs.Quota
-	(*RestoreTrace)(nil),       // 27: realmfs.RestoreTrace
-	(*Inode_Cut)(nil),          // 28: realmfs.Inode.Cut
-	(*Group_Displaced)(nil),    // 29: realmfs.Group.Displaced
-	nil,                        // 30: realmfs.LogPoints.GroupsEntry
+	(*Coding)(nil),             // 19: realmfs.Coding
+	(*MapChange)(nil),          // 20: realmfs.MapChange
+	(*Cluster)(nil),            // 21: realmfs.Cluster
+	(*Recovery)(nil),           // 22: realmfs.Recovery
+	(*LogPoint)(nil),           // 23: realmfs.LogPoint
+	(*LogPoints)(nil),          // 24: realmfs.LogPoints
+	(*Crew)(nil),               // 25: realmfs.Crew
+	(*Seat)(nil),               // 26: realmfs.Seat
+	(*Quota)(nil),              // 27: realmfs.Quota
+	(*RestoreTrace)(nil),       // 28: realmfs.RestoreTrace
+	(*Levels)(nil),             // 29: realmfs.Levels
+	(*Program)(nil),            // 30: realmfs.Program
+	(*Inode_Cut)(nil),          // 31: realmfs.Inode.Cut
+	(*Group_Displaced)(nil),    // 32: realmfs.Group.Displaced
+	nil,                        // 33: realmfs.LogPoints.GroupsEntry
 }
 var file_types_proto_depIdxs = []int32{
 	0,  // 0: realmfs.Failure.code:type_name -> realmfs.Failure.Code
 	5,  // 1: realmfs.Object.version:type_name -> realmfs.Version
 	7,  // 2: realmfs.Inode.xattrs:type_name -> realmfs.Xattr
 	4,  // 3: realmfs.Inode.context:type_name -> realmfs.Context
-	28, // 4: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
+	31, // 4: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
 	13, // 5: realmfs.Snapshot.hold:type_name -> realmfs.Hold
 	13, // 6: realmfs.Snapshot.later_holds:type_name -> realmfs.Hold
 	12, // 7: realmfs.Snapshot.hidden:type_name -> realmfs.Hidden
 	14, // 8: realmfs.Session.holder:type_name -> realmfs.Holder
-	29, // 9: realmfs.Group.displaced:type_name -> realmfs.Group.Displaced
-	17, // 10: realmfs.MapChange.stores:type_name -> realmfs.Store
-	18, // 11: realmfs.MapChange.groups:type_name -> realmfs.Group
-	24, // 12: realmfs.Cluster.crews:type_name -> realmfs.Crew
-	1,  // 13: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
-	30, // 14: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
-	25, // 15: realmfs.Crew.seats:type_name -> realmfs.Seat
-	10, // 16: realmfs.RestoreTrace.target:type_name -> realmfs.Place
-	11, // 17: realmfs.RestoreTrace.undo:type_name -> realmfs.Snapshot
-	11, // 18: realmfs.RestoreTrace.rescues:type_name -> realmfs.Snapshot
-	10, // 19: realmfs.RestoreTrace.set_aside_from:type_name -> realmfs.Place
-	22, // 20: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	30, // 9: realmfs.Session.program:type_name -> realmfs.Program
+	32, // 10: realmfs.Group.displaced:type_name -> realmfs.Group.Displaced
+	17, // 11: realmfs.MapChange.stores:type_name -> realmfs.Store
+	18, // 12: realmfs.MapChange.groups:type_name -> realmfs.Group
+	19, // 13: realmfs.MapChange.coding:type_name -> realmfs.Coding
+	25, // 14: realmfs.Cluster.crews:type_name -> realmfs.Crew
+	29, // 15: realmfs.Cluster.levels:type_name -> realmfs.Levels
+	1,  // 16: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
+	33, // 17: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
+	26, // 18: realmfs.Crew.seats:type_name -> realmfs.Seat
+	10, // 19: realmfs.RestoreTrace.target:type_name -> realmfs.Place
+	11, // 20: realmfs.RestoreTrace.undo:type_name -> realmfs.Snapshot
+	11, // 21: realmfs.RestoreTrace.rescues:type_name -> realmfs.Snapshot
+	10, // 22: realmfs.RestoreTrace.set_aside_from:type_name -> realmfs.Place
+	23, // 23: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }
@@ -3008,7 +3265,7 @@ func file_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_types_proto_rawDesc), len(file_types_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

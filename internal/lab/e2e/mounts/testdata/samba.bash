@@ -50,11 +50,12 @@ user=nobody is secret get plate
 user=nobody fails ACCESS_DENIED smb "get $(versions plate)/plate -"
 
 # The gateway is fenced while one user has a file open, and another's copy has stalled. The others go on, and the copy fails aloud.
-await() { until "$@"; do sleep 0.05; done; }
+await() { echo "waiting for $*" && until "$@"; do sleep 0.05; done; }
 ask() { touch "$SIGNALS/$1" && await test ! -e "$SIGNALS/$1"; }
 mkfifo slow
-smb 'open show/shot/frame; !touch opened && sleep 600' &>/dev/null &
-await test -e opened
+smb 'open show/shot/frame; notify show' &>/dev/null &
+is_open() { [[ $(smbstatus --locks 2>&1) == *shot/frame* ]]; }
+await is_open
 ask pause-stores
 exec 8<>slow
 smb 'put slow show/half' &>copying 8>&- &
