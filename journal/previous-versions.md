@@ -28,3 +28,15 @@ more than one a second.
 
 We expected the files of a deleted folder to open, since the folder is listed. Samba 4.17's log shows that it opens a path's
 folders without the time, in the live tree, and fails before it looks for a snapshot. Only `.snap/NAME` reaches those files.
+
+## Where the names are made
+
+The first version (6374c5b) made them in the mount, with a node that had the id of the `.snap`. Now `Node.ByTime` tells the two apart in the client,
+so the directory has its own inode number, and the mount's checks of names and guards need no second path. Each lookup by time still lists the directory's snapshots.
+Only Previous Versions goes there.
+
+## A fence
+
+A mount refuses all changes until each lost write has been reported and each lost lock given up. smbd keeps files open for idle users, who would never do either.
+So the configuration has `sync always` and `posix locking = no`. The price is a commit for each SMB write, and that the farm does not see a workstation's locks.
+Running smbd under `realmfs pin` would confine a loss to it, but would fail all its users until it was restarted.

@@ -1007,3 +1007,8 @@ Somebody who wrote none of them read these changes, and `verdicts.go` and `judge
 
 - `realmfs torture` has the new rounds `upgrade` and `upgrade-kills`, which are played only when named, and the judge has the alarm "upgrade" for them. No older round, rule or limit has changed.
 - The test of roles admits `UpgradeStatus` for supervisors, and `FinishUpgrade` for administrators. The hostile client can now fill an `int32`, since `OpenSession` has one.
+
+## Holes and files without a name
+
+`TestHoles` and `TestHolesUnderFaults` are new: `TestModel` and `TestFaults` with punches, unnamed files and links to open files. They set `trial.punching`.
+Without that, `planAny` draws the same numbers as before, so no other test's seeds change. The model's nodes have a new field, and no judge changed.

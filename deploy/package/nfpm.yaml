@@ -32,6 +32,7 @@ contents:
   - {src: deploy/package/logrotate, dst: /etc/logrotate.d/realmfs, type: config|noreplace}
   - {src: deploy/prometheus/*, dst: /usr/share/realmfs/}
   - {src: deploy/grafana/*, dst: /usr/share/realmfs/}
+  - {src: deploy/kubernetes/*, dst: /usr/share/realmfs/}
   - {src: deploy/samba/*, dst: /usr/share/realmfs/}
   - {src: docs/*.md, dst: /usr/share/doc/realmfs/}
   - {src: LICENSE, dst: /usr/share/doc/realmfs/LICENSE}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/user"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -15,6 +14,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/process/users"
 )
 
 // What all commands share in talking to people and to scripts.
@@ -74,12 +75,7 @@ func invocation() string {
 	return quote(os.Args[0])
 }
 
-func userName(uid uint32) string {
-	if known, err := user.LookupId(fmt.Sprint(uid)); err == nil {
-		return known.Username
-	}
-	return fmt.Sprint(uid)
-}
+var userName = users.Names{}.Of
 
 func confirm(cmd *cobra.Command, question string) bool {
 	cancelNotice(cmd)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -12,23 +13,34 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/transport"
 )
 
+const (
+	metasVariable = "REALMFS_METAS"
+	// serverConf is the package's file of settings for the servers.
+	serverConf = "/etc/realmfs/server.conf"
+)
+
 // targetFlags say which cluster an administrator's command is for.
 type targetFlags struct {
 	dir        string
+	hasDir     func() bool // Whether --dir was given.
 	metas      []string
 	credential string // For metas. The cluster in dir has its own.
 }
 
 func (f *targetFlags) register(cmd *cobra.Command) {
 	cmd.PersistentFlags().StringVar(&f.dir, "dir", defaultDir(), "the `DIR` of a cluster on this machine")
-	cmd.PersistentFlags().StringSliceVar(&f.metas, "metas", nil, "`HOST:PORT,...` of some meta nodes of any other cluster")
+	cmd.PersistentFlags().StringSliceVar(&f.metas, "metas", nil, "`HOST:PORT,...` of some meta nodes of any other cluster (or $"+metasVariable+", or METAS in "+serverConf+")")
+	f.hasDir = func() bool { return cmd.PersistentFlags().Changed("dir") }
 	cmd.PersistentFlags().StringVar(&f.credential, "credential", os.Getenv(credentialVariable), "with --metas: "+credentialUsage)
 	cmd.MarkFlagsMutuallyExclusive("dir", "metas")
 	cmd.MarkFlagsMutuallyExclusive("dir", "credential")
 }
 
-// local returns the cluster in --dir, or nil if --metas was given.
+// local returns the cluster in --dir, or else nil, and then f.metas is set.
 func (f *targetFlags) local() (*local.Cluster, error) {
+	if len(f.metas) == 0 && f.hasDir != nil && !f.hasDir() {
+		f.metas = f.defaultMetas()
+	}
 	if len(f.metas) > 0 {
 		return nil, checkAddresses("--metas", f.metas...)
 	}
@@ -37,6 +49,32 @@ func (f *targetFlags) local() (*local.Cluster, error) {
 		err = fmt.Errorf("%w: start one with 'realmfs up', or name another with --dir or --metas", err)
 	}
 	return cluster, err
+}
+
+// defaultMetas is for a command that names no cluster. It returns none if that in the default directory is meant.
+func (f *targetFlags) defaultMetas() []string {
+	if list := os.Getenv(metasVariable); list != "" {
+		return splitMetas(list)
+	}
+	if _, err := local.Open(f.dir); !errors.Is(err, local.ErrNoCluster) {
+		return nil
+	}
+	text, _ := os.ReadFile(serverConf) // Without it, the command says how to name a cluster.
+	return metasIn(string(text))
+}
+
+// metasIn returns the last value of METAS in one of systemd's environment files.
+func metasIn(text string) (metas []string) {
+	for line := range strings.Lines(text) {
+		if name, value, _ := strings.Cut(line, "="); strings.TrimSpace(name) == "METAS" {
+			metas = splitMetas(value)
+		}
+	}
+	return metas
+}
+
+func splitMetas(list string) []string {
+	return strings.FieldsFunc(list, func(r rune) bool { return strings.ContainsRune(", \t\r\n\"'", r) })
 }
 
 // run calls do with a way to the cluster.

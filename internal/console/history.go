@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/process/users"
 	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
@@ -39,13 +40,13 @@ func (c *console) historyOf(ctx context.Context, l *link, r *http.Request) (any,
 	} else if dir.ReadOnly() || !dir.IsDir() {
 		return nil, syscall.ENOTDIR
 	}
-	h, users := history{Dir: dir.Ino, Path: typedPath(r), Snapshots: []snapshot{}, Subdirs: []string{}}, userNames{}
+	h, names := history{Dir: dir.Ino, Path: typedPath(r), Snapshots: []snapshot{}, Subdirs: []string{}}, users.Names{}
 	holders, err := l.Snapshots(ctx, dir)
 	if err != nil {
 		return nil, err
 	}
 	for _, s := range holders {
-		h.Snapshots = append(h.Snapshots, snapshot{s.OwnName(), s.Sequence, s.Dir, s.Created.UnixMilli(), users.of(s.UID), s.Held, s.Scheduled, s.IsUndo()})
+		h.Snapshots = append(h.Snapshots, snapshot{s.OwnName(), s.Sequence, s.Dir, s.Created.UnixMilli(), names.Of(s.UID), s.Held, s.Scheduled, s.IsUndo()})
 	}
 	listed, err := l.listDirs(ctx, dir)
 	if err != nil {

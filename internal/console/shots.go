@@ -4,12 +4,11 @@ import (
 	"cmp"
 	"context"
 	"net/http"
-	"os/user"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/process/users"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -51,7 +50,7 @@ func (c *console) shots(ctx context.Context, l *link, _ *http.Request) (any, err
 
 // catalog returns the directories that have snapshots of their own.
 func (l *link) catalog(ctx context.Context) ([]*shot, error) {
-	all, users := []*shot{}, userNames{}
+	all, names := []*shot{}, users.Names{}
 	request := &pb.CatalogRequest{}
 	for more := true; more; more = len(request.Resume) > 0 {
 		reply, err := wire.Catalog.Ask(ctx, l.router, realm.Timeline, request)
@@ -65,7 +64,7 @@ func (l *link) catalog(ctx context.Context) ([]*shot, error) {
 				}
 				last := all[len(all)-1]
 				last.Snapshots = append(last.Snapshots, snapshot{
-					string(s.Name), s.Sequence, s.Dir, s.Created / 1e6, users.of(s.Uid), s.Hold != nil, s.Schedule != 0,
+					string(s.Name), s.Sequence, s.Dir, s.Created / 1e6, names.Of(s.Uid), s.Hold != nil, s.Schedule != 0,
 					client.Snapshot{Name: string(s.Name)}.IsUndo(),
 				})
 			}
@@ -76,17 +75,4 @@ func (l *link) catalog(ctx context.Context) ([]*shot, error) {
 		slices.SortFunc(s.Snapshots, func(a, b snapshot) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	}
 	return all, nil
-}
-
-// userNames looks each user up once.
-type userNames map[uint32]string
-
-func (names userNames) of(uid uint32) string {
-	if names[uid] == "" {
-		names[uid] = strconv.FormatUint(uint64(uid), 10)
-		if known, err := user.LookupId(names[uid]); err == nil {
-			names[uid] = known.Username
-		}
-	}
-	return names[uid]
 }

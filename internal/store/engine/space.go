@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"crypto/rand"
 	"errors"
+	"io"
 	"io/fs"
 	"sync"
 	"syscall"
@@ -235,8 +237,21 @@ func (e *Engine) setAside(name string, want int64, grow, shrink bool) {
 	// Without it the store still works, and may have to wait for others to make room.
 	if file, err := e.config.FS.OpenReadWrite(e.path(name), vfs.WriteCategoryUnspecified); err == nil {
 		_ = file.Preallocate(0, want)
+		fillIfUnreserved(file, want)
 		_ = file.Close()
 	}
+}
+
+// fillIfUnreserved is for a file system whose fallocate reserves nothing, such as ZFS. The bytes are random, since it may compress.
+func fillIfUnreserved(file vfs.File, size int64) {
+	info, err := file.Stat()
+	if err != nil {
+		return
+	}
+	if stat, known := info.Sys().(*syscall.Stat_t); !known || stat.Blocks*512 >= size {
+		return
+	}
+	_, _ = io.CopyN(io.NewOffsetWriter(file, info.Size()), rand.Reader, size-info.Size()) // A part helps too.
 }
 
 // ranOut gives up the ballast, and reports whether there was any.

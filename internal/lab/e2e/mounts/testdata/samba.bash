@@ -52,19 +52,16 @@ user=nobody fails ACCESS_DENIED smb "get $(versions plate)/plate -"
 # The gateway is fenced while one user has a file open, and another's copy has stalled. The others go on, and the copy fails aloud.
 await() { echo "waiting for $*" && until "$@"; do sleep 0.05; done; }
 ask() { touch "$SIGNALS/$1" && await test ! -e "$SIGNALS/$1"; }
-mkfifo slow
 smb 'open show/shot/frame; notify show' &>/dev/null &
 is_open() { [[ $(smbstatus --locks 2>&1) == *shot/frame* ]]; }
 await is_open
 ask pause-stores
-exec 8<>slow
-smb 'put slow show/half' &>copying 8>&- &
+{ head -c 17M /dev/zero && await test -e go >&2; } | smb 'put - show/half' &>copying &
 copy=$!
-head -c 17M /dev/zero >slow 8>&- &
 await test -s "$B/show/half"
 ask fence
 await smb 'put frame show/after'
 is one cat "$A/show/after"
-exec 8>&-
+touch go
 wait $copy || true
 grep NT_STATUS_ copying
