@@ -37,10 +37,10 @@ type node struct {
 	guide      *guide    // Of a directory: whoever is moving its dentry (moved.go).
 	restsUntil time.Time // Set when that has failed.
 
-	acl     aclState
 	task    atomic.Pointer[task] // Set if only one task can reach the node (origins.go).
 	finders finders
 
+	acl     aclState
 	mapped  mapped.File
 	runs    runs
 	pushing atomic.Bool // Its owner (owner.go).

@@ -64,11 +64,6 @@ func (c SystemCall) Splices() bool {
 	return c.Number == unix.SYS_SPLICE || c.Number == unix.SYS_SENDFILE || c.Number == unix.SYS_COPY_FILE_RANGE
 }
 
-// ReadsXattr reports whether the call is getxattr or one of its variants.
-func (c SystemCall) ReadsXattr() bool {
-	return c.Number == unix.SYS_GETXATTR || c.Number == unix.SYS_LGETXATTR || c.Number == unix.SYS_FGETXATTR || c.Number == unix.SYS_GETXATTRAT
-}
-
 // otherClosers has the numbers of dup2 on amd64, and of a 32-bit program's close, execve, dup2, dup3 and execveat.
 var otherClosers = map[string][]int{"amd64": {33, 6, 11, 63, 330, 358}, "arm64": {6, 11, 63, 358, 387}}
 
@@ -80,6 +75,11 @@ func (c SystemCall) mayCloseFiles() bool {
 	}
 	others, known := otherClosers[runtime.GOARCH]
 	return !known || slices.Contains(others, c.Number)
+}
+
+// ReadsXattr reports whether the call is getxattr or one of its variants.
+func (c SystemCall) ReadsXattr() bool {
+	return c.Number == unix.SYS_GETXATTR || c.Number == unix.SYS_LGETXATTR || c.Number == unix.SYS_FGETXATTR || c.Number == unix.SYS_GETXATTRAT
 }
 
 // ChecksEveryStep reports whether the call asks for the attributes of all that it looks up, symbolic links aside.
