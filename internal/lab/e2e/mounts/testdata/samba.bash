@@ -56,12 +56,9 @@ smb 'open show/shot/frame; notify show' &>/dev/null &
 is_open() { [[ $(smbstatus --locks 2>&1) == *shot/frame* ]]; }
 await is_open
 ask pause-stores
-{ head -c 17M /dev/zero && await test -e go >&2; } | smb 'put - show/half' &>copying &
-copy=$!
+{ head -c 17M /dev/zero && sleep infinity; } | smb 'put - show/half' &>copying &
 await test -s "$B/show/half"
 ask fence
 await smb 'put frame show/after'
 is one cat "$A/show/after"
-touch go
-wait $copy || true
-grep NT_STATUS_ copying
+await grep NT_STATUS_IO_DEVICE_ERROR copying # smbclient may never exit after that.
