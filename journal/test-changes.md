@@ -1012,3 +1012,7 @@ Somebody who wrote none of them read these changes, and `verdicts.go` and `judge
 
 `TestHoles` and `TestHolesUnderFaults` are new: `TestModel` and `TestFaults` with punches, unnamed files and links to open files. They set `trial.punching`.
 Without that, `planAny` draws the same numbers as before, so no other test's seeds change. The model's nodes have a new field, and no judge changed.
+## A distant site
+
+- `realmfs torture --site` is new. It puts all mounts but the first 70 ms away, behind two site caches with faults of their own. Those are not recorded, so they excuse nothing.
+  The final audit runs at home without caches. The judge has one more count, and no other rule or limit. Runs without the option draw and play what they did.
