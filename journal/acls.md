@@ -37,6 +37,8 @@ Only the first two were built. A warm task of 600 calls on paths of five names, 
 | Another user, pinned | 423; 420 | 424; 421 | 423; 420 |
 
 The extra request is answered from the node, without the client's lock. `TestACLs` checks that it costs no call to a server.
+Five such tasks by another user, alternately on six otherwise idle cores of a busy machine, took 3.74, 3.54 and 3.54 s before and 4.52, 4.66 and 4.76 s now.
+With leases they took 1.80, 1.63 and 1.54 s, and now 2.52, 2.39 and 1.86 s.
 
 ## The mode and the ACL come apart
 
@@ -52,4 +54,4 @@ What is left needs a thread to be held up between two adjacent steps in the kern
 
 ## Checks
 
-40 seeds of 150 random calls by five users, through two mounts, gave the answers, modes and ACLs of ext4 in each mode of the mount.
+40 seeds of 150 random calls by five users, through two mounts, gave the answers, modes and ACLs of ext4, with leases and with no trusted clock.
