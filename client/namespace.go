@@ -75,7 +75,7 @@ func (c *Client) Make(ctx context.Context, at Place, spec Spec) (Attr, error) {
 	case 0:
 		spec.Mode |= syscall.S_IFREG
 	case syscall.S_IFDIR:
-		if at.Dir.SnapDir {
+		if at.Dir.SnapDir && !at.Dir.ByTime {
 			snapshot, err := c.CreateSnapshot(ctx, at.Dir, at.Name, SnapshotOptions{UID: spec.UID})
 			if err != nil {
 				return Attr{}, err
@@ -104,7 +104,11 @@ func (c *Client) Make(ctx context.Context, at Place, spec Spec) (Attr, error) {
 }
 
 func (c *Client) make(ctx context.Context, at Place, request *pb.Make, pin bool, made func(*operation, *inode, *pb.Outcome)) error {
-	if err := c.checkChange(at, syscall.EEXIST); err != nil {
+	err := c.checkChange(at, syscall.EEXIST)
+	if request.Unnamed {
+		err = c.checkLive(at.Dir)
+	}
+	if err != nil {
 		return err
 	}
 	request.Place, request.Tag = at.encode(), rand.Uint64()|1
@@ -119,7 +123,9 @@ func (c *Client) make(ctx context.Context, at Place, request *pb.Make, pin bool,
 				return err
 			}
 			c.tree.Absorb(n, outcome.Inodes[0], sent.Stamp)
-			c.tree.Remember(at.key(), n.node.id(), c.tree.Stamp())
+			if !request.Unnamed {
+				c.tree.Remember(at.key(), n.node.id(), c.tree.Stamp())
+			}
 			made(op, n, outcome)
 			return nil
 		})
@@ -167,7 +173,7 @@ func (c *Client) statChanged(ctx context.Context, node Node) (Attr, error) {
 // Remove is rmdir(2) if dir is set, and else unlink(2). Removing a directory from
 // a .snap deletes that snapshot.
 func (c *Client) Remove(ctx context.Context, at Place, dir bool) error {
-	if at.Dir.SnapDir && dir {
+	if at.Dir.SnapDir && !at.Dir.ByTime && dir {
 		return c.DeleteSnapshot(ctx, at.Dir, at.Name)
 	}
 	if err := c.checkChange(at, syscall.EPERM); err != nil {
