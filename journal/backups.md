@@ -90,3 +90,9 @@ Its last step took 4.6 s. The timer and the units' sandbox have only passed `sys
 - A restore compares the groups as any recovery does, with all directories in memory.
 - The metas must get their old addresses.
 - A forced recovery expires every backup once it is accepted, since a shard that went back may have forgotten to retain.
+
+## Counting what only backups keep
+
+`backup_bytes` added up the lengths of versions, and so reached 1.9 times all stored bytes where files were patched. Dividing each block among its users would be too high as well, for blocks that the live file shares.
+The shard's leader now asks one member of each group for the blocks of those versions, and counts a block once it has met all of its users. It rests 100 times as long as that took, and scales its own sum by the last count meanwhile.
+`TestBackupBytesCountSharedBlocksOnce` had 8 blocks reported where the backups kept 2.

@@ -86,8 +86,8 @@ type Report struct {
 	// Backups are those whose file data the stores keep, and LastBackup is the newest that is complete, or nil.
 	Backups    []BackupReport `json:"backups"`
 	LastBackup *BackupReport  `json:"last_backup"`
-	// BackupBytes is the file data that only backups need, all copies counted. It is too
-	// high for files that were patched in place, whose versions share blocks at the stores.
+	// BackupBytes is the file data that only backups need, all copies counted. The stores
+	// are asked in the background, so it is an estimate for a moment after a change.
 	BackupBytes uint64 `json:"backup_bytes"`
 
 	Restores []RestoreReport `json:"restores"` // Rollbacks and clones that are under way.

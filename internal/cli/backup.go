@@ -126,7 +126,7 @@ func newBackupList() *cobra.Command {
 				}
 				say("%d\t%s\t%s\t%s", kept.Number, kept.Time.Format(time.RFC3339), state, harmless(kept.Destination))
 			}
-			say("\nThe stores keep up to about %s only for these, all copies counted.", formatBytes(report.BackupBytes))
+			say("\nThe stores keep %s only for these, all copies counted.", formatBytes(report.BackupBytes))
 			return flush()
 		},
 	}
@@ -210,6 +210,6 @@ func describeLastBackup(r *admin.Report) string {
 	case r.LastBackup == nil:
 		return "none; see 'realmfs backup'"
 	}
-	return fmt.Sprintf("%s, %v ago; the stores keep up to about %s only for backups",
+	return fmt.Sprintf("%s, %v ago; the stores keep %s only for backups",
 		r.LastBackup.Time.Format(time.RFC3339), time.Since(r.LastBackup.Time).Round(time.Second), formatBytes(r.BackupBytes))
 }

@@ -29,11 +29,19 @@ func (s *store) measure(ctx context.Context, request *pb.MeasureRequest) (*pb.Me
 	}
 	reply := &pb.MeasureReply{}
 	for _, version := range request.Versions {
-		length, share, err := s.engine.Measure(idOf(version))
+		length, blocks, err := s.engine.Measure(idOf(version))
 		if err != nil && !errors.Is(err, engine.ErrAbsent) {
 			return nil, err
 		}
-		reply.Sizes = append(reply.Sizes, &pb.MeasureReply_Size{Length: length, Share: share})
+		size := &pb.MeasureReply_Size{Length: length}
+		for _, block := range blocks {
+			if size.Share += block.Length / block.Users; block.Users == 1 {
+				size.Own += block.Length
+			} else if request.Blocks {
+				size.Shared = append(size.Shared, &pb.MeasureReply_SharedBlock{Id: block.ID, Length: block.Length, Users: block.Users})
+			}
+		}
+		reply.Sizes = append(reply.Sizes, size)
 	}
 	return reply, nil
 }

@@ -61,6 +61,9 @@ type leader struct {
 	accounts   accounts
 	coder      *coding.Coder
 
+	backupCount  atomic.Pointer[backupCount]
+	backupsAsked atomic.Bool
+
 	preparedTicks map[*pb.Prepared]int // Only abortStalled uses this.
 	firstOrphan   kv.Key               // None comes before it. Only reap uses this.
 
@@ -100,6 +103,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	l.tasks.Go(func() { l.everyTick(l.removeMarks, l.sweepReadLeases) })
 	l.tasks.Go(func() { l.everyTick(l.sweep) })
 	l.tasks.Go(l.keepCounting)
+	l.tasks.Go(l.keepCountingBackups)
 	l.tasks.Go(func() { l.coder.Run(ctx) })
 	l.everyTick(l.reap)
 	l.tasks.Wait()

@@ -567,7 +567,7 @@ func (l *leader) status(ctx context.Context, _ *pb.ShardStatusRequest) (status *
 			Leases: uint64(len(m.leases)), Undecided: uint64(len(m.prepared)), ReadLeases: uint64(l.readLeases.Held()),
 		}
 		status.TrimBacklog += uint64(len(m.cut) + len(m.ended))
-		status.BackupBytes = r.BackupBytes()
+		status.BackupBytes = l.backupBytes(r.BackupBytes())
 		status.TrimBacklog += r.UnderExpiredBackups()
 		for _, marked := range m.marks {
 			status.Leases += uint64(len(marked))

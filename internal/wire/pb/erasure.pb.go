@@ -479,6 +479,7 @@ type MeasureRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
 	Versions      []*Version             `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`
+	Blocks        bool                   `protobuf:"varint,3,opt,name=blocks,proto3" json:"blocks,omitempty"` // Asks for the shared blocks too.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,6 +526,13 @@ func (x *MeasureRequest) GetVersions() []*Version {
 		return x.Versions
 	}
 	return nil
+}
+
+func (x *MeasureRequest) GetBlocks() bool {
+	if x != nil {
+		return x.Blocks
+	}
+	return false
 }
 
 type MeasureReply struct {
@@ -1005,9 +1013,11 @@ func (x *StripeCommand_Relabel) GetRecords() []*ObjectKey {
 }
 
 type MeasureReply_Size struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Length        uint32                 `protobuf:"varint,1,opt,name=length,proto3" json:"length,omitempty"` // 0 unless the store has a sound copy.
-	Share         uint32                 `protobuf:"varint,2,opt,name=share,proto3" json:"share,omitempty"`   // What it takes of the disk. Bytes that versions share are divided among them.
+	state         protoimpl.MessageState      `protogen:"open.v1"`
+	Length        uint32                      `protobuf:"varint,1,opt,name=length,proto3" json:"length,omitempty"` // 0 unless the store has a sound copy.
+	Share         uint32                      `protobuf:"varint,2,opt,name=share,proto3" json:"share,omitempty"`   // What it takes of the disk. Bytes that versions share are divided among them.
+	Own           uint32                      `protobuf:"varint,3,opt,name=own,proto3" json:"own,omitempty"`       // The bytes of the blocks that no other version uses.
+	Shared        []*MeasureReply_SharedBlock `protobuf:"bytes,4,rep,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1052,6 +1062,80 @@ func (x *MeasureReply_Size) GetLength() uint32 {
 func (x *MeasureReply_Size) GetShare() uint32 {
 	if x != nil {
 		return x.Share
+	}
+	return 0
+}
+
+func (x *MeasureReply_Size) GetOwn() uint32 {
+	if x != nil {
+		return x.Own
+	}
+	return 0
+}
+
+func (x *MeasureReply_Size) GetShared() []*MeasureReply_SharedBlock {
+	if x != nil {
+		return x.Shared
+	}
+	return nil
+}
+
+type MeasureReply_SharedBlock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // Within the store.
+	Length        uint32                 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	Users         uint32                 `protobuf:"varint,3,opt,name=users,proto3" json:"users,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeasureReply_SharedBlock) Reset() {
+	*x = MeasureReply_SharedBlock{}
+	mi := &file_erasure_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeasureReply_SharedBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeasureReply_SharedBlock) ProtoMessage() {}
+
+func (x *MeasureReply_SharedBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_erasure_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeasureReply_SharedBlock.ProtoReflect.Descriptor instead.
+func (*MeasureReply_SharedBlock) Descriptor() ([]byte, []int) {
+	return file_erasure_proto_rawDescGZIP(), []int{7, 1}
+}
+
+func (x *MeasureReply_SharedBlock) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *MeasureReply_SharedBlock) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *MeasureReply_SharedBlock) GetUsers() uint32 {
+	if x != nil {
+		return x.Users
 	}
 	return 0
 }
@@ -1104,15 +1188,22 @@ const file_erasure_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12'\n" +
 	"\x06stripe\x18\x02 \x01(\v2\x0f.realmfs.StripeR\x06stripe\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12\x19\n" +
-	"\bgiven_up\x18\x04 \x01(\rR\agivenUp\"T\n" +
+	"\bgiven_up\x18\x04 \x01(\rR\agivenUp\"l\n" +
 	"\x0eMeasureRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12,\n" +
-	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\"v\n" +
+	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\x12\x16\n" +
+	"\x06blocks\x18\x03 \x01(\bR\x06blocks\"\x91\x02\n" +
 	"\fMeasureReply\x120\n" +
-	"\x05sizes\x18\x01 \x03(\v2\x1a.realmfs.MeasureReply.SizeR\x05sizes\x1a4\n" +
+	"\x05sizes\x18\x01 \x03(\v2\x1a.realmfs.MeasureReply.SizeR\x05sizes\x1a\x81\x01\n" +
 	"\x04Size\x12\x16\n" +
 	"\x06length\x18\x01 \x01(\rR\x06length\x12\x14\n" +
-	"\x05share\x18\x02 \x01(\rR\x05share\"s\n" +
+	"\x05share\x18\x02 \x01(\rR\x05share\x12\x10\n" +
+	"\x03own\x18\x03 \x01(\rR\x03own\x129\n" +
+	"\x06shared\x18\x04 \x03(\v2!.realmfs.MeasureReply.SharedBlockR\x06shared\x1aK\n" +
+	"\vSharedBlock\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\rR\x06length\x12\x14\n" +
+	"\x05users\x18\x03 \x01(\rR\x05users\"s\n" +
 	"\rEncodeRequest\x12'\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x0f.realmfs.StripeR\x06stripe\x12!\n" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12\x16\n" +
@@ -1143,53 +1234,55 @@ func file_erasure_proto_rawDescGZIP() []byte {
 	return file_erasure_proto_rawDescData
 }
 
-var file_erasure_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_erasure_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_erasure_proto_goTypes = []any{
-	(*Stripe)(nil),                // 0: realmfs.Stripe
-	(*ObjectKey)(nil),             // 1: realmfs.ObjectKey
-	(*StripeCommand)(nil),         // 2: realmfs.StripeCommand
-	(*SetCodingRequest)(nil),      // 3: realmfs.SetCodingRequest
-	(*FindStripeRequest)(nil),     // 4: realmfs.FindStripeRequest
-	(*FindStripeReply)(nil),       // 5: realmfs.FindStripeReply
-	(*MeasureRequest)(nil),        // 6: realmfs.MeasureRequest
-	(*MeasureReply)(nil),          // 7: realmfs.MeasureReply
-	(*EncodeRequest)(nil),         // 8: realmfs.EncodeRequest
-	(*EncodeReply)(nil),           // 9: realmfs.EncodeReply
-	(*PutCopyRequest)(nil),        // 10: realmfs.PutCopyRequest
-	(*PutCopyReply)(nil),          // 11: realmfs.PutCopyReply
-	(*Stripe_Entry)(nil),          // 12: realmfs.Stripe.Entry
-	(*StripeCommand_Seal)(nil),    // 13: realmfs.StripeCommand.Seal
-	(*StripeCommand_Relabel)(nil), // 14: realmfs.StripeCommand.Relabel
-	(*MeasureReply_Size)(nil),     // 15: realmfs.MeasureReply.Size
-	(*Header)(nil),                // 16: realmfs.Header
-	(*Version)(nil),               // 17: realmfs.Version
-	(*Staged_Holder)(nil),         // 18: realmfs.Staged.Holder
-	(*Context)(nil),               // 19: realmfs.Context
+	(*Stripe)(nil),                   // 0: realmfs.Stripe
+	(*ObjectKey)(nil),                // 1: realmfs.ObjectKey
+	(*StripeCommand)(nil),            // 2: realmfs.StripeCommand
+	(*SetCodingRequest)(nil),         // 3: realmfs.SetCodingRequest
+	(*FindStripeRequest)(nil),        // 4: realmfs.FindStripeRequest
+	(*FindStripeReply)(nil),          // 5: realmfs.FindStripeReply
+	(*MeasureRequest)(nil),           // 6: realmfs.MeasureRequest
+	(*MeasureReply)(nil),             // 7: realmfs.MeasureReply
+	(*EncodeRequest)(nil),            // 8: realmfs.EncodeRequest
+	(*EncodeReply)(nil),              // 9: realmfs.EncodeReply
+	(*PutCopyRequest)(nil),           // 10: realmfs.PutCopyRequest
+	(*PutCopyReply)(nil),             // 11: realmfs.PutCopyReply
+	(*Stripe_Entry)(nil),             // 12: realmfs.Stripe.Entry
+	(*StripeCommand_Seal)(nil),       // 13: realmfs.StripeCommand.Seal
+	(*StripeCommand_Relabel)(nil),    // 14: realmfs.StripeCommand.Relabel
+	(*MeasureReply_Size)(nil),        // 15: realmfs.MeasureReply.Size
+	(*MeasureReply_SharedBlock)(nil), // 16: realmfs.MeasureReply.SharedBlock
+	(*Header)(nil),                   // 17: realmfs.Header
+	(*Version)(nil),                  // 18: realmfs.Version
+	(*Staged_Holder)(nil),            // 19: realmfs.Staged.Holder
+	(*Context)(nil),                  // 20: realmfs.Context
 }
 var file_erasure_proto_depIdxs = []int32{
 	12, // 0: realmfs.Stripe.entries:type_name -> realmfs.Stripe.Entry
 	13, // 1: realmfs.StripeCommand.seal:type_name -> realmfs.StripeCommand.Seal
 	14, // 2: realmfs.StripeCommand.relabel:type_name -> realmfs.StripeCommand.Relabel
-	16, // 3: realmfs.FindStripeRequest.header:type_name -> realmfs.Header
-	17, // 4: realmfs.FindStripeRequest.version:type_name -> realmfs.Version
+	17, // 3: realmfs.FindStripeRequest.header:type_name -> realmfs.Header
+	18, // 4: realmfs.FindStripeRequest.version:type_name -> realmfs.Version
 	0,  // 5: realmfs.FindStripeReply.stripe:type_name -> realmfs.Stripe
-	17, // 6: realmfs.MeasureRequest.versions:type_name -> realmfs.Version
+	18, // 6: realmfs.MeasureRequest.versions:type_name -> realmfs.Version
 	15, // 7: realmfs.MeasureReply.sizes:type_name -> realmfs.MeasureReply.Size
 	0,  // 8: realmfs.EncodeRequest.stripe:type_name -> realmfs.Stripe
 	0,  // 9: realmfs.EncodeReply.stripe:type_name -> realmfs.Stripe
-	18, // 10: realmfs.EncodeReply.holders:type_name -> realmfs.Staged.Holder
-	17, // 11: realmfs.PutCopyRequest.version:type_name -> realmfs.Version
-	19, // 12: realmfs.PutCopyRequest.context:type_name -> realmfs.Context
-	17, // 13: realmfs.Stripe.Entry.version:type_name -> realmfs.Version
-	19, // 14: realmfs.Stripe.Entry.context:type_name -> realmfs.Context
+	19, // 10: realmfs.EncodeReply.holders:type_name -> realmfs.Staged.Holder
+	18, // 11: realmfs.PutCopyRequest.version:type_name -> realmfs.Version
+	20, // 12: realmfs.PutCopyRequest.context:type_name -> realmfs.Context
+	18, // 13: realmfs.Stripe.Entry.version:type_name -> realmfs.Version
+	20, // 14: realmfs.Stripe.Entry.context:type_name -> realmfs.Context
 	1,  // 15: realmfs.Stripe.Entry.record:type_name -> realmfs.ObjectKey
 	9,  // 16: realmfs.StripeCommand.Seal.encoded:type_name -> realmfs.EncodeReply
 	1,  // 17: realmfs.StripeCommand.Relabel.records:type_name -> realmfs.ObjectKey
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 18: realmfs.MeasureReply.Size.shared:type_name -> realmfs.MeasureReply.SharedBlock
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_erasure_proto_init() }
@@ -1210,7 +1303,7 @@ func file_erasure_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_erasure_proto_rawDesc), len(file_erasure_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

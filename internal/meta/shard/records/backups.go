@@ -2,6 +2,7 @@ package records
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -78,7 +79,18 @@ func (r *Records) Backups() (cuts []realm.Position) {
 	return cuts
 }
 
-// BackupBytes returns how much file data only backups need.
+// BackupOnly yields the versions that only backups name, by group, from after the given one.
+func (r Reader) BackupOnly(after *pb.Version) iter.Seq[*pb.Version] {
+	return func(yield func(*pb.Version) bool) {
+		for key := range r.under(r.prefix.Byte(backupOnlyKeys), r.backupOnlyKey(r.versionKey(after))) {
+			if !yield(r.versionAt(r.prefix.Bytes(key[len(r.prefix)+1:]))) {
+				return
+			}
+		}
+	}
+}
+
+// BackupBytes returns the sum of the lengths of those versions.
 func (r Reader) BackupBytes() uint64 { return kv.GetUint(r.state, r.prefix.Byte(backupBytesKey)) }
 
 // UnderExpiredBackups returns how many versions wait for trimming.
