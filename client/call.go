@@ -197,3 +197,14 @@ func (c *Client) checkNode(ctx context.Context, node Node) error {
 	}
 	return nil
 }
+
+// tellUnreachable takes Client.mu.
+func (c *Client) tellUnreachable(ctx context.Context, stores []uint32) {
+	c.mu.Lock()
+	header := c.header(realm.Timeline, c.session)
+	c.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, wire.UnreachableEvery)
+	defer cancel()
+	// The pool tells again, and what it has said before expires.
+	_, _ = wire.Unreachable.Ask(ctx, c.router, realm.Timeline, &pb.UnreachableRequest{Session: header.Session, Pass: header.Pass, Stores: stores})
+}

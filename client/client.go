@@ -171,7 +171,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	node := wire.NewNode(config.Network)
 	c.stores = stores.NewPool(c.ctx, node, c.beatSoon, func() time.Duration { return c.router.Launching() }, config.ForwardAbove)
-	c.stores.GivenUp = c.isGivenUp
+	c.stores.GivenUp, c.stores.Unreachable = c.isGivenUp, c.tellUnreachable
 	if err := c.start(ctx, node); err != nil {
 		return nil, errors.Join(err, c.stop())
 	}

@@ -1,6 +1,6 @@
 # Adding stores that only the servers can call makes old files unreadable
 
-**State** Partly fixed.
+**State** A limit.
 
 **Kind** Hangs and crashes.
 
@@ -12,15 +12,17 @@
 
 **Fix** If no store of a group has answered in a whole round, though the map has some up, the reader asks other stores to fetch the version as proxies. It goes round all stores, four each time, and stays with one that has served it. After four failures it makes no detour for 5 s.
 A proxy's failure says nothing about the version, so the group's error stands. An answer that the version is lacking, or that the store is overloaded, leads to no detour.
-Taking a store out on the word of clients would let a hostile or a badly connected one take out any store. No fix was tried for `status`, or for writes.
+Taking a store out on the word of clients would let a hostile or a badly connected one take out any store.
+So a client only names the stores that are up and have failed it for 20 s, and calls them every 5 s until they answer. If a tenth of the clients name a store, `status` says so, and evening out gives it no more groups.
+Repair, drains and full stores take no notice, so a lie costs no redundancy and no room. To know sooner, every mount would have to connect to every new store, and a farm that is switched off would still say nothing.
 
 **Test** `TestAddingStoresThatOnlyServersCanCallLeavesFilesReadable` in `internal/lab/sim/unreachable_stores_test.go` fails without the fix.
-`TestStatusTellsOfStoresThatAReaderCannotCall`, beside it, is expected to fail. The two tests in `detour_test.go` fail without the corrections below.
+`TestStatusTellsOfStoresThatAReaderCannotCall`, beside it, failed until clients named such stores, and `TestEveningOutSparesAStoreThatClientsCannotCall` pins the rest. The two tests in `detour_test.go` fail without the corrections below.
 
 **Cost** Every such read first waits for its group, up to 10 s. In a real partition, a round of a read takes about 2 s longer (up to 18 s if reads had been taking a second each), and can make four other stores try to fetch the version.
 A detour stays with a proxy for as long as its bytes move, however slowly.
 
-**Known issue** New stores that the servers can call, but the mounts cannot, are given data all the same, and `status` shows nothing. Reads of it go by way of another store, up to 10 s late each, and writes can wait. Open a store's port to the whole farm before you start it.
+**Known issue** Only a mount that tries a new store can find that a firewall keeps it out. Until a tenth of the mounts have, for 20 s, that store is given data, whose reads then go by way of another store, up to 10 s late. From then on `status` names it, and evening out spares it. Open a store's port to the whole farm before you start it.
 
 **Attack** A second reader saw the test fail without the fix, and found two new faults in simulation. Both are corrected.
 Killed stores refuse at once, so a detour followed each quick round: within 3.3 s of a group's death, each of 100 readers had called all 30 stores, with 10,042 requests to proxies. With the rest of 5 s there are 538, and before the fix there were 138.

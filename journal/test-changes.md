@@ -1007,3 +1007,7 @@ Somebody who wrote none of them read these changes, and `verdicts.go` and `judge
 
 - `realmfs torture` has the new rounds `upgrade` and `upgrade-kills`, which are played only when named, and the judge has the alarm "upgrade" for them. No older round, rule or limit has changed.
 - The test of roles admits `UpgradeStatus` for supervisors, and `FinishUpgrade` for administrators. The hostile client can now fill an `int32`, since `OpenSession` has one.
+
+## Stores that clients cannot call
+
+- `TestStatusTellsOfStoresThatAReaderCannotCall` is no longer expected to fail, and also wants health back once the port opens. The test of roles admits `Unreachable` for every client.

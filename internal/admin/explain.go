@@ -315,3 +315,18 @@ func byDomain(stores []StoreReport) map[string][]StoreReport {
 	}
 	return domains
 }
+
+func (s *survey) explainUnreachable(cluster *placement.Map, timeline *pb.TimelineStatus) {
+	var addresses []string
+	var clients uint32
+	for _, one := range timeline.Unreachable {
+		addresses, clients = append(addresses, cluster.Store(one.Store).GetAddress()), max(clients, one.Clients)
+	}
+	if clients > 0 {
+		s.Ill(Trouble{
+			What:     fmt.Sprintf("%d of %d clients cannot call stores that the servers can: %s", clients, timeline.Sessions, Abridge(addresses)),
+			Response: "their reads go by way of other stores, and are late; evening out moves no more data there",
+			Advice:   "open those ports to the whole farm, or drain those stores",
+		})
+	}
+}

@@ -468,6 +468,7 @@ func (s *survey) askTimeline(ctx context.Context) *placement.Map {
 	}
 	s.settled, s.OutAfterSeconds = a.reply.Settled, time.Duration(a.reply.OutAfterNanoseconds).Seconds()
 	s.noteRecovery(a.reply)
+	s.explainUnreachable(cluster, a.reply)
 	s.Erasure.ErasurePolicy = policyOf(cluster)
 	s.noteBackups(a.reply.Backups)
 	s.noteRestores(a.reply.Restores)

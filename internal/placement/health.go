@@ -22,6 +22,8 @@ const (
 type Health struct {
 	Silent time.Duration
 	Status *pb.StoreStatus // Nil until it has reported to this leader.
+	// Complainers is how many clients cannot call it, if those are many.
+	Complainers int
 
 	joined  bool          // It has started under this leader.
 	starts  int           // Since it was last steady.

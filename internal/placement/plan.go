@@ -310,6 +310,7 @@ func (p *planner) rebalance() {
 	// them all, with their coming writes, on a few stores.
 	slight := load / float64(Replicas*len(p.groups)) / 4
 	least := slices.MinFunc(p.working, func(a, b *store) int { return cmp.Compare(a.burden(0), b.burden(0)) }).burden(0)
+	reachable := slices.DeleteFunc(slices.Clone(p.open), func(s *store) bool { return s.Complainers > 0 })
 	for g := range p.paced {
 		if len(g.Former) > 0 || !p.whole(g) {
 			continue
@@ -330,7 +331,7 @@ func (p *planner) rebalance() {
 			suits := func(s *store) bool {
 				return s != nil && p.neighbours(s, rest) <= p.neighbours(leaver, rest) && evens(s.burden(0), s.burden(weight))
 			}
-			newcomer := p.choose(g, member, p.open, (*store).freeBytes)
+			newcomer := p.choose(g, member, reachable, (*store).freeBytes)
 			if !suits(newcomer) && leaver.Full {
 				// On a full cluster even the emptiest store may have no room for a group outside its margin.
 				newcomer = p.choose(g, member, p.working, func(s *store) uint64 { return s.roomBytes() / 2 })

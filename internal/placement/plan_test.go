@@ -144,3 +144,19 @@ func TestPitfallAcknowledgementFromBeforeARestart(t *testing.T) {
 		t.Fatal("a store that has restarted still counts")
 	}
 }
+
+func TestEveningOutSparesAStoreThatClientsCannotCall(t *testing.T) {
+	f := newFarm(t)
+	f.join(3, "")
+	f.settle()
+	f.stored, f.free = 1<<38, 1<<39
+	f.join(1, "")
+	health := f.health()
+	if Plan(f.Map, health, f.policy) == nil {
+		t.Fatal("nothing moves to a new store that can be called")
+	}
+	health[4] = Health{Status: health[4].Status, Complainers: 1}
+	if change := Plan(f.Map, health, f.policy); change != nil {
+		t.Errorf("the plan is %v", change)
+	}
+}

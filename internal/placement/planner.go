@@ -155,7 +155,7 @@ func (p *planner) repairing() bool {
 
 // calm reports whether nothing is being repaired or moved, or is about to be.
 func (p *planner) calm() bool {
-	return p.moving == 0 && !slices.ContainsFunc(p.open, func(s *store) bool { return s.Status == nil }) &&
+	return p.moving == 0 && !slices.ContainsFunc(p.open, func(s *store) bool { return s.Status == nil || s.Complainers > 0 }) &&
 		!slices.ContainsFunc(p.all, func(g *group) bool { return !p.atRest(g) })
 }
 

@@ -50,6 +50,8 @@ type Pool struct {
 
 	// GivenUp asks the shard whether a version has been given up. It is set before the first read.
 	GivenUp func(context.Context, *pb.Version) (bool, error)
+	// Unreachable tells the timeline of the stores that this client cannot call. It is set likewise.
+	Unreachable func(context.Context, []uint32)
 
 	ctx       context.Context
 	node      *wire.Node
@@ -72,6 +74,9 @@ type Pool struct {
 	strain    strain
 	writeTime time.Duration // Moving averages.
 	readTime  time.Duration
+
+	failing  map[uint32]failing
+	watching bool // watchFailing is running.
 
 	hopes map[versionKey]time.Duration // See lastHope.
 
@@ -103,7 +108,7 @@ type view struct {
 func NewPool(ctx context.Context, node *wire.Node, refresh func(), launching func() time.Duration, forwardAbove int) *Pool {
 	p := &Pool{
 		ctx: ctx, node: node, launching: launching, refresh: refresh, seed: rand.Uint64(),
-		suspects: map[uint32]time.Time{}, behind: map[uint32]int{},
+		suspects: map[uint32]time.Time{}, behind: map[uint32]int{}, failing: map[uint32]failing{},
 		records: map[uint32]record{}, forwardAbove: cmp.Or(forwardAbove, defaultForwardAbove), heedsLink: forwardAbove == 0,
 	}
 	p.current.Store(&view{Map: &placement.Map{}})
@@ -264,8 +269,10 @@ func (p *Pool) judge(store uint32, ok bool) {
 	defer p.mu.Unlock()
 	if ok {
 		delete(p.suspects, store)
+		delete(p.failing, store)
 	} else {
 		p.suspects[store] = time.Now().Add(suspectFor)
+		p.noteFailureLocked(store)
 	}
 }
 

@@ -54,6 +54,7 @@ func TestEachRoleMayCallTheseMethodsOnly(t *testing.T) {
 		wire.Snapshots.ID, wire.Schedules.ID, wire.Exclusive.ID, wire.Spread.ID, wire.ChangedInodes.ID, wire.ChangedEntries.ID,
 		wire.Subtree.ID, wire.FindPin.ID, wire.HoldPins.ID,
 	}
+	reading = append(reading, wire.Unreachable.ID)
 	render := append(slices.Clone(reading), wire.Acquire.ID, wire.Write.ID, wire.Ping.ID, wire.Reserve.ID, wire.Prospect.ID, wire.Finished.ID, wire.CreateSnapshot.ID)
 	supervisor := append(slices.Clone(render),
 		wire.DeleteSnapshot.ID, wire.Keep.ID, wire.Restore.ID, wire.Arrival.ID, wire.Sessions.ID, wire.Catalog.ID, wire.SaveTimes.ID, wire.Top.ID, wire.Deeds.ID)

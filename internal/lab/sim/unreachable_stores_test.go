@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/store"
@@ -101,17 +100,17 @@ func TestAddingStoresThatOnlyServersCanCallLeavesFilesReadable(t *testing.T) {
 // A detour needs a store that the reader can call. Here it has none, and the servers see no fault.
 func TestStatusTellsOfStoresThatAReaderCannotCall(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "store-that-clients-cannot-call-gets-data", func(t *testing.T) {
-		inDepot(t, Options{Stores: 3}, func(d *depot) {
-			d.setUp(d.Connect("render").FS().WriteFile(d.ctx, "/frame", randomBytes(1, 1000)))
-			d.setUp(d.awaitHealth(time.Minute))
-			d.Net.SetHook(func(call simnet.Call) simnet.Fate {
-				return simnet.Fate{DropRequest: strings.HasPrefix(call.From, "reader") && slices.Contains(Names(d.Stores), call.To)}
-			})
-			if err := d.read("/frame", randomBytes(1, 1000), time.Minute); err != nil && len(d.status().Problems) == 0 {
-				d.t.Errorf("%v, and status names no problem", err)
-			}
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		d.setUp(d.Connect("render").FS().WriteFile(d.ctx, "/frame", randomBytes(1, 1000)))
+		d.setUp(d.awaitHealth(time.Minute))
+		d.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			return simnet.Fate{DropRequest: strings.HasPrefix(call.From, "reader") && slices.Contains(Names(d.Stores), call.To)}
 		})
+		if err := d.read("/frame", randomBytes(1, 1000), time.Minute); err != nil && len(d.status().Problems) == 0 {
+			d.t.Errorf("%v, and status names no problem", err)
+		}
+		d.Net.SetHook(nil)
+		d.setUp(d.awaitHealth(time.Minute))
 	})
 }
 

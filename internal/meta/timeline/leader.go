@@ -62,6 +62,8 @@ type leader struct {
 
 	stuckShare, flushShare share.Ledger // These count stuck and flushes. Guarded by mu.
 
+	complaints map[realm.Session]complaint // Guarded by mu.
+
 	reign     uint64
 	sightings map[uint32]sighting // Guarded by mu.
 	told      map[uint32]uint64   // The last index of this reign that each store has got. Guarded by mu.
@@ -90,6 +92,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		applied: map[uint32]uint64{}, advanced: make(chan struct{}), sightings: map[uint32]sighting{}, told: map[uint32]uint64{},
 		stuckShare: share.Ledger{Common: maxSessions}, flushShare: share.Ledger{Own: ownFlushes, Common: commonFlushes},
 		flushes: map[[2]uint64]flushWait{}, health: map[uint32]placement.Health{}, metas: roster.Health{},
+		complaints: map[realm.Session]complaint{},
 	}
 	for l.beginReign() != nil || l.adoptRestoredRoster() != nil || l.adoptRoster() != nil ||
 		l.adoptSecret() != nil || l.haltIfForced() != nil || l.raiseLevel() != nil {
@@ -109,6 +112,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		_ = l.raiseLevel() // A failure is tried again at the next tick.
 		l.fenceSilent()
 		l.expirePins()
+		l.weighComplaints()
 		l.tendMap()
 		l.tendCrews()
 		l.driveRestores()
@@ -166,6 +170,7 @@ func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, e
 		status.RecoveryAwaits = *awaits
 	}
 	status.Map, status.OutAfterNanoseconds = cluster.Since(0), int64(l.config.OutAfter)
+	status.Unreachable = l.unreachableAmong(cluster.Stores)
 	status.Settled = l.plan(cluster) == nil &&
 		!slices.ContainsFunc(cluster.GroupsAndColumns(), func(group *pb.Group) bool { return len(group.Former) > 0 })
 	return status, nil

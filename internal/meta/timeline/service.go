@@ -78,6 +78,7 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.ReportMeta, (*leader).reportMeta)
 	handle(s, wire.Arrange, (*leader).arrange)
 	handle(s, wire.ArrangeStores, (*leader).arrangeStores)
+	handle(s, wire.Unreachable, (*leader).unreachable)
 	handle(s, wire.SetCoding, (*leader).setCoding)
 	handle(s, wire.Restore, (*leader).restore)
 	handle(s, wire.AbortRestore, (*leader).abortRestore)

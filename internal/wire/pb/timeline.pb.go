@@ -1458,10 +1458,11 @@ type TimelineStatus struct {
 	Snapshots           uint64                    `protobuf:"varint,2,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
 	Pins                uint64                    `protobuf:"varint,320,opt,name=pins,proto3" json:"pins,omitempty"` // They are not among the snapshots.
 	Sessions            uint64                    `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	Map                 *MapChange                `protobuf:"bytes,4,opt,name=map,proto3" json:"map,omitempty"`             // The whole map.
-	Settled             bool                      `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"`    // The placement needs no further change.
-	Expiring            []*ExpiringCredential     `protobuf:"bytes,100,rep,name=expiring,proto3" json:"expiring,omitempty"` // Those that running nodes use, the earliest first.
-	Restores            []*TimelineStatus_Restore `protobuf:"bytes,120,rep,name=restores,proto3" json:"restores,omitempty"` // Rollbacks and clones that are under way, oldest first.
+	Map                 *MapChange                `protobuf:"bytes,4,opt,name=map,proto3" json:"map,omitempty"`                   // The whole map.
+	Settled             bool                      `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"`          // The placement needs no further change.
+	Expiring            []*ExpiringCredential     `protobuf:"bytes,100,rep,name=expiring,proto3" json:"expiring,omitempty"`       // Those that running nodes use, the earliest first.
+	Restores            []*TimelineStatus_Restore `protobuf:"bytes,120,rep,name=restores,proto3" json:"restores,omitempty"`       // Rollbacks and clones that are under way, oldest first.
+	Unreachable         []*UnreachableStore       `protobuf:"bytes,390,rep,name=unreachable,proto3" json:"unreachable,omitempty"` // Those that many clients cannot call, by id.
 	Recovery            *Recovery                 `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	RecoveryAwaits      string                    `protobuf:"bytes,141,opt,name=recovery_awaits,json=recoveryAwaits,proto3" json:"recovery_awaits,omitempty"`                   // While one is under way.
 	Stopped             []*TimelineStatus_Restore `protobuf:"bytes,240,rep,name=stopped,proto3" json:"stopped,omitempty"`                                                       // The rollbacks and clones that the recovery has found, and may be half done.
@@ -1554,6 +1555,13 @@ func (x *TimelineStatus) GetExpiring() []*ExpiringCredential {
 func (x *TimelineStatus) GetRestores() []*TimelineStatus_Restore {
 	if x != nil {
 		return x.Restores
+	}
+	return nil
+}
+
+func (x *TimelineStatus) GetUnreachable() []*UnreachableStore {
+	if x != nil {
+		return x.Unreachable
 	}
 	return nil
 }
@@ -2430,7 +2438,7 @@ var File_timeline_proto protoreflect.FileDescriptor
 
 const file_timeline_proto_rawDesc = "" +
 	"\n" +
-	"\x0etimeline.proto\x12\arealmfs\x1a\x0eactivity.proto\x1a\fbackup.proto\x1a\vstore.proto\x1a\vtypes.proto\"o\n" +
+	"\x0etimeline.proto\x12\arealmfs\x1a\vreach.proto\x1a\x0eactivity.proto\x1a\fbackup.proto\x1a\vstore.proto\x1a\vtypes.proto\"o\n" +
 	"\x12OpenSessionRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12+\n" +
@@ -2550,7 +2558,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\abackups\x18\xfc\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\"K\n" +
 	"\fVouchRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12%\n" +
-	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xc6\x06\n" +
+	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\x84\a\n" +
 	"\x0eTimelineStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x01(\x04R\tsnapshots\x12\x13\n" +
@@ -2559,7 +2567,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\x03map\x18\x04 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x18\n" +
 	"\asettled\x18\x05 \x01(\bR\asettled\x127\n" +
 	"\bexpiring\x18d \x03(\v2\x1b.realmfs.ExpiringCredentialR\bexpiring\x12;\n" +
-	"\brestores\x18x \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\brestores\x12.\n" +
+	"\brestores\x18x \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\brestores\x12<\n" +
+	"\vunreachable\x18\x86\x03 \x03(\v2\x19.realmfs.UnreachableStoreR\vunreachable\x12.\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12(\n" +
 	"\x0frecovery_awaits\x18\x8d\x01 \x01(\tR\x0erecoveryAwaits\x12:\n" +
 	"\astopped\x18\xf0\x01 \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\astopped\x12*\n" +
@@ -2687,8 +2696,9 @@ var file_timeline_proto_goTypes = []any{
 	(*Backups)(nil),                // 38: realmfs.Backups
 	(*StoreStatus)(nil),            // 39: realmfs.StoreStatus
 	(*ExpiringCredential)(nil),     // 40: realmfs.ExpiringCredential
-	(*Seat)(nil),                   // 41: realmfs.Seat
-	(*Session)(nil),                // 42: realmfs.Session
+	(*UnreachableStore)(nil),       // 41: realmfs.UnreachableStore
+	(*Seat)(nil),                   // 42: realmfs.Seat
+	(*Session)(nil),                // 43: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
 	31, // 0: realmfs.OpenSessionRequest.program:type_name -> realmfs.Program
@@ -2718,19 +2728,20 @@ var file_timeline_proto_depIdxs = []int32{
 	33, // 24: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
 	40, // 25: realmfs.TimelineStatus.expiring:type_name -> realmfs.ExpiringCredential
 	30, // 26: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	37, // 27: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	30, // 28: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	38, // 29: realmfs.TimelineStatus.backups:type_name -> realmfs.Backups
-	31, // 30: realmfs.MetaReport.program:type_name -> realmfs.Program
-	34, // 31: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	41, // 32: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
-	0,  // 33: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	42, // 34: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	41, // 27: realmfs.TimelineStatus.unreachable:type_name -> realmfs.UnreachableStore
+	37, // 28: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	30, // 29: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	38, // 30: realmfs.TimelineStatus.backups:type_name -> realmfs.Backups
+	31, // 31: realmfs.MetaReport.program:type_name -> realmfs.Program
+	34, // 32: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	42, // 33: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
+	0,  // 34: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
+	43, // 35: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_timeline_proto_init() }
@@ -2738,6 +2749,7 @@ func file_timeline_proto_init() {
 	if File_timeline_proto != nil {
 		return
 	}
+	file_reach_proto_init()
 	file_activity_proto_init()
 	file_backup_proto_init()
 	file_store_proto_init()
