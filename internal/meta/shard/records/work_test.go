@@ -12,7 +12,7 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-func newRecords(t *testing.T) (*Records, *kv.State) {
+func newRecords(t testing.TB) (*Records, *kv.State) {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), FormatMajorVersion: pebble.FormatNewest})
 	if err != nil {
 		t.Fatal(err)
