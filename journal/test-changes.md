@@ -1011,3 +1011,7 @@ Somebody who wrote none of them read these changes, and `verdicts.go` and `judge
 ## Stores that clients cannot call
 
 - `TestStatusTellsOfStoresThatAReaderCannotCall` is no longer expected to fail, and also wants health back once the port opens. The test of roles admits `Unreachable` for every client.
+## A distant site
+
+- `realmfs torture --site` is new. It puts all mounts but the first 70 ms away, behind two site caches with faults of their own. Those are not recorded, so they excuse nothing.
+  The final audit runs at home without caches. The judge has one more count, and no other rule or limit. Runs without the option draw and play what they did.

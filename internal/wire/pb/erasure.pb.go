@@ -586,6 +586,7 @@ type EncodeRequest struct {
 	Stripe        *Stripe                `protobuf:"bytes,1,opt,name=stripe,proto3" json:"stripe,omitempty"`
 	MapPosition   uint64                 `protobuf:"varint,2,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
 	Urgent        bool                   `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"` // The versions have lost their parity.
+	Busy          bool                   `protobuf:"varint,4,opt,name=busy,proto3" json:"busy,omitempty"`     // Clients were writing when the last stripe was made.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -637,6 +638,13 @@ func (x *EncodeRequest) GetMapPosition() uint64 {
 func (x *EncodeRequest) GetUrgent() bool {
 	if x != nil {
 		return x.Urgent
+	}
+	return false
+}
+
+func (x *EncodeRequest) GetBusy() bool {
+	if x != nil {
+		return x.Busy
 	}
 	return false
 }
@@ -1203,11 +1211,12 @@ const file_erasure_proto_rawDesc = "" +
 	"\vSharedBlock\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\x12\x14\n" +
-	"\x05users\x18\x03 \x01(\rR\x05users\"s\n" +
+	"\x05users\x18\x03 \x01(\rR\x05users\"\x87\x01\n" +
 	"\rEncodeRequest\x12'\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x0f.realmfs.StripeR\x06stripe\x12!\n" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12\x16\n" +
-	"\x06urgent\x18\x03 \x01(\bR\x06urgent\"|\n" +
+	"\x06urgent\x18\x03 \x01(\bR\x06urgent\x12\x12\n" +
+	"\x04busy\x18\x04 \x01(\bR\x04busy\"|\n" +
 	"\vEncodeReply\x12'\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x0f.realmfs.StripeR\x06stripe\x120\n" +
 	"\aholders\x18\x02 \x03(\v2\x16.realmfs.Staged.HolderR\aholders\x12\x12\n" +

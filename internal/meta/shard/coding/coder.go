@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/meta/shard/records"
@@ -53,7 +54,8 @@ type Coder struct {
 	node  *wire.Node
 	log   *slog.Logger
 
-	lastStripe uint64 // The last id that was given out. Only Run uses it.
+	lastStripe uint64      // The last id that was given out. Only Run uses it.
+	busy       atomic.Bool // Clients were writing when the last stripe was made.
 
 	mu      sync.Mutex
 	staged  uint64          // The newest stripe of which a store has a staged piece.
