@@ -174,9 +174,9 @@ func (e *Engine) survey(full bool) chores {
 	// Copying costs less than it frees if half is garbage. With the disk idle, or
 	// nearly full, it is worth more than that.
 	worth := 0.5
-	if full {
+	if idle := !e.wroteWithin(settleFor); full || !idle && e.space.nearlyFull() {
 		worth = worthWhenFull
-	} else if !e.wroteWithin(settleFor) {
+	} else if idle {
 		worth = 0.75
 	}
 	e.mu.RLock()

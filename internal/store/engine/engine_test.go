@@ -488,3 +488,22 @@ func TestASpareThatWasPartlyGivenBackHarmsNoRestart(t *testing.T) {
 		}
 	})
 }
+
+func TestAStoreThatDeletesAsFastAsItWritesNeverBecomesFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 63 << 10
+		r := newRig(t, vfs.NewMem(), "", 64<<20)
+		for room := r.Stats().FreeBytes; r.Stats().FreeBytes > room/8; {
+			r.create(size)
+		}
+		for step := range 400 {
+			ids := r.ids()
+			r.drop(ids[r.random.IntN(len(ids))])
+			if r.create(size); r.Full() {
+				t.Fatalf("after %d writes it is full, with %+v", step, r.Stats())
+			}
+			r.idle(tendEvery)
+		}
+		r.check()
+	})
+}

@@ -172,6 +172,14 @@ func (s *space) judgeFull() bool {
 	return s.full
 }
 
+// nearlyFull reports whether less than one more margin is left for new writes. Compaction then
+// frees all that it can, while it still has time to give way to clients.
+func (s *space) nearlyFull() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.free()-s.reserve() < 2*s.margin()
+}
+
 func (s *space) stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
