@@ -97,6 +97,7 @@ func (s *store) readEntries(ctx context.Context, stripe *pb.Stripe) (versions []
 	var reads sync.WaitGroup
 	for i, entry := range entries {
 		reads.Go(func() { copies[i], failures[i] = s.readEntry(ctx, entry) })
+if engine.Knob("serial") {reads.Wait()}
 	}
 	reads.Wait()
 	stripe.Entries = nil
@@ -130,6 +131,7 @@ func (s *store) stagePieces(ctx context.Context, stripe *pb.Stripe, pieces [][]b
 	cluster, reply := s.ledger.currentMap(), &pb.EncodeReply{Stripe: stripe}
 	stored, busy := make([][]byte, len(pieces)), make([]bool, len(pieces))
 	calls, ctx := errgroup.WithContext(ctx)
+if engine.Knob("serial") {calls.SetLimit(1)}
 	for slot, piece := range placement.Pieces(stripe) {
 		member := cluster.Store(cluster.Group(piece.Group).Members[0])
 		holder := &pb.Staged_Holder{Store: member.Id}

@@ -136,7 +136,7 @@ func (e *Engine) tend(ctx context.Context) (compacted bool, err error) {
 		}
 		k.checkpointed, k.changes, k.written = time.Now(), plan.changes, written
 	}
-	if err := e.remove(ctx, plan.dead); err != nil {
+	if Knob("noremove") {} else if err := e.remove(ctx, plan.dead); err != nil {
 		return false, err
 	}
 	if plan.drops-k.drops > max(plan.versions, 1000) && !e.wroteWithin(settleFor) {
@@ -144,7 +144,7 @@ func (e *Engine) tend(ctx context.Context) (compacted bool, err error) {
 		k.drops = plan.drops
 		return false, e.db.Compact(ctx, []byte{0}, []byte{0xff}, false)
 	}
-	if plan.victim == 0 {
+	if plan.victim == 0 || Knob("nocompact") {
 		return false, nil
 	}
 	return true, e.compact(ctx, plan.victim, full)
