@@ -80,12 +80,31 @@ Our limit of 140 s cut all three runs short, so the last rows have gaps.
 | While a wiped store is repaired | | 41 | 39 | 1.2 times |
 | After half of the files are deleted | | 46 | | 1.2 times: just missed |
 
-The repair and the recoding were over before those 10 s were, so their rows flatter. Nothing was measured on nearly full stores.
+The repair and the recoding were over before those 10 s were, so their rows flatter. [Nearly full stores](large-stores.md#deleting-on-nearly-full-stores) were measured only with copies.
 Coding ran at 200 to 300 MB/s, several times the rate of the saves, with a rest of 11 times a stripe's work while clients write.
 A rest of 60 times (ff2c2d92, reverted) did not help. With 200 frames the p99 went from 46 to 160, from 36 to 73, and from 32 to 484 ms, the last on a disturbed host. So our guess that the pace was the cause is unproven.
-Untested suspects: the 14 stores share one disk, which also frees the copies; and a store counts as busy for only 250 ms after a write, so coding runs at full speed in every gap.
 
 On a busy machine, 150 files of up to 4 MB took 1.34 bytes for each, and 1.38 after half were deleted. 18,000 files of up to 20 kB took 1.301, and were coded in 25 s.
+
+## Why coding slowed saves
+
+We suspected the freeing of the copies. 5d598747 has switches that stop all compaction and removal of segments, and that move pieces one at a time, and its `x.sh` tries them.
+It ran twice on a quiet machine: 14 stores on one disk, and 8 s of 70 saves a second for each row, so a p99 rests on six saves.
+
+| | p99 of a save, in ms | Over that alone | MB coded |
+|---|---|---|---|
+| Alone | 38, 33 | | |
+| Coding | 63, 51 | 1.63, 1.51 | 1,340, 1,700 |
+| Coding, and nothing is freed | 65, 52 | 1.70, 1.55 | 1,020, 1,540 |
+| **One piece at a time** | 49, 33 | 1.27, 1.00 | 320, 600 |
+| The same, and nothing is freed | 52, 35 | 1.35, 1.06 | 380, 730 |
+
+Freeing costs the saves nothing, though it doubles what coding writes. The cause is coding's own traffic: eight workers each sent 13 MiB at once, and a save that met such a burst queued behind it.
+A longer rest makes bursts rarer but no shorter. One piece at a time is also a third as fast, and this run does not tell those two effects apart.
+
+Pieces now move one at a time while clients write, and the rest was doubled to 23 times. **Whether that meets 1.2 is not known.** In the one run of `scripts/measure-erasure` at 4b40f730, the machine's processors waited 914 s for their host.
+Its first pair was 38 and 55 ms (1.47), and the others 3,595 and 8,036, and 1,599 and 1,526. Its repair (787 ms) and its deletions (520 ms) say nothing either. It stored 1.302 bytes for each, and 1.374 after half were deleted.
+Not tried: reusing the encoder's buffers, of which it allocates about 30 MiB for each stripe.
 
 ## What went wrong
 

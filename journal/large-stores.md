@@ -37,3 +37,19 @@ A read is as large as four a second need to end the pass in 12 days, up to 4 MiB
 
 The index does not lead from a blob to its users. Such a list would cost every write, so an unsound blob that is shared costs a scan of its group's versions instead.
 The scrubber only names suspects, and `Verify` marks them as before. So it need not keep segments from being reused under it.
+
+## Deleting on nearly full stores
+
+A busy store compacted only segments that were half garbage, until it was full. Files that die at random leave none such, so it always became full, and saves then waited.
+It now compacts all that has 5% of garbage once less than one more margin is left. In `TestAStoreThatDeletesAsFastAsItWritesNeverBecomesFull` it was full after 87 writes, and is not in 400.
+
+**The aim of 1.2 times the p99 is still missed by far.** These are single runs of `scripts/measure-full-stores` on a busy machine, with three stores that are 90% full.
+
+| Stores, and saves of 1 MiB | p50 and p99 when empty, in ms | At 90% | Bytes written for each saved |
+|---|---|---|---|
+| Before: 2 GiB, 20 a second | 37, 85 | 4,409, 13,309 | 7.7 |
+| Before: 1 GiB, 5 a second | 17, 28 | 26, 1,722 | 9.6 |
+| After: 1 GiB, 5 a second | 17, 28 | 26, 823 | 9.1 |
+
+The last tenth of such a store takes only 9 or 17 s of saves, and a deleted file needs several seconds to become garbage, so we expect large disks to stall less. That was not measured.
+The copying stays at any size: a segment that is nine tenths alive costs nine bytes for each that it frees. Punching holes where large versions have died would copy nothing, and is the next thing to try.
