@@ -182,6 +182,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	c.stores = stores.NewPool(c.ctx, node, c.beatSoon, func() time.Duration { return c.router.Launching() }, config.ForwardAbove)
 	c.stores.GivenUp = c.isGivenUp
 	c.site, c.warming = site.New(node, config.SiteCaches, config.Log), semaphore.NewWeighted(maxWarming)
+	c.stores.Unreachable = c.tellUnreachable
 	if err := c.start(ctx, node); err != nil {
 		return nil, errors.Join(err, c.stop())
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,11 +28,19 @@ func (s *store) measure(ctx context.Context, request *pb.MeasureRequest) (*pb.Me
 	}
 	reply := &pb.MeasureReply{}
 	for _, version := range request.Versions {
-		length, share, err := s.engine.Measure(idOf(version))
+		length, blocks, err := s.engine.Measure(idOf(version))
 		if err != nil && !errors.Is(err, engine.ErrAbsent) {
 			return nil, err
 		}
-		reply.Sizes = append(reply.Sizes, &pb.MeasureReply_Size{Length: length, Share: share})
+		size := &pb.MeasureReply_Size{Length: length}
+		for _, block := range blocks {
+			if size.Share += block.Length / block.Users; block.Users == 1 {
+				size.Own += block.Length
+			} else if request.Blocks {
+				size.Shared = append(size.Shared, &pb.MeasureReply_SharedBlock{Id: block.ID, Length: block.Length, Users: block.Users})
+			}
+		}
+		reply.Sizes = append(reply.Sizes, size)
 	}
 	return reply, nil
 }
@@ -46,8 +53,13 @@ func (s *store) encode(ctx context.Context, request *pb.EncodeRequest) (*pb.Enco
 		return nil, err
 	}
 	defer s.encodings.give()
-	stripe := request.Stripe
-	versions, err := s.readEntries(ctx, stripe)
+	// While clients write, pieces move one at a time. Thirteen at once would queue ahead
+	// of the saves wherever they meet: on this store's link, or on a disk or controller that stores share.
+	stripe, atOnce := request.Stripe, placement.WidthOf(request.Stripe).Columns()
+	if (request.Busy || s.engine.Busy()) && !request.Urgent {
+		atOnce = 1
+	}
+	versions, err := s.readEntries(ctx, stripe, atOnce)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +67,7 @@ func (s *store) encode(ctx context.Context, request *pb.EncodeRequest) (*pb.Enco
 	if err != nil {
 		return nil, err
 	}
-	reply, stored, err := s.stagePieces(ctx, stripe, pieces)
+	reply, stored, err := s.stagePieces(ctx, stripe, pieces, atOnce)
 	if err != nil {
 		return nil, err
 	}
@@ -91,14 +103,18 @@ func (s *store) admitStripe(ctx context.Context, request *pb.EncodeRequest) erro
 
 // readEntries completes a stripe's entries, and returns their bytes. It takes out those that
 // cannot be read, so that a version which is lost or deleted holds up no other.
-func (s *store) readEntries(ctx context.Context, stripe *pb.Stripe) (versions [][]byte, _ error) {
+func (s *store) readEntries(ctx context.Context, stripe *pb.Stripe, atOnce int) (versions [][]byte, _ error) {
 	entries := stripe.Entries
 	copies, failures := make([]*fetched, len(entries)), make([]error, len(entries))
-	var reads sync.WaitGroup
+	var reads errgroup.Group
+	reads.SetLimit(atOnce)
 	for i, entry := range entries {
-		reads.Go(func() { copies[i], failures[i] = s.readEntry(ctx, entry) })
+		reads.Go(func() error {
+			copies[i], failures[i] = s.readEntry(ctx, entry)
+			return failures[i]
+		})
 	}
-	reads.Wait()
+	failure := reads.Wait()
 	stripe.Entries = nil
 	for i, c := range copies {
 		if failures[i] == nil && c.whole.Length > 0 {
@@ -110,7 +126,7 @@ func (s *store) readEntries(ctx context.Context, stripe *pb.Stripe) (versions []
 		}
 	}
 	if len(versions) == 0 {
-		return nil, wire.Unavailable("no version of stripe %d can be read: %v", stripe.Id, failures[0])
+		return nil, wire.Unavailable("no version of stripe %d can be read: %v", stripe.Id, failure)
 	}
 	return versions, nil
 }
@@ -126,10 +142,11 @@ func (s *store) readEntry(ctx context.Context, entry *pb.Stripe_Entry) (*fetched
 }
 
 // stagePieces puts each piece in its column. It also returns, by slot, what a read of each piece then gives.
-func (s *store) stagePieces(ctx context.Context, stripe *pb.Stripe, pieces [][]byte) (_ *pb.EncodeReply, stored [][]byte, _ error) {
+func (s *store) stagePieces(ctx context.Context, stripe *pb.Stripe, pieces [][]byte, atOnce int) (_ *pb.EncodeReply, stored [][]byte, _ error) {
 	cluster, reply := s.ledger.currentMap(), &pb.EncodeReply{Stripe: stripe}
 	stored, busy := make([][]byte, len(pieces)), make([]bool, len(pieces))
 	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(atOnce)
 	for slot, piece := range placement.Pieces(stripe) {
 		member := cluster.Store(cluster.Group(piece.Group).Members[0])
 		holder := &pb.Staged_Holder{Store: member.Id}
