@@ -17,15 +17,21 @@ const maxWalks = 32
 // root, with or without a slash, and are cleaned lexically. Symbolic links are not
 // followed. Every call sees the latest state, and .snap works as in a mount. New
 // files belong to root. Errors are of type *fs.PathError.
-type FS struct{ client *Client }
+type FS struct {
+	client *Client
+	root   Node
+}
 
 // FS returns the client's files by path.
-func (c *Client) FS() *FS { return &FS{c} }
+func (c *Client) FS() *FS { return c.FSAt(Root) }
+
+// FSAt returns the files below a directory, such as one that Pin has returned. Their paths start there.
+func (c *Client) FSAt(root Node) *FS { return &FS{c, root} }
 
 // walk looks up all but the last name of a path. The root has no name.
 func (f *FS) walk(ctx context.Context, p string) (Place, error) {
 	names := strings.Split(path.Clean("/" + p)[1:], "/")
-	at := Place{Dir: Root, Name: names[0]}
+	at := Place{Dir: f.root, Name: names[0]}
 	for _, next := range names[1:] {
 		attr, err := f.client.Lookup(ctx, at)
 		if err != nil {
@@ -87,7 +93,7 @@ func (f *FS) resolve(ctx context.Context, p string) (Attr, error) {
 		return Attr{}, err
 	}
 	if at.Name == "" {
-		return f.client.Stat(ctx, Root, Latest)
+		return f.client.Stat(ctx, f.root, Latest)
 	}
 	return f.client.Lookup(ctx, at)
 }

@@ -22,6 +22,7 @@ type benchTarget struct {
 	metas      []string
 	credential string
 	clients    int
+	crowd      bench.Crowd
 }
 
 func newBench() *cobra.Command {
@@ -65,12 +66,15 @@ Scenarios, which change the defaults shown below (--json shows what was used):
 	flags.StringSliceVar(&target.metas, "metas", nil, "meta addresses, to use the client library and no mount")
 	registerCredential(cmd, &target.credential)
 	flags.IntVar(&target.clients, "clients", 4, "how many clients to start, with --metas")
+	flags.StringArrayVar(&target.crowd.Machines, "machine", nil, "run a share of the crowd as the last arguments of this shell `COMMAND`, such as 'ssh node1'; may be repeated")
+	flags.StringVar(&target.crowd.Credential, "crowd-credential", "", "with --metas: the `FILE` of the crowd's credential, if not --credential")
 	flags.StringVar(&target.label, "label", "", "what to call the file system in the output")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	flags.AddFlagSet(load)
 	cmd.AddCommand(
 		newBenchFlood(),
 		newBenchTask(),
+		newBenchNodes(),
 		newBenchReport("runs", "List the time of every run", report.Runs),
 		newBenchReport("costs", "Compare the kernel's requests, the calls to servers and the servers' CPU", report.Costs),
 		newBenchReport("summary", "Compare median times, also over the better of the labels moosefs and cephfs", report.Summary),
@@ -106,6 +110,16 @@ func newBenchTask() *cobra.Command {
 	return &cobra.Command{
 		Use: "task JSON", Short: "Do one render task, and print how it went", Args: cobra.ExactArgs(1), Hidden: true,
 		RunE: func(cmd *cobra.Command, args []string) error { return bench.RunWrapped(args[0], cmd.OutOrStdout()) },
+	}
+}
+
+// newBenchNodes is the process that --machine runs.
+func newBenchNodes() *cobra.Command {
+	return &cobra.Command{
+		Use: "nodes", Short: "Run some of a crowd's nodes, as the standard input says", Args: cobra.NoArgs, Hidden: true,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return bench.RunNodes(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
+		},
 	}
 }
 
@@ -184,6 +198,7 @@ func applyScenario(flags *pflag.FlagSet, scenario string) error {
 
 func (t benchTarget) open(ctx context.Context, mounts []string) (target bench.Target, disconnect func() error, err error) {
 	disconnect = func() error { return nil }
+	target.Crowd = bench.Crowd{Machines: t.crowd.Machines, Metas: t.metas, Credential: cmp.Or(t.crowd.Credential, t.credential)}
 	if len(t.metas) > 0 {
 		if len(mounts) > 0 {
 			return target, nil, errors.New("give mounts or --metas, not both")

@@ -135,7 +135,7 @@ func tiny(t *testing.T, scenario string) Config {
 }
 
 func TestARightFileSystemPassesEveryScenario(t *testing.T) {
-	needsCluster := regexp.MustCompile("store-|leader-|paused-|floor|hostile")
+	needsCluster := regexp.MustCompile("store-|leader-|paused-|floor|hostile|crowd")
 	for _, s := range scenarios() {
 		if needsCluster.MatchString(s.name) {
 			continue

@@ -9,23 +9,22 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/control"
 )
 
-// A callCounter is an FS that may know its calls to servers, by method.
-type callCounter interface{ calls() map[string]uint64 }
-
-// calls returns nil unless the mount is one of realmfs. Opening its root may itself take a call.
-func (m Mount) calls() map[string]uint64 {
+// counters may itself take a call, to open the mount's root.
+func (m Mount) counters() client.Counters {
 	counters, _ := control.Counters(string(m))
-	return counters.Calls
+	return counters
 }
 
-func (l library) calls() map[string]uint64 { return l.client.Counters().Calls }
+func (l library) counters() client.Counters { return l.client.Counters() }
 
-func callsOf(client FS) map[string]uint64 {
-	if counter, ok := client.(callCounter); ok {
-		return counter.calls()
+// callsOf returns a client's calls to servers, by method, if it knows them.
+func callsOf(files FS) map[string]uint64 {
+	if node, ok := files.(Node); ok {
+		return node.counters().Calls
 	}
 	return nil
 }

@@ -32,6 +32,7 @@ type Target struct {
 	Revive func(context.Context) error
 	// Extra connects more clients, which set large scenarios up faster than mounts.
 	Extra func(ctx context.Context, count int) (clients []FS, disconnect func() error, err error)
+	Crowd Crowd
 }
 
 // A run is one scenario in progress. Its phases follow one another.
@@ -90,6 +91,10 @@ func Run(ctx context.Context, target Target, config Config) (*Result, error) {
 	}
 	r.config.Count = int(math.Ceil(float64(config.Count) * config.Scale))
 	r.result.Sequential = s.traits&sequential != 0
+	if s.traits&crowded != 0 {
+		r.clients = min(r.clients, bystanders)
+		r.savers = r.clients
+	}
 	if s.traits&oneSaver != 0 {
 		r.savers = 1
 	}

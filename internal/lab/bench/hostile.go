@@ -51,7 +51,7 @@ func hostile(r *run, c Config) (err error) {
 		return err
 	}
 	defer h.operator.Close()
-	honest, _, err := h.issue(credential.Supervisor)
+	honest, _, err := issue(h.cluster, credential.Supervisor, h.keys)
 	if err != nil {
 		return err
 	}
@@ -79,13 +79,14 @@ func hostile(r *run, c Config) (err error) {
 	return nil
 }
 
-func (h *hostileRun) issue(role credential.Role) (path string, serial uint64, err error) {
-	authority, err := credential.LoadAuthority(h.cluster.Authority())
+// issue puts a new credential of a local cluster in a directory.
+func issue(cluster *local.Cluster, role credential.Role, dir string) (path string, serial uint64, err error) {
+	authority, err := credential.LoadAuthority(cluster.Authority())
 	if err != nil {
 		return "", 0, err
 	}
 	name := "bench-" + strings.ToLower(rand.Text())
-	path = filepath.Join(h.keys, name)
+	path = filepath.Join(dir, name)
 	issued, err := authority.Issue(credential.Grant{Holder: credential.Holder{Name: name, Role: role}}, path)
 	if err != nil {
 		return "", 0, err
@@ -108,7 +109,7 @@ func (h *hostileRun) beside(way string, c Config) error {
 	if err != nil {
 		return err
 	}
-	path, serial, err := h.issue(credential.Render)
+	path, serial, err := issue(h.cluster, credential.Render, h.keys)
 	if err != nil {
 		return err
 	}

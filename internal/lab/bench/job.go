@@ -14,6 +14,7 @@ import (
 const (
 	texturesPerAsset = 10
 	tasksPerShot     = 20
+	rendersDir       = "renders"
 )
 
 // Job is what the tasks of a render job read. Each task looks for libraries along a search
@@ -57,7 +58,7 @@ func textureAt(dir string, n int) string {
 func frameName(n int) string { return fmt.Sprintf("%06d%s", n, frameSuffix) }
 
 func renderAt(dir string, task int) string {
-	return fmt.Sprintf("%s/renders/shot%d/%s", dir, task/tasksPerShot, frameName(task))
+	return fmt.Sprintf("%s/%s/shot%d/%s", dir, rendersDir, task/tasksPerShot, frameName(task))
 }
 
 func contentOf(name string, size int64) content {
@@ -119,6 +120,13 @@ func (j Job) save(client FS, name string, fsync bool) error {
 
 // RunTask does one task of the job in a directory, and stops at the first wrong answer.
 func (j Job) RunTask(client FS, dir string, task int, fsync bool) error {
+	if err := j.readInputs(client, dir); err != nil {
+		return err
+	}
+	return j.save(client, renderAt(dir, task), fsync)
+}
+
+func (j Job) readInputs(client FS, dir string) error {
 	buffer := j.newBuffer()
 	for n := range j.Libraries {
 		for k := range n%j.SearchPath + 1 {
@@ -132,10 +140,7 @@ func (j Job) RunTask(client FS, dir string, task int, fsync bool) error {
 			return err
 		}
 	}
-	if err := j.listPlates(client, path.Join(dir, "plates")); err != nil {
-		return err
-	}
-	return j.save(client, renderAt(dir, task), fsync)
+	return j.listPlates(client, path.Join(dir, "plates"))
 }
 
 // CheckFrame reads the frame that a task has saved.

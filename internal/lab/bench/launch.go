@@ -40,7 +40,7 @@ func (r *run) runTasks(c Config, nodes []int) error {
 		sleep(r.ctx, c.Duration)
 		first := round * len(nodes)
 		err := r.step(taskName(round), nodes, func(w *worker, i int) error {
-			t := task{Job: c.Job, Dir: dir, Number: first + i, Fsync: c.Fsync}
+			t := Task{Job: c.Job, Dir: dir, Number: first + i, Fsync: c.Fsync}
 			if c.Wrapper != "" {
 				return w.wrap(t)
 			}
@@ -64,22 +64,22 @@ func taskName(round int) string {
 	return fmt.Sprint("task ", round+1)
 }
 
-// A task is one frame of a job. A process under a wrapper is given it as JSON.
-type task struct {
+// Task is one frame of a job. A process under a wrapper is given it as JSON.
+type Task struct {
 	Job        Job
 	Mount, Dir string
 	Number     int
 	Fsync      bool
 }
 
-func (t task) run(client FS) error { return t.Job.RunTask(client, t.Dir, t.Number, t.Fsync) }
+func (t Task) run(client FS) error { return t.Job.RunTask(client, t.Dir, t.Number, t.Fsync) }
 
 // tookLabel marks the task's time among whatever the wrapper prints.
 const tookLabel = "nanoseconds of the task:"
 
 // wrap runs a task in a new process under the wrapper. It records the task's own
 // time, which compares with that of an unwrapped one, and also the wrapper's.
-func (w *worker) wrap(t task) (err error) {
+func (w *worker) wrap(t Task) (err error) {
 	if t.Mount, err = pathOn(w.own(), "."); err != nil {
 		return err
 	}
@@ -109,7 +109,7 @@ func (w *worker) wrap(t task) (err error) {
 
 // RunWrapped does the task that a run has passed through its wrapper, and prints the time.
 func RunWrapped(order string, out io.Writer) error {
-	var t task
+	var t Task
 	if err := errors.Join(json.Unmarshal([]byte(order), &t), t.Job.Validate()); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
@@ -73,15 +74,22 @@ func connect(ctx context.Context, metas []string, credential string, count int) 
 }
 
 // Library returns a client as an FS. What it makes lacks the permissions in umask.
-func Library(ctx context.Context, c *client.Client, umask uint32) FS {
-	return library{ctx, c, c.FS(), umask}
+func Library(ctx context.Context, c *client.Client, umask uint32) Node {
+	return library{ctx, c, c.FS(), client.Root, umask}
 }
 
 type library struct {
 	ctx    context.Context
 	client *client.Client
 	fs     *client.FS
+	top    client.Node // Of fs.
 	umask  uint32
+}
+
+// walk returns a context in which the steps of one path share their round trips, as those of a system call do on a mount.
+func (l library) walk() context.Context {
+	walk := l.client.BeginWalk(l.top)
+	return walk.Context(l.ctx)
 }
 
 func (l library) Mkdir(name string) error      { return l.fs.Mkdir(l.ctx, name, 0o755&^l.umask) }
@@ -100,7 +108,11 @@ func (l library) List(dir string) ([]Entry, error) {
 }
 
 func (l library) Open(name string, flag int) (File, error) {
-	f, err := l.fs.Open(l.ctx, name, flag, 0o644&^l.umask)
+	ctx := l.ctx
+	if flag == os.O_RDONLY {
+		ctx = l.walk()
+	}
+	f, err := l.fs.Open(ctx, name, flag, 0o644&^l.umask)
 	return libraryFile{l.ctx, f}, err
 }
 

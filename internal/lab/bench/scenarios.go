@@ -27,6 +27,7 @@ const (
 	oneSaver   trait = 1 << iota // Only the first client saves.
 	idleFirst                    // Measure an idle phase before any file is made.
 	sequential                   // One operation runs at a time: see run.step.
+	crowded                      // Only the bystanders play the main job.
 )
 
 func scenarios() []scenario {
@@ -52,6 +53,8 @@ func scenarios() []scenario {
 		{"hot-asset", "open and read one hot asset, beside the main job", opRead, 0, func(c *Config) { c.Assets, c.Reads = 1, 1000 }, steady},
 		{"cold-read", "another client reads --count frames from a snapshot, in order", opSnapshotRead, oneSaver, quiet(500), coldRead},
 		{"launch", "a render task on each client but the first, twice, each round after a rest of --duration", opTask, sequential, taskDefaults(2, 5*time.Second), launch},
+		{"crowd", "the main job on two clients, while --count sessions (0: the other mounts) start a pinned task at once", save, crowded, crowdDefaults, pinnedCrowd},
+		{"live-crowd", "the same with tasks that are not pinned", save, crowded, crowdDefaults, liveCrowd},
 		{"churn", "saves with no snapshots, then with 30 made and deleted a second", save, 0, func(c *Config) { c.Snapshots = 30 }, churn},
 		{"clone-storm", "overwrites of small files, then a snapshot and the first overwrites of --count", save, 0, stormDefaults, cloneStorm},
 		{"many-snapshots", "1, a tenth of --count and --count live snapshots; a tenth on one directory", save, 0, counted(20000), manySnapshots},

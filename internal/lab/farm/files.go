@@ -16,14 +16,14 @@ import (
 
 // files is one client, through the library or a mount.
 type files interface {
-	bench.FS
+	bench.Node
 	// load returns what a name leads to, and its contents if it is a file.
 	load(name string, isDir bool) (history.Entry, []byte, error)
 	counters() (client.Counters, error)
 }
 
 type libraryFiles struct {
-	bench.FS
+	bench.Node
 	ctx    context.Context
 	client *client.Client
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/lab/bench"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -46,7 +47,7 @@ func (p *player) publishJob() error {
 func (p *player) runTasks() {
 	for i, phase := range p.Phases {
 		if phase.Task && p.until(p.begin(i)) {
-			err := p.Job.RunTask(p.tree.files, p.jobDir(), p.taskNumber(i, p.index), false)
+			err := bench.Task{Job: p.Job, Dir: p.jobDir(), Number: p.taskNumber(i, p.index)}.RunOn(p.ctx, p.tree.files, phase.Pin)
 			p.done(opTask, p.begin(i), true)
 			p.noteFailure(err, p.begin(i))
 		}

@@ -70,6 +70,7 @@ type Phase struct {
 	Burst  int  // So many snapshots are requested as it begins, and kept.
 	Launch int  // Every client reads the same so many new assets as it begins.
 	Task   bool // Every client runs a task of the job as it begins.
+	Pin    bool // That task is pinned.
 
 	// At each multiple of Pulse, every client has just written to a file that it holds
 	// open, and not confirmed that. With Whole, a snapshot of the root is taken then.
@@ -90,6 +91,7 @@ const PhaseHelp = `A phase is NAME,for=DURATION and any of these. Rates are a se
   burst=N         request N snapshots at one instant, and keep them
   launch=N        all clients read the same N new assets at one instant
   task=true       all clients run a render task at one instant (see --libraries and after)
+  pin=true        and it runs as under 'realmfs pin'
   pulse=DURATION  this often, all clients hold writes that they have not confirmed
   whole=true      and the whole farm's directory is then snapshotted
   republish=true  or instead, all have just read an asset, which is then replaced
@@ -101,7 +103,7 @@ func ParsePhase(text string) (p Phase, err error) {
 	p.Name = parts[0]
 	rates := map[string]*float64{"saves": &p.Saves, "reads": &p.Reads, "snapshots": &p.Snapshots}
 	counts := map[string]*int{"burst": &p.Burst, "launch": &p.Launch, "pause": &p.Pause}
-	switches := map[string]*bool{"whole": &p.Whole, "task": &p.Task, "republish": &p.Republish}
+	switches := map[string]*bool{"whole": &p.Whole, "task": &p.Task, "pin": &p.Pin, "republish": &p.Republish}
 	times := map[string]*time.Duration{"for": &p.For, "pulse": &p.Pulse}
 	for _, part := range parts[1:] {
 		switch key, value, _ := strings.Cut(part, "="); {
@@ -144,6 +146,8 @@ func (p *Plan) Validate() error {
 			return fmt.Errorf("in the phase %s, whole, republish and pause need a pulse, of at least 2s and shorter than the phase", phase.Name)
 		case phase.Republish && (phase.Whole || phase.Pause > 0 && phase.For-phase.Pulse > longestExcused):
 			return fmt.Errorf("the phase %s republishes, so it cannot have whole, or a pause of over %v", phase.Name, longestExcused)
+		case phase.Pin && !phase.Task:
+			return fmt.Errorf("in the phase %s, pin needs task", phase.Name)
 		case phase.Pause > p.Clients/2:
 			return fmt.Errorf("the phase %s pauses more than half of the clients", phase.Name)
 		}

@@ -113,6 +113,9 @@ func (n *Network) connect(l *link, address string) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
 	dialer := net.Dialer{Timeout: dialLimit, KeepAliveConfig: keepAlive, Control: tuneSocket}
+	if n.From.IsValid() {
+		dialer.LocalAddr = &net.TCPAddr{IP: n.From.AsSlice()}
+	}
 	sockets, failures := make(chan net.Conn), make(chan error, len(hosts))
 	for dialling := 0; dialling > 0 || len(hosts) > 0; {
 		var next <-chan time.Time

@@ -22,6 +22,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -61,6 +62,8 @@ type Network struct {
 	// Its own calls to that address then run on the caller's goroutine and context.
 	Self string
 	own  atomic.Pointer[server]
+	// From, if it is set before any use, is the address of this machine from which it dials.
+	From netip.Addr
 	// Served counts the calls and memos that have reached a listener's handler.
 	Served wire.Tally
 
