@@ -15,27 +15,12 @@ type Broadcaster interface {
 // CallAll makes one attempt at a brief call to some nodes, side by side. It returns nil for each one that fails.
 func (m Method[Q, R]) CallAll(ctx context.Context, n *Node, addresses []string, request *Q) []*R {
 	replies := make([]*R, len(addresses))
-	if !m.broadcast(ctx, n, addresses, request, replies) {
-		var calls sync.WaitGroup
-		for i, address := range addresses {
-			calls.Go(func() { replies[i], _ = m.Call(ctx, n, address, request) })
-		}
-		calls.Wait()
-	}
-	return replies
-}
-
-func (m Method[Q, R]) broadcast(ctx context.Context, n *Node, addresses []string, request *Q, replies []*R) (accepted bool) {
-	network, ok := n.network.(Broadcaster)
-	if !ok {
-		return false
-	}
 	message, err := encode(request)
 	if err != nil {
-		return false
+		return replies
 	}
-	answers, accepted := network.CallAll(ctx, addresses, Request{Method: m.ID, Cluster: n.Cluster(), Message: message})
-	for i, answer := range answers {
+	call := Request{Method: m.ID, Cluster: n.Cluster(), Message: message, Background: n.credit.isBackground(m.ID, m.Lane)}
+	for i, answer := range n.callAll(ctx, addresses, call) {
 		switch n.Sent.Add(m.ID); {
 		case answer == nil:
 		case answer.Failed:
@@ -44,5 +29,24 @@ func (m Method[Q, R]) broadcast(ctx context.Context, n *Node, addresses []string
 			replies[i], _ = decode[R](answer.Message)
 		}
 	}
-	return accepted
+	return replies
+}
+
+func (n *Node) callAll(ctx context.Context, addresses []string, request Request) []*Reply {
+	if network, ok := n.network.(Broadcaster); ok {
+		if replies, accepted := network.CallAll(ctx, addresses, request); accepted {
+			return replies
+		}
+	}
+	replies := make([]*Reply, len(addresses))
+	var calls sync.WaitGroup
+	for i, address := range addresses {
+		calls.Go(func() {
+			if reply, err := n.network.Call(ctx, address, request); err == nil {
+				replies[i] = &reply
+			}
+		})
+	}
+	calls.Wait()
+	return replies
 }

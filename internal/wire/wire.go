@@ -35,6 +35,8 @@ type Request struct {
 	Message []byte
 	Bulk    [][]byte // Sent as one run of bytes.
 	Meter   Meter    // Set by the serving Network, if it keeps budgets.
+	// Background asks the server to let other calls go first (background.go).
+	Background bool
 }
 
 // Reply is an encoded answer.
@@ -103,6 +105,7 @@ type Node struct {
 	network  Network
 	cluster  atomic.Uint64
 	handlers map[uint16]Handler // Filled before Listen.
+	credit   *readCredit        // Nil unless it is a client.
 
 	turnedAway atomic.Pointer[time.Time] // When a call last failed with ErrOverloaded.
 }
@@ -178,7 +181,7 @@ func (m Method[Q, R]) CallBulk(ctx context.Context, n *Node, address string, req
 	}
 	n.Sent.Add(m.ID)
 	answer, err := n.network.Call(ctx, address,
-		Request{Method: m.ID, Lane: m.Lane, Cluster: n.Cluster(), Message: message, Bulk: bulk})
+		Request{Method: m.ID, Lane: m.Lane, Cluster: n.Cluster(), Message: message, Bulk: bulk, Background: n.credit.isBackground(m.ID, m.Lane)})
 	if err != nil {
 		if errors.Is(err, context.Canceled) && errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
 			err = context.DeadlineExceeded // A silence limit cancels its context, but is no interrupt.

@@ -23,7 +23,12 @@ import (
 //
 //	verdict   | admitted, revoked, expired or unknown (1) |
 //	frame     | kind (1) | lane (1) | method (2) | call (8) | cluster (8) | n (4) | m (4) | message (n) | bulk (m) |
-const headerSize = 28
+//
+// A request that is to give way has backgroundBit set in its lane.
+const (
+	headerSize    = 28
+	backgroundBit = 0x80
+)
 
 type kind uint8
 
@@ -59,6 +64,7 @@ func tuneSocket(_, _ string, socket syscall.RawConn) (err error) {
 type header struct {
 	kind          kind
 	lane          wire.Lane
+	background    bool
 	method        uint16
 	call, cluster uint64
 	message, bulk int // Lengths.
@@ -66,6 +72,9 @@ type header struct {
 
 func (h header) encode(to []byte) []byte {
 	to = append(to, byte(h.kind), byte(h.lane))
+	if h.background {
+		to[len(to)-1] |= backgroundBit
+	}
 	to = binary.BigEndian.AppendUint16(to, h.method)
 	to = binary.BigEndian.AppendUint64(to, h.call)
 	to = binary.BigEndian.AppendUint64(to, h.cluster)
@@ -89,7 +98,7 @@ func readHeader(reader *bufio.Reader) (header, error) {
 		return header{}, err
 	}
 	h := header{
-		kind: kind(b[0]), lane: wire.Lane(b[1]), method: binary.BigEndian.Uint16(b[2:]),
+		kind: kind(b[0]), lane: wire.Lane(b[1] &^ backgroundBit), background: b[1]&backgroundBit != 0, method: binary.BigEndian.Uint16(b[2:]),
 		call: binary.BigEndian.Uint64(b[4:]), cluster: binary.BigEndian.Uint64(b[12:]),
 		message: int(binary.BigEndian.Uint32(b[20:])), bulk: int(binary.BigEndian.Uint32(b[24:])),
 	}

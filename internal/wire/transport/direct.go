@@ -49,7 +49,7 @@ func (n *Network) CallAll(ctx context.Context, addresses []string, request wire.
 		if !l.conn.takeTurn(ctx) {
 			return replies, true
 		}
-		l.conn.send(ctx, header{kind: kindRequest, method: request.Method, call: calls[i], cluster: request.Cluster}, request.Message)
+		l.conn.send(ctx, header{kind: kindRequest, background: request.Background, method: request.Method, call: calls[i], cluster: request.Cluster}, request.Message)
 	}
 	n.direct.poll(links)
 	for i, l := range links {

@@ -25,13 +25,14 @@ const (
 )
 
 type server struct {
-	ctx     context.Context // Ends with stop.
-	handler wire.Handler
-	trust   *trust // Nil without TLS.
-	running sync.WaitGroup
-	budget  budget
-	lobby   lobby.Lobby
-	desks   desks
+	ctx        context.Context // Ends with stop.
+	handler    wire.Handler
+	trust      *trust // Nil without TLS.
+	running    sync.WaitGroup
+	budget     budget
+	lobby      lobby.Lobby
+	desks      desks
+	background *backgroundLine
 
 	mu    sync.Mutex
 	spare []chan func() // One for each worker that waits.
@@ -58,6 +59,11 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 		cancel()
 		return nil, err
 	}
+	idle, err := newIdleSensor()
+	if err != nil {
+		cancel()
+		return nil, errors.Join(err, listener.Close())
+	}
 	s := &server{ctx: ctx, trust: n.trust, handler: func(ctx context.Context, request wire.Request) wire.Reply {
 		if request.Method == wire.ClockMethod && n.trust != nil {
 			return n.trust.tellTime()
@@ -65,7 +71,11 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 		n.Served.Add(request.Method)
 		return handler(ctx, request)
 	}}
-	s.desks = newDesks()
+	s.desks, s.background = newDesks(), newBackgroundLine()
+	s.running.Go(func() {
+		defer idle.Close()
+		s.background.run(ctx, idle.await)
+	})
 	s.shareDescriptors(lobby.Descriptors())
 	s.running.Go(func() {
 		for backoff := (wire.Backoff{}); ; s.desks.queue() {
@@ -149,6 +159,11 @@ func linger(socket net.Conn) {
 func (s *server) receive(c *caller, h header) error {
 	if err := c.account.pace(c.ctx, h); err != nil {
 		return err
+	}
+	if h.background {
+		if err := s.background.enter(c.ctx); err != nil {
+			return err
+		}
 	}
 	if h.kind == kindCancel && h.message+h.bulk == 0 {
 		c.cancel(h.call)

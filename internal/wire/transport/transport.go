@@ -206,7 +206,7 @@ func (n *Network) Call(ctx context.Context, address string, request wire.Request
 		if l.conn.takeTurn(ctx) {
 			l.sent++
 			p.order.Store(l.sent)
-			h := header{kind: kindRequest, lane: request.Lane, method: request.Method, call: call, cluster: request.Cluster}
+			h := header{kind: kindRequest, lane: request.Lane, background: request.Background, method: request.Method, call: call, cluster: request.Cluster}
 			l.conn.send(ctx, h, request.Message, request.Bulk...)
 			p.written.Store(true)
 		}

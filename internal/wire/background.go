@@ -1,0 +1,68 @@
+package wire
+
+import (
+	"sync"
+	"time"
+)
+
+// When a job starts, thousands of clients read as fast as the servers answer. A server cannot tell those reads
+// from the few lookups with which a save begins, but each client can. So a client that keeps reading, and changes
+// nothing, sends its reads in the background, and a server takes those only when it has nothing else to do.
+// A client that marks none gains nothing that its budget did not allow it. journal/the-crowd.md has the measurements.
+
+const (
+	// A client that has not read for restBetweenRuns has firstReads urgent ones, which is enough for a path.
+	restBetweenRuns = 5 * time.Second
+	firstReads      = 12
+	// Each change earns readsPerChange more, up to maxUrgentReads.
+	readsPerChange = 32
+	maxUrgentReads = 256
+)
+
+// readCredit counts how many urgent reads a client has left in each lane.
+type readCredit struct {
+	mu    sync.Mutex
+	lanes [Bulk + 1]struct {
+		left     int
+		lastRead time.Time
+	}
+}
+
+// ReadInBackground makes the node a client whose long runs of reads give way to others. It must precede any call.
+func (n *Node) ReadInBackground() { n.credit = &readCredit{} }
+
+// isBackground counts a call, and reports whether it should give way. For nil, none does.
+func (c *readCredit) isBackground(method uint16, lane Lane) bool {
+	if c == nil {
+		return false
+	}
+	switch method {
+	case FindPin.ID, HoldPins.ID: // Only the start of a task waits for these.
+		return true
+	case Lookup.ID, Stat.ID, List.ID, Subtree.ID, Renew.ID, RenewAtOnce.ID, Read.ID:
+		return !c.spend(lane)
+	case Commit.ID, Acquire.ID, CreateSnapshot.ID:
+		c.earn()
+	}
+	return false
+}
+
+func (c *readCredit) spend(lane Lane) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l, now := &c.lanes[lane], time.Now()
+	if now.Sub(l.lastRead) >= restBetweenRuns {
+		l.left = max(l.left, firstReads)
+	}
+	had := l.left > 0
+	l.left, l.lastRead = max(l.left-1, 0), now
+	return had
+}
+
+func (c *readCredit) earn() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := range c.lanes {
+		c.lanes[i].left = min(c.lanes[i].left+readsPerChange, maxUrgentReads)
+	}
+}

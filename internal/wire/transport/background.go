@@ -1,0 +1,99 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Go's scheduler has no priorities. If thousands of reads were runnable, each step of a save would wait behind
+// them all. So background calls (wire/background.go) wait in line, where they cost nothing. A few are let
+// in at a time, and the next few only when a processor has run out of work. Each connection has at most one
+// call in that line, and its later frames stay in the socket, so the connections take turns.
+
+const (
+	// batchPerProcessor is how many are let in at a time. A save may wait for so many at each step.
+	batchPerProcessor = 2
+	// One more is let in for each leastPace that the server has been busy, so that other work cannot starve them.
+	leastPace = 500 * time.Microsecond
+)
+
+// backgroundLine is where a server's background calls wait.
+type backgroundLine struct {
+	waiting chan struct{} // Each sends on it.
+	unused  atomic.Int64  // Of the last batch. So many more may pass without waiting.
+}
+
+func newBackgroundLine() *backgroundLine { return &backgroundLine{waiting: make(chan struct{})} }
+
+// enter waits for a call's turn.
+func (l *backgroundLine) enter(ctx context.Context) error {
+	if l.unused.Add(-1) >= 0 {
+		return nil
+	}
+	select {
+	case l.waiting <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// run lets the calls in until the context ends.
+func (l *backgroundLine) run(ctx context.Context, awaitIdle func()) {
+	for busy := time.Duration(0); ; {
+		select {
+		case <-l.waiting:
+		case <-ctx.Done():
+			return
+		}
+		left := batchPerProcessor*runtime.GOMAXPROCS(0) + int(min(busy, time.Second)/leastPace) - 1
+		for left > 0 && l.callNext() {
+			left--
+		}
+		l.unused.Store(int64(left))
+		began := time.Now()
+		awaitIdle()
+		busy = time.Since(began)
+	}
+}
+
+func (l *backgroundLine) callNext() bool {
+	select {
+	case <-l.waiting:
+		return true
+	default:
+		return false
+	}
+}
+
+// idleSensor is an eventfd. Go looks at its descriptors when a processor has nothing to run, and
+// otherwise every 10 ms. So a goroutine that waits for an event of its own making wakes just then.
+type idleSensor struct{ *os.File }
+
+func newIdleSensor() (idleSensor, error) {
+	fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err != nil {
+		return idleSensor{}, os.NewSyscallError("eventfd", err)
+	}
+	return idleSensor{os.NewFile(uintptr(fd), "eventfd")}, nil
+}
+
+// await never reads the counter, which has 64 bits. Every write is a new event.
+func (s idleSensor) await() {
+	raw, _ := s.SyscallConn() // This and Read fail only on a closed file.
+	sent := false
+	_ = raw.Read(func(fd uintptr) bool {
+		if sent {
+			return true
+		}
+		_, errno := briefCall(unix.SYS_WRITE, fd, binary.NativeEndian.AppendUint64(nil, 1))
+		sent = true
+		return errno != 0
+	})
+}
