@@ -8,6 +8,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/replica"
+	"github.com/realmfs/realmfs/internal/process/cache"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -22,6 +23,8 @@ type Service struct {
 	load    func() nodeLoad
 	log     *slog.Logger
 	leader  atomic.Pointer[leader]
+
+	subtrees *keptSubtrees // The node's.
 }
 
 // Dispatcher passes a node's calls to the shards that it hosts.
@@ -30,12 +33,14 @@ type Dispatcher struct {
 	outage func() bool
 	log    *slog.Logger
 	shards sync.Map // From realm.Shard to *Service.
+
+	subtrees *keptSubtrees
 }
 
 // Attach serves a shard from now on.
 func (d *Dispatcher) Attach(group *replica.Group) *Machine {
 	s := &Service{machine: NewMachine(group.ID()), group: group, router: d.router, outage: d.outage, load: d.load, log: d.log.With("shard", group.ID())}
-	s.machine.Origin = group.Origin
+	s.machine.Origin, s.subtrees = group.Origin, d.subtrees
 	group.OnLead(s.lead)
 	d.shards.Store(group.ID(), s)
 	return s.machine
@@ -44,7 +49,7 @@ func (d *Dispatcher) Attach(group *replica.Group) *Machine {
 // Serve makes the router's node answer calls to shards. While outage reports that
 // some Raft group has no leader, no client is blamed for being slow.
 func Serve(router *wire.Router, outage func() bool, log *slog.Logger) *Dispatcher {
-	d := &Dispatcher{router: router, outage: outage, log: log}
+	d := &Dispatcher{router: router, outage: outage, log: log, subtrees: cache.New[subtreeKey, *keptSubtree](keptSubtreeBytes)}
 	handle(d, wire.Lookup, (*leader).lookup)
 	handle(d, wire.Stat, (*leader).stat)
 	handle(d, wire.List, (*leader).list)

@@ -34,14 +34,23 @@ func (l *leader) subtree(ctx context.Context, request *pb.SubtreeRequest) (*pb.S
 	if err := l.catchUp(ctx, request.Snapshot); err != nil {
 		return nil, err
 	}
-	reply := &pb.SubtreeReply{Asked: &pb.ListReply{}}
-	walk := &subtreeWalk{leader: l, at: realm.Position(request.Snapshot), request: request, reply: reply}
-	if err := walk.runFrozen(ctx); err != nil {
+	var key subtreeKey
+	position, err := l.view(request.Snapshot, func(r records.Reader) error {
+		key = l.machine.subtreeKey(scopeOf(ctx, r), request)
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
-	l.permitPages(ctx, reply.Asked)
-	l.permitPages(ctx, reply.Listings...)
-	return reply, wire.Charge(ctx, wire.Cost{Work: walk.work()}) // This may wait, so it follows the caller's turn.
+	if kept := l.findSubtree(key); kept != nil {
+		return kept.reply(position), nil
+	}
+	walk := &subtreeWalk{leader: l, at: realm.Position(request.Snapshot), request: request, reply: &pb.SubtreeReply{Asked: &pb.ListReply{}}}
+	kept, err := walk.runInTurn(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	return kept.reply(position), wire.Charge(ctx, wire.Cost{Work: walk.work()}) // This may wait, so it follows the caller's turn.
 }
 
 // subtreeWalk fills one reply.
@@ -57,29 +66,43 @@ type subtreeWalk struct {
 	entries, skips, climbs, bytes int
 }
 
-// runFrozen reads a frozen state, so that commits go on meanwhile.
-func (w *subtreeWalk) runFrozen(ctx context.Context) error {
+// runInTurn walks only if nobody ahead in the line has left the same answer.
+func (w *subtreeWalk) runInTurn(ctx context.Context, key subtreeKey) (*keptSubtree, error) {
 	l := w.leader
 	leave, err := l.listers.enter(ctx, w.request.Snapshot) // In a launch, all clients read the same snapshot.
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer leave()
 	if err := cmp.Or(ctx.Err(), l.checkReign()); err != nil { // Either may have ended during the wait.
-		return err
+		return nil, err
 	}
+	if kept := l.findSubtree(key); kept != nil {
+		return kept, nil
+	}
+	if key, err = w.runFrozen(ctx); err != nil {
+		return nil, err
+	}
+	l.permitPages(ctx, w.reply.Asked)
+	l.permitPages(ctx, w.reply.Listings...)
+	return l.keepSubtree(key, w.reply), nil
+}
+
+// runFrozen reads a frozen state, so that commits go on meanwhile. It returns the answer's key in that state.
+func (w *subtreeWalk) runFrozen(ctx context.Context) (key subtreeKey, _ error) {
+	l := w.leader
 	var frozen *kv.State
-	w.reply.Crowded = l.listers.waiting(w.request.Snapshot) >= crowdSize
-	w.reply.Position, err = l.view(w.request.Snapshot, func(r records.Reader) error {
+	_, err := l.view(w.request.Snapshot, func(r records.Reader) error {
+		key = l.machine.subtreeKey(scopeOf(ctx, r), w.request)
 		r, frozen = r.FreezeSnapshot(w.at)
 		w.scope = scopeOf(ctx, r.CountingClimbs(&w.climbs))
 		return nil
 	})
 	if err != nil {
-		return err
+		return key, err
 	}
 	w.run()
-	return l.thaw(frozen)
+	return key, l.thaw(frozen)
 }
 
 func (w *subtreeWalk) run() {
