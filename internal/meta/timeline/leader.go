@@ -74,7 +74,8 @@ type leader struct {
 	browsing      sync.Map       // From a credential's serial to its turns in browse.
 	expiries      sync.WaitGroup // Deletions by schedules that wait for promises to run out.
 
-	pinWaits map[realm.Session]time.Duration // Only expirePins uses it.
+	pinWaits  map[realm.Session]time.Duration // Only expirePins uses it.
+	pinChecks pinChecks
 
 	shardLost      atomic.Bool            // Some shard has said that it needs a recovery.
 	recoveryAwaits atomic.Pointer[string] // For people, while one is under way.

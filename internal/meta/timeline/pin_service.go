@@ -39,28 +39,37 @@ func (l *leader) findPin(ctx context.Context, request *pb.FindPinRequest) (*pb.P
 	} else if newest.GetSequence() <= era { // A recovery changes trees in ways of its own.
 		return choice, nil
 	}
+	changed, err := l.pinChecks.share(ctx, newest.Sequence, choice.Position, func(position uint64) (bool, error) {
+		return l.hasChanged(ctx, newest, position)
+	})
+	if err != nil {
+		return nil, wire.Unavailable("a shard has not said whether the tree has changed: %v", err)
+	}
+	// The shards have not watched the directories that the pin disregards, so this caller must not read them either.
+	if !changed && !slices.ContainsFunc(newest.Hidden.Except, func(dir uint64) bool { return !slices.Contains(request.Except, dir) }) {
+		choice.Unchanged = newest.Sequence
+	}
+	return choice, nil
+}
+
+// hasChanged asks a pin's shards whether anything below its directory has changed since it was taken.
+func (l *leader) hasChanged(ctx context.Context, pin *pb.Snapshot, position uint64) (bool, error) {
 	// Another shard can have got a part of the tree only by a change at one of these.
 	var calls errgroup.Group
 	var changed atomic.Bool
-	for _, shard := range newest.Shards {
+	for _, shard := range pin.Shards {
 		calls.Go(func() error {
 			// With the position, the shard first applies its parts of the changes that the timeline has decided.
-			header := &pb.Header{Shard: shard, Position: choice.Position}
-			reply, err := wire.Unchanged.Ask(ctx, l.router, realm.Shard(shard), &pb.UnchangedRequest{Header: header, Dir: request.Dir})
-			if reply.GetSequence() != newest.Sequence {
+			header := &pb.Header{Shard: shard, Position: position}
+			reply, err := wire.Unchanged.Ask(ctx, l.router, realm.Shard(shard), &pb.UnchangedRequest{Header: header, Dir: pin.Dir})
+			if reply.GetSequence() != pin.Sequence {
 				changed.Store(true)
 			}
 			return err
 		})
 	}
-	if err := calls.Wait(); err != nil {
-		return nil, wire.Unavailable("a shard has not said whether the tree has changed: %v", err)
-	}
-	// The shards have not watched the directories that the pin disregards, so this caller must not read them either.
-	if !changed.Load() && !slices.ContainsFunc(newest.Hidden.Except, func(dir uint64) bool { return !slices.Contains(request.Except, dir) }) {
-		choice.Unchanged = newest.Sequence
-	}
-	return choice, nil
+	err := calls.Wait()
+	return changed.Load(), err
 }
 
 func (l *leader) holdPins(ctx context.Context, request *pb.HoldPinsRequest) (*pb.PinHolds, error) {
