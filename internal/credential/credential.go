@@ -3,6 +3,7 @@ package credential
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -13,6 +14,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/realm"
@@ -55,6 +57,8 @@ type Credential struct {
 	Grant
 	Certificate tls.Certificate
 	authority   *x509.Certificate
+	// signed is the certificates whose signatures have been checked. A whole farm may show the same one.
+	signed *sync.Map
 }
 
 // Load reads a credential's file.
@@ -66,7 +70,7 @@ func Load(path string) (*Credential, error) {
 	if len(certificates) != 2 {
 		return nil, fmt.Errorf("%s is not a credential: 'realmfs credential issue' makes one", path)
 	}
-	c := &Credential{authority: certificates[1], Certificate: tls.Certificate{
+	c := &Credential{authority: certificates[1], signed: &sync.Map{}, Certificate: tls.Certificate{
 		Certificate: [][]byte{certificates[0].Raw}, Leaf: certificates[0], PrivateKey: key,
 	}}
 	if c.Grant, err = c.Verify(certificates[0]); err != nil {
@@ -78,8 +82,12 @@ func Load(path string) (*Credential, error) {
 // Verify returns what a peer's certificate grants, if the same authority signed it.
 // Whether it has expired or been revoked is the caller's to judge.
 func (c *Credential) Verify(peer *x509.Certificate) (Grant, error) {
-	if peer.CheckSignatureFrom(c.authority) != nil {
-		return Grant{}, ErrForeign
+	digest := sha256.Sum256(peer.RawTBSCertificate) // All that is signed.
+	if _, known := c.signed.Load(digest); !known {
+		if peer.CheckSignatureFrom(c.authority) != nil {
+			return Grant{}, ErrForeign
+		}
+		c.signed.Store(digest, true) // Only the authority can make this grow.
 	}
 	return decodeGrant(peer)
 }

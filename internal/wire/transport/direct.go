@@ -23,21 +23,29 @@ const (
 	pollFor = 300 * time.Microsecond
 	// maxPause is the most calls that sleep at once. Each vain poll in a row doubles their number.
 	maxPause = 255
+	// worthDialling is how many calls go the ordinary way first. A handshake costs more than a direct link
+	// saves those, and a pinned task makes fewer.
+	worthDialling = 128
 )
 
 // directCaller belongs to the one goroutine that is using the direct links.
 type directCaller struct {
 	sync.Mutex
 	pause, paused int
+	calls         int // Up to worthDialling.
 }
 
-// CallAll implements wire.Broadcaster. It declines while a link is being dialled, and if another call is under way.
+// CallAll implements wire.Broadcaster. It declines at first, while a link is being dialled, and if another call is under way.
 func (n *Network) CallAll(ctx context.Context, addresses []string, request wire.Request) (replies []*wire.Reply, accepted bool) {
 	deadline, hasDeadline := ctx.Deadline()
 	if !hasDeadline || !n.direct.TryLock() {
 		return nil, false
 	}
 	defer n.direct.Unlock()
+	if n.direct.calls < worthDialling {
+		n.direct.calls++
+		return nil, false
+	}
 	links, calls := make([]*link, len(addresses)), make([]uint64, len(addresses))
 	for i, address := range addresses {
 		if links[i], calls[i] = n.begin(peer{address: address, direct: true}, nil); links[i] == nil || !links[i].welcomed.Load() {
