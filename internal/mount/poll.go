@@ -19,7 +19,7 @@ const openPoll = client.MaxAge / 2
 // pollOpenNodes ends with the mount.
 func (f *fileSystem) pollOpenNodes() {
 	var wasOpen map[*node]bool
-	for wire.Sleep(f.ctx, openPoll) == nil {
+	for wire.AwaitTick(f.ctx, openPoll) == nil {
 		isOpen, polled := map[*node]bool{}, map[client.Node][]*node{}
 		for _, n := range f.table.AllOpen() {
 			isOpen[n] = true

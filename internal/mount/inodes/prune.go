@@ -56,7 +56,7 @@ func Prune[N Node[N]](ctx context.Context, table *Table[N], kernel Kernel, exist
 // kernel lets go of nothing.
 func (p pruner[N]) run(ctx context.Context) {
 	var tries, counted int
-	for pause := pruneEvery; wire.Sleep(ctx, pause) == nil; {
+	for pause := pruneEvery; rest(ctx, pause) == nil; {
 		held, made := p.table.Count()
 		tries, counted = min(tries+2*(made-counted), 2*held), made
 		if pause = pruneEvery; held <= p.limit || tries <= 0 {
@@ -67,6 +67,14 @@ func (p pruner[N]) run(ctx context.Context) {
 			tries, pause = tries-len(idle), prunePause
 		}
 	}
+}
+
+// rest lets an idle mount wake once for all its chores.
+func rest(ctx context.Context, pause time.Duration) error {
+	if pause == pruneEvery {
+		return wire.AwaitTick(ctx, pause)
+	}
+	return wire.Sleep(ctx, pause)
 }
 
 // shed takes away names only where that is harmless. Pruning always is, but Linux

@@ -39,7 +39,7 @@ func steerCache(ctx context.Context, cache Cache, least, memory int64, available
 			dropped = 0
 		}
 	}
-	for review(0); most > least && wire.Sleep(ctx, cacheReview) == nil; {
+	for review(0); most > least && wire.AwaitTick(ctx, cacheReview) == nil; {
 		if cached := cache.CachedBytes(); cached > least/2 { // An idle process reads no files.
 			review(cached)
 		}

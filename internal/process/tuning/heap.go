@@ -41,7 +41,7 @@ func (limits GarbageLimits) steer(ctx context.Context) {
 		return
 	}
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for percent := uint64(100); wire.Sleep(ctx, time.Second) == nil; {
+	for percent := uint64(100); wire.AwaitTick(ctx, time.Second) == nil; {
 		metrics.Read(live)
 		// Go collects every two minutes, but only once it has collected at all. Until
 		// then an idle node would fill all the slack that it was given.

@@ -40,7 +40,7 @@ func SteerProcessors(ctx context.Context, least int) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var steering sync.WaitGroup
 	steering.Go(func() {
-		for since, used := time.Now(), cpuTime(); wire.Sleep(ctx, reviewEvery) == nil; {
+		for since, used := time.Now(), cpuTime(); wire.AwaitTick(ctx, reviewEvery) == nil; {
 			now, total := time.Now(), cpuTime()
 			runtime.GOMAXPROCS(p.review(float64(total-used) / float64(now.Sub(since))))
 			since, used = now, total

@@ -27,7 +27,7 @@ var (
 func (t *trust) watchFile(ctx context.Context) {
 	var reminded time.Time
 	var refusal string
-	for wire.Sleep(ctx, reloadEvery) == nil {
+	for wire.AwaitTick(ctx, reloadEvery) == nil {
 		err := t.reload()
 		if err == nil {
 			refusal = ""
