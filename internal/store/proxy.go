@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,12 +20,6 @@ import (
 // journal/hot-data.md has the reasons.
 
 const (
-	// A range of a version is hot once it has been read hotReads times in one hotWindow.
-	hotReads  = 16
-	hotWindow = 2 * time.Second
-	// maxCounted bounds the ranges that are counted in one window.
-	maxCounted = 1 << 14
-
 	// proxyBytes is the memory for a proxy's copies. They are dropped after proxyIdle without a read.
 	proxyBytes = 128 << 20
 	proxyIdle  = time.Minute
@@ -37,31 +30,6 @@ const (
 	// fetchWork is what a client pays for making a store look for a version at its peers, of any size.
 	fetchWork = time.Millisecond
 )
-
-// heat counts the reads of the present window. The zero value is ready.
-type heat struct {
-	mu    sync.Mutex
-	began time.Time
-	reads map[rangeStart]int
-}
-
-// rangeStart includes the offset, so that one client's scattered reads do not add up.
-type rangeStart struct {
-	id     engine.ID
-	offset uint32
-}
-
-// count notes a read, and reports whether what it reads is hot.
-func (h *heat) count(id engine.ID, offset uint32) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if time.Since(h.began) >= hotWindow || len(h.reads) >= maxCounted {
-		h.began, h.reads = time.Now(), map[rangeStart]int{}
-	}
-	key := rangeStart{id, offset}
-	h.reads[key]++
-	return h.reads[key] >= hotReads
-}
 
 // proxy is the copies that a store keeps for the clients that read through it.
 type proxy struct {
@@ -142,8 +110,7 @@ func (c *proxyCopy) read(r engine.Range) (*pb.ReadReply, []byte) {
 	const block = wire.ChecksumBlock
 	length := uint32(len(c.data))
 	from, to := min(r.Offset, length), min(r.Offset+r.Length, length)
-	data := wire.TakeBuffer(int(to - from)) // The transport puts it back in the pool.
-	copy(data, c.data[from:to])
+	data := pooled(c.data[from:to])
 	bit := uint32(1) << (from / block)
 	reply := &pb.ReadReply{Length: length, Hot: c.started.Or(bit)&bit != 0}
 	if from%block == 0 && (to%block == 0 || to == length) {
@@ -163,5 +130,6 @@ func (s *store) proxyLoop(ctx context.Context) {
 			s.proxy.copies.Clear()
 		}
 		seen = reads
+		s.heat.age()
 	}
 }

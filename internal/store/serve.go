@@ -252,9 +252,14 @@ func (s *store) read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadRepl
 	if request.Route == pb.ReadRequest_PROXY {
 		return s.readAsProxy(ctx, id, wanted, request.MapPosition)
 	}
-	hot := s.heat.count(id, request.Offset)
+	hot, kept := s.heat.count(id, wanted)
 	if hot && request.Route == pb.ReadRequest_DIRECT_UNLESS_HOT {
 		return &pb.ReadReply{Hot: true}, nil, nil
+	}
+	// Only clients read in the background. Repair and fsck must learn what the disk has.
+	if kept != nil && wire.IsBackground(ctx) {
+		s.served.Add(1)
+		return kept.reply, pooled(kept.data), nil
 	}
 	give, err := s.reads.take(ctx)
 	if err != nil {
@@ -266,7 +271,9 @@ func (s *store) read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadRepl
 		return nil, nil, err
 	}
 	s.served.Add(1)
-	reply.Hot = hot
+	if reply.Hot = hot; hot {
+		s.heat.keep(id, wanted, reply, data)
+	}
 	return reply, data, nil
 }
 

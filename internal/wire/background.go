@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"context"
 	"sync"
 	"time"
 )
@@ -66,3 +67,8 @@ func (c *readCredit) earn() {
 		c.lanes[i].left = min(c.lanes[i].left+readsPerChange, maxUrgentReads)
 	}
 }
+
+type backgroundKey struct{}
+
+// IsBackground reports whether the call that a handler is serving was sent in the background.
+func IsBackground(ctx context.Context) bool { return ctx.Value(backgroundKey{}) != nil }

@@ -223,6 +223,9 @@ func (m Method[Q, R]) HandleBulk(n *Node, handle func(context.Context, *Q, []byt
 		if (m.Lane == Bulk || m.Work > 0) && call.Meter != nil {
 			ctx = context.WithValue(ctx, meterKey{}, call.Meter)
 		}
+		if call.Background {
+			ctx = context.WithValue(ctx, backgroundKey{}, true)
+		}
 		reply, out, err := handle(ctx, request, in)
 		if err != nil {
 			return Failed(err)
