@@ -166,7 +166,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	}
 	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	node := wire.NewNode(config.Network)
-	node.ReadInBackground()
+	node.ReadInBackground(c.TrustsClocks())
 	c.stores = stores.NewPool(c.ctx, node, c.beatSoon, func() time.Duration { return c.router.Launching() }, config.ForwardAbove)
 	c.stores.GivenUp = c.isGivenUp
 	if err := c.start(ctx, node); err != nil {

@@ -22,6 +22,9 @@ const (
 
 // readCredit counts how many urgent reads a client has left in each lane.
 type readCredit struct {
+	// hasTerms makes renewals urgent. There are then only a few a second, and a late one is of no use.
+	hasTerms bool
+
 	mu    sync.Mutex
 	lanes [Bulk + 1]struct {
 		left     int
@@ -30,7 +33,8 @@ type readCredit struct {
 }
 
 // ReadInBackground makes the node a client whose long runs of reads give way to others. It must precede any call.
-func (n *Node) ReadInBackground() { n.credit = &readCredit{} }
+// It is told whether the client's read leases have terms.
+func (n *Node) ReadInBackground(hasTerms bool) { n.credit = &readCredit{hasTerms: hasTerms} }
 
 // isBackground counts a call, and reports whether it should give way. For nil, none does.
 func (c *readCredit) isBackground(method uint16, lane Lane) bool {
@@ -40,7 +44,9 @@ func (c *readCredit) isBackground(method uint16, lane Lane) bool {
 	switch method {
 	case FindPin.ID, HoldPins.ID: // Only the start of a task waits for these.
 		return true
-	case Lookup.ID, Stat.ID, List.ID, Subtree.ID, Renew.ID, RenewAtOnce.ID, Read.ID:
+	case Renew.ID:
+		return !c.hasTerms && !c.spend(lane)
+	case Lookup.ID, Stat.ID, List.ID, Subtree.ID, RenewAtOnce.ID, Read.ID:
 		return !c.spend(lane)
 	case Commit.ID, Acquire.ID, CreateSnapshot.ID:
 		c.earn()
@@ -70,5 +76,10 @@ func (c *readCredit) earn() {
 
 type backgroundKey struct{}
 
-// IsBackground reports whether the call that a handler is serving was sent in the background.
+// InBackground returns a context for work that is done for a background call, such as its handler.
+func InBackground(ctx context.Context) context.Context {
+	return context.WithValue(ctx, backgroundKey{}, true)
+}
+
+// IsBackground reports whether a context comes from InBackground.
 func IsBackground(ctx context.Context) bool { return ctx.Value(backgroundKey{}) != nil }

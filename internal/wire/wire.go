@@ -224,7 +224,7 @@ func (m Method[Q, R]) HandleBulk(n *Node, handle func(context.Context, *Q, []byt
 			ctx = context.WithValue(ctx, meterKey{}, call.Meter)
 		}
 		if call.Background {
-			ctx = context.WithValue(ctx, backgroundKey{}, true)
+			ctx = InBackground(ctx)
 		}
 		reply, out, err := handle(ctx, request, in)
 		if err != nil {

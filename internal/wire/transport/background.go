@@ -20,13 +20,20 @@ const (
 	// batchPerProcessor is how many are let in at a time. A save may wait for so many at each step.
 	batchPerProcessor = 2
 	// One more is let in for each leastPace that the server has been busy, so that other work cannot starve them.
-	leastPace = 500 * time.Microsecond
+	leastPace = time.Millisecond
+
+	// While crowdLine calls wait, the server also leaves room for the other processes of its machine, such as more stores.
+	crowdLine = 16
+	// A thread that gets its core back within brisk has not had to share it. maxRest bounds the pause if it has.
+	brisk   = 100 * time.Microsecond
+	maxRest = 10 * time.Millisecond
 )
 
 // backgroundLine is where a server's background calls wait.
 type backgroundLine struct {
 	waiting chan struct{} // Each sends on it.
-	unused  atomic.Int64  // Of the last batch. So many more may pass without waiting.
+	length  atomic.Int64
+	unused  atomic.Int64 // Of the last batch. So many more may pass without waiting.
 }
 
 func newBackgroundLine() *backgroundLine { return &backgroundLine{waiting: make(chan struct{})} }
@@ -36,6 +43,8 @@ func (l *backgroundLine) enter(ctx context.Context) error {
 	if l.unused.Add(-1) >= 0 {
 		return nil
 	}
+	l.length.Add(1)
+	defer l.length.Add(-1)
 	select {
 	case l.waiting <- struct{}{}:
 		return nil
@@ -43,6 +52,8 @@ func (l *backgroundLine) enter(ctx context.Context) error {
 		return ctx.Err()
 	}
 }
+
+func (l *backgroundLine) isCrowded() bool { return l.length.Load() >= crowdLine }
 
 // run lets the calls in until the context ends.
 func (l *backgroundLine) run(ctx context.Context, awaitIdle func()) {
@@ -59,7 +70,9 @@ func (l *backgroundLine) run(ctx context.Context, awaitIdle func()) {
 		l.unused.Store(int64(left))
 		began := time.Now()
 		awaitIdle()
-		busy = time.Since(began)
+		if busy = time.Since(began); l.isCrowded() {
+			giveWay()
+		}
 	}
 }
 
@@ -69,6 +82,15 @@ func (l *backgroundLine) callNext() bool {
 		return true
 	default:
 		return false
+	}
+}
+
+// giveWay lets the other threads that want this core go first, and then rests for as long as they took.
+func giveWay() {
+	began := time.Now()
+	_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.
+	if took := time.Since(began); took > brisk {
+		time.Sleep(min(took, maxRest))
 	}
 }
 

@@ -15,9 +15,10 @@ const overtakenAfter = time.Second
 
 // pending is a call that waits for its reply.
 type pending struct {
-	link   *link
-	began  time.Time
-	answer chan wire.Reply // It has room for one.
+	background bool
+	link       *link
+	began      time.Time
+	answer     chan wire.Reply // It has room for one.
 
 	order   atomic.Uint64 // Among the link's requests, as they are sent. It is 0 until its turn.
 	written atomic.Bool   // The socket has taken the whole request.

@@ -32,6 +32,7 @@ type server struct {
 	budget     budget
 	lobby      lobby.Lobby
 	desks      desks
+	anteroom   anteroom
 	background *backgroundLine
 
 	mu    sync.Mutex
@@ -77,6 +78,7 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 		s.background.run(ctx, idle.await)
 	})
 	s.shareDescriptors(lobby.Descriptors())
+	s.anteroom = newAnteroom(s.lobby.Size, s.desks)
 	s.running.Go(func() {
 		for backoff := (wire.Backoff{}); ; s.desks.queue() {
 			if socket, err := listener.Accept(); err == nil {
@@ -142,7 +144,7 @@ func (s *server) serve(socket net.Conn) {
 // accept finds out who is calling.
 func (s *server) accept(ctx context.Context, end context.CancelCauseFunc, socket net.Conn) (*conn, credential.Holder, error) {
 	if s.trust != nil {
-		return s.trust.accept(ctx, end, socket, s.desks)
+		return s.trust.accept(ctx, end, socket, &stranger{desks: s.desks, anteroom: s.anteroom})
 	}
 	c := newConn(socket)
 	return c, credential.Anyone(), readGreeting(c.reader, 0)

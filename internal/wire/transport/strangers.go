@@ -1,9 +1,11 @@
 package transport
 
 import (
+	"crypto/tls"
 	"errors"
 	"net"
 	"runtime"
+	"slices"
 )
 
 // Until its handshake is over a caller has no account. Its descriptor is counted by the
@@ -37,14 +39,45 @@ func (d desks) queue() {
 	<-d
 }
 
+// backgroundProtocol is what a caller names in its first TLS message if it has dialled for a background call.
+const backgroundProtocol = "background"
+
+// anteroom is where such callers wait before they ask for a desk, so that a save's new connection goes ahead of them.
+type anteroom struct {
+	places chan struct{} // Half of the lobby's. Whoever finds none goes straight on, as if it were urgent.
+	exits  chan struct{} // As many as there are desks.
+}
+
+func newAnteroom(lobby int, d desks) anteroom {
+	return anteroom{places: make(chan struct{}, lobby/2), exits: make(chan struct{}, cap(d))}
+}
+
+// pass gives up a caller's desk, and returns when it has one again.
+func (a anteroom) pass(s *stranger) {
+	select {
+	case a.places <- struct{}{}:
+	default:
+		return
+	}
+	s.rise()
+	a.exits <- struct{}{}
+	if len(a.places) >= crowdLine {
+		giveWay()
+	}
+	s.sit()
+	<-a.exits
+	<-a.places
+}
+
 // stranger lies beneath the serving end of TLS. It has a desk from each read until
 // it next uses the socket, and so never while it waits for the caller.
 type stranger struct {
 	net.Conn
-	desks  desks
-	seated bool
-	read   int
-	done   bool // With the handshake.
+	desks    desks
+	anteroom anteroom
+	seated   bool
+	read     int
+	done     bool // With the handshake.
 }
 
 func (s *stranger) Read(p []byte) (int, error) {
@@ -57,8 +90,7 @@ func (s *stranger) Read(p []byte) (int, error) {
 	}
 	n, err := s.Conn.Read(p[:min(len(p), handshakeBytes-s.read)])
 	if s.read += n; n > 0 {
-		s.desks <- struct{}{}
-		s.seated = true
+		s.sit()
 	}
 	return n, err
 }
@@ -66,6 +98,19 @@ func (s *stranger) Read(p []byte) (int, error) {
 func (s *stranger) Write(p []byte) (int, error) {
 	s.rise()
 	return s.Conn.Write(p)
+}
+
+// hello is called by TLS before it computes anything. It leaves the configuration as it is.
+func (s *stranger) hello(said *tls.ClientHelloInfo) (unchanged *tls.Config, _ error) {
+	if slices.Contains(said.SupportedProtos, backgroundProtocol) {
+		s.anteroom.pass(s)
+	}
+	return unchanged, nil
+}
+
+func (s *stranger) sit() {
+	s.desks <- struct{}{}
+	s.seated = true
 }
 
 func (s *stranger) rise() {

@@ -188,7 +188,7 @@ func (n *Network) Call(ctx context.Context, address string, request wire.Request
 		}
 		return s.handler(wire.WithCaller(ctx, n.holder()), request), nil
 	}
-	p := &pending{began: time.Now(), answer: make(chan wire.Reply, 1)}
+	p := &pending{began: time.Now(), answer: make(chan wire.Reply, 1), background: request.Background}
 	to := peer{address: address, lane: request.Lane}
 	if callsPool(n.holder()) == clientCalls {
 		to.heartbeats = request.Method == wire.Heartbeat.ID
@@ -294,6 +294,9 @@ func (n *Network) begin(to peer, p *pending) (l *link, call uint64) {
 	if l = n.links[to]; l == nil || l.ctx.Err() != nil {
 		l = &link{dialled: make(chan struct{}), waiting: map[uint64]*pending{}, ring: make(chan struct{}, 1)}
 		l.ctx, l.end = context.WithCancelCause(n.ctx)
+		if p != nil && p.background {
+			l.ctx = wire.InBackground(l.ctx) // Its handshake gives way too.
+		}
 		n.links[to] = l
 		n.running.Go(func() { n.run(to, l) })
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/wire"
 )
 
 const (
@@ -88,6 +89,9 @@ func (t *trust) config() *tls.Config {
 // credential lapses. The server's verdict is still to be read.
 func (t *trust) dial(ctx context.Context, end context.CancelCauseFunc, established net.Conn) (*conn, error) {
 	config := t.config()
+	if wire.IsBackground(ctx) {
+		config.NextProtos = []string{backgroundProtocol}
+	}
 	// This comes before our own certificate is sent.
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		peer, err := t.first.Verify(state.PeerCertificates[0])
@@ -107,11 +111,12 @@ func (t *trust) dial(ctx context.Context, end context.CancelCauseFunc, establish
 }
 
 // accept makes the serving end of a connection, and tells the caller the verdict.
-func (t *trust) accept(ctx context.Context, end context.CancelCauseFunc, established net.Conn, desks desks) (*conn, credential.Holder, error) {
-	caller := &stranger{desks: desks}
+func (t *trust) accept(ctx context.Context, end context.CancelCauseFunc, established net.Conn, caller *stranger) (*conn, credential.Holder, error) {
+	config := t.config()
+	config.GetConfigForClient = caller.hello
 	c, err := handshake(established, func(beneath net.Conn) *tls.Conn {
 		caller.Conn = beneath
-		return tls.Server(caller, t.config())
+		return tls.Server(caller, config)
 	})
 	caller.finish()
 	if err != nil {
