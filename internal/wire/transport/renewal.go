@@ -63,6 +63,7 @@ func (t *trust) reload() error {
 		return errLapsed
 	}
 	t.own.Store(renewed)
+	t.tickets.Store(newTickets())
 	for end := range t.open {
 		(*end)(errClosed)
 	}

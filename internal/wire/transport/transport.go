@@ -140,6 +140,7 @@ func Open(path string) (*Network, error) {
 		revoked: map[uint64]bool{}, open: map[*context.CancelCauseFunc]uint64{},
 	}
 	n.trust.own.Store(own)
+	n.trust.tickets.Store(newTickets())
 	n.running.Go(func() { n.trust.watchFile(n.ctx) })
 	return n, nil
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -21,6 +22,8 @@ const (
 	handshakeLimit = 30 * time.Second
 	// complainEvery keeps a peer that is refused again and again from filling the log.
 	complainEvery = 10 * time.Second
+	// maxTickets is for how many servers a caller keeps one.
+	maxTickets = 1024
 )
 
 // distrust marks why one end will not talk to the other.
@@ -65,6 +68,7 @@ type trust struct {
 	path      string                 // Of the credential's file.
 	first     *credential.Credential // The one with which this network was opened.
 	own       atomic.Pointer[credential.Credential]
+	tickets   atomic.Pointer[tickets] // Replaced just after own.
 	clock     func() time.Time
 	witnesses witnesses
 
@@ -73,22 +77,35 @@ type trust struct {
 	open    map[*context.CancelCauseFunc]uint64 // Ends a connection to the holder of this serial.
 }
 
+// tickets let a later connection between the same two processes do without their signatures. TLS then gives each
+// end the certificates that the other showed before, and those are judged anew. They last for one credential.
+type tickets struct {
+	key  [32]byte // Of those that this end issues.
+	held tls.ClientSessionCache
+}
+
+func newTickets() *tickets {
+	t := &tickets{held: tls.NewLRUClientSessionCache(maxTickets)}
+	rand.Read(t.key[:])
+	return t
+}
+
 // config leaves checking certificates to us, since a role counts and no host's name.
 // Each end still proves that it has its certificate's key. On a large farm a save
-// often waits for a new connection, so the key exchange is a cheap one; resuming
-// sessions would gain little more (journal/tls.md).
+// often waits for a new connection, so the key exchange is a cheap one (journal/tls.md).
 func (t *trust) config() *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{t.own.Load().Certificate},
 		ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true,
-		CurvePreferences: []tls.CurveID{tls.X25519}, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+		CurvePreferences: []tls.CurveID{tls.X25519}, DynamicRecordSizingDisabled: true,
 	}
 }
 
 // dial makes the calling end of a connection, which end will end if the server's
 // credential lapses. The server's verdict is still to be read.
 func (t *trust) dial(ctx context.Context, end context.CancelCauseFunc, established net.Conn) (*conn, error) {
-	config := t.config()
+	tickets, config := t.tickets.Load(), t.config()
+	config.ClientSessionCache = tickets.held
 	if wire.IsBackground(ctx) {
 		config.NextProtos = []string{backgroundProtocol}
 	}
@@ -103,6 +120,9 @@ func (t *trust) dial(ctx context.Context, end context.CancelCauseFunc, establish
 		if err != nil {
 			return distrust{err}
 		}
+		if state.DidResume && t.tickets.Load() != tickets { // The ticket stands for a credential that has just been replaced.
+			return errClosed
+		}
 		return nil
 	}
 	// This comes after admit. So a renewal during the handshake either ends the connection, or is shown on it.
@@ -112,7 +132,8 @@ func (t *trust) dial(ctx context.Context, end context.CancelCauseFunc, establish
 
 // accept makes the serving end of a connection, and tells the caller the verdict.
 func (t *trust) accept(ctx context.Context, end context.CancelCauseFunc, established net.Conn, caller *stranger) (*conn, credential.Holder, error) {
-	config := t.config()
+	tickets, config := t.tickets.Load(), t.config()
+	config.SetSessionTicketKeys([][32]byte{tickets.key})
 	config.GetConfigForClient = caller.hello
 	c, err := handshake(established, func(beneath net.Conn) *tls.Conn {
 		caller.Conn = beneath
