@@ -45,6 +45,9 @@ const (
 	// saves every few minutes need not dial each time. Their number stays linear in the nodes.
 	fewLinks     = 16
 	fewIdleAfter = 10 * idleAfter
+	// maxClientLinks bounds the connections of a node that serves nothing, as far as those for file data are idle.
+	// A reader of scattered data would otherwise keep one at every store.
+	maxClientLinks = 256
 	// maxBacklog bounds the memos that wait for one connection. More are dropped.
 	maxBacklog = 32 << 20
 )
@@ -73,6 +76,7 @@ type Network struct {
 
 	mu      sync.Mutex
 	links   map[peer]*link
+	begun   uint64             // Counts the calls.
 	lookups map[string]*lookup // By host.
 }
 
@@ -104,6 +108,7 @@ type link struct {
 	firstLookup atomic.Pointer[lookup]
 	sent        uint64      // How many requests have had their turn. The turn guards it.
 	welcomed    atomic.Bool // Set once a direct link is ready.
+	used        uint64      // Network.begun as of its latest call. Network.mu guards it.
 
 	mu       sync.Mutex
 	last     uint64 // The number of the newest call.
@@ -298,9 +303,12 @@ func (n *Network) begin(to peer, p *pending) (l *link, call uint64) {
 		if p != nil && p.background {
 			l.ctx = wire.InBackground(l.ctx) // Its handshake gives way too.
 		}
+		n.makeRoomLocked()
 		n.links[to] = l
 		n.running.Go(func() { n.run(to, l) })
 	}
+	n.begun++
+	l.used = n.begun
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.last++
@@ -308,6 +316,30 @@ func (n *Network) begin(to peer, p *pending) (l *link, call uint64) {
 		p.link, l.waiting[l.last] = l, p
 	}
 	return l, l.last
+}
+
+// makeRoomLocked ends a client's longest idle links for file data, until it may have one more.
+func (n *Network) makeRoomLocked() {
+	for len(n.links) >= maxClientLinks && n.own.Load() == nil {
+		var oldest *link
+		var itsPeer peer
+		for to, l := range n.links {
+			if to.lane == wire.Bulk && (oldest == nil || l.used < oldest.used) && l.isIdle() {
+				oldest, itsPeer = l, to
+			}
+		}
+		if oldest == nil {
+			return
+		}
+		oldest.end(errClosed)
+		delete(n.links, itsPeer)
+	}
+}
+
+func (l *link) isIdle() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.waiting) == 0
 }
 
 // run is the life of a link.

@@ -414,6 +414,28 @@ func TestIdleConnectionsEndSoonerAmongMany(t *testing.T) {
 	}
 }
 
+func TestAClientKeepsOnlyItsLatestConnectionsAndThoseInUse(t *testing.T) {
+	n := New()
+	var links []*link
+	for i := range maxClientLinks + 1 {
+		l, to := &link{used: uint64(i), waiting: map[uint64]*pending{}}, peer{address: fmt.Sprint(i), lane: wire.Bulk}
+		switch l.ctx, l.end = context.WithCancelCause(t.Context()); i {
+		case 0:
+			to.lane = wire.Control
+		case 1:
+			l.waiting[1] = &pending{}
+		}
+		n.links[to], links = l, append(links, l)
+	}
+	defer n.Close()
+	_, _ = n.Call(t.Context(), freeAddress(t), wire.Request{Lane: wire.Bulk})
+	for i, l := range links {
+		if ended := l.ctx.Err() != nil; ended != (i == 2 || i == 3) {
+			t.Errorf("link %d has ended: %t", i, ended)
+		}
+	}
+}
+
 func TestAPeerThatStopsIsReported(t *testing.T) {
 	bothWays(t, func(t *testing.T, n *Network) {
 		address, arrived, gone := freeAddress(t), make(chan struct{}), make(chan string, 1)
