@@ -224,7 +224,7 @@ func TestWhatASessionLeavesOnEveryReplicaIsBounded(t *testing.T) {
 
 func TestACredentialHasABoundedNumberOfSessions(t *testing.T) {
 	inStudio(t, func(s *studio) {
-		const most = 16384
+		const most = 32768
 		a := s.render()
 		var openers sync.WaitGroup
 		var refused atomic.Int64

@@ -24,7 +24,9 @@ import (
 
 const (
 	// maxSessions bounds the sessions of one client credential. Every shard keeps a record of each.
-	maxSessions = 16384
+	maxSessions = 32768
+	// formerMaxSessions is that bound before level.Two.
+	formerMaxSessions = 16384
 	// maxClientName bounds what each session adds to a list of them.
 	maxClientName = 256
 	// maxHoldUp bounds each line about a stuck client.
@@ -39,7 +41,7 @@ func (u update) open(request *pb.OpenSessionRequest) any {
 		return wire.ErrNotYours
 	}
 	if !repeat && u.level() > level.Disk5 && u.hasMostSessions() {
-		return wire.Denied(syscall.EUSERS, "the credential %q has %d sessions already", u.caller.Name, maxSessions)
+		return wire.Denied(syscall.EUSERS, "the credential %q has %d sessions already", u.caller.Name, u.mostSessions())
 	}
 	if !repeat {
 		id = realm.Session(u.next())
@@ -57,9 +59,16 @@ func (u update) open(request *pb.OpenSessionRequest) any {
 	return &pb.OpenSessionReply{Session: uint64(id), Era: u.era()}
 }
 
-// hasMostSessions reports whether the caller's credential has reached maxSessions.
+func (u update) mostSessions() int {
+	if u.level() >= level.Two {
+		return maxSessions
+	}
+	return formerMaxSessions
+}
+
+// hasMostSessions reports whether the caller's credential has reached its bound.
 func (u update) hasMostSessions() bool {
-	if len(u.sessions) < maxSessions || u.caller.GetSerial() == 0 {
+	if len(u.sessions) < u.mostSessions() || u.caller.GetSerial() == 0 {
 		return false
 	}
 	count := 0
@@ -68,7 +77,7 @@ func (u update) hasMostSessions() bool {
 			count++
 		}
 	}
-	return count >= maxSessions
+	return count >= u.mostSessions()
 }
 
 // shorten returns the first bytes of a text, without half a character at the end.

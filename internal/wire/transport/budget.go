@@ -53,7 +53,7 @@ var poolSizes = [pools]struct{ total, account int }{
 	clientCalls:        {1 << 30, 64 << 20},
 	clientBulk:         {1 << 30, 128 << 20},
 	clientHeartbeats:   {512 << 20, 16 << 20},
-	clientConnections:  {1 << 17 * connectionMemory, 1 << 11 * connectionMemory},
+	clientConnections:  {1 << 19 * connectionMemory, 1 << 11 * connectionMemory},
 }
 
 const (

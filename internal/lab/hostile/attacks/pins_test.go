@@ -73,7 +73,7 @@ func TestPinsHoldNoMoreThanABudget(t *testing.T) {
 	}
 	workers.Wait()
 	held := v.liveMiB(leader) - before
-	t.Logf("after %v, %d sessions of the 16,384 that are allowed hold %d MiB at %v, after a collection; its peak was %d MiB",
+	t.Logf("after %v, %d sessions of the 32,768 that are allowed hold %d MiB at %v, after a collection; its peak was %d MiB",
 		time.Since(began).Round(time.Second), made.Load(), held, leader, v.peakMiB(leader))
 	if held > mostMiB {
 		t.Error("a read-only credential at one address has taken more memory than any credential may")

@@ -57,7 +57,7 @@ func TestSessionsHoldNoMoreThanABudget(t *testing.T) {
 			break
 		}
 	}
-	t.Logf("%d sessions of the 16,384 that are allowed sent %d KiB of commits in %v", made, sent>>10, time.Since(began).Round(time.Second))
+	t.Logf("%d sessions of the 32,768 that are allowed sent %d KiB of commits in %v", made, sent>>10, time.Since(began).Round(time.Second))
 	time.Sleep(6 * time.Second) // No call is in progress, and all that waited in memory has been written.
 	for _, node := range v.Nodes(local.Meta) {
 		held := v.liveMiB(node) - before[node]

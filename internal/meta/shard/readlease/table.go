@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/meta/share"
+	"github.com/realmfs/realmfs/internal/process/machine"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -40,18 +41,21 @@ const (
 	slowWindow = time.Minute
 	banTime    = 30 * time.Second
 
-	// maxPerHolder and maxHeld bound the leases of one session and of all. Each takes about 100 bytes.
+	// maxPerHolder bounds the leases of one session. Those of all may take one part in memoryShare of the
+	// machine's memory, at up to leaseBytes each, and number leastRoom in any case.
 	maxPerHolder = 16 << 10
-	maxHeld      = 2 << 20
-	// ownLeases and commonLeases are a credential's share (see package share). A lease counts
+	memoryShare  = 16
+	leaseBytes   = 320
+	leastRoom    = 2 << 20
+	// A credential's share is ownLeases for each session, and half of that room (see package share). A lease counts
 	// until its holder has acknowledged its recall, and has reported its open files since.
-	ownLeases    = 16
-	commonLeases = 1 << 20
+	ownLeases = 16
 )
 
 // Table is safe for concurrent use.
 type Table struct {
 	term uint64 // Raft's.
+	room int    // For leases.
 	hold
 
 	mu       sync.Mutex
@@ -144,8 +148,9 @@ type activity struct {
 
 // New returns the table of a leader that has just been elected in a Raft term.
 func New(term uint64) *Table {
+	room := max(leastRoom, int(machine.Memory()/memoryShare/leaseBytes))
 	t := &Table{
-		term: term, holders: map[realm.Session]*holder{}, shares: share.Ledger{Own: ownLeases, Common: commonLeases},
+		term: term, room: room, holders: map[realm.Session]*holder{}, shares: share.Ledger{Own: ownLeases, Common: room / 2},
 		granted: map[wire.ReadLease]*grantees{}, changing: map[wire.ReadLease]*activity{}, hold: hold{lifted: make(chan struct{})},
 	}
 	if term > 1 {
@@ -249,7 +254,7 @@ func (a *Answer) add(lease wire.ReadLease) bool {
 		return false
 	}
 	if _, has := h.leases[lease]; !has {
-		if len(h.leases) >= maxPerHolder || h.owed() >= maxPerHolder || t.held >= maxHeld || !t.shares.HasRoom(h.session, h.credential) {
+		if len(h.leases) >= maxPerHolder || h.owed() >= maxPerHolder || t.held >= t.room || !t.shares.HasRoom(h.session, h.credential) {
 			return false
 		}
 		if t.granted[lease] == nil {
@@ -626,7 +631,7 @@ func (t *Table) Sweep(ended func(realm.Session) bool) {
 	for session, h := range t.holders {
 		// A session that has ended may not know it, and so may still use its term.
 		gone := ended(session) && now.After(h.termEnd)
-		crowded := t.held >= maxHeld*7/8 || t.shares.Drawn(h.credential) >= t.shares.Common*7/8
+		crowded := t.held >= t.room*7/8 || t.shares.Drawn(h.credential) >= t.shares.Common*7/8
 		if !gone && (!crowded || !h.hasLeft()) {
 			continue
 		}
