@@ -83,3 +83,8 @@ func InBackground(ctx context.Context) context.Context {
 
 // IsBackground reports whether a context comes from InBackground.
 func IsBackground(ctx context.Context) bool { return ctx.Value(backgroundKey{}) != nil }
+
+// IsStep reports whether a method is one of the small reads with which a client follows a path.
+func IsStep(method uint16) bool {
+	return method == Lookup.ID || method == Stat.ID || method == Renew.ID || method == RenewAtOnce.ID
+}

@@ -40,6 +40,7 @@ var ways = []way{
 	{"timeline", 32, (*flood).loadTimeline},
 	{"writes", 128, (*flood).stageObjects},
 	{"reads", 128, (*flood).readObjects},
+	{"lookups", 128, (*flood).lookUp},
 	{"waits", 4096, (*flood).askAhead},
 	{"connections", 4, (*flood).reconnect},
 }
@@ -273,5 +274,12 @@ func (f *flood) askAhead(ctx context.Context, _ *session) error {
 	shard := 1 + rand.Uint32N(f.router.Cluster().Shards)
 	request := &pb.StatRequest{Header: &pb.Header{Shard: shard, Position: math.MaxInt64}}
 	_, err := wire.Stat.Call(ctx, f.router.Node, f.router.Leader(realm.Shard(shard)), request)
+	return err
+}
+
+func (f *flood) lookUp(ctx context.Context, _ *session) error {
+	shard := realm.Ino(f.Filled).Shard()
+	request := &pb.LookupRequest{Header: &pb.Header{Shard: uint32(shard)}, Place: &pb.Place{Dir: f.Filled, Name: []byte("absent")}}
+	_, err := wire.Lookup.Ask(ctx, f.router, shard, request)
 	return err
 }

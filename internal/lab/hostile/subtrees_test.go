@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -293,5 +294,36 @@ func TestASubtreeOfASnapshotShowsNothingHidden(t *testing.T) {
 				t.Errorf("the subtree of %s is %v", path, reply)
 			}
 		}
+	})
+}
+
+func TestAKeptSubtreeGoesOnlyToThoseWhoMaySeeItNow(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		const layer = shot + "/layer"
+		s.ok(s.fs.Mkdir(s.ctx, layer, 0o777), s.fs.WriteFile(s.ctx, layer+"/frame", []byte("pixels")))
+		ino, taken := s.ino(layer), s.snapshot(layer, "v1")
+		ask := func(a *attacker) (*pb.SubtreeReply, error) {
+			header := a.header(ino)
+			header.Position = s.snapshot(far, fmt.Sprint("now", rand.Uint64())).Sequence // So the shard has all that came before.
+			return askShard(a, wire.Subtree, &pb.SubtreeRequest{Header: header, Snapshot: taken.Sequence, Inos: []uint64{ino}, Entries: 100})
+		}
+		permitOf := func(a *attacker) string {
+			reply, err := ask(a)
+			if s.ok(err); len(reply.Listings)+len(reply.Asked.GetInodes()) == 0 {
+				return ""
+			}
+			return string(reply.Listings[0].Maps[0].Objects[0].Version.Permit)
+		}
+		first, second, elsewhere := s.render(), s.attacker("second", s.holder(credential.Render, shot)), s.attacker("far", s.holder(credential.Render, far))
+		if own, other := permitOf(first), permitOf(second); own == "" || other == "" || other == own || permitOf(first) != own || permitOf(elsewhere) != "" {
+			t.Error("a credential lacks its own answer, or has another's")
+		}
+		s.ok(s.fs.Rename(s.ctx, layer, far+"/layer", 0))
+		if permitOf(first) != "" || permitOf(elsewhere) == "" {
+			t.Error("the answers have not followed the directory")
+		}
+		s.ok(s.fs.Rmdir(s.ctx, far+"/layer/.snap/v1"))
+		_, err := ask(elsewhere)
+		s.refused("a subtree of a deleted snapshot", err, syscall.ENOENT)
 	})
 }

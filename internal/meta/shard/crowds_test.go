@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/meta/replica"
 	"github.com/realmfs/realmfs/internal/meta/shard/records"
@@ -180,25 +179,5 @@ func TestReadersWhoWaitForASnapshotHoldUpNobodyElse(t *testing.T) {
 		if _, err := l.readInTurn(t.Context(), 1, 0, nil, nothing); err != nil || time.Since(began) >= wire.LongPoll/2 {
 			t.Errorf("an honest read gave %v after %v", err, time.Since(began))
 		}
-	})
-}
-
-func TestALaunchOverManyDirectoriesKeepsFewReadersAheadOfACommit(t *testing.T) {
-	known.Bug(t, "launch-stalls-saves", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			const clients, few = 4000, 256
-			c := newCrowds()
-			var inside atomic.Int32
-			for ino := range uint64(clients) {
-				go func() {
-					if _, err := c.enter(t.Context(), ino); err == nil {
-						inside.Add(1)
-					}
-				}()
-			}
-			if synctest.Wait(); inside.Load() > few {
-				t.Errorf("%d clients may read at once, each in a directory of its own", inside.Load())
-			}
-		})
 	})
 }

@@ -29,7 +29,7 @@ const (
 	maxRest = 10 * time.Millisecond
 )
 
-// backgroundLine is where a server's background calls wait.
+// backgroundLine is where a server's background calls wait. Nil lets them all pass.
 type backgroundLine struct {
 	waiting chan struct{} // Each sends on it.
 	length  atomic.Int64
@@ -40,7 +40,7 @@ func newBackgroundLine() *backgroundLine { return &backgroundLine{waiting: make(
 
 // enter waits for a call's turn.
 func (l *backgroundLine) enter(ctx context.Context) error {
-	if l.unused.Add(-1) >= 0 {
+	if l == nil || l.unused.Add(-1) >= 0 {
 		return nil
 	}
 	l.length.Add(1)
@@ -53,7 +53,7 @@ func (l *backgroundLine) enter(ctx context.Context) error {
 	}
 }
 
-func (l *backgroundLine) isCrowded() bool { return l.length.Load() >= crowdLine }
+func (l *backgroundLine) isCrowded() bool { return l != nil && l.length.Load() >= crowdLine }
 
 // run lets the calls in until the context ends.
 func (l *backgroundLine) run(ctx context.Context, awaitIdle func()) {

@@ -93,6 +93,8 @@ const (
 	burstQueue = 4 << 20
 	// failureWork is added for a call that fails, which may have waited for seconds first.
 	failureWork = time.Millisecond
+	// maxSpareRead is the size of the largest request that may use the server's spare time.
+	maxSpareRead = 1 << 10
 )
 
 // budget is what the callers of one server hold and owe. The zero value is ready.
@@ -103,6 +105,8 @@ type budget struct {
 	accounts map[accountKey]*account
 	swept    time.Time
 	price    writePrice
+
+	background *backgroundLine // If it is nil, nobody waits there.
 
 	// The last two modest accounts that saved, the latest first. So one is always
 	// another than the account that asks.
@@ -296,12 +300,29 @@ func (a *account) pace(ctx context.Context, h header) error {
 		}
 		b.savers[0] = saver{a, now}
 	}
-	wait := a.spend(a.poolFor(h), frameWork+a.byteWork(h.message, h.bulk, h.method == wire.Write.ID, now), now)
-	b.mu.Unlock()
-	if wait <= 0 {
-		return nil
+	var wait time.Duration
+	if a.readsInSpareTime(h, now) {
+		h.background = true
+	} else {
+		wait = a.spend(a.poolFor(h), frameWork+a.byteWork(h.message, h.bulk, h.method == wire.Write.ID, now), now)
 	}
-	return wire.Sleep(ctx, wait)
+	b.mu.Unlock()
+	if wait > 0 && wire.Sleep(ctx, wait) != nil {
+		return ctx.Err()
+	}
+	if h.background {
+		return b.background.enter(ctx)
+	}
+	return nil
+}
+
+// readsInSpareTime reports whether a frame is a step of a path that the account cannot afford. Many mounts may share an
+// address. Their steps then go in the background, where they hold up no save, and only their bytes are
+// charged. That ends when others need that time too, or when the account is deep in debt. It needs budget.mu held.
+func (a *account) readsInSpareTime(h header, now time.Time) bool {
+	owed := a.full.Sub(now)
+	return a.calls == clientCalls && owed > refillTime*3/4 && owed < 2*refillTime && a.othersSave(now) &&
+		h.kind == kindRequest && wire.IsStep(h.method) && h.message+h.bulk <= maxSpareRead && !a.budget.background.isCrowded()
 }
 
 // admit returns nil if there is no room for the call. If the call is evicted, end ends its

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/credential"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -178,21 +177,19 @@ func TestAGreedyClientIsPacedOnlyWhileOthersSave(t *testing.T) {
 
 // A path of ten steps takes ten turns, each behind whatever the other mounts on the address have asked for.
 func TestAPacedLookupByPathEndsWithinTwentySeconds(t *testing.T) {
-	known.Bug(t, "paced-calls-starve", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			const steps, others = 10, 15_000
-			var b budget
-			mounts, saver, began := b.open(render(1), machine(0)), b.open(render(1), machine(1)), time.Now()
-			for range steps {
-				_ = saver.pace(t.Context(), header{method: wire.Commit.ID})
-				for range others + 1 {
-					_ = mounts.pace(t.Context(), header{method: wire.Lookup.ID})
-				}
+	synctest.Test(t, func(t *testing.T) {
+		const steps, others = 10, 15_000
+		var b budget
+		mounts, saver, began := b.open(render(1), machine(0)), b.open(render(1), machine(1)), time.Now()
+		for range steps {
+			_ = saver.pace(t.Context(), header{method: wire.Commit.ID})
+			for range others + 1 {
+				_ = mounts.pace(t.Context(), header{method: wire.Lookup.ID})
 			}
-			if took := time.Since(began); took > 20*time.Second {
-				t.Errorf("it took %v", took)
-			}
-		})
+		}
+		if took := time.Since(began); took > 20*time.Second {
+			t.Errorf("it took %v", took)
+		}
 	})
 }
 

@@ -25,15 +25,14 @@ const (
 )
 
 type server struct {
-	ctx        context.Context // Ends with stop.
-	handler    wire.Handler
-	trust      *trust // Nil without TLS.
-	running    sync.WaitGroup
-	budget     budget
-	lobby      lobby.Lobby
-	desks      desks
-	anteroom   anteroom
-	background *backgroundLine
+	ctx      context.Context // Ends with stop.
+	handler  wire.Handler
+	trust    *trust // Nil without TLS.
+	running  sync.WaitGroup
+	budget   budget
+	lobby    lobby.Lobby
+	desks    desks
+	anteroom anteroom
 
 	mu    sync.Mutex
 	spare []chan func() // One for each worker that waits.
@@ -72,10 +71,10 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 		n.Served.Add(request.Method)
 		return handler(ctx, request)
 	}}
-	s.desks, s.background = newDesks(), newBackgroundLine()
+	s.desks, s.budget.background = newDesks(), newBackgroundLine()
 	s.running.Go(func() {
 		defer idle.Close()
-		s.background.run(ctx, idle.await)
+		s.budget.background.run(ctx, idle.await)
 	})
 	s.shareDescriptors(lobby.Descriptors())
 	s.anteroom = newAnteroom(s.lobby.Size, s.desks)
@@ -162,11 +161,6 @@ func (s *server) receive(c *caller, h header) error {
 	if err := c.account.pace(c.ctx, h); err != nil {
 		return err
 	}
-	if h.background {
-		if err := s.background.enter(c.ctx); err != nil {
-			return err
-		}
-	}
 	if h.kind == kindCancel && h.message+h.bulk == 0 {
 		c.cancel(h.call)
 		return nil
@@ -204,7 +198,7 @@ func (s *server) receiveMemo(c *caller, h header, meter wire.Meter) error {
 
 // receiveCall releases the bill once the call is over.
 func (s *server) receiveCall(c *caller, h header, bill *bill) error {
-	request := wire.Request{Method: h.method, Lane: h.lane, Cluster: h.cluster, Message: make([]byte, h.message), Meter: bill}
+	request := wire.Request{Method: h.method, Lane: h.lane, Cluster: h.cluster, Message: make([]byte, h.message), Meter: bill, Background: h.background}
 	var bulk []byte
 	if h.bulk > 0 {
 		bulk = wire.TakeBuffer(h.bulk)

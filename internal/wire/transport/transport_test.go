@@ -347,8 +347,7 @@ func FuzzConnection(f *testing.F) {
 	f.Fuzz(func(t *testing.T, frames []byte) {
 		socket := func() net.Conn { return script{in: strings.NewReader(greeting + string(frames))} }
 		ctx, stop := context.WithCancel(t.Context())
-		s := &server{ctx: ctx, handler: echo, background: newBackgroundLine()}
-		s.running.Go(func() { s.background.run(ctx, func() {}) })
+		s := &server{ctx: ctx, handler: echo}
 		s.serve(socket())
 		stop()
 		s.dismiss()
