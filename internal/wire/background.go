@@ -63,6 +63,9 @@ func (c *readCredit) spend(lane Lane) bool {
 	}
 	had := l.left > 0
 	l.left, l.lastRead = max(l.left-1, 0), now
+	if !had { // Whoever reads that much metadata is a job, and its data can wait too.
+		c.lanes[Bulk].left, c.lanes[Bulk].lastRead = 0, now
+	}
 	return had
 }
 
