@@ -8,12 +8,18 @@ guesses. Figures are as they were measured then; [docs/](../docs/) has the prese
 | The idea | [why a commit](why-a-commit.md), [who decides a clone](who-decides-a-clone.md), [how a shard keeps the past](key-layout.md), [trimming in any order](trimming-in-any-order.md), [who counts copies](who-counts-copies.md), [open files](open-files.md) |
 | Metadata | [recovery](raft-recovery.md), [eras, after a forced recovery](eras.md), [a Raft commit](raft-commit-path.md), [what a call costs](metadata-speed.md), [the servers' CPU](server-cpu.md), [the timeline's trade-offs](timeline-trade-offs.md), [growing](growing-the-metadata.md), [spreading shots](spreading-shots.md), [comparing the replicas](comparing-replicas.md), [backups](backups.md), [its shape](the-shape-of-a-commit.md), [a lost leader](lost-leader.md), [an absent meta](an-absent-meta.md) |
 | Stores | [the disk engine](store-engine.md), [the trash](trash.md), [repair](store-repair.md), [repair that always finishes](repair-that-finishes.md), [placing by bytes](placing-by-bytes.md), [lost versions](lost-versions.md), [moving data, and restarts](moving-data.md), [what a write costs](store-costs.md), [hot data](hot-data.md), [forwarding](forwarding.md), [stores that are away](stores-that-are-away.md), [large stores](large-stores.md), [an index on another disk](index-on-another-disk.md), [the servers' caches](server-caches.md), [the way of the bytes](way-of-the-bytes.md) |
+| Fences | [a fence that needs no operator](tasks-after-a-fence.md) |
 | Clients | [the log](client-log.md), [its own package](write-log.md), [the backlog](client-backlog.md), [after a fence](after-a-fence.md), [what a save waits for](save-path.md), [small files and the tail](small-files-and-the-tail.md), [the slowest saves](slowest-saves.md), [what a mount costs](mount-costs.md), [the write path's trade-offs](write-trade-offs.md), [the kernel's caches](kernel-caches.md), [its size and pages of a changing file](page-cache.md), [the transport](transport.md), [mappings and whole writes](mappings.md), [no names in the kernel](no-names-in-the-kernel.md), [read leases](read-leases.md), [checking them](checking-read-leases.md), [how the mount reaches itself](private-copy.md), [finding the end of a write](marker.md), [a save beside a stream](beside-a-stream.md), [a cache on disk](disk-cache.md), [answering from the cache](cached-requests.md), [polling the device](polling-the-device.md), [paths without leases](paths-without-leases.md), [one round trip for a call](one-round-trip.md), [the reader and the tree](reader-and-tree.md), [mappers as writers](mapped-writers.md), [a second reading of these](reading-the-new-mount.md), [the calls of a small file](kept-leases.md), [pinned tasks](pinned-tasks.md), [their hidden snapshots](hidden-snapshots.md), [taking turns](taking-turns.md) |
 | Cold reads | [snapshots and small files](reading-snapshots-cold.md), [streams, tiles and the size of the cache](streams-and-tiles.md) |
+| Cold data | [erasure coding](erasure-coding.md) |
+| Security | [TLS and credentials](tls.md), [hostile clients](authorisation.md), [bounding one command](bounded-commands.md), [budgets for clients](budgets.md), [control commands](control-commands.md) |
+| Stores | [the disk engine](store-engine.md), [the trash](trash.md), [repair](store-repair.md), [repair that always finishes](repair-that-finishes.md), [placing by bytes](placing-by-bytes.md), [lost versions](lost-versions.md), [moving data, and restarts](moving-data.md), [what a write costs](store-costs.md), [hot data](hot-data.md), [forwarding](forwarding.md), [the way of the bytes](way-of-the-bytes.md), [stores that are away](stores-that-are-away.md) |
+| Clients | [the log](client-log.md), [its own package](write-log.md), [the backlog](client-backlog.md), [after a fence](after-a-fence.md), [what a save waits for](save-path.md), [small files and the tail](small-files-and-the-tail.md), [the slowest saves](slowest-saves.md), [what a mount costs](mount-costs.md), [the write path's trade-offs](write-trade-offs.md), [the kernel's caches](kernel-caches.md), [its size and pages of a changing file](page-cache.md), [the transport](transport.md), [mappings and whole writes](mappings.md), [no names in the kernel](no-names-in-the-kernel.md), [read leases](read-leases.md), [checking them](checking-read-leases.md), [how the mount reaches itself](private-copy.md), [finding the end of a write](marker.md), [a save beside a stream](beside-a-stream.md), [taking turns](taking-turns.md), [a cache on disk](disk-cache.md), [answering from the cache](cached-requests.md), [polling the device](polling-the-device.md), [paths without leases](paths-without-leases.md), [the reader and the tree](reader-and-tree.md), [mappers as writers](mapped-writers.md), [a second reading of these](reading-the-new-mount.md) |
+| Security | [TLS and credentials](tls.md), [hostile clients](authorisation.md), [bounding one command](bounded-commands.md), [budgets for clients](budgets.md), [pacing by the disk](pacing-by-the-disk.md), [control commands](control-commands.md) |
 | Security | [TLS and credentials](tls.md), [hostile clients](authorisation.md), [bounding one command](bounded-commands.md), [budgets for clients](budgets.md), [control commands](control-commands.md), [pacing by the disk](pacing-by-the-disk.md) |
 | Supervisors | [rollback, clones and diffs](rollback.md), [a rollback and its writers](rollback-and-writers.md), [unfinished frames](unfinished-frames.md), [schedules and space](schedules-and-space.md), [the console](console.md), [its pictures and verdicts](pictures-and-verdicts.md), [quotas](quotas.md), [safe to review](safe-to-review.md), [mixed takes](mixed-takes.md), [their second reading](reading-takes-and-absences.md) |
 | Operations | [installing and watching](installing-and-watching.md), [who is busy](top.md), [a parallel copier](sync.md), [a quicker switch](quicker-switch.md), [format levels](format-levels.md), [rolling upgrades](rolling-upgrades.md), [old disks](old-disks.md), [a second reading of the servers](reading-the-servers.md) |
-| Proof | [every bug found](bugs.md), [changes to the fault tests](test-changes.md), [the history checker](history-checker.md), [its campaigns](campaigns.md), [checking holds, schedules, frames and links](checking-supervisors-tools.md), [checking what an operator relies on](checking-an-operator.md), [checking the mount](checking-the-mount.md), [the simulation](simulation.md), [health and fsck](health-and-fsck.md), [the benchmark](benchmark.md), [the whole farm](the-whole-farm.md), [a job launch](job-launch.md), [what grew in the soak](what-grew.md), [noise, and background work](background-work.md), [how it gives way](giving-way.md), [the time that tests take](test-time.md), [one command for the check](checking-the-promises.md) |
+| Proof | [every bug found](bugs.md), [changes to the fault tests](test-changes.md), [the history checker](history-checker.md), [its campaigns](campaigns.md), [checking holds, schedules, frames and links](checking-supervisors-tools.md), [checking what an operator relies on](checking-an-operator.md), [checking the mount](checking-the-mount.md), [the simulation](simulation.md), [health and fsck](health-and-fsck.md), [the benchmark](benchmark.md), [the whole farm](the-whole-farm.md), [a job launch](job-launch.md), [the crowd](the-crowd.md), [what grew in the soak](what-grew.md), [noise, and background work](background-work.md), [how it gives way](giving-way.md), [the time that tests take](test-time.md), [one command for the check](checking-the-promises.md) |
 | Measuring | [comparing with the peers](comparing-with-peers.md), [past measurements](past-measurements.md) |
 
 ## Bugs
@@ -168,6 +174,8 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A late answer could hide a new quota on an open file](bug-late-answer-calls-off-a-question-about-a-quota.md) | Fixed |
 | [Two listings seemed stale on machines whose clocks were 30 ms apart](bug-listings-stale-under-skew.md) | No bug |
 | [With TLS, one long write gets ENOSPC though it fits](bug-long-write-exceeds-its-share.md) | Fixed |
+| [A mount without a trusted clock took two system calls for one](bug-two-calls-are-taken-for-one.md) | Fixed, but for a limit |
+| [After a rollback, a mapped writer's close gave EIO, and not ESTALE](bug-mapped-writer-gets-eio-after-a-rollback.md) | Fixed |
 | [`link` said that its source was missing, when that had only been replaced](bug-mount-link-misses-a-replaced-source.md) | A limit |
 | [A splice was taken for a part of its thread's next write](bug-mount-splice-taken-for-a-write.md) | Fixed |
 | [A snapshot had half of a write that had waited for the top](bug-mount-wait-for-the-top-cuts-a-write.md) | Fixed |
@@ -227,10 +235,11 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A meta that lost power during its first start never started again](bug-meta-stopped-in-its-first-start.md) | Fixed |
 | [A stat or an open of a file that had grown could not be killed while the stores were away](bug-mount-killed-stat-waits-for-a-page.md) | Fixed |
 | [A load from the last page of a file that another mount had shortened hung, beside fstat or write](bug-mount-last-page-of-a-shrunk-file-hangs.md) | Fixed |
+| [The pruner could take a pinned task's binds away, once a live directory above them was removed](bug-pruner-drops-a-view.md) | Fixed |
 | [A snapshot waited for a whole cp, if its target was renamed meanwhile](bug-mount-long-copy-holds-up-snapshots.md) | Fixed |
 | [A file with links below very many directories holds up its shard at each change](bug-one-search-is-never-split.md) | Open |
 | [An overload of hundreds of stores went on after its load had ended](bug-overloaded-stores-never-recover.md) | Fixed |
-| [Mounts that share an address and use up its budget wait minutes for a `stat`](bug-paced-calls-starve.md) | Partly fixed |
+| [Mounts that share an address and use up its budget wait minutes for a `stat`](bug-paced-calls-starve.md) | Fixed |
 | [A drain never ended if its spare had once been given a dead meta's seat, and lost it](bug-raft-former-heir-never-copies-again.md) | Fixed |
 | [Two dead metas of a crew of five were never replaced, though two spares had their seats](bug-raft-two-heirs-wait-for-each-other.md) | Fixed |
 | [A rollback of one name could freeze a whole tree above it, and void its writers' leases](bug-rollback-of-a-name-freezes-a-tree.md) | Fixed |
@@ -250,7 +259,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [`fsck` could run a meta out of memory](bug-fsck-fills-a-meta.md) | Fixed |
 | [A farm that fills its share of a server's memory gets almost no answers](bug-full-share-answers-nobody.md) | Fixed |
 | [With TLS, a busy client's heartbeats waited behind its paced probes and cancellations](bug-heartbeat-waits-behind-a-paced-frame.md) | Fixed |
-| [When thousands of mounts start a job, other nodes' saves stall](bug-launch-stalls-saves.md) | Partly fixed |
+| [When thousands of mounts start a job, other nodes' saves stall](bug-launch-stalls-saves.md) | Fixed |
 | [Listing a directory in a snapshot holds up commits for all its names of other times](bug-listing-a-snapshot-stops-commits.md) | Fixed |
 | [Naming the files of a lost version can take all of a meta node's memory](bug-locate-holds-every-use.md) | Fixed |
 | [A meta behind a slow link never catches up, and an heir never gets its seat's data](bug-meta-copy-collapses-on-a-slow-link.md) | Fixed |
@@ -313,7 +322,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [One user of a mount takes all the schedules](bug-one-user-takes-all-schedules.md) | Fixed |
 | [A report of deep open files costs a shard far more than it is charged](bug-report-of-deep-files-is-undercharged.md) | Fixed |
 | [Spilled pins kept other credentials' removed files, and an ended session kept its pins](bug-security-spilled-pins-keep-others-files.md) | Fixed |
-| [A hostile machine can keep the stuck mounts of its credential from being listed or reset](bug-stuck-client-is-not-listed.md) | Open |
+| [A hostile machine can keep the stuck mounts of its credential from being listed or reset](bug-stuck-client-is-not-listed.md) | A limit |
 
 | Others | State |
 |---|---|

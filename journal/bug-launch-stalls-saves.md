@@ -1,6 +1,6 @@
 # When thousands of mounts start a job, other nodes' saves stall
 
-**State** Partly fixed.
+**State** Fixed, in two steps. The last paragraph has the second.
 
 **Kind** Hangs and crashes.
 
@@ -29,15 +29,17 @@ The median save of another client took 1.1 and 1.2 s, in two runs. We built one 
 A save begins with lookups, and each of those waits for the whole line. The leader cannot tell them from the launch's. Letting recent writers go first would not do: a render node saves once in many minutes, and one that starts a task has often just saved.
 
 **Test** `TestALaunchKeepsFewReadersAheadOfACommit` in `internal/meta/shard` counts the readers who hold the state at once. `TestAReaderInLineIsNotAnsweredByADeposedLeader` and `TestALaunchRunsFewReadsAtOnceAndOthersGoPastIt` are beside it.
-`TestALaunchOverManyDirectoriesKeepsFewReadersAheadOfACommit` shows what is left, and is expected to fail.
+`TestALaunchOverManyDirectoriesKeepsFewReadersAheadOfACommit` showed what was left.
 
 **Cost** A shard's crowded reads use one core, and one that misses the cache delays the others. 256 clients without leases that stat one path made 11,500 and 19,200 calls of `Stat` a second, against 15,200 and 14,900 before, with the servers on four cores.
 With many more cores the old code may well be faster. No format changes.
-
-**Known issue** If thousands of mounts each read a different directory at the same instant, other nodes' saves on that shard may wait for them. Stagger the start of such a job.
 
 **Attack** A second reader found nothing, by reading. The barrier still lies inside the call, so a paused leader's late answer is no different from a slow reply, and so is its pin.
 A client counts its term from before it asks, which is before the barrier, and so before a successor's grace begins. Nothing waits during a turn but for the shard's state, the shared turn, or a map that another running reader is filling.
 An inode's turn is always taken before the shared one. No leader was paused to try this.
 A hostile client can lengthen the shared line by crowding many inodes, which need not exist. Each crowded honest read then waits for one read of each of its calls at most. That was not measured.
 The new order also [keeps waiting reads from holding turns](bug-security-reader-locks-everybody-out.md), which was run.
+
+**The second fix** The leader cannot tell a save's lookups from a launch's, but the client can. Calls now have [priorities](the-crowd.md), and the transport lets reads in
+only as processors fall idle, whatever they are about. The marked test moved to `internal/wire/transport/background_test.go`, where that line is. Saves no longer stall,
+but [they are still slower](../docs/scale.md#a-crowd-on-one-machine) in a launch than the target allows.

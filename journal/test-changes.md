@@ -987,7 +987,31 @@ Somebody who wrote none of them read these changes, and `verdicts.go` and `judge
 - A scenario's call that may wait for an earlier writer has no time limit at all once that mount is faulted during it, however briefly. Only a call that never returns is noticed.
 - A snapshot with `--flush` is excused in the same way by a fault of any mount.
 
+## No mount is reset
+
+| Change | Why it is as strict |
+|---|---|
+| `realmfs torture` no longer resets the mount in a container, and the count of such resets is gone | A mount that stays stuck now fails the run, by its unexplained EIO. The load, faults, limits and seeds are the same. |
+| `TestAStuckClientCanBeResetThoughAFellowHasTakenTheShare`, which was expected to fail, is gone | It is [a limit](bug-stuck-client-is-not-listed.md). A new test resets a client that no server lists. |
+| The cases of `TestAnErrorThatNoProgramReceivesReportsNoLoss` also run on a mount in a container | They are unchanged. |
+| Two planted bugs, `p1-loss-is-silent` and `pin-hides-lost-writes`, follow the new code | Each also removes the new report by a task's failure. |
+## Erasure coding
+
+- `Tidy` expects, for a version with a label, exactly the pieces of its stripe and no copy. It also wants the label true, and no coding backlog. Without coding it checks what it did.
+- The bodies of `TestRecoveries` and `TestBackups` take options, so that `TestCodedRecoveries` and `TestCodedBackups` can share them. Their seeds, loads and checks are unchanged.
+- `TestCoding`, the other tests in `sim/coding*_test.go`, `torture --erasure` and the planted bugs `coding-*.patch` are new. The whole check has one more run, at its end, so no other run's seed moves.
+- Three planted bugs were missed at first, since spare pieces and the trash made up for them. `TestAStripeStaysWholeUntilItsSuccessorIsSealed` now lets no piece be staged, and `TestPiecesWaitForALateSeal` counts the bytes before the seal.
+- The test of roles admits `SetCoding` and `FindStripe` for administrators. The stores of placement's tests also report columns.
+- The second reader checked the entries above, and added `sim/coding_recovery_test.go`. `TestARecoveryThatForgetsStripesLosesNoData` shares its set-up with those, unchanged. The tests with a `coldStore` run in parallel.
 ## Rolling upgrades
 
 - `realmfs torture` has the new rounds `upgrade` and `upgrade-kills`, which are played only when named, and the judge has the alarm "upgrade" for them. No older round, rule or limit has changed.
 - The test of roles admits `UpgradeStatus` for supervisors, and `FinishUpgrade` for administrators. The hostile client can now fill an `int32`, since `OpenSession` has one.
+
+## The crowd
+
+- `TestALaunchOverManyDirectoriesKeepsFewReadersAheadOfACommit` was marked, and looked at the shard's lines. The fix is in the transport, so the test moved there. It has the same 4,000 clients, and allows two for each processor where it allowed 256.
+- `TestAPacedLookupByPathEndsWithinTwentySeconds` lost only its mark.
+- Two tests follow limits that were doubled: `TestACredentialHasABoundedNumberOfSessions` opens 32,768 sessions, and `TestACredentialOnManyMachinesLeavesHalfOfEachPool` has 64 machines.
+- `realmfs bench --scenario hostile` has one more flood, `lookups`, which is also part of `everything`.
+- The planted bugs `pin-asks-one-shard`, `pin-disregards-for-all` and `recalls-pile-up` follow renamed variables, and plant the same bugs.

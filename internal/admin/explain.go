@@ -140,6 +140,8 @@ func (s *survey) explainStores(cluster *placement.Map) {
 	s.explainExposure(cluster)
 	s.explainDomains(cluster)
 	s.explainRoom(cluster)
+	s.explainSets(cluster)
+	s.explainSpares()
 	s.explainMoves(cluster)
 }
 

@@ -66,6 +66,7 @@ func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (in
 func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	r.attribute(in.Fh)
 	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		r.dropPrivileges()
 	}
@@ -78,9 +79,9 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 	}
 	if in.WriteFlags&fuse.WRITE_CACHE == 0 {
 		r.noteWrite(in, err)
-	} else if client.Errno(err) == syscall.EIO {
-		// Told of this, the kernel would fail the next fsync or close without asking, and the
-		// mount could not know that a program has heard. The client fails those itself.
+	} else {
+		// Told of an error, the kernel would fail the next fsync or close without asking, and the close with EIO whatever
+		// the cause. The mount could not know that a program has heard, either. So the client fails those calls itself.
 		return uint32(len(data)), fuse.OK
 	}
 	if err != nil {

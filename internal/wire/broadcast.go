@@ -19,7 +19,7 @@ func (m Method[Q, R]) CallAll(ctx context.Context, n *Node, addresses []string, 
 	if err != nil {
 		return replies
 	}
-	call := Request{Method: m.ID, Cluster: n.Cluster(), Message: message, Background: n.credit.isBackground(m.ID, m.Lane)}
+	call := Request{Method: m.ID, Cluster: n.Cluster(), Message: message, Priority: n.credit.priorityOf(m.ID, m.Lane)}
 	for i, answer := range n.callAll(ctx, addresses, call) {
 		switch n.Sent.Add(m.ID); {
 		case answer == nil:

@@ -33,7 +33,6 @@ type rig struct {
 	early    atomic.Bool // A mount that starts now does not wait for the servers.
 	auditing atomic.Bool // The load has stopped.
 	played   []string    // The rounds so far. Only playRounds writes it.
-	resets   int         // Only resetContainedMount writes it.
 	emptied  bool
 	backup   backedUp // Zero without one. Only a round writes it.
 
@@ -136,6 +135,9 @@ func (r *rig) start(ctx context.Context) error {
 	}
 	if !r.heal(ctx) {
 		return errors.New("the new cluster did not become healthy")
+	}
+	if r.config.Erasure {
+		return r.command(ctx, "erasure", "enable", "--after", "1s")
 	}
 	return nil
 }

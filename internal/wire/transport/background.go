@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/wire"
 )
 
 // Go's scheduler has no priorities. If thousands of reads were runnable, each step of a save would wait behind
-// them all. So background calls (wire/background.go) wait in line, where they cost nothing. A few are let
+// them all. So calls that are not urgent (wire/priority.go) wait in line, where they cost nothing. A few are let
 // in at a time, and the next few only when a processor has run out of work. Each connection has at most one
 // call in that line, and its later frames stay in the socket, so the connections take turns.
 
@@ -21,6 +23,8 @@ const (
 	batchPerProcessor = 2
 	// One more is let in for each leastPace that the server has been busy, so that other work cannot starve them.
 	leastPace = time.Millisecond
+	// Background calls get one turn in so many, however many others wait.
+	backgroundShare = 4
 
 	// While crowdLine calls wait, the server also leaves room for the other processes of its machine, such as more stores.
 	crowdLine = 16
@@ -29,24 +33,31 @@ const (
 	maxRest = 10 * time.Millisecond
 )
 
-// backgroundLine is where a server's background calls wait. Nil lets them all pass.
+// backgroundLine is where a server's calls wait unless they are urgent. Nil lets them all pass.
 type backgroundLine struct {
-	waiting chan struct{} // Each sends on it.
-	length  atomic.Int64
-	unused  atomic.Int64 // Of the last batch. So many more may pass without waiting.
+	soon, later chan struct{} // Each sends on one of these, by its priority.
+	length      atomic.Int64
+	called      int          // Only run uses it.
+	unused      atomic.Int64 // Of the last batch. So many more may pass without waiting.
 }
 
-func newBackgroundLine() *backgroundLine { return &backgroundLine{waiting: make(chan struct{})} }
+func newBackgroundLine() *backgroundLine {
+	return &backgroundLine{soon: make(chan struct{}), later: make(chan struct{})}
+}
 
 // enter waits for a call's turn.
-func (l *backgroundLine) enter(ctx context.Context) error {
-	if l == nil || l.unused.Add(-1) >= 0 {
+func (l *backgroundLine) enter(ctx context.Context, priority wire.Priority) error {
+	if l == nil || priority == wire.Urgent || l.unused.Add(-1) >= 0 {
 		return nil
 	}
 	l.length.Add(1)
 	defer l.length.Add(-1)
+	waiting := l.later
+	if priority == wire.Soon {
+		waiting = l.soon
+	}
 	select {
-	case l.waiting <- struct{}{}:
+	case waiting <- struct{}{}:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
@@ -59,7 +70,8 @@ func (l *backgroundLine) isCrowded() bool { return l != nil && l.length.Load() >
 func (l *backgroundLine) run(ctx context.Context, awaitIdle func()) {
 	for busy := time.Duration(0); ; {
 		select {
-		case <-l.waiting:
+		case <-l.soon:
+		case <-l.later:
 		case <-ctx.Done():
 			return
 		}
@@ -76,13 +88,20 @@ func (l *backgroundLine) run(ctx context.Context, awaitIdle func()) {
 	}
 }
 
+// callNext reports false if nobody waits.
 func (l *backgroundLine) callNext() bool {
-	select {
-	case <-l.waiting:
-		return true
-	default:
-		return false
+	order := [...]chan struct{}{l.soon, l.later}
+	if l.called++; l.called%backgroundShare == 0 {
+		order[0], order[1] = l.later, l.soon
 	}
+	for _, waiting := range order {
+		select {
+		case <-waiting:
+			return true
+		default:
+		}
+	}
+	return false
 }
 
 // giveWay lets the other threads that want this core go first, and then rests for as long as they took.

@@ -22,7 +22,7 @@ func TestALaunchOverManyDirectoriesKeepsFewReadersAheadOfACommit(t *testing.T) {
 		var inside atomic.Int32
 		for i := range clients {
 			go func() {
-				if b.open(render(1), machine(i)).pace(t.Context(), header{method: wire.Lookup.ID, background: true}) == nil {
+				if b.open(render(1), machine(i)).pace(t.Context(), header{method: wire.Lookup.ID, priority: wire.Background}) == nil {
 					inside.Add(1)
 				}
 			}()
@@ -32,6 +32,17 @@ func TestALaunchOverManyDirectoriesKeepsFewReadersAheadOfACommit(t *testing.T) {
 		}
 		if err := b.open(render(1), machine(0)).pace(t.Context(), header{method: wire.Commit.ID}); err != nil { // A wait would be a deadlock.
 			t.Error(err)
+		}
+		var saving atomic.Bool
+		go func() {
+			saving.Store(b.open(render(1), machine(0)).pace(t.Context(), header{method: wire.Lookup.ID, priority: wire.Soon}) == nil)
+		}()
+		for range 2 {
+			synctest.Wait()
+			idle <- struct{}{}
+		}
+		if synctest.Wait(); !saving.Load() {
+			t.Error("the first lookup of a save waits for the launch")
 		}
 		close(idle)
 		if synctest.Wait(); inside.Load() != clients {
@@ -60,7 +71,7 @@ func TestAClientReadsInTheBackgroundUntilItChangesSomething(t *testing.T) {
 	bothWays(t, func(t *testing.T, n *Network) {
 		address, server, client := freeAddress(t), wire.NewNode(n), wire.NewNode(n)
 		wire.Stat.Handle(server, func(ctx context.Context, _ *pb.StatRequest) (*pb.StatReply, error) {
-			return &pb.StatReply{Crowded: wire.IsBackground(ctx)}, nil
+			return &pb.StatReply{Crowded: wire.PriorityOf(ctx) == wire.Background}, nil
 		})
 		serveOn(t, n, address, server.Serve)
 		client.ReadInBackground(false)

@@ -53,7 +53,7 @@ var poolSizes = [pools]struct{ total, account int }{
 	clientCalls:        {1 << 30, 64 << 20},
 	clientBulk:         {1 << 30, 128 << 20},
 	clientHeartbeats:   {512 << 20, 16 << 20},
-	clientConnections:  {1 << 19 * connectionMemory, 1 << 11 * connectionMemory},
+	clientConnections:  {1 << 18 * connectionMemory, 1 << 11 * connectionMemory},
 }
 
 const (
@@ -302,7 +302,7 @@ func (a *account) pace(ctx context.Context, h header) error {
 	}
 	var wait time.Duration
 	if a.readsInSpareTime(h, now) {
-		h.background = true
+		h.priority = wire.Background
 	} else {
 		wait = a.spend(a.poolFor(h), frameWork+a.byteWork(h.message, h.bulk, h.method == wire.Write.ID, now), now)
 	}
@@ -310,10 +310,7 @@ func (a *account) pace(ctx context.Context, h header) error {
 	if wait > 0 && wire.Sleep(ctx, wait) != nil {
 		return ctx.Err()
 	}
-	if h.background {
-		return b.background.enter(ctx)
-	}
-	return nil
+	return b.background.enter(ctx, h.priority)
 }
 
 // readsInSpareTime reports whether a frame is a step of a path that the account cannot afford. Many mounts may share an

@@ -89,7 +89,7 @@ func TestOneMachineLeavesRoomForThousandsWithItsCredential(t *testing.T) {
 
 func TestACredentialOnManyMachinesLeavesHalfOfEachPool(t *testing.T) {
 	var b budget
-	for k := range 32 { // With more, it could open no further connection.
+	for k := range 64 { // With more, it could open no further connection.
 		a := b.open(render(1), machine(k))
 		fill(a, header{})
 		fill(a, header{lane: wire.Bulk})

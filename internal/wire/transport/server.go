@@ -198,7 +198,7 @@ func (s *server) receiveMemo(c *caller, h header, meter wire.Meter) error {
 
 // receiveCall releases the bill once the call is over.
 func (s *server) receiveCall(c *caller, h header, bill *bill) error {
-	request := wire.Request{Method: h.method, Lane: h.lane, Cluster: h.cluster, Message: make([]byte, h.message), Meter: bill, Background: h.background}
+	request := wire.Request{Method: h.method, Lane: h.lane, Cluster: h.cluster, Message: make([]byte, h.message), Meter: bill, Priority: h.priority}
 	var bulk []byte
 	if h.bulk > 0 {
 		bulk = wire.TakeBuffer(h.bulk)

@@ -39,7 +39,7 @@ func (d desks) queue() {
 	<-d
 }
 
-// backgroundProtocol is what a caller names in its first TLS message if it has dialled for a background call.
+// backgroundProtocol is what a caller names in its first TLS message if it has dialled for a call that is not urgent.
 const backgroundProtocol = "background"
 
 // anteroom is where such callers wait before they ask for a desk, so that a save's new connection goes ahead of them.

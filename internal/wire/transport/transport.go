@@ -194,7 +194,7 @@ func (n *Network) Call(ctx context.Context, address string, request wire.Request
 		}
 		return s.handler(wire.WithCaller(ctx, n.holder()), request), nil
 	}
-	p := &pending{began: time.Now(), answer: make(chan wire.Reply, 1), background: request.Background}
+	p := &pending{began: time.Now(), answer: make(chan wire.Reply, 1), priority: request.Priority}
 	to := peer{address: address, lane: request.Lane}
 	if callsPool(n.holder()) == clientCalls {
 		to.heartbeats = request.Method == wire.Heartbeat.ID
@@ -212,7 +212,7 @@ func (n *Network) Call(ctx context.Context, address string, request wire.Request
 		if l.conn.takeTurn(ctx) {
 			l.sent++
 			p.order.Store(l.sent)
-			h := header{kind: kindRequest, lane: request.Lane, background: request.Background, method: request.Method, call: call, cluster: request.Cluster}
+			h := header{kind: kindRequest, lane: request.Lane, priority: request.Priority, method: request.Method, call: call, cluster: request.Cluster}
 			l.conn.send(ctx, h, request.Message, request.Bulk...)
 			p.written.Store(true)
 		}
@@ -300,8 +300,8 @@ func (n *Network) begin(to peer, p *pending) (l *link, call uint64) {
 	if l = n.links[to]; l == nil || l.ctx.Err() != nil {
 		l = &link{dialled: make(chan struct{}), waiting: map[uint64]*pending{}, ring: make(chan struct{}, 1)}
 		l.ctx, l.end = context.WithCancelCause(n.ctx)
-		if p != nil && p.background {
-			l.ctx = wire.InBackground(l.ctx) // Its handshake gives way too.
+		if p != nil {
+			l.ctx = wire.WithPriority(l.ctx, p.priority) // For its handshake.
 		}
 		n.makeRoomLocked()
 		n.links[to] = l

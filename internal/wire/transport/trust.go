@@ -106,7 +106,7 @@ func (t *trust) config() *tls.Config {
 func (t *trust) dial(ctx context.Context, end context.CancelCauseFunc, established net.Conn) (*conn, error) {
 	tickets, config := t.tickets.Load(), t.config()
 	config.ClientSessionCache = tickets.held
-	if wire.IsBackground(ctx) {
+	if wire.PriorityOf(ctx) != wire.Urgent {
 		config.NextProtos = []string{backgroundProtocol}
 	}
 	// This comes before our own certificate is sent.
