@@ -115,7 +115,8 @@ func TestASavesHandshakeGoesAheadOfACrowds(t *testing.T) {
 		go arrive()
 		synctest.Wait()
 		<-d
-		if synctest.Wait(); !<-seated && !<-seated {
+		synctest.Wait()
+		if first, second := <-seated, <-seated; !first && !second {
 			t.Error("it was not among the first two")
 		}
 	})
