@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"os"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,12 +22,12 @@ import (
 const (
 	// batchPerProcessor is how many are let in at a time. A save may wait for so many at each step.
 	batchPerProcessor = 2
-	// One more is let in for each leastPace that the server has been busy, so that other work cannot starve them.
-	leastPace = time.Millisecond
+	// However busy the server is, the whole line gets its turn in about longestRound.
+	longestRound = 2 * time.Second
 	// Background calls get one turn in so many, however many others wait.
 	backgroundShare = 4
 
-	// While crowdLine calls wait, the server also leaves room for the other processes of its machine, such as more stores.
+	// So many callers are a crowd. While that many read, the server also leaves room for the other processes of its machine, such as more stores.
 	crowdLine = 16
 	// A thread that gets its core back within brisk has not had to share it. maxRest bounds the pause if it has.
 	brisk   = 100 * time.Microsecond
@@ -37,6 +38,7 @@ const (
 type backgroundLine struct {
 	soon, later chan struct{} // Each sends on one of these, by its priority.
 	length      atomic.Int64
+	readers     headcount
 	called      int          // Only run uses it.
 	unused      atomic.Int64 // Of the last batch. So many more may pass without waiting.
 }
@@ -75,16 +77,17 @@ func (l *backgroundLine) run(ctx context.Context, awaitIdle func()) {
 		case <-ctx.Done():
 			return
 		}
-		left := batchPerProcessor*runtime.GOMAXPROCS(0) + int(min(busy, time.Second)/leastPace) - 1
+		left := batchPerProcessor*runtime.GOMAXPROCS(0) + int(time.Duration(l.length.Load())*min(busy, longestRound)/longestRound) - 1
 		for left > 0 && l.callNext() {
 			left--
 		}
 		l.unused.Store(int64(left))
 		began := time.Now()
 		awaitIdle()
-		if busy = time.Since(began); l.isCrowded() {
+		if l.readers.lately() >= crowdLine {
 			giveWay()
 		}
+		busy = time.Since(began)
 	}
 }
 
@@ -102,6 +105,34 @@ func (l *backgroundLine) callNext() bool {
 		}
 	}
 	return false
+}
+
+// headcount counts the connections that have been used in each second.
+type headcount struct {
+	mu                sync.Mutex
+	second            int64
+	present, previous int
+}
+
+// add is given the second in which the connection was last counted, and updates that.
+func (h *headcount) add(counted *int64) {
+	if now := time.Now().Unix(); *counted != now {
+		*counted = now
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		if now == h.second+1 {
+			h.present, h.previous = 0, h.present
+		} else if now != h.second {
+			h.present, h.previous = 0, 0
+		}
+		h.second, h.present = now, h.present+1
+	}
+}
+
+func (h *headcount) lately() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return max(h.present, h.previous)
 }
 
 // giveWay lets the other threads that want this core go first, and then rests for as long as they took.
