@@ -1015,3 +1015,7 @@ Somebody who wrote none of them read these changes, and `verdicts.go` and `judge
 - Two tests follow limits that were doubled: `TestACredentialHasABoundedNumberOfSessions` opens 32,768 sessions, and `TestACredentialOnManyMachinesLeavesHalfOfEachPool` has 64 machines.
 - `realmfs bench --scenario hostile` has one more flood, `lookups`, which is also part of `everything`.
 - The planted bugs `pin-asks-one-shard`, `pin-disregards-for-all` and `recalls-pile-up` follow renamed variables, and plant the same bugs.
+## A distant site
+
+- `realmfs torture --site` is new. It puts all mounts but the first 70 ms away, behind two site caches with faults of their own. Those are not recorded, so they excuse nothing.
+  The final audit runs at home without caches. The judge has one more count, and no other rule or limit. Runs without the option draw and play what they did.

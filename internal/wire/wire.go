@@ -107,6 +107,7 @@ type Node struct {
 	credit   *readCredit        // Nil unless it is a client.
 
 	turnedAway atomic.Pointer[time.Time] // When a call last failed with ErrOverloaded.
+	roundTrip  roundTrip
 }
 
 // NewNode returns a node that serves nothing yet.
@@ -179,6 +180,7 @@ func (m Method[Q, R]) CallBulk(ctx context.Context, n *Node, address string, req
 		return nil, nil, err
 	}
 	n.Sent.Add(m.ID)
+	sent := time.Now()
 	answer, err := n.network.Call(ctx, address,
 		Request{Method: m.ID, Lane: m.Lane, Cluster: n.Cluster(), Message: message, Bulk: bulk, Priority: n.credit.priorityOf(m.ID, m.Lane)})
 	if err != nil {
@@ -191,6 +193,9 @@ func (m Method[Q, R]) CallBulk(ctx context.Context, n *Node, address string, req
 		err := decodeFailure(answer.Message)
 		n.noteFailure(err)
 		return nil, nil, err
+	}
+	if m.Lane == Control { // File data may come from a cache nearby.
+		n.roundTrip.note(sent)
 	}
 	reply, err := decode[R](answer.Message)
 	return reply, answer.Bulk, err

@@ -66,7 +66,7 @@ func (p *Pool) noteLate(store uint32) { p.amend(store, func(r *record) { r.disfa
 
 // noteDelay takes the time of a ping to a store, or of a write that it has forwarded.
 func (p *Pool) noteDelay(store uint32, took time.Duration) {
-	if took > lateBy+2*p.typical(&p.writeTime) {
+	if took > lateBy+2*p.typical(&p.writeTime)+p.node.FirstCall() {
 		p.noteLate(store)
 	}
 }
@@ -93,7 +93,7 @@ func (p *Pool) countLarge(bytes int) (done func()) {
 func (p *Pool) grace() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return minGrace + 2*p.writeTime + time.Duration(p.largeBytes)*byteTime
+	return minGrace + 2*p.writeTime + time.Duration(p.largeBytes)*byteTime + p.node.FirstCall()
 }
 
 // candidates returns the members that may forward, and those of them that have just answered.
@@ -135,10 +135,13 @@ func (p *Pool) noteSpeed(bytes int, took time.Duration) {
 // chooseForwarder returns nil if the client is to send every copy, as it must if no member is fit.
 func (s *sending) chooseForwarder(ctx context.Context, v *view, group *pb.Group) *pb.Store {
 	p := s.pool
-	if s.awaited && p.heedsLink && p.hasTimeForCopies() {
+	if s.awaited && p.heedsLink && !p.isDistant() && p.hasTimeForCopies() {
 		return nil
 	}
 	all, fresh := p.candidates(v, group)
+	if p.isDistant() && len(all) > 0 {
+		return p.distantForwarder(all, s.awaited)
+	}
 	if len(fresh) > 0 {
 		return fresh[rand.IntN(len(fresh))]
 	}

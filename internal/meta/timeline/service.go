@@ -93,6 +93,7 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.UpgradeStatus, (*leader).upgradeStatus)
 	handle(s, wire.FinishUpgrade, (*leader).finishUpgrade)
 	handle(s, wire.Spread, (*leader).spread)
+	handle(s, wire.PermitCheck, (*leader).permitCheck)
 	handle(s, wire.Arrival, (*leader).arrival)
 	return s
 }

@@ -23,7 +23,7 @@ const (
 	// batchPerProcessor is how many are let in at a time. A save may wait for so many at each step.
 	batchPerProcessor = 2
 	// However busy the server is, the whole line gets its turn in about longestRound.
-	longestRound = 2 * time.Second
+	longestRound = time.Second
 	// Background calls get one turn in so many, however many others wait.
 	backgroundShare = 4
 
