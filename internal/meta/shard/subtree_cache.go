@@ -28,6 +28,7 @@ type keptSubtrees = cache.Cache[subtreeKey, *keptSubtree]
 type subtreeKey struct {
 	shard   realm.Shard
 	era     uint64
+	minute  int64             // Erasure coding changes where a snapshot's versions lie. An old label costs its readers a detour.
 	request [sha256.Size]byte // Without its header, and with the caller's credential.
 	// inside says whether the snapshot's directory is now in the caller's subtrees. What the
 	// caller may see depends on nothing else in the live tree (see scope.hasDir).
@@ -39,7 +40,7 @@ func (m *Machine) subtreeKey(s scope, request *pb.SubtreeRequest) subtreeKey {
 	at := realm.Position(request.Snapshot)
 	asked := kv.Encode(nil, &pb.SubtreeRequest{Snapshot: request.Snapshot, Inos: request.Inos, Entries: request.Entries, Needed: request.Needed})
 	return subtreeKey{
-		shard: m.id, era: m.totals.Era,
+		shard: m.id, era: m.totals.Era, minute: time.Now().Unix() / 60,
 		request: sha256.Sum256(kv.Encode(kv.Key(nil).Uint(uint64(len(asked))).Bytes(asked), wire.EncodeHolder(s.Holder))),
 		inside:  s.hasDir(realm.Ino(s.Snapshot(at).Dir), at),
 	}
