@@ -8,7 +8,6 @@ import (
 	"github.com/realmfs/realmfs/client/internal/tree"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
-	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // treeHost gives the tree the client's connections and its session. The tree calls it with Client.mu held.
@@ -34,24 +33,6 @@ func (h treeHost) Lookup(ctx context.Context, dir tree.ID, pin bool, build func(
 }
 
 func (h treeHost) Subtree(ctx context.Context, first tree.ID, build func(*pb.Header) *pb.SubtreeRequest) (*pb.SubtreeReply, tree.Query, error) {
-	if c := h.client; c.router.Launching() > 0 { // Each client keeps to one member of the crew.
-		crew := roster.Addresses(roster.CrewOf(c.router.Cluster(), first.Shard()))
-		q, header := c.beginQuery(nodeOf(first), false)
-		asking, cancel := wire.WithSilenceLimit(ctx, wire.LongPoll)
-		defer cancel()
-		if len(crew) > 0 {
-			request := build(header)
-			c.mu.Unlock()
-			reply, err := wire.AnySubtree.Call(asking, c.router.Node, crew[header.Session%uint64(len(crew))], request)
-			c.mu.Lock()
-			if err == nil {
-				c.router.NoteCrowd(reply)
-				c.witness.note(q.Shard, request, reply)
-				return reply, q, nil
-			}
-		}
-		c.finish(q)
-	}
 	return inquireLocked(ctx, h.client, wire.Subtree, nodeOf(first), false, build)
 }
 

@@ -5,8 +5,8 @@ import "time"
 // crowdedFor is how long a leader's word that it is crowded counts.
 const crowdedFor = 5 * time.Second
 
-// NoteCrowd acts on a reply that a leader has given.
-func (r *Router) NoteCrowd(reply any) {
+// noteCrowd acts on a reply that a leader has given.
+func (r *Router) noteCrowd(reply any) {
 	if told, ok := reply.(interface{ GetCrowded() bool }); ok && told.GetCrowded() {
 		r.mu.Lock()
 		defer r.mu.Unlock()

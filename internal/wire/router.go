@@ -137,7 +137,7 @@ func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shar
 			return err
 		})
 		if r.end(a, final); final {
-			r.NoteCrowd(reply)
+			r.noteCrowd(reply)
 			return reply, err
 		}
 		// The first failure is most often a wrong guess at the leader.

@@ -7,6 +7,3 @@ const MaxSubtreeEntries = 2048
 
 // Subtree is served by a shard's leader, whose handler charges for each record that it reads.
 var Subtree = Method[pb.SubtreeRequest, pb.SubtreeReply]{ID: 3300, Who: Everyone, Work: glanceWork}
-
-// AnySubtree is Subtree for any member of the shard's crew.
-var AnySubtree = Method[pb.SubtreeRequest, pb.SubtreeReply]{ID: 2400, Who: Everyone, Work: glanceWork}

@@ -26,8 +26,6 @@ type Group struct {
 
 	leaderTerm atomic.Uint64 // The Raft term, or 0 while no leader is known.
 
-	installed atomic.Uint64
-
 	election atomic.Pointer[chan struct{}] // Set while one is expected, and closed afterwards.
 
 	mu         sync.RWMutex  // Guards the machine, and:
@@ -258,11 +256,3 @@ func (g *Group) leaderAddress() string {
 // and has applied all of earlier terms. The context ends as it stops leading,
 // before it can take a proposal in another term. Calls never overlap.
 func (g *Group) OnLead(lead func(ctx context.Context, term uint64)) { g.onLead = lead }
-
-// Installs returns how often the state has begun to be replaced.
-func (g *Group) Installs() uint64 { return g.installed.Load() }
-
-// InTouch reports whether this member is sound, and knows of a leader.
-func (g *Group) InTouch() bool {
-	return g.leaderTerm.Load() != 0 && !g.outvoted() && !g.host.disk.watchdog.wedged.Load()
-}

@@ -273,7 +273,6 @@ func (g *Group) install(job install) error {
 	defer func() { <-g.writeTurn }()
 	g.mu.Lock()
 	g.installing = true
-	g.installed.Add(1)
 	g.mu.Unlock()
 	_, err := h.disk.state.IngestAndExcise(context.Background(), job.paths, nil, nil, span(g.id))
 	g.mu.Lock()

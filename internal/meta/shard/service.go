@@ -24,8 +24,7 @@ type Service struct {
 	log     *slog.Logger
 	leader  atomic.Pointer[leader]
 
-	subtrees   *keptSubtrees // The node's.
-	understudy *leader       // Has what anySubtree needs, and leads nothing.
+	subtrees *keptSubtrees // The node's.
 }
 
 // Dispatcher passes a node's calls to the shards that it hosts.
@@ -42,9 +41,6 @@ type Dispatcher struct {
 func (d *Dispatcher) Attach(group *replica.Group) *Machine {
 	s := &Service{machine: NewMachine(group.ID()), group: group, router: d.router, outage: d.outage, load: d.load, log: d.log.With("shard", group.ID())}
 	s.machine.Origin, s.subtrees = group.Origin, d.subtrees
-	s.understudy = &leader{
-		Service: s, ctx: context.Background(), listers: turns[uint64]{width: maxListers}, briefMaps: cache.New[mapKey, *pb.ListReply_Map](briefMapBytes),
-	}
 	group.OnLead(s.lead)
 	d.shards.Store(group.ID(), s)
 	return s.machine
@@ -61,7 +57,6 @@ func Serve(router *wire.Router, outage func() bool, log *slog.Logger) *Dispatche
 	wire.RenewAtOnce.Handle(router.Node, d.renewAtOnce)
 	handle(d, wire.Glance, (*leader).glance)
 	handle(d, wire.Subtree, (*leader).subtree)
-	wire.AnySubtree.Handle(router.Node, d.anySubtree)
 	handle(d, wire.Snapshots, (*leader).snapshots)
 	handle(d, wire.Acquire, (*leader).acquire)
 	handle(d, wire.Attend, (*leader).attend)

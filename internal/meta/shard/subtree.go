@@ -102,7 +102,7 @@ func (w *subtreeWalk) runFrozen(ctx context.Context) (key subtreeKey, _ error) {
 		return key, err
 	}
 	w.run()
-	return key, cmp.Or(l.thaw(frozen), l.checkInstalls(ctx))
+	return key, l.thaw(frozen)
 }
 
 func (w *subtreeWalk) run() {
