@@ -29,6 +29,9 @@ const (
 	// Each change earns readsPerChange urgent ones, up to maxUrgentReads.
 	readsPerChange = 32
 	maxUrgentReads = 256
+	// After steadyChanges with no such rest between them, all reads are urgent until the next rest. Otherwise a
+	// slow spell would use up a busy writer's credit, and its saves would stay too slow to earn more.
+	steadyChanges = 16
 )
 
 // readCredit counts how many reads a client has left in each lane before they go in the background.
@@ -36,8 +39,10 @@ type readCredit struct {
 	// hasTerms keeps renewals out of the background. There are then only a few a second, and a late one is of no use.
 	hasTerms bool
 
-	mu    sync.Mutex
-	lanes [Bulk + 1]struct {
+	mu         sync.Mutex
+	changes    int // Since the last rest.
+	lastChange time.Time
+	lanes      [Bulk + 1]struct {
 		urgent, soon int
 		lastRead     time.Time
 	}
@@ -76,6 +81,8 @@ func (c *readCredit) spend(lane Lane) Priority {
 		left.soon = firstReads
 	}
 	switch left.lastRead = now; {
+	case c.changes >= steadyChanges && now.Sub(c.lastChange) < restBetweenRuns:
+		return Urgent
 	case left.urgent > 0:
 		left.urgent--
 		return Urgent
@@ -89,6 +96,10 @@ func (c *readCredit) spend(lane Lane) Priority {
 func (c *readCredit) earn() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if time.Since(c.lastChange) >= restBetweenRuns {
+		c.changes = 0
+	}
+	c.changes, c.lastChange = c.changes+1, time.Now()
 	for i := range c.lanes {
 		c.lanes[i].urgent = min(c.lanes[i].urgent+readsPerChange, maxUrgentReads)
 	}

@@ -24,6 +24,13 @@ const (
 	batchPerProcessor = 2
 	// However busy the server is, the whole line gets its turn in about longestRound.
 	longestRound = time.Second
+	// A task without leases makes thousands of steps one after another. So one step is let in for each stepPace in any case.
+	stepPace = 100 * time.Microsecond
+	// A connection that has waited for longWait may then send passesAfterWait calls without waiting,
+	// so that its urgent ones do not stand behind many rounds.
+	longWait        = longestRound / 2
+	passesAfterWait = 32
+	passesLast      = 2 * time.Millisecond // So they serve mostly calls that have arrived meanwhile.
 	// Background calls get one turn in so many, however many others wait.
 	backgroundShare = 4
 
@@ -38,6 +45,7 @@ const (
 type backgroundLine struct {
 	soon, later chan struct{} // Each sends on one of these, by its priority.
 	length      atomic.Int64
+	steps       atomic.Int64 // Of that length.
 	readers     headcount
 	called      int          // Only run uses it.
 	unused      atomic.Int64 // Of the last batch. So many more may pass without waiting.
@@ -48,15 +56,18 @@ func newBackgroundLine() *backgroundLine {
 }
 
 // enter waits for a call's turn.
-func (l *backgroundLine) enter(ctx context.Context, priority wire.Priority) error {
-	if l == nil || priority == wire.Urgent || l.unused.Add(-1) >= 0 {
+func (l *backgroundLine) enter(ctx context.Context, h header) error {
+	if l == nil || h.priority == wire.Urgent || l.unused.Add(-1) >= 0 {
 		return nil
 	}
 	l.length.Add(1)
 	defer l.length.Add(-1)
 	waiting := l.later
-	if priority == wire.Soon {
+	if h.priority == wire.Soon {
 		waiting = l.soon
+	} else if wire.IsStep(h.method) {
+		l.steps.Add(1)
+		defer l.steps.Add(-1)
 	}
 	select {
 	case waiting <- struct{}{}:
@@ -78,6 +89,7 @@ func (l *backgroundLine) run(ctx context.Context, awaitIdle func()) {
 			return
 		}
 		left := batchPerProcessor*runtime.GOMAXPROCS(0) + int(time.Duration(l.length.Load())*min(busy, longestRound)/longestRound) - 1
+		left += int(min(l.steps.Load(), int64(busy/stepPace)))
 		for left > 0 && l.callNext() {
 			left--
 		}
@@ -105,6 +117,23 @@ func (l *backgroundLine) callNext() bool {
 		}
 	}
 	return false
+}
+
+// awaitTurn returns when a frame may be read on.
+func (c *caller) awaitTurn(h header) error {
+	line := c.account.budget.background
+	if h.priority == wire.Urgent || line == nil {
+		return c.account.pace(c.ctx, h)
+	}
+	if line.readers.add(&c.counted); c.passes > 0 && time.Since(c.waitedUntil) < passesLast {
+		c.passes, h.priority = c.passes-1, wire.Urgent
+	}
+	began := time.Now()
+	err := c.account.pace(c.ctx, h)
+	if time.Since(began) >= longWait {
+		c.passes, c.waitedUntil = passesAfterWait, time.Now()
+	}
+	return err
 }
 
 // headcount counts the connections that have been used in each second.

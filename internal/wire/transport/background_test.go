@@ -121,3 +121,16 @@ func TestASavesHandshakeGoesAheadOfACrowds(t *testing.T) {
 		}
 	})
 }
+
+func TestACommitStandsBehindItsOwnClientsReadsForOneLongWaitOnly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := budget{background: newBackgroundLine()}
+		c := &caller{ctx: t.Context(), account: b.open(render(1), machine(0))}
+		time.AfterFunc(longestRound, func() { <-b.background.later }) // Any further wait would be a deadlock.
+		for range passesAfterWait + 1 {
+			if err := c.awaitTurn(header{method: wire.Subtree.ID, priority: wire.Background}); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}

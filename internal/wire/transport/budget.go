@@ -310,7 +310,7 @@ func (a *account) pace(ctx context.Context, h header) error {
 	if wait > 0 && wire.Sleep(ctx, wait) != nil {
 		return ctx.Err()
 	}
-	return b.background.enter(ctx, h.priority)
+	return b.background.enter(ctx, h)
 }
 
 // readsInSpareTime reports whether a frame is a step of a path that the account cannot afford. Many mounts may share an

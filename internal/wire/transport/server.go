@@ -99,7 +99,11 @@ type caller struct {
 	ctx     context.Context // Ends with the connection.
 	end     func()          // Ends it.
 	account *account
-	counted int64 // For the headcount. Only the goroutine that reads uses it.
+
+	// Only the goroutine that reads uses these.
+	counted     int64 // See headcount.add.
+	passes      int   // See longWait.
+	waitedUntil time.Time
 
 	mu    sync.Mutex
 	calls map[uint64]context.CancelFunc // Of those that are running.
@@ -159,10 +163,7 @@ func linger(socket net.Conn) {
 // receive reads the rest of a frame, and sets a worker to answer it. A memo or a
 // brief call is handled on the spot.
 func (s *server) receive(c *caller, h header) error {
-	if h.priority != wire.Urgent && s.budget.background != nil {
-		s.budget.background.readers.add(&c.counted)
-	}
-	if err := c.account.pace(c.ctx, h); err != nil {
+	if err := c.awaitTurn(h); err != nil {
 		return err
 	}
 	if h.kind == kindCancel && h.message+h.bulk == 0 {
