@@ -35,3 +35,4 @@ A fairer order has nothing to gain: each connection has one frame waiting for th
 **The second fix** The budget is there to protect other clients' saves, and [priorities](the-crowd.md) now do that for reads. So a small `Lookup`, `Stat` or renewal that an address cannot afford
 no longer waits for the bucket. It goes in the background, and only its bytes are charged (`account.readsInSpareTime`). If 16 calls are waiting there, the server has no time to spare,
 and the address is paced as before. Listings, file data and changes are paced as before too. The marked test passes as it was written. The run with 30 mounts on one address has not been repeated.
+Beside the new flood of lookups, honest saves had a p99 of 49 ms, against 42 and 40 without it, in one run of 2 s on six cores.

@@ -66,6 +66,10 @@ On the quiet machine 300 idle mounts added about 0.1% of a core each, and up to 
   But three lost their session, and the savers' p99 was 40 s. The metas' five cores and the crowd's were full throughout. The logs were not kept. We suspect polls behind their fellows' reads, for which the passes were added, or starved clients. The run was not repeated.
 - **Beside 300 pinned mounts** the savers' p99 was 3.0, 5.1 and 3.6 s with priorities, and 5.8, 3.6 and 2.0 s without, in alternating runs of `46f2646f`. In none of the six did any of their calls to a server take 100 ms.
   So they wait on their own machine, whose kernel they share with 300 tasks that each copy a table of 300 mounts. The 454 ms above was luck.
+- **3,000 sessions against three metas on one core** did not finish in 134 s, and saves waited for all of that. The cluster was then stopped under the benchmark, which counted 147 failures and 2 wrong answers.
+  Their text was not kept; we take them for files that went missing with the mounts. Two more runs, with and without priorities, were ended after a minute. In both, probes for a leader were over
+  two thirds of all calls (590,000 and 548,000). The routers allow the crowd 10,000 rounds of probes a second (`wire/restraint.go`), which is more than such metas can answer. With priorities it is worse,
+  since probes are urgent: under 500 pins had been asked for, against 2,152. A call that waits for a handshake or a turn should raise no suspicion. That is not built.
 
 ## Wrong guesses
 
