@@ -21,7 +21,7 @@ guesses. Figures are as they were measured then; [docs/](../docs/) has the prese
 | Security | [TLS and credentials](tls.md), [hostile clients](authorisation.md), [bounding one command](bounded-commands.md), [budgets for clients](budgets.md), [control commands](control-commands.md), [pacing by the disk](pacing-by-the-disk.md) |
 | Supervisors | [rollback, clones and diffs](rollback.md), [a rollback and its writers](rollback-and-writers.md), [unfinished frames](unfinished-frames.md), [schedules and space](schedules-and-space.md), [the console](console.md), [its pictures and verdicts](pictures-and-verdicts.md), [quotas](quotas.md), [safe to review](safe-to-review.md), [mixed takes](mixed-takes.md), [their second reading](reading-takes-and-absences.md) |
 | Operations | [installing and watching](installing-and-watching.md), [who is busy](top.md), [a parallel copier](sync.md), [a quicker switch](quicker-switch.md), [format levels](format-levels.md), [rolling upgrades](rolling-upgrades.md), [old disks](old-disks.md), [a second reading of the servers](reading-the-servers.md) |
-| Proof | [every bug found](bugs.md), [changes to the fault tests](test-changes.md), [the history checker](history-checker.md), [its campaigns](campaigns.md), [checking holds, schedules, frames and links](checking-supervisors-tools.md), [checking what an operator relies on](checking-an-operator.md), [checking the mount](checking-the-mount.md), [the simulation](simulation.md), [health and fsck](health-and-fsck.md), [the benchmark](benchmark.md), [the whole farm](the-whole-farm.md), [a job launch](job-launch.md), [what grew in the soak](what-grew.md), [noise, and background work](background-work.md), [how it gives way](giving-way.md), [the time that tests take](test-time.md), [one command for the check](checking-the-promises.md) |
+| Proof | [every bug found](bugs.md), [changes to the fault tests](test-changes.md), [the history checker](history-checker.md), [its campaigns](campaigns.md), [checking holds, schedules, frames and links](checking-supervisors-tools.md), [checking what an operator relies on](checking-an-operator.md), [checking the mount](checking-the-mount.md), [the simulation](simulation.md), [health and fsck](health-and-fsck.md), [the benchmark](benchmark.md), [the whole farm](the-whole-farm.md), [a job launch](job-launch.md), [the crowd](the-crowd.md), [what grew in the soak](what-grew.md), [noise, and background work](background-work.md), [how it gives way](giving-way.md), [the time that tests take](test-time.md), [one command for the check](checking-the-promises.md) |
 | Measuring | [comparing with the peers](comparing-with-peers.md), [past measurements](past-measurements.md) |
 
 ## Bugs
@@ -242,7 +242,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A distant mount without a trusted clock breaks the judge's time limits](bug-distant-walks-exceed-the-time-limits.md) | Open |
 | [A file with links below very many directories holds up its shard at each change](bug-one-search-is-never-split.md) | Open |
 | [An overload of hundreds of stores went on after its load had ended](bug-overloaded-stores-never-recover.md) | Fixed |
-| [Mounts that share an address and use up its budget wait minutes for a `stat`](bug-paced-calls-starve.md) | Partly fixed |
+| [Mounts that share an address and use up its budget wait minutes for a `stat`](bug-paced-calls-starve.md) | Fixed |
 | [A drain never ended if its spare had once been given a dead meta's seat, and lost it](bug-raft-former-heir-never-copies-again.md) | Fixed |
 | [Two dead metas of a crew of five were never replaced, though two spares had their seats](bug-raft-two-heirs-wait-for-each-other.md) | Fixed |
 | [A rollback of one name could freeze a whole tree above it, and void its writers' leases](bug-rollback-of-a-name-freezes-a-tree.md) | Fixed |
@@ -262,7 +262,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [`fsck` could run a meta out of memory](bug-fsck-fills-a-meta.md) | Fixed |
 | [A farm that fills its share of a server's memory gets almost no answers](bug-full-share-answers-nobody.md) | Fixed |
 | [With TLS, a busy client's heartbeats waited behind its paced probes and cancellations](bug-heartbeat-waits-behind-a-paced-frame.md) | Fixed |
-| [When thousands of mounts start a job, other nodes' saves stall](bug-launch-stalls-saves.md) | Partly fixed |
+| [When thousands of mounts start a job, other nodes' saves stall](bug-launch-stalls-saves.md) | Fixed |
 | [Listing a directory in a snapshot holds up commits for all its names of other times](bug-listing-a-snapshot-stops-commits.md) | Fixed |
 | [Naming the files of a lost version can take all of a meta node's memory](bug-locate-holds-every-use.md) | Fixed |
 | [A meta behind a slow link never catches up, and an heir never gets its seat's data](bug-meta-copy-collapses-on-a-slow-link.md) | Fixed |

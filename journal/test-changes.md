@@ -1015,6 +1015,13 @@ Without that, `planAny` draws the same numbers as before, so no other test's see
 ## Stores that clients cannot call
 
 - `TestStatusTellsOfStoresThatAReaderCannotCall` is no longer expected to fail, and also wants health back once the port opens. The test of roles admits `Unreachable` for every client.
+## The crowd
+
+- `TestALaunchOverManyDirectoriesKeepsFewReadersAheadOfACommit` was marked, and looked at the shard's lines. The fix is in the transport, so the test moved there. It has the same 4,000 clients, and allows two for each processor where it allowed 256.
+- `TestAPacedLookupByPathEndsWithinTwentySeconds` lost only its mark.
+- Two tests follow limits that were doubled: `TestACredentialHasABoundedNumberOfSessions` opens 32,768 sessions, and `TestACredentialOnManyMachinesLeavesHalfOfEachPool` has 64 machines.
+- `realmfs bench --scenario hostile` has one more flood, `lookups`, which is also part of `everything`.
+- The planted bugs `pin-asks-one-shard`, `pin-disregards-for-all` and `recalls-pile-up` follow renamed variables, and plant the same bugs.
 ## A distant site
 
 - `realmfs torture --site` is new. It puts all mounts but the first 70 ms away, behind two site caches with faults of their own. Those are not recorded, so they excuse nothing.

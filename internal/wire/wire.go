@@ -29,12 +29,13 @@ const (
 // Request is an encoded call. The Network does not touch Message or Bulk after
 // Call has returned.
 type Request struct {
-	Method  uint16
-	Lane    Lane
-	Cluster uint64 // The caller's, or 0 if it does not know yet.
-	Message []byte
-	Bulk    [][]byte // Sent as one run of bytes.
-	Meter   Meter    // Set by the serving Network, if it keeps budgets.
+	Method   uint16
+	Lane     Lane
+	Cluster  uint64 // The caller's, or 0 if it does not know yet.
+	Message  []byte
+	Bulk     [][]byte // Sent as one run of bytes.
+	Meter    Meter    // Set by the serving Network, if it keeps budgets.
+	Priority Priority
 }
 
 // Reply is an encoded answer.
@@ -103,6 +104,7 @@ type Node struct {
 	network  Network
 	cluster  atomic.Uint64
 	handlers map[uint16]Handler // Filled before Listen.
+	credit   *readCredit        // Nil unless it is a client.
 
 	turnedAway atomic.Pointer[time.Time] // When a call last failed with ErrOverloaded.
 	roundTrip  roundTrip
@@ -180,7 +182,7 @@ func (m Method[Q, R]) CallBulk(ctx context.Context, n *Node, address string, req
 	n.Sent.Add(m.ID)
 	sent := time.Now()
 	answer, err := n.network.Call(ctx, address,
-		Request{Method: m.ID, Lane: m.Lane, Cluster: n.Cluster(), Message: message, Bulk: bulk})
+		Request{Method: m.ID, Lane: m.Lane, Cluster: n.Cluster(), Message: message, Bulk: bulk, Priority: n.credit.priorityOf(m.ID, m.Lane)})
 	if err != nil {
 		if errors.Is(err, context.Canceled) && errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
 			err = context.DeadlineExceeded // A silence limit cancels its context, but is no interrupt.
@@ -225,7 +227,7 @@ func (m Method[Q, R]) HandleBulk(n *Node, handle func(context.Context, *Q, []byt
 		if (m.Lane == Bulk || m.Work > 0) && call.Meter != nil {
 			ctx = context.WithValue(ctx, meterKey{}, call.Meter)
 		}
-		reply, out, err := handle(ctx, request, in)
+		reply, out, err := handle(WithPriority(ctx, call.Priority), request, in)
 		if err != nil {
 			return Failed(err)
 		}

@@ -22,7 +22,7 @@ import (
 // frames follow its verdict on the caller. Numbers are big-endian.
 //
 //	verdict   | admitted, revoked, expired or unknown (1) |
-//	frame     | kind (1) | lane (1) | method (2) | call (8) | cluster (8) | n (4) | m (4) | message (n) | bulk (m) |
+//	frame     | kind (1) | priority (4 bits) | lane (4 bits) | method (2) | call (8) | cluster (8) | n (4) | m (4) | message (n) | bulk (m) |
 const headerSize = 28
 
 type kind uint8
@@ -59,13 +59,14 @@ func tuneSocket(_, _ string, socket syscall.RawConn) (err error) {
 type header struct {
 	kind          kind
 	lane          wire.Lane
+	priority      wire.Priority
 	method        uint16
 	call, cluster uint64
 	message, bulk int // Lengths.
 }
 
 func (h header) encode(to []byte) []byte {
-	to = append(to, byte(h.kind), byte(h.lane))
+	to = append(to, byte(h.kind), byte(h.priority)<<4|byte(h.lane))
 	to = binary.BigEndian.AppendUint16(to, h.method)
 	to = binary.BigEndian.AppendUint64(to, h.call)
 	to = binary.BigEndian.AppendUint64(to, h.cluster)
@@ -89,12 +90,12 @@ func readHeader(reader *bufio.Reader) (header, error) {
 		return header{}, err
 	}
 	h := header{
-		kind: kind(b[0]), lane: wire.Lane(b[1]), method: binary.BigEndian.Uint16(b[2:]),
+		kind: kind(b[0]), lane: wire.Lane(b[1] & 0xf), priority: wire.Priority(b[1] >> 4), method: binary.BigEndian.Uint16(b[2:]),
 		call: binary.BigEndian.Uint64(b[4:]), cluster: binary.BigEndian.Uint64(b[12:]),
 		message: int(binary.BigEndian.Uint32(b[20:])), bulk: int(binary.BigEndian.Uint32(b[24:])),
 	}
-	if h.kind > kindMemo || h.lane > wire.Bulk {
-		return h, fmt.Errorf("%w: a frame of kind %d on lane %d", errProtocol, h.kind, h.lane)
+	if h.kind > kindMemo || h.lane > wire.Bulk || h.priority > wire.Background {
+		return h, fmt.Errorf("%w: a frame of kind %d on lane %d", errProtocol, h.kind, b[1])
 	}
 	if err := checkSizes(h.message, h.bulk); err != nil {
 		return h, err

@@ -25,13 +25,14 @@ const (
 )
 
 type server struct {
-	ctx     context.Context // Ends with stop.
-	handler wire.Handler
-	trust   *trust // Nil without TLS.
-	running sync.WaitGroup
-	budget  budget
-	lobby   lobby.Lobby
-	desks   desks
+	ctx      context.Context // Ends with stop.
+	handler  wire.Handler
+	trust    *trust // Nil without TLS.
+	running  sync.WaitGroup
+	budget   budget
+	lobby    lobby.Lobby
+	desks    desks
+	anteroom anteroom
 
 	mu    sync.Mutex
 	spare []chan func() // One for each worker that waits.
@@ -58,6 +59,11 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 		cancel()
 		return nil, err
 	}
+	idle, err := newIdleSensor()
+	if err != nil {
+		cancel()
+		return nil, errors.Join(err, listener.Close())
+	}
 	s := &server{ctx: ctx, trust: n.trust, handler: func(ctx context.Context, request wire.Request) wire.Reply {
 		if request.Method == wire.ClockMethod && n.trust != nil {
 			return n.trust.tellTime()
@@ -65,8 +71,13 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 		n.Served.Add(request.Method)
 		return handler(ctx, request)
 	}}
-	s.desks = newDesks()
+	s.desks, s.budget.background = newDesks(), newBackgroundLine()
+	s.running.Go(func() {
+		defer idle.Close()
+		s.budget.background.run(ctx, idle.await)
+	})
 	s.shareDescriptors(lobby.Descriptors())
+	s.anteroom = newAnteroom(s.lobby.Size, s.desks)
 	s.running.Go(func() {
 		for backoff := (wire.Backoff{}); ; s.desks.queue() {
 			if socket, err := listener.Accept(); err == nil {
@@ -88,6 +99,11 @@ type caller struct {
 	ctx     context.Context // Ends with the connection.
 	end     func()          // Ends it.
 	account *account
+
+	// Only the goroutine that reads uses these.
+	counted     int64 // See headcount.add.
+	passes      int   // See longWait.
+	waitedUntil time.Time
 
 	mu    sync.Mutex
 	calls map[uint64]context.CancelFunc // Of those that are running.
@@ -132,7 +148,7 @@ func (s *server) serve(socket net.Conn) {
 // accept finds out who is calling.
 func (s *server) accept(ctx context.Context, end context.CancelCauseFunc, socket net.Conn) (*conn, credential.Holder, error) {
 	if s.trust != nil {
-		return s.trust.accept(ctx, end, socket, s.desks)
+		return s.trust.accept(ctx, end, socket, &stranger{desks: s.desks, anteroom: s.anteroom})
 	}
 	c := newConn(socket)
 	return c, credential.Anyone(), readGreeting(c.reader, 0)
@@ -147,7 +163,7 @@ func linger(socket net.Conn) {
 // receive reads the rest of a frame, and sets a worker to answer it. A memo or a
 // brief call is handled on the spot.
 func (s *server) receive(c *caller, h header) error {
-	if err := c.account.pace(c.ctx, h); err != nil {
+	if err := c.awaitTurn(h); err != nil {
 		return err
 	}
 	if h.kind == kindCancel && h.message+h.bulk == 0 {
@@ -187,7 +203,7 @@ func (s *server) receiveMemo(c *caller, h header, meter wire.Meter) error {
 
 // receiveCall releases the bill once the call is over.
 func (s *server) receiveCall(c *caller, h header, bill *bill) error {
-	request := wire.Request{Method: h.method, Lane: h.lane, Cluster: h.cluster, Message: make([]byte, h.message), Meter: bill}
+	request := wire.Request{Method: h.method, Lane: h.lane, Cluster: h.cluster, Message: make([]byte, h.message), Meter: bill, Priority: h.priority}
 	var bulk []byte
 	if h.bulk > 0 {
 		bulk = wire.TakeBuffer(h.bulk)

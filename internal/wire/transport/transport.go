@@ -22,6 +22,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -44,6 +45,9 @@ const (
 	// saves every few minutes need not dial each time. Their number stays linear in the nodes.
 	fewLinks     = 16
 	fewIdleAfter = 10 * idleAfter
+	// maxClientLinks bounds the connections of a node that serves nothing, as far as those for file data are idle.
+	// A reader of scattered data would otherwise keep one at every store.
+	maxClientLinks = 256
 	// maxBacklog bounds the memos that wait for one connection. More are dropped.
 	maxBacklog = 32 << 20
 )
@@ -61,6 +65,8 @@ type Network struct {
 	// Its own calls to that address then run on the caller's goroutine and context.
 	Self string
 	own  atomic.Pointer[server]
+	// From, if it is set before any use, is the address of this machine from which it dials.
+	From netip.Addr
 	// Served counts the calls and memos that have reached a listener's handler.
 	Served wire.Tally
 
@@ -70,6 +76,7 @@ type Network struct {
 
 	mu      sync.Mutex
 	links   map[peer]*link
+	begun   uint64             // Counts the calls.
 	lookups map[string]*lookup // By host.
 }
 
@@ -110,6 +117,7 @@ type link struct {
 	firstLookup atomic.Pointer[lookup]
 	sent        uint64      // How many requests have had their turn. The turn guards it.
 	welcomed    atomic.Bool // Set once a direct link is ready.
+	used        uint64      // Network.begun as of its latest call. Network.mu guards it.
 
 	mu       sync.Mutex
 	last     uint64 // The number of the newest call.
@@ -146,6 +154,7 @@ func Open(path string) (*Network, error) {
 		revoked: map[uint64]bool{}, open: map[*context.CancelCauseFunc]uint64{},
 	}
 	n.trust.own.Store(own)
+	n.trust.tickets.Store(newTickets())
 	n.running.Go(func() { n.trust.watchFile(n.ctx) })
 	return n, nil
 }
@@ -194,7 +203,7 @@ func (n *Network) Call(ctx context.Context, address string, request wire.Request
 		}
 		return s.handler(wire.WithCaller(ctx, n.holder()), request), nil
 	}
-	p := &pending{began: time.Now(), answer: make(chan wire.Reply, 1)}
+	p := &pending{began: time.Now(), answer: make(chan wire.Reply, 1), priority: request.Priority}
 	to := peer{address: address, lane: request.Lane, cache: request.Method == wire.ReadCached.ID}
 	if callsPool(n.holder()) == clientCalls {
 		to.heartbeats = request.Method == wire.Heartbeat.ID
@@ -212,7 +221,7 @@ func (n *Network) Call(ctx context.Context, address string, request wire.Request
 		if l.conn.takeTurn(ctx) {
 			l.sent++
 			p.order.Store(l.sent)
-			h := header{kind: kindRequest, lane: request.Lane, method: request.Method, call: call, cluster: request.Cluster}
+			h := header{kind: kindRequest, lane: request.Lane, priority: request.Priority, method: request.Method, call: call, cluster: request.Cluster}
 			l.conn.send(ctx, h, request.Message, request.Bulk...)
 			p.written.Store(true)
 		}
@@ -300,9 +309,15 @@ func (n *Network) begin(to peer, p *pending) (l *link, call uint64) {
 	if l = n.links[to]; l == nil || l.ctx.Err() != nil {
 		l = &link{dialled: make(chan struct{}), waiting: map[uint64]*pending{}, ring: make(chan struct{}, 1)}
 		l.ctx, l.end = context.WithCancelCause(n.ctx)
+		if p != nil {
+			l.ctx = wire.WithPriority(l.ctx, p.priority) // For its handshake.
+		}
+		n.makeRoomLocked()
 		n.links[to] = l
 		n.running.Go(func() { n.run(to, l) })
 	}
+	n.begun++
+	l.used = n.begun
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.last++
@@ -310,6 +325,30 @@ func (n *Network) begin(to peer, p *pending) (l *link, call uint64) {
 		p.link, l.waiting[l.last] = l, p
 	}
 	return l, l.last
+}
+
+// makeRoomLocked ends a client's longest idle links for file data, until it may have one more.
+func (n *Network) makeRoomLocked() {
+	for len(n.links) >= maxClientLinks && n.own.Load() == nil {
+		var oldest *link
+		var itsPeer peer
+		for to, l := range n.links {
+			if to.lane == wire.Bulk && (oldest == nil || l.used < oldest.used) && l.isIdle() {
+				oldest, itsPeer = l, to
+			}
+		}
+		if oldest == nil {
+			return
+		}
+		oldest.end(errClosed)
+		delete(n.links, itsPeer)
+	}
+}
+
+func (l *link) isIdle() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.waiting) == 0
 }
 
 // run is the life of a link.
