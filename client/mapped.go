@@ -25,7 +25,7 @@ const (
 
 // BeginMapping must return before a program can write to the file through a mapping. The file then counts as being
 // written until its last writer closes it: a flush asks this client, a rollback voids its handles, and no limit on
-// open files holds up a write-back. It waits for no other writer, and only the first call asks the shard.
+// open files holds up a write-back. It waits for no other writer, but does while that limit is reached. Only the first call asks the shard.
 //
 // A client that has lost its session must still be able to read. It tells the shard once it has a new one.
 func (f *File) BeginMapping(ctx context.Context) error {
@@ -100,6 +100,8 @@ func (c *Client) tryMarkLocked(n *inode) error {
 	}
 	switch {
 	case s.ended, errors.Is(err, syscall.EBUSY): // That lasts as long as a rollback.
+		return errAgain
+	case errors.Is(err, syscall.ENFILE): // An error would be SIGBUS. Nothing has been written yet, and a kill ends this wait.
 		return errAgain
 	case errors.Is(err, syscall.ESTALE): // The file can still be read, and a write-back gets the same error.
 		return nil

@@ -7,6 +7,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/mount/caller"
 )
 
 // pwritev2 can make one call an append, or no append, and FUSE does not pass that on. The kernel turns an append into
@@ -35,9 +37,12 @@ func (r *request) appendCheck(in *fuse.WriteIn, mayBeginCall bool) func() (bool,
 		if _, err := r.files.get(in.Fh).ReadAt(r.ctx, covered, int64(in.Offset)); err != nil {
 			return false, err
 		}
-		if slices.Max(covered) != 0 { // Zeros are a gap, as programs leave that write adjoining ranges.
-			return false, errMayAppend
+		if slices.Max(covered) == 0 { // Zeros are a gap, as programs leave that write adjoining ranges.
+			return false, nil
 		}
-		return false, nil
+		if r.kernel.Relieve(); !caller.IsVisible(in.Pid) && r.host.ShowsAll() && r.host.IsPlainWrite(inodeNumber(r.node.ID), in.Offset, lookLimit) {
+			return false, nil
+		}
+		return false, errMayAppend
 	}
 }

@@ -125,7 +125,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	}
 	attr, err := r.stat()
 	if errors.Is(err, errWalkAgain) {
-		return fuse.Status(syscall.ESTALE)
+		return r.stale()
 	}
 	if isGone(err) {
 		// This may be fstat of a removed directory, which must succeed.
@@ -148,6 +148,9 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 }
 
 func (r *request) stat() (client.Attr, error) {
+	if err := r.resumeWait(); err != nil {
+		return client.Attr{}, err
+	}
 	ctx := r.attrContext()
 	if r.moves.hasClimbedAstray(r.caller.Pid, r.node) {
 		return client.Attr{}, errWalkAgain

@@ -21,12 +21,12 @@ import (
 // followsMappedWrites reports whether an operation always waits for them.
 func followsMappedWrites(op uint32) bool {
 	// These are from linux/fuse.h.
-	const symlink, mknod, mkdir, unlink, rename, link, setXattr, removeXattr, create, fallocate, rename2 = 6, 8, 9, 10, 12, 13, 21, 24, 35, 43, 45
+	const link, setXattr, removeXattr, fallocate = 13, 21, 24, 43
 	switch op {
-	case symlink, mknod, mkdir, unlink, opRmdir, rename, rename2, link, create, setXattr, removeXattr, fallocate:
+	case link, setXattr, removeXattr, fallocate:
 		return true
 	}
-	return false
+	return mayWaitUnlocked(op)
 }
 
 // beginMapping comes before the kernel reads pages. If a program could write to them, the file's

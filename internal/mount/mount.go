@@ -90,10 +90,12 @@ type fileSystem struct {
 	dirs   handles[listing]
 	copies atomic.Int64 // The memory that originals of mapped pages take.
 
-	walkers  walkers
-	reopens  expectedCalls[uint32]      // By their threads (open.go).
-	renewals expectedCalls[client.Node] // By their files (origins.go).
-	relinks  expectedCalls[linkCall]
+	walkers     walkers
+	reopens     expectedCalls[uint32]      // By their threads (open.go).
+	renewals    expectedCalls[client.Node] // By their files (origins.go).
+	secondWalks secondWalks
+	lockedOpens atomic.Int32 // See excludeAppends.
+	relinks     expectedCalls[linkCall]
 
 	mappings mapped.Set
 	ownOpens ownOpens

@@ -23,6 +23,9 @@ func (f *fileSystem) Symlink(interrupt <-chan struct{}, in *fuse.InHeader, targe
 func (f *fileSystem) make(interrupt <-chan struct{}, in *fuse.InHeader, name string, spec client.Spec, out *fuse.EntryOut) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()
+	if r.waitsUnlocked {
+		return r.stale()
+	}
 	at := place{Dir: r.node, Name: name}
 	spec.UID, spec.GID = in.Uid, in.Gid
 	attr, err := f.client.Make(r.ctx, at.ByID(), spec)
@@ -79,6 +82,9 @@ func (f *fileSystem) Rmdir(interrupt <-chan struct{}, in *fuse.InHeader, name st
 func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name string, dir bool) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()
+	if r.waitsUnlocked {
+		return r.stale()
+	}
 	at := place{Dir: r.node, Name: name}
 	if f.tasks.isFixed(at) {
 		return fuse.EBUSY
@@ -102,8 +108,8 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	}
 	source, target := f.table.Dentry(from), f.table.Dentry(to)
 	r.holdsLocksAt(source, target)
-	if flags == 0 && from.ByID() == to.ByID() && f.table.Spare(target) {
-		return fuse.Status(syscall.ESTALE)
+	if flags == 0 && from.ByID() == to.ByID() && f.table.Spare(target) || r.waitsUnlocked {
+		return r.stale()
 	}
 	if err := f.client.Rename(r.asRemover(source, target), from.ByID(), to.ByID(), flags); err != nil {
 		return r.status(err)

@@ -63,7 +63,9 @@ func (r *request) open(in *fuse.OpenIn, out *fuse.OpenOut) error {
 	if in.Flags&syscall.O_TRUNC == 0 { // A truncation may wait for other writers, and must then see what they did.
 		ctx = r.checkedContext()
 	}
+	admitAppends := r.excludeAppends(in.Flags)
 	file, err := r.client.OpenNode(ctx, r.node.ID, client.OpenOptions{Flags: int(in.Flags) & openFlags})
+	admitAppends()
 	if err != nil {
 		return err
 	}
@@ -85,6 +87,7 @@ func (r *request) endOpen(err error) fuse.Status {
 	}
 	if status == fuse.Status(syscall.ESTALE) {
 		r.reopens.add(r.caller.Pid)
+		return r.stale()
 	} else if r.caller.Pid != 0 { // All callers in another pid namespace have this number.
 		r.reopens.remove(r.caller.Pid)
 	}
@@ -95,6 +98,9 @@ func (r *request) endOpen(err error) fuse.Status {
 func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	if r.waitsUnlocked {
+		return r.endOpen(errWalkAgain)
+	}
 	at := place{Dir: r.node, Name: name}
 	r.dropPrivilegesAtOpen(in.OpenFlags)
 	file, err := r.create(at, in)

@@ -24,7 +24,7 @@ func (r *request) accessFor(flags uint32) pagecache.Access {
 		mode != syscall.O_WRONLY && !r.kernel.MapsDirectHandles() ||
 		mode != syscall.O_RDONLY && flags&syscall.O_DSYNC != 0 ||
 		mode != syscall.O_WRONLY && r.mayHaveMappedWrites(r.node.ID)
-	return pagecache.Access{Direct: !cached, Mappable: mode == syscall.O_RDWR, Reads: mode != syscall.O_WRONLY}
+	return pagecache.Access{Direct: !cached, Mappable: mode == syscall.O_RDWR, Reads: mode != syscall.O_WRONLY, Appends: flags&syscall.O_APPEND != 0}
 }
 
 // admit sets up the cache for a new handle, and returns the flags for the kernel.

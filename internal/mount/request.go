@@ -17,13 +17,14 @@ const opLookup, opSetAttr, opRmdir, opFsyncDir = 1, 4, 11, 30
 // request is one request of the kernel, while it is being answered.
 type request struct {
 	*fileSystem
-	ctx    context.Context // It is life, or is derived from that.
-	life   *requestContext
-	caller requester
-	node   *node
-	origin *client.Origin // Set by attribute.
-	locked []*node        // See holdsLockOf.
-	walker *walker        // Set if the request has taken its thread's (walks.go).
+	ctx           context.Context // It is life, or is derived from that.
+	life          *requestContext
+	caller        requester
+	node          *node
+	origin        *client.Origin // Set by attribute.
+	waitsUnlocked bool           // Its answer must be stale() (unlocked_wait.go).
+	locked        []*node        // See holdsLockOf.
+	walker        *walker        // Set if the request has taken its thread's (walks.go).
 }
 
 func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
@@ -39,7 +40,11 @@ func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
 	}
 	if followsMappedWrites(header.Opcode) {
 		r.attribute(0)
-		_ = r.awaitMappedWrites() // It fails only once ctx has ended, and then so does the operation.
+		if mayWaitUnlocked(header.Opcode) {
+			r.waitsUnlocked = r.awaitMappedWritesOrLeave()
+		} else {
+			_ = r.awaitMappedWrites() // It fails only once ctx has ended, and then so does the operation.
+		}
 	}
 	return r
 }
@@ -137,6 +142,8 @@ func (r *request) status(err error) fuse.Status {
 	errno := client.Errno(err)
 	if errno == syscall.ESTALE && !r.lostPin(err) && r.node.ID.IsDir() {
 		return fuse.ENOENT
+	} else if errno == syscall.ESTALE {
+		return r.stale()
 	}
 	if errno == syscall.ESHUTDOWN {
 		return fuse.Status(syscall.ENOTCONN) // The mount is ending, and the kernel gives this to the calls that follow.

@@ -57,6 +57,9 @@ func TestStoresToAMappingOutlastAFellowThatHasTakenAllLeases(t *testing.T) {
 		s.ok(s.fs.WriteFile(s.ctx, shot+"/mapped", []byte("old")))
 		mapped, err := honest.FS().Open(s.ctx, shot+"/mapped", os.O_RDWR, 0)
 		s.ok(err)
+		s.ok(s.fs.WriteFile(s.ctx, shot+"/later", []byte("old")))
+		later, err := honest.FS().Open(s.ctx, shot+"/later", os.O_RDWR, 0)
+		s.ok(err)
 		for i := range own {
 			s.ok(second(honest.FS().Open(s.ctx, fmt.Sprint(shot, "/log", i), os.O_CREATE|os.O_WRONLY, 0o644)))
 		}
@@ -65,13 +68,14 @@ func TestStoresToAMappingOutlastAFellowThatHasTakenAllLeases(t *testing.T) {
 			s.t.Fatalf("a write that has yet to be accepted gives %v", err)
 		}
 
-		written := make(chan error, 1)
+		written, begun := make(chan error, 1), make(chan error, 1)
+		go func() { begun <- later.BeginMapping(s.ctx) }() // Its error would be SIGBUS.
 		go func() {
 			written <- second(mapped.Write(s.ctx, client.Write{Data: []byte("new"), WriteBack: true, Within: true}))
 		}()
 		time.Sleep(time.Minute)
 		s.ok(second(askTimeline(a, wire.EndSession, &pb.EndSessionRequest{Session: greedy[0].Session, Pass: greedy[0].Pass})))
-		s.ok(<-written, mapped.Close(s.ctx))
+		s.ok(<-written, <-begun, mapped.Close(s.ctx))
 		if data, err := s.fs.ReadFile(s.ctx, shot+"/mapped"); string(data) != "new" {
 			s.t.Errorf("the file has %q (%v)", data, err)
 		}

@@ -56,6 +56,11 @@ func Process(thread uint32) uint32 {
 	return uint32(process)
 }
 
+// Exists reports whether any thread has the id. It sends no signal.
+func Exists(thread uint32) bool {
+	return thread != 0 && !errors.Is(unix.Kill(int(thread), 0), unix.ESRCH)
+}
+
 // InProcess reports whether a thread belongs to a process. It takes one system call, which sends no signal.
 func InProcess(thread, process uint32) bool {
 	if !IsVisible(thread) {

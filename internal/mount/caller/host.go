@@ -30,6 +30,38 @@ const (
 // ShowsAll reports whether the procfs is that of the first pid namespace. Only there is process 2 the kernel's.
 func (h Host) ShowsAll() bool { return hostThread(h+"/2").read("comm") == "kthreadd\n" }
 
+// possibleCallers returns the threads that sleep in FUSE, or are runnable.
+func (h Host) possibleCallers() (threads []hostThread) {
+	dirs, _ := filepath.Glob(string(h) + "/[0-9]*/task/*") // Without any, no caller is recognised.
+	for _, dir := range dirs {
+		if t := hostThread(dir); !t.sleepsElsewhere() {
+			threads = append(threads, t)
+		}
+	}
+	return threads
+}
+
+// IsPlainWrite reports whether a thread is waiting in a write that it began at an offset of a file, and none in an append to it.
+// The kernel lets a file have one write at a time. Like FlushWaiters, this is slow.
+// The limit is for a caller that has yet to fall asleep.
+func (h Host) IsPlainWrite(inode, offset uint64, limit time.Duration) (found bool) {
+	threads := h.possibleCallers()
+	for deadline := time.Now().Add(limit); !found && time.Now().Before(deadline); time.Sleep(reviewPause) {
+		for _, t := range threads {
+			if !isFUSE(t.read("wchan")) {
+				continue
+			}
+			call := ParseSystemCall(t.systemCall())
+			w, isWrite := call.asWrite(t.read)
+			if flags, _ := call.WriteFlags(); isWrite && w.Inode == inode && flags&unix.RWF_APPEND != 0 {
+				return false
+			}
+			found = found || isWrite && w.Inode == inode && w.Offset == offset
+		}
+	}
+	return found
+}
+
 // Waiter is a thread that may be waiting for the answer to a FLUSH.
 type Waiter struct {
 	thread hostThread
@@ -41,11 +73,8 @@ type Waiter struct {
 // FlushWaiters must precede the answer to a FLUSH, and then returns its caller among others. It reads a file for every thread
 // of the machine, so it is only for a FLUSH that reports a loss. The limit is for the threads that cannot get a processor.
 func (h Host) FlushWaiters(limit time.Duration) (waiters []Waiter) {
-	dirs, _ := filepath.Glob(string(h) + "/[0-9]*/task/*") // Without any, nobody has heard.
-	for _, dir := range dirs {
-		if t := hostThread(dir); !t.sleepsElsewhere() {
-			waiters = append(waiters, Waiter{thread: t})
-		}
+	for _, t := range h.possibleCallers() {
+		waiters = append(waiters, Waiter{thread: t})
 	}
 	deadline := time.Now().Add(limit)
 	mayBePassing := func(w Waiter) bool { return !w.hears && (time.Since(w.seen) < passingTime || w.hasRun()) }

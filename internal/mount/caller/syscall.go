@@ -110,6 +110,18 @@ func (c SystemCall) ShowsNoAttributes() bool {
 	return c.ChecksEveryStep()
 }
 
+// StartsAgain reports whether the call changes a directory, and walks its path a second time after ESTALE. A bind does not.
+func (c SystemCall) StartsAgain() bool {
+	const oldOpen, oldMkdir, oldCreat, oldSymlink, oldMknod = 2, 83, 85, 88, 133
+	switch c.Number {
+	case unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_UNLINKAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2:
+		return true
+	case oldOpen, oldMkdir, oldCreat, oldSymlink, oldMknod, oldRename, oldRmdir, oldUnlink:
+		return runtime.GOARCH == "amd64"
+	}
+	return false
+}
+
 // narrowPwritev2 is that call's number in a 32-bit program. No call of a 64-bit one has it.
 var narrowPwritev2 = map[string]int{"amd64": 379, "arm64": 393}
 
@@ -137,17 +149,21 @@ type Write struct {
 
 // CurrentWrite reports false if the thread is running, is in another call, or cannot be seen.
 func CurrentWrite(thread uint32) (Write, bool) {
-	call := ParseSystemCall(read(thread, "syscall"))
-	w := Write{Offset: call.Offset, Buffers: 1, MaxBytes: call.Count}
-	switch call.Number {
+	return ParseSystemCall(read(thread, "syscall")).asWrite(func(name string) string { return read(thread, name) })
+}
+
+// asWrite takes a function that reads the calling thread's files in procfs.
+func (c SystemCall) asWrite(read func(name string) string) (Write, bool) {
+	w := Write{Offset: c.Offset, Buffers: 1, MaxBytes: c.Count}
+	switch c.Number {
 	case unix.SYS_WRITE, unix.SYS_PWRITE64:
 	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
-		w.Buffers, w.MaxBytes = call.Count, math.MaxInt32
+		w.Buffers, w.MaxBytes = c.Count, math.MaxInt32
 	default:
 		return w, false
 	}
-	info := read(thread, fmt.Sprint("fdinfo/", call.Descriptor))
-	if call.Number == unix.SYS_WRITE || call.Number == unix.SYS_WRITEV || int64(call.Offset) == -1 {
+	info := read(fmt.Sprint("fdinfo/", c.Descriptor))
+	if c.Number == unix.SYS_WRITE || c.Number == unix.SYS_WRITEV || int64(c.Offset) == -1 {
 		w.Offset, _ = field(info, "pos:", 10)
 	}
 	var found bool

@@ -2,6 +2,7 @@ package mapped
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -51,7 +52,12 @@ type Change struct {
 	Blocks *File
 	// SkipsOtherWriters leaves out the files for which another client does not hand over the lease.
 	SkipsOtherWriters bool
+	// FailsAtOtherWriter ends the wait with ErrOtherWriter at such a file.
+	FailsAtOtherWriter bool
 }
+
+// ErrOtherWriter says that a write-back waits for a lease which another client does not hand over.
+var ErrOtherWriter = errors.New("a write-back waits for another client")
 
 // Add comes before the kernel gets a page of a file for a user. It reports whether the file is new to the set.
 func (s *Set) Add(f *File, inode Inode, user uint32) (isNew bool) {
@@ -178,6 +184,9 @@ func (w *wait) pause(ctx context.Context) error {
 			return w.givesUp(ctx, p.member)
 		}
 	})
+	if w.FailsAtOtherWriter && slices.ContainsFunc(w.underWay, func(p pendingSync) bool { return p.inode.AwaitsOtherWriter(ctx) }) {
+		return ErrOtherWriter
+	}
 	return nil
 }
 

@@ -70,6 +70,7 @@ type Access struct {
 	Direct   bool // Its reads and writes go past the cache.
 	Mappable bool // It allows a shared mapping that can be written.
 	Reads    bool
+	Appends  bool
 }
 
 // File is what the mount knows of one inode's size and pages.
@@ -146,10 +147,17 @@ func (f *File) IsDirect(handle uint64) bool {
 
 // HasDirectReader reports whether any handle reads past the cache.
 func (f *File) HasDirectReader() bool {
+	return f.hasHandle(func(how Access) bool { return how.Direct && how.Reads })
+}
+
+// HasAppender reports whether any handle was opened with O_APPEND.
+func (f *File) HasAppender() bool { return f.hasHandle(func(how Access) bool { return how.Appends }) }
+
+func (f *File) hasHandle(matches func(Access) bool) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, how := range f.handles {
-		if how.Direct && how.Reads {
+		if matches(how) {
 			return true
 		}
 	}

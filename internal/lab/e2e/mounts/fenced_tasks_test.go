@@ -29,6 +29,12 @@ func needRoot(t *testing.T) {
 	}
 }
 
+func needHostProc(t *testing.T) {
+	if mount.CheckHostProc("/proc") != nil {
+		labtest.Skip(t, "the tests themselves run in a container")
+	}
+}
+
 // loseDuring fences the first mount after some writes that it cannot commit.
 func loseDuring(t *testing.T, cluster *local.Cluster, writes func()) {
 	t.Helper()
@@ -162,9 +168,7 @@ func testOutsiderLosesBesideTask(t *testing.T, cluster *local.Cluster, out strin
 func TestAMountInAContainerTellsACloseFromAnExit(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
-	if err := mount.CheckHostProc("/proc"); err != nil {
-		labtest.Skip(t, "the tests themselves run in a container")
-	}
+	needHostProc(t)
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1, Prepare: inContainer})
 	dir := cluster.MountPath(0)
 	w := loseWrite(t, cluster, dir+"/frame")

@@ -42,21 +42,6 @@ func TestCachedReadsOfShrinkingFiles(t *testing.T) {
 	})
 }
 
-func TestAnAppendAndACopyOfAnEmptiedLogDoNotWaitForEachOther(t *testing.T) {
-	known.RacyBug(t, "append-and-copy-wait-for-each-other", func(t *testing.T) {
-		playAll(t, scenario{"sendfile", func(t *testing.T, d dirs) {
-			log := open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY|os.O_APPEND)
-			beside(t, repeat(5*time.Second, func(int) error { return os.WriteFile(d.a+"/log", nil, 0o644) }), func() error {
-				_, err := sendAll(d.a + "/log")
-				return err
-			}, func() error {
-				_, err := log.WriteString("x")
-				return err
-			})
-		}})
-	})
-}
-
 // A handle that is opened before the mapping is in use is direct, and its mmap drops all pages.
 func TestAReadIntoAMappingStaysBesideAnotherMmap(t *testing.T) {
 	known.RacyBug(t, "mount-read-into-mapping-lost", func(t *testing.T) {
@@ -141,40 +126,4 @@ func sendUnlessStale(path string) ([]byte, error) {
 		return nil, nil
 	}
 	return data, err
-}
-
-// sendAll reads a file through the kernel's pages.
-func sendAll(path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return send(file)
-}
-
-// The change keeps the shot locked while it waits, and the kernel has not yet looked up the shot's .snap.
-func TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot(t *testing.T) {
-	known.RacyBug(t, "change-waits-for-a-mapped-files-writer", func(t *testing.T) {
-		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
-		shot := cluster.MountPath(0) + "/shot"
-		check(t, os.Mkdir(shot, 0o755))
-		write(t, shot+"/frame", "..")
-		memory := mapShared(t, open(t, shot+"/frame", os.O_RDWR), page)
-		writeAt(t, open(t, cluster.MountPath(1)+"/shot/frame", os.O_WRONLY), 1, ".")
-		check(t, cluster.Pause(secondMount))
-		memory[0] = 'x'
-		together(t, func() error { return os.Mkdir(shot+"/done", 0o755) }, func() error {
-			time.Sleep(8 * time.Second)
-			return cluster.Resume(secondMount)
-		}, func() error {
-			time.Sleep(time.Second) // If the change does not wait by then, the test only shows less.
-			began := time.Now()
-			err := os.Mkdir(shot+"/.snap/during", 0o755)
-			if took := time.Since(began); took > 5*time.Second {
-				t.Errorf("the snapshot took %v", took)
-			}
-			return err
-		})
-	})
 }

@@ -39,6 +39,7 @@ func TestWritesInAContainer(t *testing.T) {
 		scenario{"nor does that of a mapped file", testChangesOfAMappedFile},
 		scenario{"a write-back waits for a write that is being copied", testWriteBackBesideCachedWrite},
 		scenario{"an append that cannot be recognised covers no bytes", testUnseenAppend},
+		scenario{"a plain write at the old end is taken for no append", testPlainWriteAtOldEnd},
 	)
 }
 
@@ -181,6 +182,15 @@ func testUnseenAppend(t *testing.T, d dirs) {
 	writeAt(t, file, 18, " fourth ") // It is at the old end too, but fills a gap.
 	check(t, file.Close())
 	wantFile(t, d.b+"/log", "first second third fourth fifth")
+}
+
+func testPlainWriteAtOldEnd(t *testing.T, d dirs) {
+	needHostProc(t)
+	write(t, d.a+"/log", "first ")
+	file := afterAnotherMountsAppend(t, d, 0)
+	writeAt(t, file, 6, "SECOND")
+	check(t, file.Close())
+	wantFile(t, d.b+"/log", "first SECOND ")
 }
 
 // The write stalls when the kernel has copied its first page, and has sent no request yet. The snapshot has that page written back.

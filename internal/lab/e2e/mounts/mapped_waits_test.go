@@ -1,0 +1,70 @@
+package mounts
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
+	"github.com/realmfs/realmfs/internal/mount/control"
+)
+
+func TestAnAppendAndACopyOfAnEmptiedLogDoNotWaitForEachOther(t *testing.T) {
+	playAll(t, scenario{"sendfile", func(t *testing.T, d dirs) {
+		log := open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY|os.O_APPEND)
+		beside(t, repeat(5*time.Second, func(int) error { return os.WriteFile(d.a+"/log", nil, 0o644) }), func() error {
+			_, err := sendAll(d.a + "/log")
+			return err
+		}, func() error {
+			_, err := log.WriteString("x")
+			return err
+		})
+	}})
+}
+
+// sendAll reads a file through the kernel's pages.
+func sendAll(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return send(file)
+}
+
+// The snapshot needs the shot's lock, since the kernel has not yet looked up its .snap. If it
+// waited for the change, it would wait until the paused mount is fenced, and that one's close would fail.
+// The test runs alone, since a program that another starts would wait to close its copy of that file.
+func TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot(t *testing.T) {
+	needProcfs(t)
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	for name, change := range map[string]func(shot string) error{
+		"mkdir":  func(shot string) error { return os.Mkdir(shot+"/done", 0o755) },
+		"create": func(shot string) error { return os.WriteFile(shot+"/done", nil, 0o644) },
+		"rename": func(shot string) error { return syscall.Rename(shot+"/busy", shot+"/done") },
+		"unlink": func(shot string) error { return syscall.Unlink(shot + "/busy") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			shot := cluster.MountPath(0) + "/" + name
+			check(t, os.Mkdir(shot, 0o755))
+			write(t, shot+"/busy", "")
+			write(t, shot+"/frame", "..")
+			memory := mapShared(t, open(t, shot+"/frame", os.O_RDWR), page)
+			other := open(t, cluster.MountPath(1)+"/"+name+"/frame", os.O_WRONLY)
+			writeAt(t, other, 1, ".")
+			check(t, cluster.Pause(secondMount))
+			memory[0] = 'x'
+			together(t, func() error { return change(shot) }, func() error {
+				time.Sleep(500 * time.Millisecond) // If the change does not wait by then, the test only shows less.
+				return errors.Join(os.Mkdir(shot+"/.snap/during", 0o755), cluster.Resume(secondMount))
+			})
+			check(t, other.Close())
+			_, err := control.CreateSnapshot(cluster.MountPath(1)+"/"+name, "after", 0)
+			check(t, err)
+			wantFile(t, shot+"/.snap/after/frame", "x.")
+		})
+	}
+}
