@@ -23,6 +23,8 @@ type OpenOptions struct {
 	Flags int
 	// Mode, UID and GID are for a new file.
 	Mode, UID, GID uint32
+	// Umask is taken from the mode, unless the directory has a default ACL.
+	Umask uint32
 	// Check, if set, sees an existing file before anything is changed, and can
 	// refuse it.
 	Check func(*File, Attr) error
@@ -94,6 +96,7 @@ func (c *Client) Open(ctx context.Context, at Place, options OpenOptions) (*File
 		return nil, err
 	}
 	create := options.has(os.O_CREATE)
+	c.expectWrites(options)
 	if at.Name == realm.SnapDir || at.Dir.SnapDir {
 		_, err := c.Lookup(ctx, at)
 		if create && errors.Is(err, syscall.ENOENT) {
@@ -131,6 +134,7 @@ func (c *Client) OpenNode(ctx context.Context, node Node, options OpenOptions) (
 	if node.SnapDir {
 		return nil, syscall.EISDIR
 	}
+	c.expectWrites(options)
 	return c.open(ctx, options, func(want intent) error {
 		if options.has(os.O_TRUNC) && c.useIfUnleased(node, want.Use) {
 			return nil
@@ -209,7 +213,7 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 func (c *Client) create(ctx context.Context, at Place, options OpenOptions) (*File, error) {
 	request := &pb.Make{
 		Mode: syscall.S_IFREG | options.Mode&^syscall.S_IFMT, Uid: options.UID, Gid: options.GID,
-		Lease: options.has(os.O_WRONLY | os.O_RDWR),
+		Umask: options.Umask, Lease: options.has(os.O_WRONLY | os.O_RDWR),
 	}
 	var f *File
 	began := time.Now()

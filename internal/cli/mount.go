@@ -49,7 +49,7 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 			if len(connect.Metas) == 0 {
 				return errors.New("say where the cluster is, with --metas HOST:PORT,HOST:PORT")
 			}
-			if err := checkAddresses("--metas", connect.Metas...); err != nil {
+			if err := cmp.Or(checkAddresses("--metas", connect.Metas...), checkAddresses("--site-cache", connect.SiteCaches...)); err != nil {
 				return err
 			}
 			if connect.CacheDir == "" && connect.CacheDirBytes != 0 {
@@ -84,6 +84,7 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 	flags.Var((*byteCount)(&connect.CacheBytes), "cache", "memory for cached file data and inodes, besides the kernel's (default 128M, or up to a 16th of the memory while that is spare)")
 	flags.StringVar(&connect.CacheDir, "cache-dir", "", "also keep file data that was read in `DIR`, on a local disk, where it outlasts the mount")
 	flags.Var((*byteCount)(&connect.CacheDirBytes), "cache-dir-size", "the most that --cache-dir may hold (default 10G)")
+	flags.StringSliceVar(&connect.SiteCaches, "site-cache", nil, "read file data through the caches at these `ADDRESSES` (see 'realmfs cache')")
 	flags.Var((*byteCount)(&connect.DirtyBytes), "dirty", "memory for writes that are not yet committed (default 64M)")
 	flags.BoolVar(&connect.ReadLeases, "read-leases", false,
 		"answer from the cache even on a virtual machine; only if its clocks run on while it is paused (or $"+client.ReadLeasesVariable+"=1)")
@@ -93,6 +94,7 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 	flags.BoolVar(&m.keepTrying, "keep-trying", false, "mount after that time all the same, and let calls wait for the cluster")
 	flags.StringVar(&config.Source, "source", "realmfs", "the `NAME` that df and the table of mounts show")
 	flags.StringVar(&config.HostProc, "host-proc", "", "in a container with its own pid namespace: the `DIR` where the host's /proc is, to tell a close from an exit after a fence")
+	flags.BoolVar(&config.NoACLs, "no-acls", false, "spare the kernel its requests for ACLs; an ACL then keeps users out, but lets nobody in")
 	flags.BoolVar(&config.Trace, "trace", false, "log every request of the kernel")
 	flags.BoolVar(&m.background, "background", false, "leave the caller's working directory, and once mounted its session")
 	flags.Lookup("background").Hidden = true // It is for mount.realmfs.
