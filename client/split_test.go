@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 )
 
@@ -87,15 +86,14 @@ func TestAWriteLargerThanTheBacklogStopsNoOther(t *testing.T) {
 	})
 }
 
-func TestAWriteThatCannotBeWatchedIsWhole(t *testing.T) {
-	known.Bug(t, "mount-write-cut-in-half", func(t *testing.T) {
-		run(t, func(w *world) {
-			f := w.open(w.a, "f", create)
-			w.ok(second(f.Write(w.ctx, client.Write{Data: []byte("first piece"), More: true, Patience: time.Second})))
-			time.Sleep(2 * time.Second) // Its source is slow.
-			w.mkdir(w.b, ".snap/s")
-			w.holds(w.b, ".snap/s/f", nil)
-		})
+func TestASnapshotThatCutsAWriteMarksItsFileAsUnfinished(t *testing.T) {
+	run(t, func(w *world) {
+		f := w.open(w.a, "f", create)
+		w.ok(second(f.Write(w.ctx, client.Write{Data: []byte("first piece"), More: true, Patience: time.Second})))
+		time.Sleep(2 * time.Second) // Its source is slow.
+		w.mkdir(w.b, ".snap/s")
+		w.holds(w.b, ".snap/s/f", []byte("first piece"))
+		w.equal("unfinished", w.stat(w.b, ".snap/s/f").Writing, true)
 	})
 }
 

@@ -1,6 +1,6 @@
 # An append and a copy of a shortened file wait for each other
 
-**State** Open.
+**State** A limit.
 
 **Kind** Hangs and crashes.
 
@@ -10,6 +10,9 @@ and in two of those the copy got ESTALE. 5a6ff27 took 0.33 s at worst, with no e
 **Cause** It is [the price](page-cache.md) of giving no false zeros. The append waits in the kernel for the last page, whose read waits for the append's end. The read fails after 2 s, and the kernel tries it twice.
 By reading, the kernel's old end and the true one must lie in the same page, so emptying a large log is spared.
 
-**Fix** None yet. A shorter limit would end the wait sooner, but would also fail reads whose appender is merely slow to run.
+**Fix** A shorter limit would end the wait sooner, but would also fail reads whose appender is merely slow to run.
 
-**Test** `TestAnAppendAndACopyOfAnEmptiedLogDoNotWaitForEachOther` in `internal/lab/e2e/mounts/known_test.go` is expected to fail.
+**Test** `TestAnAppendAndACopyOfAnEmptiedLogDoNotWaitForEachOther` fails with ESTALE without the fix below. `TestAFillFailsIfSuchAnAppendDoesNotEnd` pins the rest.
+
+**Why the rest is a limit** For `O_TRUNC` the root was that the kernel truncates without the inode's lock, so an append kept its old place. The mount now takes that lock itself, and lowers the size before it lets go (`internal/mount/truncating_open.go`).
+Another mount's truncation cannot take the lock without waiting for paused mounts. The kernel raises its size to the append's old end after any answer but an error, and may drop the last page first. A reader of that page can then get only an error or false zeros.

@@ -1,6 +1,6 @@
 # Changes wait for the unreachable writer of a mapped file, with their directory locked
 
-**State** Open.
+**State** A limit.
 
 **Kind** Hangs and crashes.
 
@@ -13,7 +13,7 @@
 **Cause** A change must [follow its user's mapped writes](bug-mount-mapped-store-missing-before-done.md), and root's must follow everybody's. The write-back needs the lease. Meanwhile the kernel keeps the
 change's directory locked, so every first lookup of a name there waits, also that of `.snap`. Other mounts are not held up.
 
-**Fix** None yet. A fault test met it with correct locking (seed 52762905): the last holder was cut off with an idle lease, and the next one's whole mount stood still for 26 s.
+**Fix** A fault test met it with correct locking (seed 52762905): the last holder was cut off with an idle lease, and the next one's whole mount stood still for 26 s.
 So an unlock now first gives up the leases of files for which clients have waited on each other (`TestAnUnlockGivesUpTheLeaseOfAFileThatClientsTakeTurnsAt`). Choosing by mapped writes would miss a holder that
 uses `write`, and would cost SQLite's WAL mode a new lease in each transaction. A first turn is still exposed, and so is the moment before a marker ends the holder's last write.
 
@@ -24,4 +24,10 @@ uses `write`, and would cost SQLite's WAL mode a new lease in each transaction. 
 | Letting root skip other users' stuck files | It would spare only root's changes, and would weaken their promised order. |
 | Logging the write-back before it has the lease | Two mounts could wait for each other's leases at their commits. |
 
-**Test** `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot` in `internal/lab/e2e/mounts/known_test.go` is expected to fail.
+**Test** `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot` takes 31 s for each kind of change without the fix below, and fails.
+
+**Why the rest is a limit** The second row was wrong. The change does come back with the same lock, but its second walk begins with a request that holds none, and the call now waits there (`internal/mount/unlocked_wait.go`).
+Waiting in the first walk would need no ESTALE, but `mkdir .snap/NAME` looks like any other `mkdir` until its last step.
+The change itself must wait: the write has been made, P2 forbids passing it, and the other mount may keep its lease for 30 s (S20). Only a lease for every mapped page would prevent that write, and readers would then wait instead.
+The directory stays locked for a `link`, a `bind`, a change of the directory's own attributes, a call on its second walk, and a caller that the mount cannot trace.
+A create that has waited has used its second walk, so it gives ESTALE if another client takes the name in the next instant and that file cannot be opened at once.

@@ -1,6 +1,6 @@
 # A file that another mount was saving again was read with zeros that it never had
 
-**State** Partly fixed.
+**State** A limit.
 
 **Seen** With no fault, up to 380 KB of zeros in 0.3% to 3% of a crowd's readings.
 
@@ -47,7 +47,7 @@ Procfs cannot replace the clock. It says only "running" of a thread that is pree
 The mount answers `copy_file_range` itself (`copy.go`), which takes `cp` off the cache, unless the target is mapped, has `O_SYNC`, or [has bytes in the pages that the copy touches](bug-mount-copy-loses-mapped-stores.md).
 
 **Test** `TestRacesWithTheKernelsCache` ("a file that is saved again has no zeros") in `internal/lab/e2e/mounts/races_test.go`. It fails without direct reads. Its case "and beside writes" ends with a `sendfile`, which has
-3,996 zeros without the first rule. `internal/mount/length_test.go` has both rules. The reproducer says "right". `TestCachedReadsOfShrinkingFiles` in `internal/lab/e2e/mounts/known_test.go` marks what is left.
+3,996 zeros without the first rule. `internal/mount/length_test.go` has both rules. The reproducer says "right". `TestPaddingIsDroppedBeforeTheSizeRises` and its neighbours pin the mount's part.
 
 **Cost** In a trial of direct reads alone, a warm render task went from 760 to 920 ms, a cached 4 KiB read from 1.5 to 75 µs, and large reads from 4.6 to 1.9 GB/s.
 Each `mmap` of a live file, and so each start of a program, drops that file's pages. The last page of a file that has shrunk takes a few lookups more, and a write to the file, or word of its growing
@@ -65,3 +65,5 @@ All that was before the two rules above. A fourth reader found that [a write on 
 The tests of a shrunk file pass on Linux 6.1. By the code, a secret name gives nothing to one who could not trace the mount.
 
 **Since then** [Package pagecache](page-cache.md) has replaced the files named above, and the guess of 250 ms. A mount that cannot reach itself gives ESTALE until a `stat` or an open, and then trusts the size. What is left is the reader that is preempted between taking the last page and looking at the size. It has not shown in 158,000 readings.
+
+**Why the rest is a limit** The reader takes the page and reads the size with no request between, and FUSE cannot put bytes into a page before it raises the size. Only a change to the kernel can end that.

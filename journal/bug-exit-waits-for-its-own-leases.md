@@ -13,7 +13,7 @@ By reading, 128 waiting write-backs also take all of the mount's background requ
 
 **Fix** A request for a lease says whether a write-back waits for it, and a session's limit is then twice as high. The program above now ends, and its store is saved. A hostile client can say so too, and gains nothing beyond its credential's share.
 That left the wait when the credential's share of 524,288 was used up. Now [a mapping takes its place among the open files](mapped-writers.md) before its first page, and a file that has a place always gets its lease.
-Past the limit that page is refused, with SIGBUS, before anything has been written. ENFILE from `open` would be kinder, but would cost every open with `O_RDWR` a commit.
+Past the limit that page waits, before anything has been written, and a kill ends the wait. It was at first refused, with SIGBUS, so other machines' files could crash a program. ENFILE from `open` would be kinder, but would cost every open with `O_RDWR` a commit.
 
 **Test** `TestAWriteBackDoesNotWaitForTheClosesOfItsOwnMount` in `internal/lab/hostile` (heavy) has the real client at the real limit, but no kernel. `TestWriteBacksHaveAsManyLeasesAgainAsTheirSession` is in `internal/meta/shard`. Both fail without the fix.
 `TestAWriteBackGetsALeaseThoughItsSessionHasUsedUpTheShare`, beside the second, covers the share.

@@ -1,6 +1,6 @@
 # Callers can hang if a mount and its guard are killed together
 
-**State** Partly fixed.
+**State** A limit.
 
 **Kind** Hangs and crashes.
 
@@ -21,7 +21,7 @@ A mount that starts clears a dead one from its directory (`internal/mount/device
 ENOTCONN shows a death at once. Silence could be a pause, so it aborts only after 30 s, the longest pause that S20 covers. Such a mount may not have been fenced yet, as during an outage. It then loses unconfirmed writes that it could have saved, and its writers get errors. `dead_test.go` there has both.
 
 **Test** `internal/lab/e2e/mounts/guard_test.go` has the mount's own lookup and its own write-back. Both fail without the fix. `TestThreadsApartLackTheProcesssDescriptorsAndKeepTheRuntimes` runs the collector on such threads.
-`TestAMountThatDiesWithItsGuardFreesItsCallers` is expected to fail on older kernels only (`scripts/old-kernel`).
+`TestAMountThatDoesNotAnswerIsClearedAndItsCallersFreed` pins the rest.
 
 **Cost** Each of the mount's calls to itself changes threads. It keeps as many such threads as it has ever needed at once.
 
@@ -33,3 +33,5 @@ signals wake by futex, and only the monitor's thread reads the cgroup's files. T
 
 The reasons why notifications cannot be fixed hold, with one addition. From Linux 6.15 a mount may ask the kernel to abort once a request has waited for some time, which needs no living process.
 But calls wait without limit here, for a lock or through an outage, so that would end healthy mounts. It was not built.
+
+**Why the rest is a limit** Only a living process can abort the connection. A new mount cannot do that sooner than after 30 s, since a dead process with a thread in the kernel keeps its locks, and looks like a paused one from another container.

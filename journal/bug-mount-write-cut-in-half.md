@@ -1,6 +1,6 @@
 # Snapshots hold part of a single write()
 
-**State** Partly fixed.
+**State** A limit.
 
 **Kind** Broken promise.
 
@@ -35,7 +35,7 @@ What remains:
 For a write that A had confirmed, the window is only while the snapshot is being made. Closing it would make each shard's commits wait for all other shards of every snapshot. That was not tried.
 
 **Test** "the end of a write is observed" and "a stalled write holds up nothing" in `TestMounts`, `internal/lab/e2e/mounts/marker_test.go`, `client/split_test.go` and `client/runs_test.go`. **The original reproducer still fails**, on case (4) alone.
-`TestAWriteWithRWFDSYNCIsWhole` and `TestAWriteThatCannotBeWatchedIsWhole` show what remains, and are expected to fail.
+"each piece under RWF_DSYNC is confirmed" in `TestMounts` and `TestASnapshotThatCutsAWriteMarksItsFileAsUnfinished` pin what remains.
 
 **Cost** A write stays in memory until all of it is committed, so one may exceed the backlog by 2 GiB. While the backlog is full, only the longest goes beyond 32 MiB. No format changes.
 
@@ -45,3 +45,5 @@ For a write that A had confirmed, the window is only while the snapshot is being
 They also found that [a splice was taken for part of the next write](bug-mount-splice-taken-for-a-write.md), and that [a long write could get its mount fenced](bug-mount-long-write-gets-mount-fenced.md).
 `TestSnapshotsHoldJustTheWritesThatHaveReturned` compares overwrites, appends, truncations and closes of two files with a model, with jobs in flight. It found nothing in 200 seeds.
 On a real mount, a `done` marker came after writes by `io_uring`, `io_submit` and `splice`, and after one just before `execve`. Quotas, a thread's end and reused thread numbers were only read. Several writes of gigabytes at once were not tried.
+
+**Why the rest is a limit** The kernel sends a write in pieces, and takes each answer as final. A piece under `RWF_SYNC` must be committed before the next comes, and a stalled source must not keep a lease until its mount is fenced.

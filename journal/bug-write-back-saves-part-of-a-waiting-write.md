@@ -1,6 +1,6 @@
 # On a full cluster, a snapshot held one page of a write that was waiting for room
 
-**State** Partly fixed.
+**State** A limit.
 
 **Kind** Wrong answers.
 
@@ -23,7 +23,7 @@ Now a write-back beside a cached writer joins that file's [run](marker.md), and 
 Two ways out remain. The write-back cannot be left out of a commit, so a stall of 3 s cuts the write. And `msync` holds the same lock while it writes back, so a full stretch is cut without the marker, or each 16 MiB would wait 3 s.
 
 **Test** `TestWritesInAContainer` has a short stall. `TestAWriteBackSavesNoPartOfAWriteThatWaitsForRoom` in `internal/lab/e2e`, which fails without the fix.
-`TestAWriteBackSavesNoPartOfAWriteThatIsBeingCopied` in `internal/lab/e2e/mounts` shows what remains, and is expected to fail. It stalls the write's source after one page for good, and a snapshot then holds that page.
+If the write's source stalls after one page for good, a snapshot holds that page.
 
 **Cost** The delay of the other bug was back for cached writes, until they were given room as the write-back would be.
 
@@ -31,3 +31,5 @@ Two ways out remain. The write-back cannot be left out of a commit, so a stall o
 
 **Attack** A third reader followed the write to its refusal, and showed on a real mount that [the stores which it had covered were then lost](bug-refused-write-loses-the-stores-it-covers.md). That is older than this fix.
 No other way was found for a write-back to pass a cached write: the write holds every node of its file.
+
+**Why the rest is a limit** The page has both the mapped writes and the start of the other write, and nothing tells them apart. A snapshot that must have the first can only wait for the stalled source, without end, or take both.

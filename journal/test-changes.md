@@ -1012,3 +1012,15 @@ Somebody who wrote none of them read these changes, and `verdicts.go` and `judge
 
 - `realmfs torture --site` is new. It puts all mounts but the first 70 ms away, behind two site caches with faults of their own. Those are not recorded, so they excuse nothing.
   The final audit runs at home without caches. The judge has one more count, and no other rule or limit. Runs without the option draw and play what they did.
+
+## The mount's known bugs that are fixed, or are limits
+
+None of these marked tests could fail a run by showing its bug.
+
+| Change | What takes its place |
+|---|---|
+| `TestAnAppendAndACopyOfAnEmptiedLogDoNotWaitForEachOther` has lost its mark | Itself, unchanged. |
+| `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot` has lost its mark and its limit of 5 s, and has four kinds of change | The other mount resumes only after the snapshot, so a snapshot that waits gets it fenced, and the test fails. It also checks both mounts' bytes. |
+| `TestCachedReadsOfShrinkingFiles`, `TestAWriteWithRWFDSYNCIsWhole`, `TestAWriteBackSavesNoPartOfAWriteThatIsBeingCopied` and `TestAMountThatDiesWithItsGuardFreesItsCallers` are gone | Existing tests of the safe behaviour, which each bug's entry names. |
+| `TestTheOffsetAfterAnAppendIsTheEnd` and `TestAWriteThatCannotBeWatchedIsWhole` are gone | New tests: the bytes and the second offset are right, and a file with a cut write is marked as unfinished. |
+| `TestStoresToAMappingOutlastAFellowThatHasTakenAllLeases` also begins a mapping | It only demands more. |

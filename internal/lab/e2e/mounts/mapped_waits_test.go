@@ -2,6 +2,7 @@ package mounts
 
 import (
 	"errors"
+	"io"
 	"os"
 	"syscall"
 	"testing"
@@ -67,4 +68,20 @@ func TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot(t *testing.T) {
 			wantFile(t, shot+"/.snap/after/frame", "x.")
 		})
 	}
+}
+
+// The kernel takes an append's offset from its own size, which it learns only from the first.
+func TestOnlyTheFirstAppendAfterAnotherMountsHasAnOldOffset(t *testing.T) {
+	t.Parallel()
+	playAll(t, scenario{"offset", func(t *testing.T, d dirs) {
+		file := afterAnotherMountsAppend(t, d, os.O_APPEND)
+		_, first := file.WriteString("third ")
+		_, second := file.WriteString("fourth")
+		offset, err := file.Seek(0, io.SeekCurrent)
+		check(t, errors.Join(first, second, err, file.Close()))
+		const want = "first second third fourth"
+		if wantFile(t, d.b+"/log", want); offset != int64(len(want)) {
+			t.Errorf("the offset is %d, in a file of %d bytes", offset, len(want))
+		}
+	}})
 }
