@@ -27,7 +27,7 @@ const (
 // written until its last writer closes it: a flush asks this client, a rollback voids its handles, and no limit on
 // open files holds up a write-back. It waits for no other writer, but does while that limit is reached. Only the first call asks the shard.
 //
-// A client that has lost its session must still be able to read. It tells the shard once it has a new one.
+// A stuck client has no session, and must still be able to read. It tells the shard once it has a new one.
 func (f *File) BeginMapping(ctx context.Context) error {
 	c, n := f.client, f.inode
 	c.mu.Lock()
@@ -43,8 +43,12 @@ func (f *File) BeginMapping(ctx context.Context) error {
 		c.spawn(func() { c.mark(n) }) // It outlives an interrupted caller, who could not tell if the mark was set.
 	}
 	failure := n.marking
-	for n.marking == failure && !c.session.ended {
-		if err := c.await(ctx, n.changed.next()); err != nil {
+	for n.marking == failure {
+		if c.session.ended {
+			if _, err := c.admitLocked(ctx); err != nil {
+				return interrupted(ctx)
+			}
+		} else if err := c.await(ctx, n.changed.next()); err != nil {
 			return err
 		}
 	}

@@ -63,13 +63,13 @@ func (f *clientsFlags) list(cmd *cobra.Command) error {
 		say, flush := newTable(cmd.OutOrStdout())
 		say("SESSION\tSTATE\tSINCE\tCREDENTIAL\tCLIENT\tRELEASE\tLEVEL")
 		for _, client := range clients {
-			state := "active"
+			state, since := "active", client.Opened.Format(time.DateTime)
 			if client.Stuck {
-				state = "stuck"
+				state, since = "stuck", "-"
 			} else if silent := time.Duration(client.SilentSeconds) * time.Second; silent > 2*wire.HeartbeatEvery {
 				state = "silent for " + silent.String()
 			}
-			say("%d\t%s\t%s\t%s\t%s\t%s\t%d", client.Session, state, client.Opened.Format(time.DateTime), cmp.Or(client.Credential, "-"),
+			say("%d\t%s\t%s\t%s\t%s\t%s\t%d", client.Session, state, since, cmp.Or(client.Credential, "-"),
 				harmless(client.Name), harmless(cmp.Or(client.Release, "-")), client.Level)
 		}
 		if err := flush(); err != nil {

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"sync"
 	"syscall"
 
 	"github.com/realmfs/realmfs/client"
@@ -19,13 +20,14 @@ func (r *request) excludeAppends(flags uint32) (done func()) {
 		return func() {}
 	}
 	f, n := r.fileSystem, r.node
-	locked, unlock := make(chan struct{}, 1), make(chan struct{})
+	locked, unlock := make(chan struct{}), make(chan struct{})
+	proceed := sync.OnceFunc(func() { close(locked) })
 	go func() { // It ends with the kernel's connection at the latest.
-		defer close(locked)
+		defer proceed()
 		defer f.lockedOpens.Add(-1)
 		if f.lockedOpens.Add(1) <= maxLockedOpens {
 			kernelInode{f, n}.WhileLocked(func() {
-				locked <- struct{}{}
+				proceed()
 				<-unlock
 			})
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -174,5 +175,57 @@ func TestAnUnlockGivesUpTheLeaseOfAFileThatClientsTakeTurnsAt(t *testing.T) {
 		if s.must(s.writeBack(second, 0, "3")); time.Since(began) > time.Second {
 			s.t.Errorf("the write-back took %v", time.Since(began))
 		}
+	})
+}
+
+// fencedMapper returns a client that has just heard of its fence. If it is to be stuck, it has lost a lock, which unstick ends.
+func (s supervised) fencedMapper(stuck bool) (c *client.Client, unstick func()) {
+	c = s.Connect("mapper")
+	lock, err := c.FS().Open(s.ctx, "lock", os.O_CREATE, 0o644)
+	if s.must(err); stuck {
+		s.must(lock.SetLock(s.ctx, client.Lock{Kind: client.Exclusive}))
+	}
+	_, err = wire.EndSession.Ask(s.ctx, s.Router, realm.Timeline, &pb.EndSessionRequest{Session: c.Session(), Reason: "a test"})
+	for s.must(err); c.Counters().SessionsLost == 0; {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return c, func() { _ = lock.Close(s.ctx) } // It reports the loss.
+}
+
+func TestAMappingThatBeginsJustAfterAFenceWaitsForTheNextSession(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.write("x/f", "old")
+		var blocked atomic.Int32
+		s.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			return simnet.Fate{DropRequest: call.Request.Method == wire.OpenSession.ID && blocked.Load() > 0}
+		})
+		time.AfterFunc(500*time.Millisecond, func() { blocked.Add(1) })
+		mapper, _ := s.fencedMapper(false)
+		time.AfterFunc(time.Second, func() { blocked.Add(-1) })
+		s.mapFile(mapper, "x/f")
+		if attr, err := s.a.Stat(s.ctx, "x/f"); !attr.Writing {
+			s.t.Errorf("the shard does not know of the mapping yet (%v)", err)
+		}
+	})
+}
+
+func TestAMappingOfAStuckClientThatMeetsARollbackGetsESTALE(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.write("x/f", "old")
+		before := s.snapshot("x", "before")
+		s.write("x/other", "bad")
+		mapper, unstick := s.fencedMapper(true)
+		file := s.mapFile(mapper, "x/f")
+		held, release := s.holdEdits(func(*pb.Edit) bool { return true })
+		var rolling sync.WaitGroup
+		rolling.Go(func() { s.rollBack("x", before) })
+		<-held
+		unstick()
+		err := s.writeBack(file, 0, "new")
+		release()
+		rolling.Wait()
+		s.wantErrno(err, syscall.ESTALE)
+		s.wantErrno(file.Sync(s.ctx), syscall.ESTALE)
+		s.wantFile("x/f", "old")
 	})
 }
