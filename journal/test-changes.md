@@ -1024,3 +1024,4 @@ None of these marked tests could fail a run by showing its bug.
 | `TestCachedReadsOfShrinkingFiles`, `TestAWriteWithRWFDSYNCIsWhole`, `TestAWriteBackSavesNoPartOfAWriteThatIsBeingCopied` and `TestAMountThatDiesWithItsGuardFreesItsCallers` are gone | Existing tests of the safe behaviour, which each bug's entry names. |
 | `TestTheOffsetAfterAnAppendIsTheEnd` and `TestAWriteThatCannotBeWatchedIsWhole` are gone | New tests: the bytes and the second offset are right, and a file with a cut write is marked as unfinished. |
 | `TestStoresToAMappingOutlastAFellowThatHasTakenAllLeases` also begins a mapping | It only demands more. |
+- `TestADistantReaderWithoutClocksWalksASnapshotInFiveSeconds` is new, and is marked as a known bug.
