@@ -181,7 +181,7 @@ func ClearDead(dir string) error { return device.ClearDead(dir, subtype, 30*time
 // CheckHostProc fails unless a directory has the procfs of the host.
 func CheckHostProc(dir string) error {
 	if !caller.Host(dir).ShowsAll() {
-		return fmt.Errorf("%s does not show all processes of the machine: bind the host's /proc there", dir)
+		return fmt.Errorf("%s does not show all processes of the machine: bind the host's /proc there, and allow CAP_SYS_PTRACE", dir)
 	}
 	return nil
 }

@@ -28,17 +28,36 @@ const (
 )
 
 // ShowsAll reports whether the procfs is that of the first pid namespace. Only there is process 2 the kernel's.
-func (h Host) ShowsAll() bool { return hostThread(h+"/2").read("comm") == "kthreadd\n" }
+// Its directory shows only to one who may look at others' processes, without which another user's exit would be missed.
+func (h Host) ShowsAll() bool {
+	_, err := os.Readlink(string(h) + "/2/cwd")
+	return err == nil && hostThread(h+"/2").read("comm") == "kthreadd\n"
+}
 
 // possibleCallers returns the threads that sleep in FUSE, or are runnable.
 func (h Host) possibleCallers() (threads []hostThread) {
-	dirs, _ := filepath.Glob(string(h) + "/[0-9]*/task/*") // Without any, no caller is recognised.
-	for _, dir := range dirs {
-		if t := hostThread(dir); !t.sleepsElsewhere() {
-			threads = append(threads, t)
+	processes, _ := filepath.Glob(string(h) + "/[0-9]*") // Without any, no caller is recognised.
+	for _, process := range processes {
+		for _, dir := range threadsOf(process) {
+			if t := hostThread(dir); !t.sleepsElsewhere() {
+				threads = append(threads, t)
+			}
 		}
 	}
 	return threads
+}
+
+// threadsOf lists again while threads are ending, since a listing can then skip others.
+func threadsOf(process string) []string {
+	const maxListings = 16
+	dirs, _ := filepath.Glob(process + "/task/*") // The process may have gone.
+	for range maxListings {
+		earlier := dirs
+		if dirs, _ = filepath.Glob(process + "/task/*"); slices.Equal(dirs, earlier) {
+			break
+		}
+	}
+	return dirs
 }
 
 // IsPlainWrite reports whether a thread is waiting in a write that it began at an offset of a file, and none in an append to it.
