@@ -71,9 +71,21 @@ func (op *operation) newEntry() *writelog.Entry {
 	return op.entry
 }
 
-// followLocked puts an entry at the end of the log, and waits until it is over.
+type begunKey struct{}
+
+// BegunBy says that a change of names belongs to a call that had begun by the given time.
+// The change then need not wait for files that the client began to write after that.
+func BegunBy(ctx context.Context, begun time.Time) context.Context {
+	return context.WithValue(ctx, begunKey{}, begun)
+}
+
+// followLocked puts an entry in the log, behind all writes that were issued before its call, and waits until it is over.
 func (c *Client) followLocked(ctx context.Context, s *session, e *writelog.Entry) error {
-	s.log.Append(e)
+	if begun, known := ctx.Value(begunKey{}).(time.Time); known && e.Operation != nil {
+		s.log.Insert(e, begun)
+	} else {
+		s.log.Append(e)
+	}
 	if !e.Over() {
 		c.waiters.enter()
 		defer c.waiters.leave()

@@ -22,6 +22,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		return r.answerSecret(name, out)
 	}
 	at := place{Dir: r.node, Name: name}
+	f.lookedUp.note(at.ByID())
 	if status, answered := r.lookupForTask(at, out); answered {
 		return status
 	}

@@ -94,6 +94,7 @@ type fileSystem struct {
 	reopens  expectedCalls[uint32]      // By their threads (open.go).
 	renewals expectedCalls[client.Node] // By their files (origins.go).
 	relinks  expectedCalls[linkCall]
+	lookedUp lookupTimes
 
 	mappings mapped.Set
 	ownOpens ownOpens

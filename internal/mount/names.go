@@ -25,6 +25,7 @@ func (f *fileSystem) make(interrupt <-chan struct{}, in *fuse.InHeader, name str
 	defer r.end()
 	at := place{Dir: r.node, Name: name}
 	spec.UID, spec.GID = in.Uid, in.Gid
+	r.beganWithLookupOf(at)
 	attr, err := f.client.Make(r.ctx, at.ByID(), spec)
 	if err == nil {
 		r.enter(at, attr, out)
@@ -85,6 +86,7 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	}
 	victim := f.table.Dentry(at)
 	r.holdsLocksAt(victim)
+	r.beganWithLookupOf(at)
 	err := f.client.Remove(r.asRemover(victim), at.ByID(), dir)
 	if err == nil {
 		f.table.Move(victim, place{})
@@ -105,6 +107,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	if flags == 0 && from.ByID() == to.ByID() && f.table.Spare(target) {
 		return fuse.Status(syscall.ESTALE)
 	}
+	r.beganWithLookupOf(from)
 	if err := f.client.Rename(r.asRemover(source, target), from.ByID(), to.ByID(), flags); err != nil {
 		return r.status(err)
 	}

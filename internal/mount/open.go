@@ -97,6 +97,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 	defer r.end()
 	at := place{Dir: r.node, Name: name}
 	r.dropPrivilegesAtOpen(in.OpenFlags)
+	r.beganWithLookupOf(at)
 	file, err := r.create(at, in)
 	if err != nil {
 		return r.endOpen(err)

@@ -1,5 +1,7 @@
 package writelog
 
+import "time"
+
 // backlog measures what has been accepted and is not yet committed.
 type backlog struct {
 	// dirty is the sum of the costs of all changes in the log. Once it has reached
@@ -11,6 +13,13 @@ type backlog struct {
 	window   window
 	// arriving is the sum of the footprints of the jobs whose writes may yet reach a store.
 	arriving int64
+}
+
+// noteWaiter follows the logging of an entry whose caller waits.
+func (b *backlog) noteWaiter() {
+	if b.unstaged >= minWindow {
+		b.window.waitedFor = time.Now()
+	}
 }
 
 func (l *Log) charge(cost int64) {

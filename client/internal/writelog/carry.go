@@ -93,7 +93,7 @@ func (l *Log) carry(w *splitWrite, author Handle, from *stretch) {
 func (l *Log) takeOut(w *splitWrite, author Handle, old *Change) *Change {
 	ch := &Change{
 		Delta: oplog.NewDelta(w.before.size), Inode: w.inode, Authors: []Handle{author},
-		Mtime: old.Mtime, Written: old.Written - w.before.written, span: old.span, jobs: map[uint64]*Job{},
+		Mtime: old.Mtime, Written: old.Written - w.before.written, span: old.span, began: old.began, jobs: map[uint64]*Job{},
 	}
 	ch.DropPrivileges(old.Drop)
 	for index := w.start / realm.ObjectSize; index*realm.ObjectSize < w.next; index++ {

@@ -59,7 +59,8 @@ type Change struct {
 	// Mapped is the host's to set. It says that the kernel wrote some of the bytes back from a mapping.
 	Mapped bool
 
-	span oplog.Span
+	span  oplog.Span
+	began time.Time // None of its writes was logged earlier.
 	// sealed says that its stretch has been cut, so that it takes no more writes.
 	sealed bool
 	// jobs has the latest job of each patch, by the object's index. Once the change is
@@ -113,7 +114,7 @@ func (l *Log) openChange(inode Inode, author Handle) *Change {
 	if !changes.Open() {
 		ch := &Change{
 			Delta: oplog.NewDelta(Size(inode)), Inode: inode, jobs: map[uint64]*Job{},
-			span: oplog.Span{Shard: inode.Ino().Shard(), First: open.writes},
+			span: oplog.Span{Shard: inode.Ino().Shard(), First: open.writes}, began: now,
 		}
 		if len(open.changes) == 0 {
 			open.began = now

@@ -74,6 +74,8 @@ type Log struct {
 	splitWrites map[Handle]*splitWrite
 	// turn is nil unless a file has it (turn.go). No file has while a cut is wanted.
 	turn *turn
+	// wroteBack is when the latest write-back of a mapping was logged.
+	wroteBack time.Time
 
 	// commits is the number of the latest commit.
 	commits uint64
@@ -120,9 +122,7 @@ func (s *stretch) long() bool {
 // Append puts operations or barriers at the end of the log, and cuts it.
 func (l *Log) Append(entries ...*Entry) {
 	l.open.followers = append(l.open.followers, entries...)
-	if l.backlog.unstaged >= minWindow {
-		l.backlog.window.waitedFor = time.Now()
-	}
+	l.backlog.noteWaiter()
 	if l.turnPutsOffCut() {
 		return
 	}

@@ -197,6 +197,7 @@ func (l *Log) beginSplitWrite(handle Handle, w *splitWrite) {
 // WriteBack is Write for bytes from a mapping. If they may include some of a run's, they are committed only with that.
 // Until the run has a piece, its split write has the run itself for a handle.
 func (l *Log) WriteBack(p Piece, offset uint64, data []byte, copies [][]byte) *Change {
+	l.wroteBack = time.Now()
 	isNew := p.Call != nil
 	for _, w := range l.splitWrites {
 		isNew = isNew && w.call != p.Call

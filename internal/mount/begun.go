@@ -1,0 +1,49 @@
+package mount
+
+import (
+	"hash/maphash"
+	"sync"
+	"time"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+// lookupTimes remembers when names were last looked up. The kernel keeps no live name, so a call that changes
+// one has looked it up first. That call had therefore begun by the name's latest lookup, whoever made it.
+type lookupTimes struct {
+	mu    sync.Mutex
+	slots [256]struct {
+		at   client.Place
+		when time.Time
+	}
+}
+
+var lookupSeed = maphash.MakeSeed()
+
+func (t *lookupTimes) indexOf(at client.Place) uint64 {
+	return maphash.Comparable(lookupSeed, at) % uint64(len(t.slots))
+}
+
+// note must precede the answer to a lookup.
+func (t *lookupTimes) note(at client.Place) {
+	slot := &t.slots[t.indexOf(at)]
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	slot.at, slot.when = at, time.Now()
+}
+
+// latest returns the present time for a name that it has forgotten.
+func (t *lookupTimes) latest(at client.Place) time.Time {
+	slot := &t.slots[t.indexOf(at)]
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if slot.at != at {
+		return time.Now()
+	}
+	return slot.when
+}
+
+// beganWithLookupOf gives the request's change its place among the mount's writes.
+func (r *request) beganWithLookupOf(at place) {
+	r.ctx = client.BegunBy(r.ctx, r.lookedUp.latest(at.ByID()))
+}
