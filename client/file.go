@@ -26,6 +26,8 @@ type OpenOptions struct {
 	// Check, if set, sees an existing file before anything is changed, and can
 	// refuse it.
 	Check func(*File, Attr) error
+	// Caller is set by a mount, and names the calling thread as Write.Caller does.
+	Caller *uint64
 
 	origin Origin
 }
@@ -192,7 +194,9 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 	if err == nil && options.changes() && options.origin.HasFailed() {
 		err = errTaskFailed // A write-back has no caller, so it could not be refused later.
 	}
-	if err == nil && options.has(os.O_TRUNC) {
+	if err == nil && options.has(os.O_TRUNC) && options.Caller != nil {
+		err = f.truncateInTurn(ctx, *options.Caller)
+	} else if err == nil && options.has(os.O_TRUNC) {
 		err = f.Truncate(ctx, 0)
 	}
 	if err != nil {

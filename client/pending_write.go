@@ -74,7 +74,7 @@ func (p *PendingWrite) arriveLocked(ctx context.Context) error {
 		f.client.session.log.PieceArrived(p.piece)
 	}
 	defer p.admission.countWaiting(1)
-	f.awaitTurnLocked(ctx, w.Caller, f.inode.size() == 0 && !w.WriteBack)
+	f.awaitTurnLocked(ctx, w.Caller, f.beginsSaveLocked() && !w.WriteBack)
 	return f.yieldLocked(ctx, len(w.Data))
 }
 

@@ -67,12 +67,36 @@ func (f *File) yieldLocked(ctx context.Context, bytes int) error {
 // maxTurnWait bounds the wait of a file that others keep overtaking.
 const maxTurnWait = 50 * time.Millisecond
 
-// awaitTurnLocked holds back the beginning of a file while a small frame is being written (writelog/turn.go). It gives up Client.mu meanwhile.
-func (f *File) awaitTurnLocked(ctx context.Context, caller uint64, beginsFile bool) {
+// awaitTurnLocked holds back the beginning of a save while a small frame is being written (writelog/turn.go). It gives up Client.mu meanwhile.
+func (f *File) awaitTurnLocked(ctx context.Context, caller uint64, beginsSave bool) {
 	c := f.client
-	for began := time.Now(); c.session.log.MustAwaitTurn(f.inode, caller, beginsFile && time.Since(began) < maxTurnWait); {
+	for began := time.Now(); c.session.log.MustAwaitTurn(f.inode, caller, beginsSave && time.Since(began) < maxTurnWait); {
 		if c.await(ctx, c.changed.next()) != nil {
 			return // Admission notices that too, if it has to wait.
 		}
 	}
+}
+
+// beginsSaveLocked reports whether the handle's next write starts a frame, or is likely to be followed by an fsync, which would wait for a turn anyway.
+func (f *File) beginsSaveLocked() bool {
+	return f.inode.size() == 0 || f.flushed > 0 && f.flushed == f.writes
+}
+
+// truncateInTurn empties a file that a thread has opened through the kernel, and is about to write again.
+func (f *File) truncateInTurn(ctx context.Context, caller uint64) error {
+	c, n := f.client, f.inode
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.session.log.EndSplitWritesTo(n)
+	// The lease takes a commit, during which another frame could take the turn. The truncation meets any error again.
+	if (&admission{file: f, write: &Write{}}).await(ctx, toHoldLease) == nil {
+		n.lease.waiters++
+		f.awaitTurnLocked(ctx, caller, true)
+		n.lease.waiters--
+	}
+	err := f.resizeLocked(ctx, 0, true)
+	if err == nil {
+		c.session.log.BeginTurn(n, f, caller)
+	}
+	return err
 }

@@ -138,9 +138,13 @@ func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 	if size > realm.MaxFileSize {
 		return syscall.EFBIG
 	}
+	f.client.mu.Lock()
+	defer f.client.mu.Unlock()
+	return f.resizeLocked(ctx, size, mayShorten)
+}
+
+func (f *File) resizeLocked(ctx context.Context, size uint64, mayShorten bool) error {
 	c := f.client
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	c.session.log.EndSplitWritesTo(f.inode)
 	f.awaitTurnLocked(ctx, 0, size == 0)
 	change := admission{file: f, write: &Write{}, sizeAfter: func(uint64) uint64 { return size }}

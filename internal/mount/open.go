@@ -63,7 +63,7 @@ func (r *request) open(in *fuse.OpenIn, out *fuse.OpenOut) error {
 	if in.Flags&syscall.O_TRUNC == 0 { // A truncation may wait for other writers, and must then see what they did.
 		ctx = r.checkedContext()
 	}
-	file, err := r.client.OpenNode(ctx, r.node.ID, client.OpenOptions{Flags: int(in.Flags) & openFlags})
+	file, err := r.client.OpenNode(ctx, r.node.ID, client.OpenOptions{Flags: int(in.Flags) & openFlags, Caller: new(uint64(in.Pid))})
 	if err != nil {
 		return err
 	}

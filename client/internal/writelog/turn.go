@@ -5,8 +5,8 @@ import "time"
 // Saves that overlap on one mount are much dearer than saves in a row. Interleaved writes must be committed in
 // one step, often across shards (P2), and each create or rename cuts the other frames in two.
 //
-// So a file that is being written from empty has the turn, for as long as a small frame takes. Meanwhile other new
-// files wait with their first write, and operations wait for the cut that its close will bring. That only orders
+// So a file that is being written from empty has the turn, for as long as a small frame takes. Meanwhile other
+// saves wait with their first write or truncation, and operations wait for the cut that its close will bring. That only orders
 // calls that have not returned, so no promise depends on it. journal/taking-turns.md has the measurements.
 
 const (
@@ -26,10 +26,17 @@ type turn struct {
 
 // offerTurn precedes the logging of a piece. Only the kernel's writes get turns, since the library's follow each other in microseconds.
 func (l *Log) offerTurn(p Piece) {
-	if _, isRun := p.Call.(Run); !isRun || !p.More || l.turn != nil || l.open.cutWanted || Size(p.Inode) > 0 {
+	if _, isRun := p.Call.(Run); isRun && p.More {
+		l.BeginTurn(p.Inode, p.Handle, p.Caller)
+	}
+}
+
+// BeginTurn gives the turn to a file that is empty, if it is free.
+func (l *Log) BeginTurn(inode Inode, handle Handle, caller uint64) {
+	if l.turn != nil || l.open.cutWanted || Size(inode) > 0 {
 		return
 	}
-	t := &turn{inode: p.Inode, handle: p.Handle, caller: p.Caller, began: time.Now()}
+	t := &turn{inode: inode, handle: handle, caller: caller, began: time.Now()}
 	t.timer = l.host.After(turnSilence, func() { l.reviewTurn(t) })
 	l.turn = t
 }
@@ -49,14 +56,14 @@ func (l *Log) turnPutsOffCut() bool {
 	return l.turn != nil && l.InSplitWrite(l.turn.handle) && l.splitWrites[l.turn.handle].progress() != Returned
 }
 
-// MustAwaitTurn reports whether a change that begins a file anew should wait for Host.Progressed.
+// MustAwaitTurn reports whether a change that begins a save should wait for Host.Progressed.
 // Any other change to another file ends the turn, and so does one by the turn's own thread.
-func (l *Log) MustAwaitTurn(inode Inode, caller uint64, beginsFile bool) bool {
+func (l *Log) MustAwaitTurn(inode Inode, caller uint64, beginsSave bool) bool {
 	t := l.turn
 	if t == nil || t.inode == inode {
 		return false
 	}
-	if beginsFile && (caller == 0 || caller != t.caller) {
+	if beginsSave && (caller == 0 || caller != t.caller) {
 		return true
 	}
 	l.EndTurn(t.inode)
