@@ -2,6 +2,7 @@ package tree
 
 import (
 	"context"
+	"time"
 
 	"github.com/realmfs/realmfs/client/internal/metacache"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -14,6 +15,8 @@ import (
 func (t *Tree[I]) Claim(shard realm.Shard, tick uint64) *pb.LeaseClaim {
 	claim := t.cache.Claim(shard, tick)
 	claim.Termless = t.config.Term == 0
+	// In the second half of a term, a lookup should start the next one.
+	claim.InTerm = !claim.Termless && t.cache.RanSince(shard, time.Now().Add(t.config.Term/2))
 	return claim
 }
 

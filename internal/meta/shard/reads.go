@@ -186,6 +186,9 @@ func objects(r records.Reader, file *pb.Inode, first uint64, count uint32, at re
 }
 
 func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *pb.LookupReply, err error) {
+	if reply = l.lookupInTerm(ctx, request); reply != nil {
+		return reply, nil
+	}
 	reply = &pb.LookupReply{}
 	dir, at := request.Place.GetDir(), realm.Position(request.Snapshot)
 	asksFor := func(name []byte) bool {

@@ -260,7 +260,9 @@ type LeaseClaim struct {
 	Heard  uint64                 `protobuf:"varint,3,opt,name=heard,proto3" json:"heard,omitempty"` // It has dropped what the recalls up to this number cover.
 	Tick   uint64                 `protobuf:"varint,4,opt,name=tick,proto3" json:"tick,omitempty"`   // Rises through the session's requests.
 	// The session needs no term, since it asks anew whenever it uses its leases. No change waits for it.
-	Termless      bool `protobuf:"varint,310,opt,name=termless,proto3" json:"termless,omitempty"`
+	Termless bool `protobuf:"varint,310,opt,name=termless,proto3" json:"termless,omitempty"`
+	// The term of that record was running when the caller began this lookup. The answer need not start another.
+	InTerm        bool `protobuf:"varint,359,opt,name=in_term,json=inTerm,proto3" json:"in_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +328,13 @@ func (x *LeaseClaim) GetTick() uint64 {
 func (x *LeaseClaim) GetTermless() bool {
 	if x != nil {
 		return x.Termless
+	}
+	return false
+}
+
+func (x *LeaseClaim) GetInTerm() bool {
+	if x != nil {
+		return x.InTerm
 	}
 	return false
 }
@@ -5084,14 +5093,15 @@ const file_shard_proto_rawDesc = "" +
 	"\x06leases\x18\x06 \x01(\v2\x13.realmfs.LeaseClaimR\x06leases\x12 \n" +
 	"\vsurrendered\x18\a \x03(\x04R\vsurrendered\x12\x13\n" +
 	"\x04kept\x18\xd4\x02 \x03(\x04R\x04kept\x12&\n" +
-	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\x7f\n" +
+	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\x99\x01\n" +
 	"\n" +
 	"LeaseClaim\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x14\n" +
 	"\x05heard\x18\x03 \x01(\x04R\x05heard\x12\x12\n" +
 	"\x04tick\x18\x04 \x01(\x04R\x04tick\x12\x1b\n" +
-	"\btermless\x18\xb6\x02 \x01(\bR\btermless\"\x9c\x01\n" +
+	"\btermless\x18\xb6\x02 \x01(\bR\btermless\x12\x18\n" +
+	"\ain_term\x18\xe7\x02 \x01(\bR\x06inTerm\"\x9c\x01\n" +
 	"\x06Leases\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1a\n" +
