@@ -24,12 +24,15 @@ func (t *lookupTimes) indexOf(at client.Place) uint64 {
 	return maphash.Comparable(lookupSeed, at) % uint64(len(t.slots))
 }
 
-// note must precede the answer to a lookup.
-func (t *lookupTimes) note(at client.Place) {
+// note must precede the answer to a lookup. It forgets the name unless all writes so far are in the
+// client's log, which those through a mapping may not be.
+func (t *lookupTimes) note(at client.Place, allLogged bool) {
 	slot := &t.slots[t.indexOf(at)]
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	slot.at, slot.when = at, time.Now()
+	if slot.at, slot.when = at, time.Now(); !allLogged {
+		slot.at = client.Place{}
+	}
 }
 
 // latest returns the present time for a name that it has forgotten.

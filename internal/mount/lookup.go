@@ -14,7 +14,7 @@ import (
 const maxOtherNames = 16
 
 // Lookup answers one step of a path. The kernel may keep no name of the live tree, so it
-// asks for every step of every call, and each answer is true at some moment of that call.
+// asks for every step of every call, and each answer is true at some moment of that call. The order of changes relies on that too (begun.go).
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()
@@ -22,7 +22,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		return r.answerSecret(name, out)
 	}
 	at := place{Dir: r.node, Name: name}
-	f.lookedUp.note(at.ByID())
+	f.lookedUp.note(at.ByID(), f.mappings.IsEmpty())
 	if status, answered := r.lookupForTask(at, out); answered {
 		return status
 	}

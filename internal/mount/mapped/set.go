@@ -77,6 +77,13 @@ func (s *Set) Release(f *File) {
 	}
 }
 
+// IsEmpty reports whether no file may have mapped writes.
+func (s *Set) IsEmpty() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.members) == 0
+}
+
 // Concerns reports whether a user's changes have any file to wait for.
 func (s *Set) Concerns(user uint32) bool { return len(s.membersOf(user)) > 0 }
 
