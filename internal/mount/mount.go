@@ -100,6 +100,7 @@ type fileSystem struct {
 	secondWalks secondWalks
 	lockedOpens atomic.Int32 // See excludeAppends.
 	relinks     expectedCalls[linkCall]
+	lookedUp    lookupTimes
 
 	mappings mapped.Set
 	ownOpens ownOpens

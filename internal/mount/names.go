@@ -28,6 +28,7 @@ func (f *fileSystem) make(interrupt <-chan struct{}, in *fuse.InHeader, name str
 	}
 	at := place{Dir: r.node, Name: name}
 	spec.UID, spec.GID = in.Uid, in.Gid
+	r.beganWithLookupOf(at)
 	attr, err := f.client.Make(r.ctx, at.ByID(), spec)
 	if err == nil {
 		r.enter(at, attr, out)
@@ -91,6 +92,7 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	}
 	victim := f.table.Dentry(at)
 	r.holdsLocksAt(victim)
+	r.beganWithLookupOf(at)
 	err := f.client.Remove(r.asRemover(victim), at.ByID(), dir)
 	if err == nil {
 		f.table.Move(victim, place{})
@@ -111,6 +113,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	if flags == 0 && from.ByID() == to.ByID() && f.table.Spare(target) || r.waitsUnlocked {
 		return r.stale()
 	}
+	r.beganWithLookupOf(from)
 	if err := f.client.Rename(r.asRemover(source, target), from.ByID(), to.ByID(), flags); err != nil {
 		return r.status(err)
 	}

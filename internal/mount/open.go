@@ -64,7 +64,7 @@ func (r *request) open(in *fuse.OpenIn, out *fuse.OpenOut) error {
 		ctx = r.checkedContext()
 	}
 	admitAppends := r.excludeAppends(in.Flags)
-	file, err := r.client.OpenNode(ctx, r.node.ID, client.OpenOptions{Flags: int(in.Flags) & openFlags})
+	file, err := r.client.OpenNode(ctx, r.node.ID, client.OpenOptions{Flags: int(in.Flags) & openFlags, Caller: new(uint64(in.Pid))})
 	admitAppends()
 	if err != nil {
 		return err
@@ -103,6 +103,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 	}
 	at := place{Dir: r.node, Name: name}
 	r.dropPrivilegesAtOpen(in.OpenFlags)
+	r.beganWithLookupOf(at)
 	file, err := r.create(at, in)
 	if err != nil {
 		return r.endOpen(err)
