@@ -82,6 +82,9 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 	flags.BoolVar(&connect.ReadLeases, "read-leases", false,
 		"answer from the cache even on a virtual machine; only if its clocks run on while it is paused (or $"+client.ReadLeasesVariable+"=1)")
 	flags.BoolVar(&connect.NoReadLeases, "no-read-leases", false, "rely on no clock, and ask the servers once in every call, as is the default on a virtual machine")
+	kernelCache, _ := strconv.ParseBool(os.Getenv(mount.KernelCacheVariable))
+	flags.BoolVar(&config.KernelCache, "kernel-cache", kernelCache,
+		"--read-leases, and the kernel keeps names and pages too; a pause of the mount or a caller can then give an old answer (or $"+mount.KernelCacheVariable+"=1)")
 	flags.StringSliceVarP(&config.Options, "options", "o", nil, "mount `OPTIONS`, such as suid and dev, which are off by default")
 	flags.DurationVar(&m.patience, "connect-timeout", time.Minute, "give up if the cluster has not answered after this long")
 	flags.BoolVar(&m.keepTrying, "keep-trying", false, "mount after that time all the same, and let calls wait for the cluster")
@@ -143,6 +146,7 @@ func (m *mounter) serve(ctx context.Context) error {
 	defer tuning.SteerProcessors(ctx, tuning.MountProcessors)()
 	host, _ := os.Hostname()
 	m.connect.Name = fmt.Sprintf("%s pid %d %s", host, os.Getpid(), m.config.Dir)
+	m.connect.ReadLeases = m.connect.ReadLeases || m.config.KernelCache
 	cacheMayGrow := m.connect.CacheBytes == 0
 	m.connect.CacheBytes, m.config.TableBytes = divideCache(cmp.Or(m.connect.CacheBytes, client.DefaultCacheBytes))
 	clients := make(chan mount.Connection, 1)

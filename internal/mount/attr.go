@@ -119,11 +119,12 @@ func lastingAttr(attr client.Attr) fuse.Attr {
 func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	r.noteCaller()
 	if r.node.claim != nil || r.node.ID == madeUp { // The kernel distrusts a lookup's answer if it has evicted any inode meanwhile.
 		out.Attr = f.table.LastAttr(r.node)
 		return fuse.OK
 	}
-	attr, err := r.stat()
+	attr, err := r.stat(in.Fh())
 	if errors.Is(err, errWalkAgain) {
 		return fuse.Status(syscall.ESTALE)
 	}
@@ -140,14 +141,16 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	if err := r.prepareAnswer(r.node, attr, handle); err != nil {
 		return r.status(err)
 	}
+	before := f.table.LastAttr(r.node)
 	f.answer(r.node, attr, out)
+	r.keepAttr(attr, before, out)
 	if handle == 0 {
 		r.revealMtime(attr, out)
 	}
 	return fuse.OK
 }
 
-func (r *request) stat() (client.Attr, error) {
+func (r *request) stat(handle uint64) (client.Attr, error) {
 	ctx := r.attrContext()
 	if r.moves.hasClimbedAstray(r.caller.Pid, r.node) {
 		return client.Attr{}, errWalkAgain
@@ -158,6 +161,8 @@ func (r *request) stat() (client.Attr, error) {
 	} else if r.node.ID == client.Root && r.needsWalk() {
 		attr, _, err := r.client.StatDir(ctx, client.Root, client.Latest)
 		return attr, err
+	} else if r.kept != nil && handle != 0 { // This may be a cached read at the end, which must see as much as a direct one would.
+		return r.client.Stat(ctx, r.node.ID, client.Latest)
 	}
 	return withinMaxAge(r, func(fresh client.Freshness) (client.Attr, error) { return r.client.Stat(ctx, r.node.ID, fresh) })
 }
@@ -184,6 +189,9 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	defer r.end()
 	if f.moves.hasClimbedAstray(in.Pid, r.node) {
 		return fuse.Status(syscall.ESTALE)
+	}
+	if status := r.checkWay(r.node); !status.Ok() {
+		return status
 	}
 	_, resizes := in.GetSize()
 	await := r.awaitMappedWrites

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"bytes"
 	"errors"
 	"syscall"
 	"time"
@@ -58,6 +59,9 @@ func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (in
 	})
 	if err == nil {
 		clear(buffer[n:]) // As the kernel will.
+		if offset == 0 {
+			r.node.isProgram.Store(bytes.HasPrefix(buffer, []byte(programMagic)))
+		}
 		r.node.mapped.Filled(offset, buffer, basis)
 	}
 	return n, err

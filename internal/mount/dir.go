@@ -85,8 +85,13 @@ func (l *listing) failure(r *request, err error) fuse.Status {
 
 // OpenDir fetches nothing. Many programs open a directory only to work in it, and a listing
 // must show the directory as it is when it is read. The kernel may keep the listings of a snapshot.
-func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	n := f.table.Node(in.NodeId)
+func (f *fileSystem) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	r := f.begin(interrupt, &in.InHeader)
+	defer r.end()
+	n := r.node
+	if status := r.checkWay(n); !status.Ok() {
+		return status
+	}
 	if f.tasks.refusesListing(n) {
 		return fuse.EACCES
 	}

@@ -13,11 +13,12 @@ import (
 // maxOtherNames bounds how many of a file's hard links one lookup checks.
 const maxOtherNames = 16
 
-// Lookup answers one step of a path. The kernel may keep no name of the live tree, so it
+// Lookup answers one step of a path. Unless the kernel may keep the name (kernel_cache.go), it
 // asks for every step of every call, and each answer is true at some moment of that call.
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()
+	r.noteCaller()
 	if r.isSecret(name) {
 		return r.answerSecret(name, out)
 	}
@@ -30,6 +31,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		if r.lookupForGuide(g, at, out) {
 			return fuse.OK
 		}
+	}
+	if status := r.checkWay(r.node); !status.Ok() {
+		return status
 	}
 	claim, isClaim := control.ParseClaim(name)
 	if isClaim && r.node.ID.SnapDir {
@@ -47,6 +51,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	}
 	if err == nil {
 		r.noteFound(attr)
+		r.keepName(in, at, out)
 	}
 	if !isGone(err) || r.lostPin(err) {
 		return r.status(err)
@@ -70,6 +75,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 // found gives the kernel a node for what a lookup has found.
 func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	if attr.IsDir() || attr.Node.ReadOnly() {
+		r.replaceIfRefused(at, attr.Node)
 		r.enterFresh(at, attr, inodes.LinkState{}, out)
 		return nil
 	}

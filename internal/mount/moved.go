@@ -191,6 +191,9 @@ func (r *request) wayTo(ctx context.Context, dir client.Node) (steps []string, _
 }
 
 func (f *fileSystem) runGuide(g *guide, way []string, name string) {
+	if f.kept != nil {
+		f.kept.Rest() // A kept name at the new place would spare the guide its lookup.
+	}
 	m := f.moves
 	m.places <- struct{}{}
 	defer func() { <-m.places }()

@@ -83,6 +83,9 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	if f.tasks.isFixed(at) {
 		return fuse.EBUSY
 	}
+	if status := r.checkWay(r.node); !status.Ok() {
+		return status
+	}
 	victim := f.table.Dentry(at)
 	r.holdsLocksAt(victim)
 	err := f.client.Remove(r.asRemover(victim), at.ByID(), dir)
@@ -99,6 +102,9 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	from, to := place{Dir: r.node, Name: oldName}, place{Dir: f.table.Node(in.Newdir), Name: newName}
 	if f.tasks.isFixed(from) || f.tasks.isFixed(to) {
 		return fuse.EBUSY
+	}
+	if status := r.checkWay(from.Dir, to.Dir); !status.Ok() {
+		return status
 	}
 	source, target := f.table.Dentry(from), f.table.Dentry(to)
 	r.holdsLocksAt(source, target)

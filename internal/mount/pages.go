@@ -18,18 +18,30 @@ import (
 // refuses a shared mapping of a direct handle, so there those that can read are cached.
 // Under O_SYNC only a cached write() has an end that can be recognised: an fsync follows it.
 // And one that can map a file whose mapping is in use must not break rule 5 by an mmap.
-func (r *request) accessFor(flags uint32) pagecache.Access {
+//
+// A read-only handle may also be cached by choice (see prefersPages).
+func (r *request) accessFor(flags uint32, attr client.Attr) pagecache.Access {
 	mode := flags & syscall.O_ACCMODE
 	cached := r.node.ID.ReadOnly() ||
 		mode != syscall.O_WRONLY && !r.kernel.MapsDirectHandles() ||
 		mode != syscall.O_RDONLY && flags&syscall.O_DSYNC != 0 ||
 		mode != syscall.O_WRONLY && r.mayHaveMappedWrites(r.node.ID)
-	return pagecache.Access{Direct: !cached, Mappable: mode == syscall.O_RDWR, Reads: mode != syscall.O_WRONLY}
+	byChoice := !cached && mode == syscall.O_RDONLY && r.prefersPages(attr)
+	return pagecache.Access{Direct: !cached && !byChoice, ByChoice: byChoice, Mappable: mode == syscall.O_RDWR, Reads: mode != syscall.O_WRONLY}
+}
+
+// programMagic begins every program and shared library.
+const programMagic = "\x7fELF"
+
+// prefersPages is true of a finished program even without --kernel-cache. The kernel drops all
+// of a file's pages at each mmap of a direct handle, also from under those who are running it.
+func (r *request) prefersPages(attr client.Attr) bool {
+	return r.node.isProgram.Load() && !attr.Writing && r.client.TrustsClocks() || r.mayKeepPages(attr)
 }
 
 // admit sets up the cache for a new handle, and returns the flags for the kernel.
 func (r *request) admit(handle uint64, flags uint32, attr client.Attr) (uint32, error) {
-	n, how := r.node, r.accessFor(flags)
+	n, how := r.node, r.accessFor(flags, attr)
 	if !r.table.Open(n, how.Mappable) {
 		return 0, errWalkAgain
 	}
@@ -52,6 +64,7 @@ func (r *request) admit(handle uint64, flags uint32, attr client.Attr) (uint32, 
 		n.pages.Emptied(attr)
 		r.refreshTwins(attr)
 	}
+	n.pages.Opened(how)
 	if how.Direct {
 		return fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_DIRECT_IO, nil
 	}

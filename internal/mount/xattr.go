@@ -63,6 +63,9 @@ func fill(dest, value []byte) (uint32, fuse.Status) {
 func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	if status := r.checkWay(r.node); !status.Ok() {
+		return status
+	}
 	err := r.mayChangeXattr(name)
 	if err == nil {
 		// The request's buffer is used again once this returns.
@@ -82,6 +85,9 @@ func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, in *fuse.InHeader, n
 	}
 	r := f.begin(interrupt, in)
 	defer r.end()
+	if status := r.checkWay(r.node); !status.Ok() {
+		return status
+	}
 	err := r.mayChangeXattr(name)
 	if err == nil {
 		err = f.client.RemoveXattr(r.ctx, r.node.ID, name)

@@ -65,20 +65,36 @@ func InProcess(thread, process uint32) bool {
 	return err == nil || errors.Is(err, unix.EPERM)
 }
 
+// stat has the fields that follow a thread's name in proc_pid_stat(5). It is empty if the thread cannot be seen.
+type stat []string
+
+func statOf(thread uint32) stat {
+	text := read(thread, "stat")
+	return strings.Fields(text[strings.LastIndexByte(text, ')')+1:])
+}
+
+// value returns the field that has a number in the manual, or 0.
+func (s stat) value(number int) (parsed uint64) {
+	const firstAfterName = 3
+	if number-firstAfterName < len(s) {
+		parsed, _ = strconv.ParseUint(s[number-firstAfterName], 10, 64)
+	}
+	return parsed
+}
+
+// Progress returns a thread's time on processors, in ticks. It also reports whether the thread
+// is idle: gone, or neither ready to run nor held up inside the kernel.
+func Progress(thread uint32) (ticks uint64, isIdle bool) {
+	const userTime, systemTime = 14, 15
+	s := statOf(thread)
+	return s.value(userTime) + s.value(systemTime), len(s) == 0 || s[0] != "R" && s[0] != "D"
+}
+
 // IsDying reports whether a fatal signal is pending for a thread, or has begun to end it.
 func IsDying(thread uint32) bool {
-	// These are the fields' numbers in proc_pid_stat(5).
-	const firstAfterName, flags, pending, exitCode = 3, 9, 31, 52
+	const flags, pending, exitCode = 9, 31, 52
 	const exiting, signalBits = 0x4, 0x7f
-	stat := read(thread, "stat")
-	fields := strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:])
-	if len(fields) <= exitCode-firstAfterName {
-		return false
-	}
-	value := func(number int) uint64 {
-		parsed, _ := strconv.ParseUint(fields[number-firstAfterName], 10, 64)
-		return parsed
-	}
+	value := statOf(thread).value
 	// The kernel marks every thread with SIGKILL when any fatal signal comes.
 	return value(pending)&(1<<(unix.SIGKILL-1)) != 0 || value(flags)&exiting != 0 && value(exitCode)&signalBits != 0
 }

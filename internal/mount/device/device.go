@@ -56,8 +56,16 @@ const (
 	briefWrite = 257 << 10
 )
 
+// FileSystem answers the requests.
+type FileSystem interface {
+	fuse.RawFileSystem
+	// AnsweredLookup is called once the kernel has taken the answer to a lookup. It must not wait.
+	AnsweredLookup(thread uint32, request uint64)
+}
+
 // Device is the connection of one mount.
 type Device struct {
+	fs       FileSystem
 	dir      string
 	number   uint64 // Of its file system, or 0 if that is unknown.
 	file     *os.File
@@ -80,7 +88,7 @@ type Device struct {
 
 // Mount mounts a file system, whose requests wait until Serve is called. Of the
 // options for mounting, it heeds FsName, Name and Options.
-func Mount(dir string, fs fuse.RawFileSystem, options fuse.MountOptions, log *slog.Logger) (*Device, error) {
+func Mount(dir string, fs FileSystem, options fuse.MountOptions, log *slog.Logger) (*Device, error) {
 	options.MaxWrite = MaxWrite
 	fd, err := attach(dir, options)
 	if err != nil {
@@ -88,7 +96,7 @@ func Mount(dir string, fs fuse.RawFileSystem, options fuse.MountOptions, log *sl
 	}
 	d := &Device{
 		file:     os.NewFile(uintptr(fd), "/dev/fuse"), // It still blocks, which keeps it out of Go's poller.
-		protocol: fuse.NewProtocolServer(fs, &options), log: log,
+		protocol: fuse.NewProtocolServer(fs, &options), fs: fs, log: log,
 		dir: dir, start: make(chan *buffer), ended: make(chan error), reader: reader{mayPoll: runtime.GOMAXPROCS(0) > 1},
 	}
 	if err := errors.Join(unix.SetNonblock(fd, true), d.turn.waker.open(fd), d.reader.waker.open(fd)); err != nil {
@@ -214,6 +222,9 @@ func (d *Device) answer(request []byte) {
 	errno := d.write(answer.bytes[:size], mayDropPages(request))
 	if errno != 0 && errno != unix.ENOENT && errno != unix.ENODEV { // The request or the mount has gone.
 		d.log.Warn("the kernel refused an answer", "operation", header.Opcode, "error", errno)
+	}
+	if header.Opcode == opLookup {
+		d.fs.AnsweredLookup(header.Pid, header.Unique)
 	}
 }
 

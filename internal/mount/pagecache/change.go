@@ -38,6 +38,7 @@ func (f *File) Locked() { f.update(func() { f.size.call = call{} }) }
 // Changed applies rules 3 and 4 before a change is answered.
 func (f *File) Changed(ctx context.Context, c Change) {
 	padding := f.noteChange(ctx, c)
+	defer f.awaitReadersBelow(ctx, c.End)
 	if len(padding) == 0 {
 		return
 	}
@@ -48,6 +49,14 @@ func (f *File) Changed(ctx context.Context, c Change) {
 	ctx, cancel := c.patience(ctx)
 	defer cancel()
 	f.Drop(ctx, padding...)
+}
+
+func (f *File) awaitReadersBelow(ctx context.Context, size uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if size > f.size.low {
+		f.awaitReadersLocked(ctx)
+	}
 }
 
 func (c Change) patience(ctx context.Context) (context.Context, context.CancelFunc) {

@@ -24,12 +24,14 @@
 //
 // One thing is beyond the mount. A reader takes a page and then looks at the size, with no lock and no request between.
 // If it is preempted there for as long as it takes to drop the page and raise the size, it gives out the padding.
+// So where a handle is cached only for speed, readerGrace passes between those two.
 package pagecache
 
 import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -70,6 +72,7 @@ type Access struct {
 	Direct   bool // Its reads and writes go past the cache.
 	Mappable bool // It allows a shared mapping that can be written.
 	Reads    bool
+	ByChoice bool // It is cached, though it could have been direct.
 }
 
 // File is what the mount knows of one inode's size and pages.
@@ -96,6 +99,10 @@ type File struct {
 	padding map[spans.Span]uint64 // Where pages may have padding, and by which fill.
 	fills   uint64                // Numbers the fills that leave padding.
 	stalled []spans.Span          // The pages whose fills wait for a smaller size. They will read the file again.
+
+	// A reader whose handle is cached by choice may hold padding if isExposed, and dropped padding until heldUntil.
+	isExposed bool
+	heldUntil time.Time
 
 	shrink      *shrink // Nil unless the size is being measured and lowered.
 	cut         *cut    // The latest call of Shorten, until it is over or the kernel is seen to have its size.
@@ -134,6 +141,7 @@ func (f *File) Release(handle uint64) Access {
 	if f.size.call.handle == handle {
 		f.size.call = call{}
 	}
+	f.isExposed = f.isExposed && f.hasHandleLocked(func(other Access) bool { return other.ByChoice })
 	return how
 }
 
@@ -148,12 +156,27 @@ func (f *File) IsDirect(handle uint64) bool {
 func (f *File) HasDirectReader() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	return f.hasHandleLocked(func(how Access) bool { return how.Direct && how.Reads })
+}
+
+func (f *File) hasHandleLocked(matches func(Access) bool) bool {
 	for _, how := range f.handles {
-		if how.Direct && how.Reads {
+		if matches(how) {
 			return true
 		}
 	}
 	return false
+}
+
+// Opened precedes the answer to an open, from which on its handle can read.
+func (f *File) Opened(how Access) { f.update(func() { f.isExposed = f.isExposed || how.ByChoice }) }
+
+// IsCurrent reports whether rule 1 has nothing to do for as long as the file has these attributes and is not opened again.
+func (f *File) IsCurrent(attr client.Attr) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.handles) == 0 ||
+		f.mappable == 0 && f.refreshes == 0 && f.Mirror.Holds(attr) && f.size.low == attr.Size && f.size.high == attr.Size
 }
 
 // MayHavePages is false if the kernel has never had a page of the inode.

@@ -173,3 +173,21 @@ func TestAMappableFileIsToldNoNewMtime(t *testing.T) {
 		t.Errorf("the mtime is %d after a write, and %d after a chmod", written.Mtime, chmodded.Mtime)
 	}
 }
+
+func TestReadersByChoiceAreWaitedForBeforeTheSizeRises(t *testing.T) {
+	for name, rise := range map[string]func(*toyKernel){
+		"another mount's append": (*toyKernel).follow,
+		"this mount's":           func(k *toyKernel) { k.Changed(k.ctx, Change{Handle: writer, End: 2000, Written: spans.Of(1000, 2000)}) },
+	} {
+		for _, want := range []time.Duration{0, readerGrace} {
+			play(t, func(t *testing.T, k *toyKernel) {
+				k.Opened(Access{ByChoice: want > 0})
+				k.resize(2000)
+				began := time.Now()
+				if rise(k); time.Since(began) != want {
+					t.Errorf("%s took %v, want %v", name, time.Since(began), want)
+				}
+			})
+		}
+	}
+}

@@ -6,12 +6,17 @@ import (
 	"maps"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/realmfs/realmfs/internal/mount/spans"
+	"github.com/realmfs/realmfs/internal/wire"
 )
 
 // maxFillTries bounds how often one fill starts again because the file has been shortened once more.
 const maxFillTries = 100
+
+// readerGrace is how long a reader that is not paused may take from finding a page to looking at the size.
+const readerGrace = 200 * time.Millisecond
 
 var errTooLong = fmt.Errorf("the file has been shortened, and the kernel keeps a greater size: %w", syscall.ESTALE)
 
@@ -124,8 +129,20 @@ func (f *File) drop(s spans.Span) {
 		}(slices.Clone(rest))
 		f.awaitLocked(context.Background(), func() bool { return dropped || skipStalled() })
 	}
-	pages := s.WholePages()
+	pages, before := s.WholePages(), len(f.padding)
 	maps.DeleteFunc(f.padding, func(padding spans.Span, fill uint64) bool {
 		return fill <= earlier && pages.Start <= padding.Start && padding.End <= pages.End
 	})
+	if f.isExposed && len(f.padding) < before {
+		f.heldUntil = time.Now().Add(readerGrace)
+	}
+}
+
+// awaitReadersLocked returns once no reader is taken to hold padding that has been dropped. It gives up the lock meanwhile.
+func (f *File) awaitReadersLocked(ctx context.Context) {
+	if left := time.Until(f.heldUntil); left > 0 {
+		f.mu.Unlock()
+		defer f.mu.Lock()
+		_ = wire.Sleep(ctx, left) // The caller is dying.
+	}
 }

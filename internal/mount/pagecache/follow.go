@@ -89,6 +89,9 @@ func (f *File) beginRise(size *uint64) (padding spans.Set, rises bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	isReached := func() bool { return min(*size, f.newest.Size) <= f.size.low }
+	if !isReached() {
+		f.awaitReadersLocked(f.ctx)
+	}
 	f.awaitLocked(f.ctx, func() bool { return isReached() || f.cuts == 0 })
 	if isReached() {
 		return nil, false
