@@ -124,6 +124,9 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		out.Attr = f.table.LastAttr(r.node)
 		return fuse.OK
 	}
+	if status := r.checkWay(r.node); !status.Ok() {
+		return status
+	}
 	attr, err := r.stat(in.Fh())
 	if errors.Is(err, errWalkAgain) {
 		return fuse.Status(syscall.ESTALE)
@@ -161,7 +164,8 @@ func (r *request) stat(handle uint64) (client.Attr, error) {
 	} else if r.node.ID == client.Root && r.needsWalk() {
 		attr, _, err := r.client.StatDir(ctx, client.Root, client.Latest)
 		return attr, err
-	} else if r.kept != nil && handle != 0 { // This may be a cached read at the end, which must see as much as a direct one would.
+	} else if r.kept != nil && r.node.pages != nil && r.node.pages.IsByChoice(handle) {
+		// This may precede a read at the end, which must see as much as a direct one would.
 		return r.client.Stat(ctx, r.node.ID, client.Latest)
 	}
 	return withinMaxAge(r, func(fresh client.Freshness) (client.Attr, error) { return r.client.Stat(ctx, r.node.ID, fresh) })

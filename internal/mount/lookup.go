@@ -18,10 +18,10 @@ const maxOtherNames = 16
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()
-	r.noteCaller()
 	if r.isSecret(name) {
 		return r.answerSecret(name, out)
 	}
+	r.noteCaller()
 	at := place{Dir: r.node, Name: name}
 	if status, answered := r.lookupForTask(at, out); answered {
 		return status

@@ -33,10 +33,10 @@ func (r *request) accessFor(flags uint32, attr client.Attr) pagecache.Access {
 // programMagic begins every program and shared library.
 const programMagic = "\x7fELF"
 
-// prefersPages is true of a finished program even without --kernel-cache. The kernel drops all
+// prefersPages is true of a program even without --kernel-cache. The kernel drops all
 // of a file's pages at each mmap of a direct handle, also from under those who are running it.
 func (r *request) prefersPages(attr client.Attr) bool {
-	return r.node.isProgram.Load() && !attr.Writing && r.client.TrustsClocks() || r.mayKeepPages(attr)
+	return r.node.isProgram.Load() && r.client.TrustsClocks() || r.mayKeepPages(attr)
 }
 
 // admit sets up the cache for a new handle, and returns the flags for the kernel.

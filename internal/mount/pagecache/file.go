@@ -152,6 +152,13 @@ func (f *File) IsDirect(handle uint64) bool {
 	return f.handles[handle].Direct
 }
 
+// IsByChoice reports whether a handle is cached, though it could have been direct.
+func (f *File) IsByChoice(handle uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.handles[handle].ByChoice
+}
+
 // HasDirectReader reports whether any handle reads past the cache.
 func (f *File) HasDirectReader() bool {
 	f.mu.Lock()

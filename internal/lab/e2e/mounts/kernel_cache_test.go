@@ -72,8 +72,8 @@ func TestKernelCacheShowsAChangeToADirectoryAtOnce(t *testing.T) {
 		check(t, unix.Stat(c.b+"/show/shot", &before))
 	})
 	write(t, c.a+"/show/shot/next", "")
-	if check(t, unix.Stat(c.b+"/show/shot", &after)); after.Mode != before.Mode {
-		t.Errorf("the mode has become %o", after.Mode)
+	if check(t, unix.Stat(c.b+"/show/shot", &after)); after.Mtim == before.Mtim {
+		t.Error("the directory has its old mtime")
 	}
 	wantFile(t, c.b+"/show/shot/next", "")
 
@@ -105,7 +105,7 @@ func TestKernelCacheFollowsNoOldName(t *testing.T) {
 func TestKernelCacheReadsWithoutRequestsAndSeesEveryWrite(t *testing.T) {
 	c := withKernelCache(t)
 	text := "one"
-	for i, next := range []string{"two", "six", "seven", "eleven", "ten", "a"} {
+	for i, next := range []string{"two", "six", "seven", "ten", "nil", "eleven", "a"} {
 		c.warm(t, 6, func() { // Its reads are among these until the file is leased.
 			frame := open(t, c.b+"/show/shot/frame", os.O_RDONLY)
 			for range 10 {
@@ -120,6 +120,10 @@ func TestKernelCacheReadsWithoutRequestsAndSeesEveryWrite(t *testing.T) {
 			check(t, writer.Truncate(int64(len(next))))
 		}
 		check(t, writer.Close())
+		if i >= 4 { // A stat under the next lease must not make the old pages count as good.
+			awaitLeases(t, c.b, 0, func() { check(t, unix.Stat(frame.Name(), new(unix.Stat_t))) })
+			check(t, unix.Stat(frame.Name(), new(unix.Stat_t)))
+		}
 		got := make([]byte, 100)
 		if n, _ := frame.ReadAt(got, 0); string(got[:n]) != next {
 			t.Fatalf("read %q after %q had become %q", got[:n], text, next)
@@ -176,6 +180,7 @@ func TestKernelCacheRefusesChangesBelowANameThatAPauseMayHaveKept(t *testing.T) 
 	wantErrno(t, unix.Unlinkat(shot, "pass", unix.AT_REMOVEDIR), syscall.ESTALE)
 	wantErrno(t, unix.Fchmod(shot, 0o700), syscall.ESTALE)
 	wantErrno(t, unix.Fsetxattr(shot, "user.state", nil, 0), syscall.ESTALE)
+	wantErrno(t, unix.Mkdirat(shot, "../../beside", 0o755), syscall.ESTALE)
 	_, err := unix.Openat(shot, ".", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	wantErrno(t, err, syscall.ESTALE)
 	write(t, c.b+path+".old/shot/frame", "by its true path")
@@ -200,4 +205,23 @@ func TestMappingAProgramLeavesItsPagesToThoseWhoRunIt(t *testing.T) {
 	if errno != 0 || present&1 == 0 {
 		t.Errorf("the first mapping has lost its pages (errno %d)", errno)
 	}
+}
+
+func TestKernelCacheLetsNobodyClimbToAFormerParent(t *testing.T) {
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root can keep a mount from reaching itself")
+	}
+	c := withKernelCache(t)
+	shot := holdShot(t, c.dirs)
+	parent, whole := open(t, c.b+"/sq1", unix.O_PATH), copyOfMount(t, c.b)
+	strand(t, c.cluster, c.dirs)
+	defer func() { check(t, unix.MoveMount(whole, "", unix.AT_FDCWD, c.b, unix.MOVE_MOUNT_F_EMPTY_PATH)) }()
+	c.warm(t, 0, func() { check(t, unix.Fstat(int(parent.Fd()), new(unix.Stat_t))) })
+	for range 3 {
+		for range 10 { // A shard gives the lease to one who keeps asking.
+			check(t, unix.Fstat(int(parent.Fd()), new(unix.Stat_t)))
+		}
+		wantErrno(t, unix.Unlink(from(shot, "/../notes")), syscall.ESTALE)
+	}
+	wantFile(t, c.a+"/sq1/notes", "sq1")
 }
