@@ -18,6 +18,7 @@ guesses. Figures are as they were measured then; [docs/](../docs/) has the prese
 | Security | [TLS and credentials](tls.md), [hostile clients](authorisation.md), [bounding one command](bounded-commands.md), [budgets for clients](budgets.md), [control commands](control-commands.md) |
 | Stores | [the disk engine](store-engine.md), [the trash](trash.md), [repair](store-repair.md), [repair that always finishes](repair-that-finishes.md), [placing by bytes](placing-by-bytes.md), [lost versions](lost-versions.md), [moving data, and restarts](moving-data.md), [what a write costs](store-costs.md), [hot data](hot-data.md), [forwarding](forwarding.md), [the way of the bytes](way-of-the-bytes.md), [stores that are away](stores-that-are-away.md) |
 | Clients | [the log](client-log.md), [its own package](write-log.md), [the backlog](client-backlog.md), [after a fence](after-a-fence.md), [what a save waits for](save-path.md), [small files and the tail](small-files-and-the-tail.md), [the slowest saves](slowest-saves.md), [what a mount costs](mount-costs.md), [the write path's trade-offs](write-trade-offs.md), [the kernel's caches](kernel-caches.md), [its size and pages of a changing file](page-cache.md), [the transport](transport.md), [mappings and whole writes](mappings.md), [no names in the kernel](no-names-in-the-kernel.md), [read leases](read-leases.md), [checking them](checking-read-leases.md), [how the mount reaches itself](private-copy.md), [finding the end of a write](marker.md), [a save beside a stream](beside-a-stream.md), [taking turns](taking-turns.md), [a cache on disk](disk-cache.md), [answering from the cache](cached-requests.md), [polling the device](polling-the-device.md), [paths without leases](paths-without-leases.md), [the reader and the tree](reader-and-tree.md), [mappers as writers](mapped-writers.md), [a second reading of these](reading-the-new-mount.md) |
+| The kernel's cache | [names, attributes and pages under a lease](kernel-cache.md) |
 | Security | [TLS and credentials](tls.md), [hostile clients](authorisation.md), [bounding one command](bounded-commands.md), [budgets for clients](budgets.md), [pacing by the disk](pacing-by-the-disk.md), [control commands](control-commands.md) |
 | Supervisors | [rollback, clones and diffs](rollback.md), [a rollback and its writers](rollback-and-writers.md), [unfinished frames](unfinished-frames.md), [schedules and space](schedules-and-space.md), [the console](console.md), [its pictures and verdicts](pictures-and-verdicts.md), [quotas](quotas.md), [safe to review](safe-to-review.md), [mixed takes](mixed-takes.md), [their second reading](reading-takes-and-absences.md) |
 | Operations | [installing and watching](installing-and-watching.md), [who is busy](top.md), [a parallel copier](sync.md), [a quicker switch](quicker-switch.md), [format levels](format-levels.md), [old disks](old-disks.md), [a second reading of the servers](reading-the-servers.md) |

@@ -120,10 +120,6 @@ func TestKernelCacheReadsWithoutRequestsAndSeesEveryWrite(t *testing.T) {
 			check(t, writer.Truncate(int64(len(next))))
 		}
 		check(t, writer.Close())
-		if i >= 4 { // A stat under the next lease must not make the old pages count as good.
-			awaitLeases(t, c.b, 0, func() { check(t, unix.Stat(frame.Name(), new(unix.Stat_t))) })
-			check(t, unix.Stat(frame.Name(), new(unix.Stat_t)))
-		}
 		got := make([]byte, 100)
 		if n, _ := frame.ReadAt(got, 0); string(got[:n]) != next {
 			t.Fatalf("read %q after %q had become %q", got[:n], text, next)
@@ -131,6 +127,22 @@ func TestKernelCacheReadsWithoutRequestsAndSeesEveryWrite(t *testing.T) {
 		text = next
 		check(t, frame.Close())
 	}
+
+	// The kernel notices nothing if the mtime is put back, and a stat under the next lease must not make the old pages count as good.
+	then := time.Unix(1e9, 0)
+	check(t, os.Chtimes(c.a+"/show/shot/frame", then, then))
+	path := open(t, c.b+"/show/shot/frame", unix.O_PATH)
+	c.warm(t, 0, func() { check(t, unix.Fstat(int(path.Fd()), new(unix.Stat_t))) })
+	frame := open(t, path.Name(), os.O_RDONLY)
+	c.warm(t, 0, func() { wantAt(t, frame, 0, "a") })
+	write(t, c.a+"/show/shot/frame", "b")
+	check(t, os.Chtimes(c.a+"/show/shot/frame", then, then))
+	awaitLeases(t, c.b, 0, func() {
+		for range 10 {
+			check(t, unix.Stat(path.Name(), new(unix.Stat_t)))
+		}
+	})
+	wantAt(t, frame, 0, "b")
 }
 
 func TestKernelCacheIsExactBesideBusyReaders(t *testing.T) {
@@ -217,11 +229,13 @@ func TestKernelCacheLetsNobodyClimbToAFormerParent(t *testing.T) {
 	strand(t, c.cluster, c.dirs)
 	defer func() { check(t, unix.MoveMount(whole, "", unix.AT_FDCWD, c.b, unix.MOVE_MOUNT_F_EMPTY_PATH)) }()
 	c.warm(t, 0, func() { check(t, unix.Fstat(int(parent.Fd()), new(unix.Stat_t))) })
-	for range 3 {
-		for range 10 { // A shard gives the lease to one who keeps asking.
-			check(t, unix.Fstat(int(parent.Fd()), new(unix.Stat_t)))
+	beside(t, func() error {
+		for range 3 { // The mount tries for a second each time.
+			if err := unix.Unlink(from(shot, "/../notes")); !errors.Is(err, syscall.ESTALE) {
+				return errors.Join(errors.New("a climb was not refused"), err)
+			}
 		}
-		wantErrno(t, unix.Unlink(from(shot, "/../notes")), syscall.ESTALE)
-	}
+		return nil
+	}, func() error { return unix.Fstat(int(parent.Fd()), new(unix.Stat_t)) })
 	wantFile(t, c.a+"/sq1/notes", "sq1")
 }
