@@ -1,0 +1,56 @@
+# The kernel keeps names, attributes and pages under a lease
+
+## The problem
+
+With leases a warm task asks hardly any server, but the kernel makes 15,200 requests of the mount: two for each step of each path, and one for each read.
+[We found no way below that](one-round-trip.md) which survives a pause, since a timeout begins only when the caller wakes. Hence an option, `--kernel-cache`.
+Its rules are at the top of `internal/mount/kernelcache/cache.go`.
+
+## Choices
+
+Only the chosen side of each was built here. An earlier toy had tried the first two alternatives.
+
+| Chosen | Instead of | Why |
+|---|---|---|
+| A recall waits until a directory's name has run out. | Taking the name back, and holding callers until that is done. | That needs the directory's lock, can hit the name's next owner, and drops the binds of `realmfs pin`. Names are kept only under place leases, which saves do not recall. |
+| A name that outlasts its loan is checked at every request below it, and refused for good if false. | Having the kernel erase late timeouts by an AIO timer. | That does not cover a paused caller. |
+| | Sending each caller back once. | A call has one retry, `fchmod` has none, and `cd out && rm *` would act in the old directory. |
+| The wait counts from when the receiver is known to have run: its next request, or its state in procfs. | A fixed margin of 0.2 s. | A shard bans a holder that often takes over 0.1 s. For the same reason a name lasts only 50 ms. Without procfs, a call that ends at a lookup would look like a pause. |
+| The wait holds the client's lock. | Delaying only the acknowledgement. | Polls would spin on the unacknowledged recall. A surrender, a new leader, an eviction and a lost session would each need a rule. The price is that the whole mount stops for about 80 ms, at most once in 3 s. |
+| Cached handles follow [the existing rules](page-cache.md), plus a wait of 0.2 s between dropping padding and raising the size. | A node for each version, which the mount updates by its own writes. | That fails for running programs and read-only mounts, and is a second design beside the first. |
+| Without the option, only a file whose first page shows a program gets cached handles. | Every file that has pages. | A paused cached read can give zeros beside an append, and nobody appends to a program. |
+
+## Figures
+
+These are from six shared cores of a busy machine, with one meta and three stores. Trust the counts. The systems did not take turns, and no peer was run.
+
+| | Leases | With the option | Local disk |
+|---|--:|--:|--:|
+| Requests of a warm task (`bench --scenario tasks`) | 15,234; 15,219 | 2,594; 2,598; 2,579; 2,566 | |
+| Its time, ms | 1,083; 872 | 169; 158; 130; 135 | |
+| Requests of a first task | 15,230 | 3,142; 2,904 | |
+| 64 MiB again in 8 KiB reads, ms, nine runs | 278 to 532 | 21 to 38 | 11 to 18 |
+| One byte of each of its pages, mapped again | 53 to 89 | 19 to 27 | 0.3 to 0.6 |
+| The same file cold, in 1 MiB reads | 96; 116; 105 | 93; 100; 104 | |
+
+So small reads take about 1.6 times as long as on the disk, by medians, and mappings miss 1.5 by far. We guess that the disk's file has huge folios and ours has single pages, but have not profiled it.
+The gains of names, attributes and pages were not measured apart. Directories' attributes alone [had given 8,960 requests](one-round-trip.md).
+
+Six readers of one file, through cached handles, for 6 s in each row:
+
+| Beside | Changes | Reads | With zeros, or an error |
+|---|--:|--:|--:|
+| Another mount's appends | 352 | 51,592 | 0 |
+| Another mount's rewrites | 352 | 45,577 | 0 |
+| This mount's appends | 27 | 57,825 | 0 |
+| This mount's rewrites | 33 | 65,495 | 0 |
+
+No read missed an append that had been closed. The last two rows show the price of the 0.2 s.
+
+## Wrong guesses
+
+- `bench --scenario texture` gained nothing. It opens its file within a second of the save, when there is no lease, so the handle is direct.
+- We first answered a cached read's question from attributes up to a second old, as for `fstat`. A descriptor then read old bytes after another mount's close.
+- We first left out programs that were being written. A file counts as that for a while after its close, and the test failed 12 times in 12.
+- Stopping the mount at random beside 11,068 creates does not show the need for rule 6: `TestKernelCacheSavesThroughNoOldNameAfterPauses` passes without it. The stop must fall within microseconds.
+  Another test pins the refusal itself.
