@@ -164,7 +164,7 @@ func (r *request) stat(handle uint64) (client.Attr, error) {
 	} else if r.node.ID == client.Root && r.needsWalk() {
 		attr, _, err := r.client.StatDir(ctx, client.Root, client.Latest)
 		return attr, err
-	} else if r.kept != nil && r.node.pages != nil && r.node.pages.IsByChoice(handle) {
+	} else if r.node.pages != nil && r.node.pages.IsByChoice(handle) {
 		// This may precede a read at the end, which must see as much as a direct one would.
 		return r.client.Stat(ctx, r.node.ID, client.Latest)
 	}

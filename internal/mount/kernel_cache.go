@@ -22,12 +22,21 @@ type cachingKernel struct{ fs *fileSystem }
 
 func (k cachingKernel) ForgetAttr(node uint64) { k.fs.kernel.ForgetAttr(node) }
 
-func (cachingKernel) Progress(thread uint32) (uint64, bool) { return caller.Progress(thread) }
+func (cachingKernel) Progress(thread uint32) (uint64, caller.State) { return caller.Progress(thread) }
 
 // noteCaller is for a lookup or a GETATTR. Other requests may come from the background, in the name of a thread that is elsewhere.
 func (r *request) noteCaller() {
 	if r.kept != nil {
 		r.kept.Seen(r.caller.Pid)
+	}
+}
+
+func (f *fileSystem) noteForgotten(number uint64) {
+	if !f.wantsKernelCache {
+		return
+	}
+	if name := f.table.Node(number).keptName; name != nil {
+		f.kept.Forgotten(name)
 	}
 }
 

@@ -153,7 +153,10 @@ func (r *request) lostNames(attr client.Attr, others []client.Place) (lost []cli
 	return lost, simultaneous, nil
 }
 
-func (f *fileSystem) Forget(number, lookups uint64) { f.table.Forget(number, lookups) }
+func (f *fileSystem) Forget(number, lookups uint64) {
+	f.noteForgotten(number)
+	f.table.Forget(number, lookups)
+}
 
 func isGone(err error) bool {
 	errno := client.Errno(err)

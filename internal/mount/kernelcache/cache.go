@@ -11,6 +11,7 @@
 //     needs the next request: for a directory that the kernel has under a former parent, or a file whose pages or size are behind.
 //  4. Of names, only those of directories are kept. No notification takes one back: that needs the directory's lock, and drops the mounts
 //     below the name. A recall waits until the name has run out, counted from when its receivers are known to have it (names.go).
+//     A node's first name is not kept, since the kernel may wait for memory before it starts that timeout.
 //  5. After such a wait no name is kept for a while, so that a series of changes waits once.
 //  6. A pause can make a name outlast its loan. Nothing is then looked up or changed in or below that directory unless the name is still true.
 //     If it is not, that lasts for as long as the node does, since somebody may have made it a working directory.
@@ -24,6 +25,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
 )
 
 const (
@@ -39,8 +41,8 @@ const (
 type Kernel interface {
 	// ForgetAttr also discards the attributes in answers that are on their way.
 	ForgetAttr(node uint64)
-	// Progress returns a number that rises as a thread runs, and whether the thread is asleep or gone.
-	Progress(thread uint32) (ticks uint64, isIdle bool)
+	// Progress returns a number that rises as a thread runs, and its state.
+	Progress(thread uint32) (ticks uint64, state caller.State)
 }
 
 // Cache is the record of what the kernel keeps.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
 )
 
 const dir, thread, request, term = 1, 2, 3, 450 * time.Millisecond
@@ -16,15 +17,18 @@ type toy struct {
 	*Cache
 	name           Name
 	notices, ticks atomic.Uint64
-	isIdle, isTrue atomic.Bool
+	state          atomic.Int32
+	isTrue         atomic.Bool
 }
 
-func (k *toy) ForgetAttr(uint64)              { k.notices.Add(1) }
-func (k *toy) Progress(uint32) (uint64, bool) { return k.ticks.Load(), k.isIdle.Load() }
+func (k *toy) ForgetAttr(uint64) { k.notices.Add(1) }
+func (k *toy) Progress(uint32) (uint64, caller.State) {
+	return k.ticks.Load(), caller.State(k.state.Load())
+}
 
 func play(t *testing.T, scenario func(*testing.T, *toy)) {
 	synctest.Test(t, func(t *testing.T) {
-		k := &toy{}
+		k := &toy{name: Name{hasInode: true}}
 		k.Cache = New(k)
 		scenario(t, k)
 		k.Seen(thread)
@@ -84,7 +88,8 @@ func TestARecallWaitsForANameFromWhenItsReceiverRuns(t *testing.T) {
 	const delay = 155 * time.Millisecond
 	for name, sign := range map[string]func(*toy){
 		"a request": func(k *toy) { k.Seen(thread) },
-		"sleep":     func(k *toy) { k.isIdle.Store(true) },
+		"sleep":     func(k *toy) { k.state.Store(int32(caller.Idle)) },
+		"a lock":    func(k *toy) { k.state.Store(int32(caller.Blocked)) },
 		"computing": func(k *toy) { k.ticks.Add(1) },
 	} {
 		play(t, func(t *testing.T, k *toy) {
@@ -119,7 +124,7 @@ func TestANameThatOutlastsItsLoanIsOverdueUnlessItProvesTrue(t *testing.T) {
 	for _, isTrue := range []bool{false, true} {
 		play(t, func(t *testing.T, k *toy) {
 			k.isTrue.Store(isTrue)
-			k.isIdle.Store(true) // It sleeps because its answer has not been sent.
+			k.state.Store(int32(caller.Idle)) // It sleeps because its answer has not been sent.
 			k.keepName(term)
 			k.Sent(thread, request-1)
 			if took := k.timeRecall(); took < term || took > term+tick || !k.isOverdue() {
@@ -134,4 +139,16 @@ func TestANameThatOutlastsItsLoanIsOverdueUnlessItProvesTrue(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAThreadThatMayBeMakingTheInodeHasNotReceivedItsName(t *testing.T) {
+	play(t, func(t *testing.T, k *toy) {
+		k.keepName(term)
+		k.Sent(thread, request)
+		k.Forgotten(&k.name)
+		k.state.Store(int32(caller.Blocked))
+		if took := k.timeRecall(); took < term || k.keepName(term) != 0 {
+			t.Errorf("the recall took only %v, or a new inode's name is kept", took)
+		}
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
 )
 
 // restTime is how long no name is kept, by rule 5.
@@ -17,6 +18,7 @@ type Name struct {
 	receivers int       // The threads that may be yet to start its timeout.
 	runsOut   time.Time // For the others.
 	isOverdue bool      // It has run out, but only after its loan.
+	hasInode  bool      // The kernel need not make one, and so waits for nothing between an answer and its timeout.
 }
 
 // Answer is the answer to a lookup that has found a directory.
@@ -54,7 +56,8 @@ type receipt struct {
 func (c *Cache) KeepName(name *Name, answer Answer, loan client.Loan) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if time.Until(loan.Until) < minLoan || time.Now().Before(c.restsUntil) {
+	if !name.hasInode || time.Until(loan.Until) < minLoan || time.Now().Before(c.restsUntil) {
+		name.hasInode = true
 		return 0
 	}
 	c.receivedLocked(answer.Thread)
@@ -63,6 +66,13 @@ func (c *Cache) KeepName(name *Name, answer Answer, loan client.Loan) time.Durat
 	c.names[name], c.receipts[answer.Thread] = struct{}{}, &receipt{name: name, request: answer.Request}
 	c.sweepSoonLocked()
 	return nameTimeout
+}
+
+// Forgotten notes that the kernel may have dropped the inode of a name.
+func (c *Cache) Forgotten(name *Name) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	name.hasInode = false
 }
 
 // Rest has the kernel keep no further names for a while.
@@ -104,9 +114,10 @@ func (c *Cache) checkReceivers() {
 	maps.DeleteFunc(sent, func(_ uint32, r *receipt) bool { return !r.isSent })
 	c.mu.Unlock()
 	for thread, r := range sent {
-		ticks, isIdle := c.kernel.Progress(thread)
+		ticks, state := c.kernel.Progress(thread)
 		c.mu.Lock()
-		if c.receipts[thread] == r && (isIdle || r.isMeasured && ticks != r.ticks) {
+		sleepsAgain := state == caller.Idle || state == caller.Blocked && r.name.hasInode
+		if c.receipts[thread] == r && (sleepsAgain || r.isMeasured && ticks != r.ticks) {
 			c.receivedLocked(thread)
 		}
 		c.mu.Unlock()

@@ -3,6 +3,7 @@ package mounts
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"strconv"
@@ -26,6 +27,9 @@ type cached struct {
 	cluster *local.Cluster
 }
 
+// warmingLimit allows for a slow machine, on which a shard may refuse the mount leases for 30 s at a time.
+const warmingLimit = 3 * time.Minute
+
 var cachingMount = local.Node{Kind: local.Mount, Index: 1}
 
 func withKernelCache(t *testing.T) cached {
@@ -45,14 +49,17 @@ func withKernelCache(t *testing.T) cached {
 // warm repeats a call until three in a row make no more than so many requests each.
 func (c cached) warm(t *testing.T, requests int, call func()) {
 	t.Helper()
-	count := func() int { return strings.Count(read(t, c.cluster.LogPath(cachingMount)), "rx ") }
-	labtest.Eventually(t, time.Minute, func() error {
+	log := open(t, c.cluster.LogPath(cachingMount), os.O_RDONLY)
+	labtest.Eventually(t, warmingLimit, func() error {
 		call()
-		before := count()
+		_, err := log.Seek(0, io.SeekEnd)
+		check(t, err)
 		for range 3 {
 			call()
 		}
-		if got := count() - before; got > 3*requests {
+		lines, err := io.ReadAll(log)
+		check(t, err)
+		if got := strings.Count(string(lines), "rx "); got > 3*requests {
 			return fmt.Errorf("three calls make %d requests, want %d at most", got, 3*requests)
 		}
 		return nil
@@ -174,7 +181,7 @@ func TestKernelCacheRefusesChangesBelowANameThatAPauseMayHaveKept(t *testing.T) 
 	c := withKernelCache(t)
 	var shot int
 	path := "/show"
-	labtest.Eventually(t, time.Minute, func() error { // The pause must come before the mount knows that its answer has arrived.
+	labtest.Eventually(t, warmingLimit, func() error { // The pause must come before the mount knows that its answer has arrived.
 		path += "x"
 		check(t, os.MkdirAll(c.a+path+"/shot/pass", 0o755))
 		shot = int(open(t, c.b+path+"/shot", os.O_RDONLY).Fd())
