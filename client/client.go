@@ -35,8 +35,11 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/realmfs/realmfs/client/internal/diskcache"
 	"github.com/realmfs/realmfs/client/internal/reader"
+	"github.com/realmfs/realmfs/client/internal/site"
 	"github.com/realmfs/realmfs/client/internal/stores"
 	"github.com/realmfs/realmfs/client/internal/tree"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -66,6 +69,9 @@ type Config struct {
 	// was read, for this client and for later ones. No other user may be able to change it.
 	CacheDir      string
 	CacheDirBytes int64 // The most that it may hold; 0 for 10 GiB.
+	// SiteCaches are the addresses of the caches through which file data is read (see package sitecache). All
+	// clients at a site must spell them alike, in any order.
+	SiteCaches []string
 	// ForwardAbove is the size above which a write leaves the client once, and the stores pass
 	// it on. A smaller one is sent to all three of its stores. It is 0 for 256 KiB, or up to 1 MiB for a
 	// small frame that is being closed, if the link has proved fast enough.
@@ -80,6 +86,8 @@ type Config struct {
 	// ClockRate is for simulations, whose nodes all share one clock. The client times its
 	// read leases as if its own ran at this rate. 0 means 1.
 	ClockRate float64
+	// OnSession, if set, is given the key of each new session before that is used.
+	OnSession func(SessionKey)
 	Log       *slog.Logger // Nil for none.
 }
 
@@ -95,6 +103,9 @@ type Client struct {
 	reader  *reader.Reader
 	poke    chan struct{} // Asks for a heartbeat now.
 	staging chan struct{} // One token for each object that is being staged.
+
+	site    *site.Caches
+	warming *semaphore.Weighted // See maxWarming.
 
 	position atomic.Uint64 // The furthest that any server has told of (R3).
 	era      atomic.Uint64 // The cluster's, as far as the client knows (era.go). It changes under mu.
@@ -127,6 +138,7 @@ type Client struct {
 	writeBackMappings func(context.Context) // See OnFlush.
 	rolledBack        func(Node)            // See OnRolledBack.
 
+	writers     map[*File]bool    // The handles that are open for writing in this session.
 	holdUps     map[*File]*holdUp // What keeps the client stuck.
 	lostSession *session          // The latest that was lost, under which a stuck client is listed.
 	losses      uint64            // See Losses.
@@ -152,6 +164,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	}
 	c := &Client{
 		config: config, meter: activity.NewMeter(time.Now()), poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
+		writers:   map[*File]bool{},
 		holdUps:   map[*File]*holdUp{},
 		pins:      pins{bySequence: map[uint64]*heldPin{}},
 		interests: map[realm.Shard]*interest{},
@@ -168,6 +181,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	node := wire.NewNode(config.Network)
 	c.stores = stores.NewPool(c.ctx, node, c.beatSoon, func() time.Duration { return c.router.Launching() }, config.ForwardAbove)
 	c.stores.GivenUp = c.isGivenUp
+	c.site, c.warming = site.New(node, config.SiteCaches, config.Log), semaphore.NewWeighted(maxWarming)
 	if err := c.start(ctx, node); err != nil {
 		return nil, errors.Join(err, c.stop())
 	}
@@ -176,7 +190,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 
 func (c *Client) start(ctx context.Context, node *wire.Node) (err error) {
 	reading := reader.Config{
-		Count: c.countRead, Fetch: c.stores.Fetch, MemoryBytes: c.config.CacheBytes, Cluster: node.Cluster, Era: c.era.Load}
+		Count: c.countRead, Fetch: c.fetch, MemoryBytes: c.config.CacheBytes, Cluster: node.Cluster, Era: c.era.Load}
 	if c.config.CacheDir != "" {
 		reading.Disk, err = diskcache.Open(c.config.CacheDir, cmp.Or(c.config.CacheDirBytes, defaultCacheDirBytes), c.config.Log)
 		if err != nil {
@@ -187,6 +201,9 @@ func (c *Client) start(ctx context.Context, node *wire.Node) (err error) {
 	node.SetCluster(c.config.Cluster)
 	if c.router, err = wire.Discover(ctx, node, c.config.Metas); err != nil {
 		return err
+	}
+	if len(c.config.SiteCaches) > 0 {
+		c.tasks.Go(func() { c.site.Watch(c.ctx) })
 	}
 	if _, err := c.heartbeat(ctx, &pb.HeartbeatRequest{}); err != nil {
 		return fmt.Errorf("fetching the cluster map: %w", err)
@@ -203,7 +220,17 @@ func (c *Client) start(ctx context.Context, node *wire.Node) (err error) {
 
 // Close commits the log, ends the session and stops the client. Once the context
 // has ended it only stops, as a crash would.
-func (c *Client) Close(ctx context.Context) error {
+func (c *Client) Close(ctx context.Context) error { return c.close(ctx, ctx) }
+
+// CloseWithin is Close, but gives up what it cannot commit in the given time.
+// It ends the session all the same, so that nobody waits for its leases and locks.
+func (c *Client) CloseWithin(ctx context.Context, flush time.Duration) error {
+	flushing, cancel := context.WithTimeout(ctx, flush)
+	defer cancel()
+	return c.close(ctx, flushing)
+}
+
+func (c *Client) close(ctx, flushing context.Context) error {
 	c.mu.Lock()
 	if c.closed {
 		c.mu.Unlock()
@@ -214,17 +241,17 @@ func (c *Client) Close(ctx context.Context) error {
 	c.session.log.EndSplitWrites()
 	err := interrupted(ctx)
 	if err == nil {
-		err = c.barrierLocked(ctx)
+		err = c.barrierLocked(flushing)
 	}
 	s := c.session
-	c.awaitFinishedLocked(ctx, wire.LongPoll) // What has a mark when the session ends is never finished.
+	c.awaitFinishedLocked(flushing, wire.LongPoll) // What has a mark when the session ends is never finished.
 	giveBack := c.giveBack(s)
 	c.giveBackRoomLocked(s)
 	c.abandonLocked(s)
 	c.mu.Unlock()
 
 	if ctx.Err() == nil {
-		giveBack(ctx)
+		giveBack(flushing)
 		_, ending := wire.EndSession.Ask(ctx, c.router, realm.Timeline, &pb.EndSessionRequest{Session: uint64(s.id), Pass: s.pass})
 		if ending != nil && !wire.Is(ending, pb.Failure_FENCED) {
 			err = errors.Join(err, fmt.Errorf("ending the session: %w", ending))
@@ -321,6 +348,10 @@ type Counters struct {
 
 	DiskCache diskcache.Counters `json:"disk_cache"`
 
+	SiteCaches   int    `json:"site_caches"`
+	SiteBytes    uint64 `json:"site_bytes"`    // Read from those.
+	SiteBypassed uint64 `json:"site_bypassed"` // Reads that went to the stores, because none of those worked.
+
 	// Calls has every call to a server, by method.
 	Calls map[string]uint64 `json:"calls"`
 }
@@ -333,6 +364,7 @@ func (c *Client) Counters() Counters {
 	counters.StagedObjects, counters.StagedBytes = pool.StagedObjects.Load(), pool.StagedBytes.Load()
 	counters.MovedWrites, counters.HedgedReads = pool.Moved.Load(), pool.Hedged.Load()
 	counters.FetchedBytes, counters.CachedMetadataBytes = pool.FetchedBytes.Load(), c.tree.Cache().Bytes()
+	counters.SiteCaches, counters.SiteBytes, counters.SiteBypassed = len(c.config.SiteCaches), c.site.ReadBytes.Load(), c.site.Bypassed.Load()
 	caches := c.reader.Counters()
 	counters.CacheHits, counters.CacheMisses = caches.Hits, caches.Misses
 	counters.CachedBytes, counters.DiskCache = caches.MemoryBytes, caches.Disk

@@ -23,9 +23,13 @@ type OpenOptions struct {
 	Flags int
 	// Mode, UID and GID are for a new file.
 	Mode, UID, GID uint32
+	// Umask is taken from the mode, unless the directory has a default ACL.
+	Umask uint32
 	// Check, if set, sees an existing file before anything is changed, and can
 	// refuse it.
 	Check func(*File, Attr) error
+
+	origin Origin
 }
 
 func (o OpenOptions) has(flags int) bool { return o.Flags&flags != 0 }
@@ -46,6 +50,8 @@ type File struct {
 	sessionsLost uint64
 
 	// Guarded by Client.mu.
+	users           Origin // Who has opened it, or has taken locks through it.
+	authors         Origin // Who has made its changes that are not yet committed.
 	closed          bool
 	closing         bool              // Its locks are ending.
 	released        bool              // It was closed by the kernel, which heeds no error.
@@ -74,10 +80,11 @@ func (c *Client) newFile(n *inode, options OpenOptions) *File {
 		mappable: options.has(os.O_RDWR), openedAt: c.tree.Stamp().Tick,
 		client: c, inode: n, writable: options.has(os.O_WRONLY | os.O_RDWR),
 		synchronous: options.has(os.O_SYNC | syscall.O_DSYNC), opened: c.position.Load(),
-		sessionsLost: c.counters.SessionsLost,
+		sessionsLost: c.counters.SessionsLost, users: options.origin,
 	}
 	if n.handles++; f.writable {
 		n.writers++
+		c.writers[f] = true
 	}
 	c.track(n)
 	return f
@@ -89,6 +96,7 @@ func (c *Client) Open(ctx context.Context, at Place, options OpenOptions) (*File
 		return nil, err
 	}
 	create := options.has(os.O_CREATE)
+	c.expectWrites(options)
 	if at.Name == realm.SnapDir || at.Dir.SnapDir {
 		_, err := c.Lookup(ctx, at)
 		if create && errors.Is(err, syscall.ENOENT) {
@@ -126,6 +134,7 @@ func (c *Client) OpenNode(ctx context.Context, node Node, options OpenOptions) (
 	if node.SnapDir {
 		return nil, syscall.EISDIR
 	}
+	c.expectWrites(options)
 	return c.open(ctx, options, func(want intent) error {
 		if options.has(os.O_TRUNC) && c.useIfUnleased(node, want.Use) {
 			return nil
@@ -152,7 +161,7 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 	var attr Attr
 	var readOnly bool
 	began := time.Now()
-	if options.changes() {
+	if options.origin = originOf(ctx); options.changes() {
 		// A handle that is opened after a fence must not be counted with the old session.
 		c.mu.Lock()
 		err := c.awaitVerdictLocked(ctx)
@@ -184,6 +193,9 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 	if err == nil && (readOnly || attr.Node.ReadOnly()) && options.changes() {
 		err = syscall.EROFS
 	}
+	if err == nil && options.changes() && options.origin.HasFailed() {
+		err = errTaskFailed // A write-back has no caller, so it could not be refused later.
+	}
 	if err == nil && options.has(os.O_TRUNC) {
 		err = f.Truncate(ctx, 0)
 	}
@@ -201,10 +213,11 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 func (c *Client) create(ctx context.Context, at Place, options OpenOptions) (*File, error) {
 	request := &pb.Make{
 		Mode: syscall.S_IFREG | options.Mode&^syscall.S_IFMT, Uid: options.UID, Gid: options.GID,
-		Lease: options.has(os.O_WRONLY | os.O_RDWR),
+		Umask: options.Umask, Lease: options.has(os.O_WRONLY | os.O_RDWR),
 	}
 	var f *File
 	began := time.Now()
+	options.origin = originOf(ctx)
 	err := c.make(ctx, at, request, true, func(op *operation, n *inode, _ *pb.Outcome) {
 		// If the lease has been recalled already, its release is in the log, and waits for this answer.
 		if request.Lease && n.lease.state == unleased {
@@ -365,6 +378,7 @@ func (f *File) dropLocked() {
 	f.closed = true
 	f.endSaveLocked()
 	n.handles--
+	delete(c.writers, f)
 	n.mappers = slices.DeleteFunc(n.mappers, func(other *File) bool { return other == f })
 	if f.fencedLocked() {
 		n.fenced--

@@ -16,7 +16,7 @@ type inode struct {
 
 	lostMappedWrites   error   // Why a write-back was last refused,
 	lostMappedWritesAt uint64  // and the tick of that.
-	mappers            []*File // The open handles that are known to be some process's. See MappedBy.
+	mappers            []*File // The open handles that a process may have mapped. See MappedBy.
 
 	handles    int
 	writers    int      // The handles that may write.
@@ -65,7 +65,7 @@ func (c *Client) attr(n *inode) Attr {
 		Node: n.node, Mode: r.Mode, UID: r.Uid, GID: r.Gid, Links: r.Links, Rdev: r.Rdev,
 		Size: r.Size, Allocated: min(r.Allocated, r.Size), Atime: r.Atime, Mtime: r.Mtime, Ctime: r.Ctime,
 		Generation: version.era + r.Generation, Writing: c.isUnfinished(n), Expires: n.Expiry(),
-		version:  version,
+		ACL: ACL(r.AccessAcl), version: version,
 		Rewrites: r.Rewrites, ReplacedSize: r.ReplacedSize, WrittenIndex: r.WrittenIndex,
 	}
 	for _, ch := range n.changes {

@@ -70,7 +70,8 @@ const tickSlack = 25 * time.Millisecond
 
 // tell fills in an answer's attributes, and returns how long the kernel may keep them.
 func (f *fileSystem) tell(n *node, attr client.Attr, out *fuse.Attr) time.Duration {
-	*out = kernelAttr(attr)
+	*out = kernelAttr(f.enforceable(attr))
+	n.acl.tell(attr)
 	f.table.Tell(n, *out)
 	switch {
 	case n.ID.Snapshot != 0:
@@ -99,7 +100,7 @@ func (f *fileSystem) answer(n *node, attr client.Attr, out *fuse.AttrOut) {
 func (f *fileSystem) refreshAttr(n *node, attr client.Attr) {
 	f.acquire(&n.floorMu)
 	defer n.floorMu.Unlock()
-	latest := lastingAttr(attr)
+	latest := lastingAttr(f.enforceable(attr))
 	if n.floor != latest {
 		f.forgetAttr(n)
 		n.floor = latest
@@ -147,6 +148,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	before := f.table.LastAttr(r.node)
 	f.answer(r.node, attr, out)
 	r.keepAttr(attr, before, out)
+	r.dropOvertakenACL(in.Unique, attr)
 	if handle == 0 {
 		r.revealMtime(attr, out)
 	}
@@ -161,8 +163,8 @@ func (r *request) stat(handle uint64) (client.Attr, error) {
 		return r.statInPlace(ctx)
 	} else if r.node.ID.SnapDir { // Its mode and owner are its directory's, and must be the latest too.
 		return r.client.Lookup(ctx, client.Place{Dir: client.Node{Ino: r.node.ID.Ino}, Name: realm.SnapDir})
-	} else if r.node.ID == client.Root && r.needsWalk() {
-		attr, _, err := r.client.StatDir(ctx, client.Root, client.Latest)
+	} else if r.node.ID == client.Root && r.needsWalk() || r.node.view != nil && !r.node.ID.ReadOnly() {
+		attr, _, err := r.client.StatDir(ctx, r.node.ID, client.Latest)
 		return attr, err
 	} else if r.node.pages != nil && r.node.pages.IsByChoice(handle) {
 		// This may precede a read at the end, which must see as much as a direct one would.
@@ -197,6 +199,8 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	if status := r.checkWay(r.node); !status.Ok() {
 		return status
 	}
+	handle, _ := in.GetFh()
+	r.attribute(handle)
 	_, resizes := in.GetSize()
 	await := r.awaitMappedWrites
 	if resizes {
@@ -240,7 +244,7 @@ func (r *request) setAttr(in *fuse.SetAttrIn) (attr client.Attr, err error) {
 	if change == (client.AttrChange{}) && !onlyDrop && !r.node.ID.ReadOnly() {
 		return r.client.Stat(r.ctx, r.node.ID, client.Recent)
 	}
-	return r.setAttrIfAllowed(in, change)
+	return r.setAttrIfAllowed(capabilitiesFor(in), change)
 }
 
 func attrChange(in *fuse.SetAttrIn) (change client.AttrChange) {

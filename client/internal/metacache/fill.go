@@ -144,6 +144,9 @@ func (a Answer) File(file File) {
 	id := ID{a.tree.snapshot, inode.Ino}
 	known := a.cache.files[id]
 	if known != nil && known.holding == h && (known.Mapped || !file.Mapped) {
+		if file.Mapped && inode.Generation == known.Inode.Generation && len(file.Objects) == len(known.Objects) {
+			known.Objects = file.Objects // They are the same, but may have newer labels.
+		}
 		return
 	}
 	if !id.IsDir() { // It may have been written until just now.
@@ -171,7 +174,7 @@ func (a Answer) place(dir *pb.Inode) {
 }
 
 func sizeOf(inode *pb.Inode) int {
-	size := inodeBytes + len(inode.Name) + len(inode.Target) + 8*len(inode.Parents)
+	size := inodeBytes + len(inode.Name) + len(inode.Target) + 8*len(inode.Parents) + len(inode.AccessAcl) + len(inode.DefaultAcl)
 	for _, xattr := range inode.Xattrs {
 		size += entryBytes + len(xattr.Name) + len(xattr.Value)
 	}

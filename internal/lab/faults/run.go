@@ -66,6 +66,10 @@ type Config struct {
 	StoreDisk int
 	// DiskCache gives some mounts a cache on a local disk, and damages it all the time.
 	DiskCache bool
+	// Site puts all mounts but the first behind a long link, with site caches that fail all the time.
+	Site bool
+	// Erasure has all data coded after a second.
+	Erasure bool
 	// OldRelease is the absolute path of the program that the nodes run until a round upgrades them. It has the level before this one's.
 	OldRelease string
 	Progress   io.Writer
@@ -83,6 +87,8 @@ func (c Config) Flags() []string {
 	switches := map[string]bool{
 		"--no-read-leases": c.NoReadLeases, "--kernel-cache": c.KernelCache, "--tls": c.TLS, "--operator": c.Operator, "--crowds": c.Crowds,
 		"--wide": c.Wide, "--scenarios": c.Scenarios, "--tasks": c.Tasks, "--light": c.Light, "--harsh": c.Harsh, "--disk-cache": c.DiskCache,
+		"--site":    c.Site,
+		"--erasure": c.Erasure,
 	}
 	maps.DeleteFunc(switches, func(_ string, on bool) bool { return !on })
 	return append(flags, slices.Sorted(maps.Keys(switches))...)
@@ -197,11 +203,11 @@ func Run(ctx context.Context, config Config) (*history.Report, error) {
 	if config.DiskCache {
 		report.Checked[history.CheckedSpoiledCache]++
 	}
+	if config.Site {
+		report.Checked[history.CheckedCacheFaults] += int(r.cacheFaults.Load())
+	}
 	if r.emptied {
 		report.Checked[history.CheckedEmptied]++
-	}
-	if r.resets > 0 {
-		report.Excused[history.ExcusedResets] = r.resets
 	}
 	text, err := json.MarshalIndent(report, "", "  ")
 	if len(report.Violations) == 0 {
@@ -221,12 +227,14 @@ func (r *rig) torture(ctx context.Context) error {
 		return err
 	}
 	var operator sync.WaitGroup
-	operator.Go(func() { r.resetContainedMount(loading) })
 	if r.config.Operator && r.config.TLS {
 		operator.Go(func() { r.revokeInTurn(loading) })
 	}
 	if r.config.DiskCache {
 		operator.Go(func() { r.spoilCache(loading) })
+	}
+	for _, cache := range r.Nodes(local.Cache) {
+		operator.Go(func() { r.hurtCache(loading, cache) })
 	}
 	sleep(ctx, 2*time.Second)
 	healthy := r.playRounds(ctx)
@@ -273,6 +281,9 @@ func (r *rig) onMounts(ctx context.Context, args ...string) *exec.Cmd {
 // checks that deleting it frees all of the space.
 func (r *rig) finish(ctx context.Context) {
 	r.say("the faults have ended; auditing")
+	if r.config.Erasure && !r.loseParity(ctx) {
+		return
+	}
 	r.auditing.Store(true)
 	r.each(r.Nodes(local.Mount), r.Stop)
 	r.each(r.Nodes(local.Mount), func(node local.Node) error { r.revive(ctx, node); return nil })

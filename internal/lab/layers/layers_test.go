@@ -19,6 +19,7 @@ const module = "github.com/realmfs/realmfs/"
 // A part is a directory and all beneath it that has no line of its own. Tests
 // may import anything.
 var mayImport = map[string][]string{
+	"internal/acl":            nil,
 	"internal/level":          nil,
 	"internal/realm":          nil,
 	"internal/credential":     nil,
@@ -49,7 +50,7 @@ var mayImport = map[string][]string{
 	"internal/snapshot/send":    {"client", "internal/mount/control", "internal/snapshot/copier"},
 	"client":                    {"internal/process/cache", "internal/snapshot/compare", "internal/process/private", "internal/snapshot/schedule", "internal/wire/transport"},
 	"internal/mount/control":    {"client", "internal/process/machine", "internal/snapshot/frames"},
-	"internal/mount":            {"client", "internal/mount/control", "internal/snapshot/frames"},
+	"internal/mount":            {"client", "internal/mount/control", "internal/process/private", "internal/snapshot/frames"},
 	"internal/pin":              {"client", "internal/mount/control"},
 	"internal/console":          {"client", "internal/admin", "internal/process/cache", "internal/snapshot/frames"},
 	"internal/admin":            {"internal/meta/timeline/mend", "internal/meta/replica"},
@@ -80,7 +81,7 @@ var mayImport = map[string][]string{
 }
 
 // foundations may import only those before them. Everything else may import all.
-var foundations = []string{"internal/level", "internal/realm", "internal/credential", "internal/wire", "internal/placement"}
+var foundations = []string{"internal/acl", "internal/level", "internal/realm", "internal/credential", "internal/wire", "internal/placement"}
 
 func partOf(dir string) string {
 	for ; dir != "."; dir = path.Dir(dir) {

@@ -75,22 +75,25 @@ func (ReserveRequest_Need) EnumDescriptor() ([]byte, []int) {
 type ReadRequest_Route int32
 
 const (
-	ReadRequest_DIRECT            ReadRequest_Route = 0 // The store reads its own disk.
-	ReadRequest_DIRECT_UNLESS_HOT ReadRequest_Route = 1 // If the range is hot, the store sends no bytes and says so.
-	ReadRequest_PROXY             ReadRequest_Route = 2 // The store serves a copy from its memory, and need not be in the group.
+	ReadRequest_DIRECT            ReadRequest_Route = 0   // The store reads its own disk.
+	ReadRequest_DIRECT_UNLESS_HOT ReadRequest_Route = 1   // If the range is hot, the store sends no bytes and says so.
+	ReadRequest_PROXY             ReadRequest_Route = 2   // The store serves a copy from its memory, and need not be in the group.
+	ReadRequest_STRIPE            ReadRequest_Route = 390 // Likewise, but the store gets the copy from the version's stripe, and rebuilds it if it must.
 )
 
 // Enum value maps for ReadRequest_Route.
 var (
 	ReadRequest_Route_name = map[int32]string{
-		0: "DIRECT",
-		1: "DIRECT_UNLESS_HOT",
-		2: "PROXY",
+		0:   "DIRECT",
+		1:   "DIRECT_UNLESS_HOT",
+		2:   "PROXY",
+		390: "STRIPE",
 	}
 	ReadRequest_Route_value = map[string]int32{
 		"DIRECT":            0,
 		"DIRECT_UNLESS_HOT": 1,
 		"PROXY":             2,
+		"STRIPE":            390,
 	}
 )
 
@@ -655,6 +658,7 @@ type ReadRequest struct {
 	Route         ReadRequest_Route      `protobuf:"varint,200,opt,name=route,proto3,enum=realmfs.ReadRequest_Route" json:"route,omitempty"`
 	MapPosition   uint64                 `protobuf:"varint,201,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"` // A proxy that does not know the group waits for a map as new as this.
 	Store         uint32                 `protobuf:"varint,202,opt,name=store,proto3" json:"store,omitempty"`                                // If set, only that store fails with LACKS. Another may have taken its address.
+	Reader        uint64                 `protobuf:"fixed64,250,opt,name=reader,proto3" json:"reader,omitempty"`                             // From a site cache: the serial number of the credential whose permit it passes on.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -727,6 +731,13 @@ func (x *ReadRequest) GetMapPosition() uint64 {
 func (x *ReadRequest) GetStore() uint32 {
 	if x != nil {
 		return x.Store
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetReader() uint64 {
+	if x != nil {
+		return x.Reader
 	}
 	return 0
 }
@@ -1022,17 +1033,20 @@ type StoreStatus struct {
 	Groups       []*GroupStatus `protobuf:"bytes,151,rep,name=groups,proto3" json:"groups,omitempty"`                                  // Those of which it holds or lacks anything, by id.
 	GarbageBytes uint64         `protobuf:"varint,152,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"` // What compaction would return if the store were full.
 	// What repair could still put here. Unlike a client, it may use the margin.
-	RoomBytes     uint64   `protobuf:"varint,153,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
-	OutOfRoom     bool     `protobuf:"varint,154,opt,name=out_of_room,json=outOfRoom,proto3" json:"out_of_room,omitempty"`     // For some seconds, no copy that it fetched has fitted.
-	HungSeconds   uint32   `protobuf:"varint,155,opt,name=hung_seconds,json=hungSeconds,proto3" json:"hung_seconds,omitempty"` // For how long its disk has not answered, once that is too long.
-	LatelyFull    bool     `protobuf:"varint,157,opt,name=lately_full,json=latelyFull,proto3" json:"lately_full,omitempty"`    // It is full, or was so lately that clients may still think so.
-	SpareBytes    uint64   `protobuf:"varint,280,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`    // Its margin, or the free bytes that nobody has reserved if those are fewer.
-	Listed        uint64   `protobuf:"varint,156,opt,name=listed,proto3" json:"listed,omitempty"`                              // Names that it has had from the shards since it started.
-	Reads         uint64   `protobuf:"varint,200,opt,name=reads,proto3" json:"reads,omitempty"`                                // Served from its disk since it started.
-	ProxyReads    uint64   `protobuf:"varint,201,opt,name=proxy_reads,json=proxyReads,proto3" json:"proxy_reads,omitempty"`    // Served as a proxy since it started.
-	Program       *Program `protobuf:"bytes,270,opt,name=program,proto3" json:"program,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RoomBytes   uint64 `protobuf:"varint,153,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
+	OutOfRoom   bool   `protobuf:"varint,154,opt,name=out_of_room,json=outOfRoom,proto3" json:"out_of_room,omitempty"`     // For some seconds, no copy that it fetched has fitted.
+	HungSeconds uint32 `protobuf:"varint,155,opt,name=hung_seconds,json=hungSeconds,proto3" json:"hung_seconds,omitempty"` // For how long its disk has not answered, once that is too long.
+	LatelyFull  bool   `protobuf:"varint,157,opt,name=lately_full,json=latelyFull,proto3" json:"lately_full,omitempty"`    // It is full, or was so lately that clients may still think so.
+	SpareBytes  uint64 `protobuf:"varint,280,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`    // Its margin, or the free bytes that nobody has reserved if those are fewer.
+	Listed      uint64 `protobuf:"varint,156,opt,name=listed,proto3" json:"listed,omitempty"`                              // Names that it has had from the shards since it started.
+	Reads       uint64 `protobuf:"varint,200,opt,name=reads,proto3" json:"reads,omitempty"`                                // Served from its disk since it started.
+	ProxyReads  uint64 `protobuf:"varint,201,opt,name=proxy_reads,json=proxyReads,proto3" json:"proxy_reads,omitempty"`    // Served as a proxy since it started.
+	// Pieces that it had when it joined, that no stripe names, and that it cannot yet let go.
+	// Each column that it has yet to compare with the shards adds 1.
+	UnsettledPieces uint64   `protobuf:"varint,390,opt,name=unsettled_pieces,json=unsettledPieces,proto3" json:"unsettled_pieces,omitempty"`
+	Program         *Program `protobuf:"bytes,270,opt,name=program,proto3" json:"program,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoreStatus) Reset() {
@@ -1250,6 +1264,13 @@ func (x *StoreStatus) GetReads() uint64 {
 func (x *StoreStatus) GetProxyReads() uint64 {
 	if x != nil {
 		return x.ProxyReads
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetUnsettledPieces() uint64 {
+	if x != nil {
+		return x.UnsettledPieces
 	}
 	return 0
 }
@@ -1590,19 +1611,21 @@ const file_store_proto_rawDesc = "" +
 	"\x04need\x18\x04 \x01(\x0e2\x1c.realmfs.ReserveRequest.NeedR\x04need\x12\x14\n" +
 	"\x05store\x18\x05 \x01(\rR\x05store\"#\n" +
 	"\rProspectReply\x12\x12\n" +
-	"\x04good\x18\x01 \x01(\bR\x04good\"\x8e\x02\n" +
+	"\x04good\x18\x01 \x01(\bR\x04good\"\xb4\x02\n" +
 	"\vReadRequest\x12*\n" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x121\n" +
 	"\x05route\x18\xc8\x01 \x01(\x0e2\x1a.realmfs.ReadRequest.RouteR\x05route\x12\"\n" +
 	"\fmap_position\x18\xc9\x01 \x01(\x04R\vmapPosition\x12\x15\n" +
-	"\x05store\x18\xca\x01 \x01(\rR\x05store\"5\n" +
+	"\x05store\x18\xca\x01 \x01(\rR\x05store\x12\x17\n" +
+	"\x06reader\x18\xfa\x01 \x01(\x06R\x06reader\"B\n" +
 	"\x05Route\x12\n" +
 	"\n" +
 	"\x06DIRECT\x10\x00\x12\x15\n" +
 	"\x11DIRECT_UNLESS_HOT\x10\x01\x12\t\n" +
-	"\x05PROXY\x10\x02\"\xaa\x01\n" +
+	"\x05PROXY\x10\x02\x12\v\n" +
+	"\x06STRIPE\x10\x86\x03\"\xaa\x01\n" +
 	"\tReadReply\x12\x1c\n" +
 	"\tchecksums\x18\x01 \x03(\aR\tchecksums\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\x12*\n" +
@@ -1625,7 +1648,7 @@ const file_store_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12$\n" +
 	"\x04base\x18\x02 \x01(\v2\x10.realmfs.VersionR\x04base\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12#\n" +
-	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\xfb\x06\n" +
+	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\xa7\a\n" +
 	"\vStoreStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1b\n" +
@@ -1661,7 +1684,8 @@ const file_store_proto_rawDesc = "" +
 	"\x06listed\x18\x9c\x01 \x01(\x04R\x06listed\x12\x15\n" +
 	"\x05reads\x18\xc8\x01 \x01(\x04R\x05reads\x12 \n" +
 	"\vproxy_reads\x18\xc9\x01 \x01(\x04R\n" +
-	"proxyReads\x12+\n" +
+	"proxyReads\x12*\n" +
+	"\x10unsettled_pieces\x18\x86\x03 \x01(\x04R\x0funsettledPieces\x12+\n" +
 	"\aprogram\x18\x8e\x02 \x01(\v2\x10.realmfs.ProgramR\aprogram\"\xb9\x01\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
