@@ -87,6 +87,9 @@ func fill(dest, value []byte) (uint32, fuse.Status) {
 func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	if status := r.checkWay(r.node); !status.Ok() {
+		return status
+	}
 	if acl.IsName(name) {
 		return r.status(r.setACL(name, value, in.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0))
 	}
@@ -109,6 +112,9 @@ func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, in *fuse.InHeader, n
 	}
 	r := f.begin(interrupt, in)
 	defer r.end()
+	if status := r.checkWay(r.node); !status.Ok() {
+		return status
+	}
 	if acl.IsName(name) {
 		return r.status(r.setACL(name, nil, false))
 	}
