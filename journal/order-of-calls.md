@@ -26,3 +26,8 @@ so the p97 here stands for its p99. Three runs each, in turn; each row adds to t
 | [Lookups without the followers](lookups-in-a-term.md) | 19.6, 16.9, 16.7 | 36.7, 34.0, 37.7 | 12, 9, 9 |
 
 About nine of those decisions are the publishes'.
+
+## With the kernel's cache
+
+`--kernel-cache` does not use this order. A second reader found that a kept directory's rename makes no lookup, so it took an earlier call's time and overtook a write.
+`TestP2TheRenameOfAKeptNameFollowsEarlierWrites` showed that in three runs of three.

@@ -8,7 +8,7 @@ import (
 	"github.com/realmfs/realmfs/client"
 )
 
-// lookupTimes remembers when names were last looked up. The kernel keeps no live file's name, so a call that changes
+// lookupTimes remembers when names were last looked up. The kernel keeps no live name, so a call that changes
 // one has looked it up first. That call had therefore begun by the name's latest lookup, whoever made it.
 type lookupTimes struct {
 	mu    sync.Mutex
@@ -47,10 +47,6 @@ func (t *lookupTimes) latest(at client.Place) time.Time {
 }
 
 // beganWithLookupOf gives the request's change its place among the mount's writes.
-// The kernel may have kept a directory's name, whose latest lookup is then an earlier call's.
 func (r *request) beganWithLookupOf(at place) {
-	if known := r.table.Dentry(at); known != nil && known.Node().ID.IsDir() {
-		return
-	}
 	r.ctx = client.BegunBy(r.ctx, r.lookedUp.latest(at.ByID()))
 }

@@ -23,7 +23,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	}
 	r.noteCaller()
 	at := place{Dir: r.node, Name: name}
-	f.lookedUp.note(at.ByID(), f.mappings.IsEmpty())
+	if f.kept == nil { // A kept name gets no lookup, and an earlier one would let a change overtake writes (begun.go).
+		f.lookedUp.note(at.ByID(), f.mappings.IsEmpty())
+	}
 	if status, answered := r.lookupForTask(at, out); answered {
 		return status
 	}
