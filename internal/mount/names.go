@@ -23,8 +23,12 @@ func (f *fileSystem) Symlink(interrupt <-chan struct{}, in *fuse.InHeader, targe
 func (f *fileSystem) make(interrupt <-chan struct{}, in *fuse.InHeader, name string, spec client.Spec, out *fuse.EntryOut) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()
+	if r.waitsUnlocked {
+		return r.stale()
+	}
 	at := place{Dir: r.node, Name: name}
 	spec.UID, spec.GID = in.Uid, in.Gid
+	r.beganWithLookupOf(at)
 	attr, err := f.client.Make(r.ctx, at.ByID(), spec)
 	if err == nil {
 		r.enter(at, attr, out)
@@ -79,12 +83,19 @@ func (f *fileSystem) Rmdir(interrupt <-chan struct{}, in *fuse.InHeader, name st
 func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name string, dir bool) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()
+	if r.waitsUnlocked {
+		return r.stale()
+	}
 	at := place{Dir: r.node, Name: name}
 	if f.tasks.isFixed(at) {
 		return fuse.EBUSY
 	}
+	if status := r.checkWay(r.node); !status.Ok() {
+		return status
+	}
 	victim := f.table.Dentry(at)
 	r.holdsLocksAt(victim)
+	r.beganWithLookupOf(at)
 	err := f.client.Remove(r.asRemover(victim), at.ByID(), dir)
 	if err == nil {
 		f.table.Move(victim, place{})
@@ -100,11 +111,15 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	if f.tasks.isFixed(from) || f.tasks.isFixed(to) {
 		return fuse.EBUSY
 	}
+	if status := r.checkWay(from.Dir, to.Dir); !status.Ok() {
+		return status
+	}
 	source, target := f.table.Dentry(from), f.table.Dentry(to)
 	r.holdsLocksAt(source, target)
-	if flags == 0 && from.ByID() == to.ByID() && f.table.Spare(target) {
-		return fuse.Status(syscall.ESTALE)
+	if flags == 0 && from.ByID() == to.ByID() && f.table.Spare(target) || r.waitsUnlocked {
+		return r.stale()
 	}
+	r.beganWithLookupOf(from)
 	if err := f.client.Rename(r.asRemover(source, target), from.ByID(), to.ByID(), flags); err != nil {
 		return r.status(err)
 	}
