@@ -10,7 +10,7 @@ guesses. Figures are as they were measured then; [docs/](../docs/) has the prese
 | Stores | [the disk engine](store-engine.md), [the trash](trash.md), [repair](store-repair.md), [repair that always finishes](repair-that-finishes.md), [placing by bytes](placing-by-bytes.md), [lost versions](lost-versions.md), [moving data, and restarts](moving-data.md), [what a write costs](store-costs.md), [hot data](hot-data.md), [forwarding](forwarding.md), [stores that are away](stores-that-are-away.md), [large stores](large-stores.md), [an index on another disk](index-on-another-disk.md), [the servers' caches](server-caches.md), [the way of the bytes](way-of-the-bytes.md) |
 | Fences | [a fence that needs no operator](tasks-after-a-fence.md) |
 | Clients | [the log](client-log.md), [its own package](write-log.md), [the backlog](client-backlog.md), [after a fence](after-a-fence.md), [what a save waits for](save-path.md), [small files and the tail](small-files-and-the-tail.md), [the slowest saves](slowest-saves.md), [what a mount costs](mount-costs.md), [the write path's trade-offs](write-trade-offs.md), [the kernel's caches](kernel-caches.md), [its size and pages of a changing file](page-cache.md), [the transport](transport.md), [mappings and whole writes](mappings.md), [no names in the kernel](no-names-in-the-kernel.md), [read leases](read-leases.md), [checking them](checking-read-leases.md), [how the mount reaches itself](private-copy.md), [finding the end of a write](marker.md), [a save beside a stream](beside-a-stream.md), [a cache on disk](disk-cache.md), [answering from the cache](cached-requests.md), [polling the device](polling-the-device.md), [paths without leases](paths-without-leases.md), [one round trip for a call](one-round-trip.md), [the reader and the tree](reader-and-tree.md), [mappers as writers](mapped-writers.md), [a second reading of these](reading-the-new-mount.md), [the calls of a small file](kept-leases.md), [pinned tasks](pinned-tasks.md), [their hidden snapshots](hidden-snapshots.md), [taking turns](taking-turns.md) |
-| Saves | [what a create or a rename must wait for](order-of-calls.md), [lookups without the followers](lookups-in-a-term.md) |
+| Saves | [what a create or a rename must wait for](order-of-calls.md), [lookups without the followers](lookups-in-a-term.md), [timer slack](timer-slack.md), [the roofline](save-roofline.md) |
 | Distant sites | [a site cache](site-cache.md), [long links](long-links.md) |
 | Cold reads | [snapshots and small files](reading-snapshots-cold.md), [streams, tiles and the size of the cache](streams-and-tiles.md) |
 | Cold data | [erasure coding](erasure-coding.md) |

@@ -121,6 +121,9 @@ func (c *Cluster) Start(node Node) error {
 	if c.options.Prepare != nil {
 		c.options.Prepare(node, cmd)
 	}
+	if node.Kind == Meta || node.Kind == Store {
+		defer lendTimerSlack()()
+	}
 	if err := startWithPidFile(cmd, c.pidPath(node)); err != nil {
 		return fmt.Errorf("starting %s: %w", node, err)
 	}
