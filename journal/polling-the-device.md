@@ -44,6 +44,21 @@ One program with four modes, on the quiet machine, three runs each. "Busy" is ei
 The yield removes the loss, and keeps the gains on busy cores. In one run on the noisy machine, 4 KiB writes took 373 ms without polling, 186 with spinning and 198 with the yield.
 Four Go processors in place of two, with spinning, gave 92, 88 and 90 for OpenEXR and 357, 327 and 329 for the task. With the yield (one run) they gave 101 and 330. That is too little to change the number.
 
+**In a burst** a frame's 98 writes of 4 KiB take twice as long as the 4 ms that they take alone. By [our model](save-roofline.md), that is a third of the p99 in `burst`. We suspected the pauses in polling, wrongly.
+The quiet machine, `burst --rate 300 --burst 1 --duration 2s`, two runs each. The host spoilt a third round.
+
+| ms | Those writes, median | p97 save |
+|---|---|---|
+| **As it is** | 8.4, 8.2 | 33.5, 33.4 |
+| No polling | 11.8, 11.8 | 42.6, 45.6 |
+| No pauses | 7.8, 8.4 | 33.4, 35.6 |
+| Polls of 400 µs | 8.3, 8.9 | 31.6, 33.8 |
+| Both | 7.9, 9.2 | 29.2, 37.1 |
+| Both, and only one yield in each poll | 9.1, 10.1 | 31.1, 39.0 |
+| Both, and no yield | 10.6, 11.8 | 39.6, 48.4 |
+
+The cause is not known. The same reader answers about 25 other requests in that time, and each that has to wait moves the reading to another thread.
+
 **Why [an earlier spinning reader](cached-requests.md) gained nothing** We think that it was because the device stayed in Go's poller. Every request then still wakes the thread in `epoll_wait`, at the caller's expense.
 Now the poller has an epoll instance of ours, and the device is in that only while somebody sleeps (`waker.go`).
 
