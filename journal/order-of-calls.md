@@ -16,7 +16,7 @@ Either could fall between that frame's writes, which forces a commit across shar
 ## Each change's gain
 
 A quiet virtual machine with 32 cores, leases, `--rate 300 --burst 1 --duration 2s`. That is about the burst's rate, held steady. A third of a scenario's saves fall in its burst,
-so the p97 here stands for its p99. Three runs each, in turn; each row adds to the one above. The machine drifted by a tenth between rows.
+so we took the p97 here for its p99. [The whole scenarios](save-roofline.md#the-whole-scenarios) did not bear that out. Three runs each, in turn; each row adds to the one above. The machine drifted by a tenth between rows.
 
 | p97 save, ms | `plain-burst` | `burst` | Decisions across shards in `burst` |
 |---|---|---|---|

@@ -4,7 +4,7 @@
 
 ## One save by rename
 
-400 KB in three writes, traced on a quiet virtual machine with 32 cores and one disk, with leases. The floor is [the same calls and syncs](the-shape-of-a-commit.md) in a tight loop.
+400 KB in three writes, traced on a quiet virtual machine with 32 cores and one disk, with leases. The floor is an estimate, from [calls and syncs](the-shape-of-a-commit.md) that were timed in a tight loop.
 
 | ms | Takes | Floor |
 |---|--:|--:|
@@ -34,14 +34,14 @@ because every step also gets slower in a burst. So it only ranks the options. Ea
 | The commit runs beside the staging | 13.8 | 20.8 | See below |
 | Commits, lookups and staging near their floors | 7.0 | 13.9 | |
 
-So the target is below what these promises allow on this machine, even at the floors.
+By that model, the target is below what these promises allow on this machine, even near the floors.
 
 **A commit beside the staging** is the largest gain left, and we did not build it. The shard would log versions that may never become durable. After a crash of the client, only the stores could tell how that ended.
 Readers and snapshots of the shard would have to wait for them, which R1 forbids, and a store that has lost its disk cannot tell.
 
 ## What gained nothing
 
-Two runs or more each. The first two ran side by side with a control, and the others in turn with one.
+The first two ran side by side with a control. The third had its control in other runs, on a disturbed host.
 
 | Try | Result |
 |---|---|
@@ -51,3 +51,15 @@ Two runs or more each. The first two ran side by side with a control, and the ot
 | Time slices of 100 µs, by `sched_setattr` | A p97 of 19.2, 18.2 and 17.5 ms, against 19.6, 16.9 and 16.7. |
 
 One run each with one Go processor, with four, and with hardly any collections gave p99s of 35, 30 and 28 ms, against 25.
+
+## The whole scenarios
+
+`scripts/compare DIR plain-burst burst` on the quiet machine, with leases, three runs in turn. `04e7255c` also has the yield between polls, and several new features.
+
+| p99 save, ms | `d7851276` | `04e7255c` | MooseFS | Over MooseFS |
+|---|---|---|---|--:|
+| `plain-burst` | 24.1, 23.4, 27.3 | 28.9, 23.4, 25.5 | 23.6, 16.4, 14.2 | 1.55 |
+| `burst` | 66.2, 68.2, 53.4 | 74.7, 34.7, 53.0 | 33.5, 24.1, 24.7 | 2.14 |
+
+**These runs show no gain in `plain-burst`, and the ranges overlap in `burst`.** At a steady 300 saves a second, the changes had cut the p97 of `plain-burst` by a sixth.
+We do not know why that does not show here. A p99 rests on ten saves of one second, at a higher rate, and the other features were not timed by themselves.
