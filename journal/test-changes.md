@@ -1013,3 +1013,8 @@ Somebody who wrote none of them read these changes, and `verdicts.go` and `judge
 - `realmfs torture --site` is new. It puts all mounts but the first 70 ms away, behind two site caches with faults of their own. Those are not recorded, so they excuse nothing.
   The final audit runs at home without caches. The judge has one more count, and no other rule or limit. Runs without the option draw and play what they did.
 - `TestADistantReaderWithoutClocksWalksASnapshotInFiveSeconds` is new, and is marked as a known bug.
+
+## A mode for the kernel's cache
+
+`realmfs torture --kernel-cache` passes that option to the mounts. The load, the faults and the judge are unchanged, and the judge excuses nothing for it.
+Nine planted bugs, `internal/lab/sim/testdata/kernel-*.patch`, each take out one of [its rules](kernel-cache.md).
