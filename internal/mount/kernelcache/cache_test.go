@@ -147,7 +147,8 @@ func TestAThreadThatMayBeMakingTheInodeHasNotReceivedItsName(t *testing.T) {
 		k.Sent(thread, request)
 		k.Forgotten(&k.name)
 		k.state.Store(int32(caller.Blocked))
-		if took := k.timeRecall(); took < term || k.keepName(term) != 0 {
+		took := k.timeRecall()
+		if time.Sleep(restTime); took < term || k.keepName(term) != 0 {
 			t.Errorf("the recall took only %v, or a new inode's name is kept", took)
 		}
 	})

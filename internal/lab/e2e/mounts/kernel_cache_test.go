@@ -28,7 +28,7 @@ type cached struct {
 }
 
 // warmingLimit allows for a slow machine, on which a shard may refuse the mount leases for 30 s at a time.
-const warmingLimit = 3 * time.Minute
+const warmingLimit = 150 * time.Second
 
 var cachingMount = local.Node{Kind: local.Mount, Index: 1}
 
