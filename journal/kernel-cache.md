@@ -54,3 +54,23 @@ No read missed an append that had been closed. The last two rows show the price 
 - We first left out programs that were being written. A file counts as that for a while after its close, and the test failed 12 times in 12.
 - Stopping the mount at random beside 11,068 creates does not show the need for rule 6: `TestKernelCacheSavesThroughNoOldNameAfterPauses` passes without it. The stop must fall within microseconds.
   Another test pins the refusal itself.
+
+## A second reading
+
+- **A thread that waited for a lock counted as not yet having its name.** If that was the lock of the directory being renamed, the recall waited a whole term, and rule 6 then
+  refused a rightful working directory, with nothing paused. A node's first name is no longer kept, so the kernel waits for nothing between a later answer and its timeout, and any sleep now shows receipt.
+  This was found by reading, and has a unit test.
+- A thread whose state could not be read counted as gone. It now must be gone.
+- A program's cached handle, on a mount without the option, went by attributes up to a second old. It now asks as a direct one would.
+- **Rule 6 is needed, and works.** A scratch build slept for 1.5 s between lending a name and answering, while another mount published by renaming.
+  A `mkdir` by that path then landed in the old directory in 3 tries of 3 without the rule, and in the new one in 3 of 3 with it.
+- Nine planted bugs take out one rule each, and tests catch all. Two tests had to be sharpened for that. No test fails without the rule on a new mode or owner, `replaceIfRefused`, or the allowance for a suspended machine.
+
+The history checker ran twice, with `--kernel-cache --wide --scenarios --tasks` and a judge that excuses nothing for the option. Neither run had an old answer.
+
+| Seed | Rounds | Faults | Snapshots | Violations |
+|---|---|--:|--:|---|
+| 2101 | leaders, wake, storm | 36 | 331 | One ESTALE for `../` in a moved directory |
+| 2102 | flapping, leaders, wake | 29 | 301 | None |
+
+That mount's own renames across directories overlapped for the whole 3 s of the call, so we take it for [the open bug](bug-mount-dotdot-acts-in-old-parent.md). Its log shows a failed guide, and not rule 6.
