@@ -74,3 +74,17 @@ The history checker ran twice, with `--kernel-cache --wide --scenarios --tasks` 
 | 2102 | flapping, leaders, wake | 29 | 301 | None |
 
 That mount's own renames across directories overlapped for the whole 3 s of the call, so we take it for [the open bug](bug-mount-dotdot-acts-in-old-parent.md). Its log shows a failed guide, and not rule 6.
+
+## A task, after that reading
+
+`SYSTEMS="disk new new-vm new-kc" MOUNTS=2 SCALE=0.2 scripts/compare DIR tasks`, in ms, on six reserved cores of a busy machine:
+
+| | Local disk | Leases | A VM's defaults | With the option |
+|---|--:|--:|--:|--:|
+| First | 14, 11, 13 | 737, 920, 966 | 1,234, 1,330, 1,447 | 306, 294, 399 |
+| Third | 12, 11, 11 | 780, 646, 739 | 1,174, 1,446, 1,645 | 146, 171, 184 |
+| The third's requests | | 15,219 | 16,351 | 2,602 |
+| Its calls to servers | | 13 | 3,852 | 11 |
+
+Cold small files are bound by requests too. With leases, reading 1,500 of them took 22,522 requests and 1,500 reads of stores, but only 11 calls to shards.
+At 28 µs for a request, that is a floor of 0.42 ms for a file, where MooseFS took about 0.85 in all. No other design has been tried for them.
