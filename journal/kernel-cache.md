@@ -54,3 +54,37 @@ No read missed an append that had been closed. The last two rows show the price 
 - We first left out programs that were being written. A file counts as that for a while after its close, and the test failed 12 times in 12.
 - Stopping the mount at random beside 11,068 creates does not show the need for rule 6: `TestKernelCacheSavesThroughNoOldNameAfterPauses` passes without it. The stop must fall within microseconds.
   Another test pins the refusal itself.
+
+## A second reading
+
+- **A thread that waited for a lock counted as not yet having its name.** If that was the lock of the directory being renamed, the recall waited a whole term, and rule 6 then
+  refused a rightful working directory, with nothing paused. A node's first name is no longer kept, so the kernel waits for nothing between a later answer and its timeout, and any sleep now shows receipt.
+  This was found by reading, and has a unit test.
+- A thread whose state could not be read counted as gone. It now must be gone.
+- A program's cached handle, on a mount without the option, went by attributes up to a second old. It now asks as a direct one would.
+- **Rule 6 is needed, and works.** A scratch build slept for 1.5 s between lending a name and answering, while another mount published by renaming.
+  A `mkdir` by that path then landed in the old directory in 3 tries of 3 without the rule, and in the new one in 3 of 3 with it.
+- Nine planted bugs take out one rule each, and tests catch all. Two tests had to be sharpened for that. No test fails without the rule on a new mode or owner, `replaceIfRefused`, or the allowance for a suspended machine.
+
+The history checker ran twice, with `--kernel-cache --wide --scenarios --tasks` and a judge that excuses nothing for the option. Neither run had an old answer.
+
+| Seed | Rounds | Faults | Snapshots | Violations |
+|---|---|--:|--:|---|
+| 2101 | leaders, wake, storm | 36 | 331 | One ESTALE for `../` in a moved directory |
+| 2102 | flapping, leaders, wake | 29 | 301 | None |
+
+That mount's own renames across directories overlapped for the whole 3 s of the call, so we take it for [the open bug](bug-mount-dotdot-acts-in-old-parent.md). Its log shows a failed guide, and not rule 6.
+
+## A task, after that reading
+
+`SYSTEMS="disk new new-vm new-kc" MOUNTS=2 SCALE=0.2 scripts/compare DIR tasks`, in ms, on six reserved cores of a busy machine:
+
+| | Local disk | Leases | A VM's defaults | With the option |
+|---|--:|--:|--:|--:|
+| First | 14, 11, 13 | 737, 920, 966 | 1,234, 1,330, 1,447 | 306, 294, 399 |
+| Third | 12, 11, 11 | 780, 646, 739 | 1,174, 1,446, 1,645 | 146, 171, 184 |
+| The third's requests | | 15,219 | 16,351 | 2,602 |
+| Its calls to servers | | 13 | 3,852 | 11 |
+
+Cold small files are bound by requests too. With leases, reading 1,500 of them took 22,522 requests and 1,500 reads of stores, but only 11 calls to shards.
+At 28 µs for a request, that is a floor of 0.42 ms for a file, where MooseFS took about 0.85 in all. No other design has been tried for them.

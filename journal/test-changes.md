@@ -1039,3 +1039,8 @@ None of these marked tests could fail a run by showing its bug.
 | `TestTheOffsetAfterAnAppendIsTheEnd` and `TestAWriteThatCannotBeWatchedIsWhole` are gone | New tests: the bytes and the second offset are right, and a file with a cut write is marked as unfinished. |
 | `TestStoresToAMappingOutlastAFellowThatHasTakenAllLeases` also begins a mapping | It only demands more. |
 - `TestADistantReaderWithoutClocksWalksASnapshotInFiveSeconds` is new, and is marked as a known bug.
+
+## A mode for the kernel's cache
+
+`realmfs torture --kernel-cache` passes that option to the mounts. The load, the faults and the judge are unchanged, and the judge excuses nothing for it.
+Nine planted bugs, `internal/lab/sim/testdata/kernel-*.patch`, each take out one of [its rules](kernel-cache.md).
