@@ -1044,3 +1044,8 @@ None of these marked tests could fail a run by showing its bug.
 
 `realmfs torture --kernel-cache` passes that option to the mounts. The load, the faults and the judge are unchanged, and the judge excuses nothing for it.
 Nine planted bugs, `internal/lab/sim/testdata/kernel-*.patch`, each take out one of [its rules](kernel-cache.md).
+
+## The benchmark and a mount that has gone
+
+ENOENT from a directory that is no longer on its mount's device [counts as a failure](bug-bench-blames-an-unmounted-directory.md), and no longer as a wrong answer. Either fails the run.
+`TestAnIdleClientOfALargeFarmOutlastsASilentLeader` and `TestACrowdLeavesBusyMetasTheirTimeForWork` are new.
