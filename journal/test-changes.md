@@ -1044,3 +1044,23 @@ None of these marked tests could fail a run by showing its bug.
 
 `realmfs torture --kernel-cache` passes that option to the mounts. The load, the faults and the judge are unchanged, and the judge excuses nothing for it.
 Nine planted bugs, `internal/lab/sim/testdata/kernel-*.patch`, each take out one of [its rules](kernel-cache.md).
+
+## A second reading, from "No mount is reset" to "A mode for the kernel's cache"
+
+Somebody who wrote none of these changes read them against `git diff d7851276 dc3e3e03`. No planted bug was run.
+
+| Entry | Is it as strict? |
+|---|---|
+| No mount is reset | The run is stricter: a reset was excused, and now the EIO fails it. Both planted bugs still hide the whole loss. The marked test is gone, and its successor asks for less: a reset on the mount's own machine. |
+| Erasure coding | Yes. `Tidy` and the shared bodies are the same without coding. The new run is played in both modes, so the plan grows by two. |
+| Rolling upgrades; holes; a distant site; the kernel's cache | Yes. They only add, and draw no random number unless they are on. |
+| Stores that clients cannot call | Stricter. Its one reader is over a tenth of the clients, so it says nothing of fewer. |
+| The crowd: the launch's test | **No.** Its bound is lower, but the test itself labels the reads as background and decides when a processor is idle. It shows that the line works, and not that a launch's calls stay in it. Probes do not, and [they stalled saves](the-crowd.md#what-failed-and-is-not-explained). |
+| The crowd: the paced lookup | Its text is the same. But its budget has no background line, so it tries only an idle server. `TestStepsBeyondTheBudgetArePacedWhileACrowdNeedsTheTime` shows that a busy one paces as before. |
+| The crowd: doubled limits, the flood and the planted bugs | Yes. |
+| The append beside a copy; the fellow with all leases | Stricter. |
+| The change that waits for a mapped file's writer | It can now fail a run, and has more cases. **But its bound has grown from 5 s to the fence's 30 s,** so a snapshot that waits 20 s passes, and breaks Y2. It should get the 5 s back. |
+| Four marked tests that are gone | No run could fail by them. **But they have no equal:** nothing now looks for zeros from `sendfile` racing another mount's saves or truncations, or stalls an `O_SYNC` write over a mapped page for good. |
+| Two marked tests that were replaced | The new ones pin the limits, and so ask for less than S5 and a local disk do. |
+
+Two small changes had no entry, and weaken nothing. `TestOneViolationBreaksItsPromiseAndNoOther` breaks Y3 by a violation in place of a reset, and the POSIX suite no longer skips `Tmpfile`.
