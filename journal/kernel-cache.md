@@ -88,3 +88,14 @@ That mount's own renames across directories overlapped for the whole 3 s of the 
 
 Cold small files are bound by requests too. With leases, reading 1,500 of them took 22,522 requests and 1,500 reads of stores, but only 11 calls to shards.
 At 28 µs for a request, that is a floor of 0.42 ms for a file, where MooseFS took about 0.85 in all. No other design has been tried for them.
+
+On a quiet machine with 32 cores, `SYSTEMS="disk moosefs new new-kc" MOUNTS=2 SCALE=0.2 scripts/compare DIR tasks` at f478fa70, in ms:
+
+| | Local disk | MooseFS | Leases | With the option | Its median over MooseFS |
+|---|--:|--:|--:|--:|--:|
+| First | 13, 13, 10 | 501, 448, 446 | 635, 507, 543 | 285, 273, 256 | 0.61 |
+| Second | 10, 9.5, 11 | 350, 324, 308 | 360, 430, 386 | 120, 132, 99 | 0.37 |
+| Third | 9.5, 8.0, 7.1 | 341, 343, 306 | 416, 484, 407 | 121, 151, 109 | 0.35 |
+
+The aim of 0.33 is just missed. At 28 µs each, the 2,600 requests explain 73 ms of the 121. Leases alone take 1.2 times as long as MooseFS, where the aim is 0.6.
+Making 200,000 files and listing them did not end in the 83 s that they were given, so `ls -l` of so many has still not been timed.
