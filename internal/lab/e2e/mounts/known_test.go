@@ -3,6 +3,8 @@
 package mounts
 
 import (
+	"errors"
+	"io"
 	"os"
 	"testing"
 
@@ -27,6 +29,20 @@ func TestGetcwdSeesAnotherMountsMove(t *testing.T) {
 			check(t, os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"))
 			if got := pathOf(t, shot); got != d.b+"/sq2/shot" {
 				t.Fatalf("the directory is said to be %s", got)
+			}
+		}})
+	})
+}
+
+func TestTheOffsetAfterAnAppendIsTheEnd(t *testing.T) {
+	known.Bug(t, "mount-append-goes-to-wrong-place", func(t *testing.T) {
+		playAll(t, scenario{"offset", func(t *testing.T, d dirs) {
+			file := afterAnotherMountsAppend(t, d, os.O_APPEND)
+			_, err := file.WriteString("third")
+			offset, seekErr := file.Seek(0, io.SeekCurrent)
+			check(t, errors.Join(err, seekErr))
+			if want := len("first second third"); offset != int64(want) {
+				t.Fatalf("the offset is %d, in a file of %d bytes", offset, want)
 			}
 		}})
 	})

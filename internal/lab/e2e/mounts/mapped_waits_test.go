@@ -60,7 +60,12 @@ func TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot(t *testing.T) {
 			memory[0] = 'x'
 			together(t, func() error { return change(shot) }, func() error {
 				time.Sleep(500 * time.Millisecond) // If the change does not wait by then, the test only shows less.
-				return errors.Join(os.Mkdir(shot+"/.snap/during", 0o755), cluster.Resume(secondMount))
+				began := time.Now()
+				err := os.Mkdir(shot+"/.snap/during", 0o755)
+				if took := time.Since(began); took > 5*time.Second {
+					t.Errorf("the snapshot took %v", took)
+				}
+				return errors.Join(err, cluster.Resume(secondMount))
 			})
 			check(t, other.Close())
 			_, err := control.CreateSnapshot(cluster.MountPath(1)+"/"+name, "after", 0)
