@@ -1,6 +1,6 @@
 # RWF_APPEND overwrote another mount's bytes, RWF_NOAPPEND appended, and O_APPEND gives a false offset
 
-**State** A limit.
+**State** Partly fixed.
 
 **Seen** `first second ` became `first THIRD  `. A write at 0 went to the end. The offset after an append was 12, in a file of 19 bytes.
 
@@ -21,7 +21,7 @@ but then the kernel takes no size from an answer at all.) `fuse_write_flags` pas
 An answer cannot make the kernel start again: errors from 512 on, such as ERESTARTSYS, are refused, and a count of 0 reaches the program. Pushing sizes on a timer only narrows the gap, since the other append can come just before.
 The flags of an io_uring or `io_submit` request lie in the caller's memory, which it may reuse once they are submitted, and nothing ties a request of FUSE to one of them.
 
-**Test** `TestAWriteAppendsAsItsOwnFlagsSay` in `internal/lab/e2e/mounts/stores_test.go`. It fails without the fix, and so does its case "from a 32-bit program". `TestOnlyTheFirstAppendAfterAnotherMountsHasAnOldOffset` pins the rest.
+**Test** `TestAWriteAppendsAsItsOwnFlagsSay` in `internal/lab/e2e/mounts/stores_test.go`. It fails without the fix, and so does its case "from a 32-bit program". `TestOnlyTheFirstAppendAfterAnotherMountsHasAnOldOffset` pins what is safe, and `TestTheOffsetAfterAnAppendIsTheEnd` is expected to fail.
 `TestWritesInAContainer` has the refusal. The reproducer still says "WRONG", for the offset alone.
 
 **Cost** Procfs is read only after the size has changed by something other than this mount's writes. A `pwrite` exactly at the old end, over bytes that another mount has just put there, can get ESTALE once if the mount cannot trace its caller.
@@ -33,5 +33,6 @@ so only that one call's offset is wrong ("a later append has the right offset" i
 in the answer, and turns a count above what it sent into EIO. An error instead would fail most appends to a shared log, whose bytes go to the right place. Writes by `io_submit` were tried too, and do not wait on the look in procfs.
 A further reader checked `fuse_write_flags` and the direct write's `generic_write_checks` against the kernel's source. The reproducer says what it did.
 
-**Why the rest is a limit** The argument above holds. A mount in a container now looks for a plain write in the host's procfs before it refuses one ("a plain write at the old end is taken for no append" in `TestWritesInAContainer`).
+**Why it stays open** It was called a limit for a while. But a descriptor that found the file empty is spared the error by choice, and its `RWF_APPEND` then overwrites confirmed bytes. No test shows that part.
+A mount in a container now looks for a plain write in the host's procfs before it refuses one ("a plain write at the old end is taken for no append" in `TestWritesInAContainer`).
 Without that the two requests are the same, and an error is better than overwriting another mount's bytes.

@@ -162,3 +162,53 @@ Seed 524870661 had four slow walks, of under 8 s (Y2), and seed 398554828 a rese
 | Older planted bugs of `torture` | fbb5a91 | 8 of 26 were run. Caught by their own rule: `audit-forgets-at-restart`, `schedules-stop-at-failover`, `r16-copies-are-not-counted`, `r16-leases-survive`, `store-never-clones`, `p4-store-does-not-sync`, `quotas-miss-moves`, `revocation-spares-connections`. |
 
 This check ran no seeds of the simulations, and none of their planted bugs.
+
+## The check of fences without a reset, coding, sites and upgrades
+
+Somebody who wrote none of the product's code made it. Each cluster had six cores, and the whole test suite ran on the machine's others and on the same disk.
+Every seed was drawn at random, and every run is here. Each played its rounds once, with `--duration 0`.
+
+| Commit | Seed | Options | Rounds | Leases | Faults | Snapshots | Broke | How |
+|---|--:|---|---|---|--:|--:|---|---|
+| dc3e3e03 | 418947024 | tasks light scenarios tls | fences, leaders, wake, fences | Yes | 43 | 133 | None | |
+| dc3e3e03 | 509166583 | erasure wide | storm, full, blackout, hard-case | Yes | 16 | 371 | None | |
+| dc3e3e03 | 771368514 | wide scenarios tls | leaders, storm, leaders | No | 67 | 237 | None | |
+| dc3e3e03 | 547550949 | site wide | leaders, storm, wake | Yes | 39 | 214 | S18 | ESTALE for `../notes` |
+| dc3e3e03 | 604346838 | kernel-cache wide scenarios tasks | leaders, wake, fences, storm | Yes | 50 | 295 | None | |
+| dc3e3e03 | 899537859 | old-release | upgrade | Yes | 36 | 368 | None | |
+
+In the failed run, a distant mount took 16 s to open `../notes` in a moved directory, and gave ESTALE. Its log shows [the open bug](bug-mount-dotdot-acts-in-old-parent.md), which needs no cache.
+
+`torture` makes no ACL, punch or unnamed file. A throwaway script did, on two mounts beside 16 kills and pauses (seed 434318259), and also checked P2 for creates and renames whose names others look up.
+Its 5,068 answers were right. But its worker for punches died of a mistake in the script, so that run failed and says nothing of those.
+
+### The seven bugs that became limits
+
+All of them still count against their promises in [reliability.md](../docs/reliability.md). These verdicts are from reading their entries, and not the kernel.
+
+| Bug | Is it a limit? |
+|---|---|
+| `check-read-beside-overwrite-gives-zeros` | Yes: the race is inside the kernel. It still gives wrong bytes without an error. |
+| `append-and-copy-wait-for-each-other` | Yes. What is left is a delay and an error. |
+| `mount-callers-hang-without-the-guard` | Yes. No process is left that could act. |
+| `write-back-saves-part-of-a-waiting-write` | Yes: S5 and B8 conflict there. Only a short stall has a test. |
+| `mount-write-cut-in-half` | Yes for `RWF_SYNC`. For a stalled source, the patience is a choice. The file is marked as unfinished, and a test shows that. |
+| `change-waits-for-a-mapped-files-writer` | **A trade-off.** Its entry names a fix, a lease for each mapped page, and rejects it for its cost. It breaks B6, which the brief demands. It stays under "Limits" only because no marked test shows what is left. |
+| `mount-append-goes-to-wrong-place` | **No.** The offset is one, but the overwriting of confirmed bytes is a choice. It is an open bug again. |
+
+The heading of the limits said that they are no bugs, and that no file system could do better. It now admits trade-offs.
+
+### Two bugs that were closed
+
+- **`launch-stalls-saves`:** the cause that it names is fixed, and the savers' p99 beside 3,000 sessions fell from 6.4 s to 157 ms. The symptom is not.
+  Beside 300 mounts it was 3 to 5 s, no better than without priorities. No call to a server was slow there, so the shared kernel is a fair guess, but only separate machines can prove it.
+  The collapse under probes, a p99 of 40 s and three lost sessions have no such excuse. They are now a known issue, with no test yet, and A17 is broken.
+- **`paced-calls-starve`:** only small lookups on a meta with time to spare have changed. T5 is about frames, and file data is paced as before.
+  The run of 30 mounts that broke it was not repeated, and the check's four mounts never showed it. T5 is broken until that run passes.
+
+O5 is broken again too: `status` is silent about a store that under a tenth of the mounts cannot call, and a limit counts as a breach. The page's counts had also fallen behind its rows.
+
+### By reading
+
+`mount/begun.go`, `writelog/overtake.go` and `shard/lookup_in_term.go` were read once, with no finding.
+The list of promises lacked S55 to S58, A16, A17, T16, T17, N6 and C1 to C5.

@@ -1064,3 +1064,6 @@ Somebody who wrote none of these changes read them against `git diff d7851276 dc
 | Two marked tests that were replaced | The new ones pin the limits, and so ask for less than S5 and a local disk do. |
 
 Two small changes had no entry, and weaken nothing. `TestOneViolationBreaksItsPromiseAndNoOther` breaks Y3 by a violation in place of a reset, and the POSIX suite no longer skips `Tmpfile`.
+
+After that reading, the 5 s were put back in `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot`, and `TestTheOffsetAfterAnAppendIsTheEnd` returned with its mark.
+The same reader checked both: the first is now stricter than it ever was, and the second is as it was.
