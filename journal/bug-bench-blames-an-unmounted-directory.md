@@ -11,10 +11,10 @@ It also kept only the first ten problems of any kind, and failures had filled th
 
 **Evidence** The two texts are gone, so this is an inference.
 
-- The ten problems that were kept are all failures of the teardown: EIO, ENOTCONN and ENOENT. So both wrong answers were recorded after it had begun. None was in the two minutes before.
+- The ten problems that were kept are all failures of the teardown: EIO, ENOTCONN and ENOENT. So both wrong answers were recorded after it had begun. None was recorded in the two minutes before.
 - Two of the ten already show ENOENT for directories that existed, on both mounts. A read of a file at that point counts as wrong.
 - Stopping a mount under the old benchmark gives such wrong answers at will.
-- The same launch, left to end, has no wrong answer and no failure.
+- Two such launches that were left to end, with fewer probes, had no wrong answer and no failure.
 
 **Fix** A missing file counts as a failure, "the mount has gone", only if the mount's directory is now on another device than at the start. A failure still fails the run.
 The first ten wrong answers are kept apart from the failures, and are printed first.

@@ -16,4 +16,5 @@ A long link adds four round trips to the router's time, so distant clients were 
 
 **Whether it lost those three is not known.** Their logs were not kept. That run injected no fault, though leaders do change under such a load.
 The same commit (`dea99428`) was run again for 235 s on a slower host, where the launch did not end. Leaders changed about a hundred times, and nobody was fenced.
+Nor was anybody in two runs of later code, one before this fix and one after.
 `scripts/crowd` now keeps the nodes' logs, and the benchmark's sessions print why they were lost.

@@ -20,7 +20,15 @@ Every further lookup found no table, and began a reading of its own. Containers 
 | Never wait for a table. | Four more round trips a second, even on a calm machine. |
 | **Read it on a goroutine that the callers share, and wait only for its first 10 ms.** | Without a table each step of a path asks its shard, which is exact. |
 
-**Gain** FIGURES
+**Gain** `MOUNTS=300 scripts/crowd DIR pinned --reads 50`, with the savers on cores of their own. These are single runs on different quiet machines, and were not alternated.
+
+| | p99 save before the launch | During it | Slowest read |
+|---|--:|--:|--:|
+| Before | 59 ms | 5,104 ms | 6,779 ms |
+| After, while the host took 30% of the savers' and servers' time | 68 ms | 2,862 ms | 103 ms |
+| After, on a calm host, without sampling stacks | 46 ms | 86 ms | not recorded |
+
+In the second run `m_start` was gone from the commonest stacks, and the saves queued for their directories.
 
 **Wrong guesses** That the savers had run out of urgent reads, and then that it was the kernel's affair alone.
 
