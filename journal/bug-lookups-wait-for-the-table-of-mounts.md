@@ -20,15 +20,15 @@ Every further lookup found no table, and began a reading of its own. Containers 
 | Never wait for a table. | Four more round trips a second, even on a calm machine. |
 | **Read it on a goroutine that the callers share, and wait only for its first 10 ms.** | Without a table each step of a path asks its shard, which is exact. |
 
-**Gain** `MOUNTS=300 scripts/crowd DIR pinned --reads 50`, with the savers on cores of their own. These are single runs on different quiet machines, and were not alternated.
+**Gain** `MOUNTS=300 scripts/crowd DIR pinned --reads 50`, with the savers on cores of their own. The runs alternated on a quiet machine of 32 cores, and differ in this change alone.
 
-| | p99 save before the launch | During it | Slowest read |
-|---|--:|--:|--:|
-| Before | 59 ms | 5,104 ms | 6,779 ms |
-| After, while the host took 30% of the savers' and servers' time | 68 ms | 2,862 ms | 103 ms |
-| After, on a calm host, without sampling stacks | 46 ms | 86 ms | not recorded |
+| | p99 save before the launch, ms | During it | p99 snapshot during it | Last task, s |
+|---|--:|--:|--:|--:|
+| Without | 53, 28, 30 | 4,818, 2,068, 3,072 | 2,422, 1,447, 1,782 | 9.5, 6.8, 6.8 |
+| With | 25, 29, 35 | 60, 68, 77 | 25, 36, 33 | 6.8, 6.4, 6.7 |
 
-In the second run `m_start` was gone from the commonest stacks, and the saves queued for their directories.
+That is 2.3 times the quiet figure, and the target is 1.5. Two single runs with the fix gave 86 ms and 2,862 ms. In the latter the host took 30% of the savers' and servers' time.
+There `m_start` was gone from the commonest stacks, and the saves queued for their directories.
 
 **Wrong guesses** That the savers had run out of urgent reads, and then that it was the kernel's affair alone.
 
