@@ -176,11 +176,27 @@ Every seed was drawn at random, and every run is here. Each played its rounds on
 | dc3e3e03 | 547550949 | site wide | leaders, storm, wake | Yes | 39 | 214 | S18 | ESTALE for `../notes` |
 | dc3e3e03 | 604346838 | kernel-cache wide scenarios tasks | leaders, wake, fences, storm | Yes | 50 | 295 | None | |
 | dc3e3e03 | 899537859 | old-release | upgrade | Yes | 36 | 368 | None | |
+| dc3e3e03 | 506807314 | metas 6 tasks wide crowds | forced-recovery, crew-outage, backups | Yes | 20 | 216 | Y2 | two reviews of frames waited 5.2 and 5.4 s with no fault |
+| dc3e3e03 | 352144327 | erasure tasks | fences, full, drain | No | 21 | 131 | None | |
+| bb65462b | 414286136 | light tasks scenarios kernel-cache tls | leaders, wake, fences, storm | Yes | 56 | 101 | None | |
+| bb65462b | 142929312 | light tasks scenarios | clients, wake, leaders | Yes | 42 | 113 | None | |
+| bb65462b | 153492917 | light tasks old-release | upgrade-kills | No | 38 | 86 | None | |
+| bb65462b | 317291804 | light tasks scenarios erasure | forced-recovery, blackout, backups | Yes | 16 | 42 | None | |
+| bb65462b | 4299289 | light tasks scenarios site erasure tls | leaders, fences, storm | Yes | 46 | 110 | None | |
+| bb65462b | 87726547 | light tasks scenarios | fences, leaders, full, wake, fences | No | 56 | 76 | None | |
+| bb65462b | 613499369 | light tasks scenarios tls operator harsh metas 4 | grey, rolling, early-mount, new-shard, meta-drain | Yes | 47 | 111 | None | |
+| bb65462b | 521856492 | light tasks scenarios erasure | flapping, sick, stuck-drain, long-storm | Yes | 55 | 233 | None | |
+| bb65462b | 121697061 | light tasks scenarios metas 6 | one-crew, slow-links, forced-recovery | No | 5 | 140 | None | |
+| bb65462b | 354273545 | light tasks scenarios erasure | long-outage | Yes | 2 | 185 | None | |
+| bb65462b | 586133927 | light tasks scenarios wide | leaders, leaders, hard-case, wake | Yes | 57 | 140 | None | |
+| bb65462b | 625051966 | light tasks scenarios erasure | hung-reads, bad-sector, hard-case | No | 4 | 171 | None | |
+| bb65462b | 743737982 | light tasks scenarios wide kernel-cache | clients, leaders, full | Yes | 35 | 132 | None | |
 
-In the failed run, a distant mount took 16 s to open `../notes` in a moved directory, and gave ESTALE. Its log shows [the open bug](bug-mount-dotdot-acts-in-old-parent.md), which needs no cache.
+`flood`, `hung-store` and `full-newcomers` were not played. In the first failed run, a distant mount took 16 s to open `../notes` in a moved directory, and gave ESTALE. Its log shows [the open bug](bug-mount-dotdot-acts-in-old-parent.md), which needs no cache.
 
 `torture` makes no ACL, punch or unnamed file. A throwaway script did, on two mounts beside 16 kills and pauses (seed 434318259), and also checked P2 for creates and renames whose names others look up.
 Its 5,068 answers were right. But its worker for punches died of a mistake in the script, so that run failed and says nothing of those.
+Mended, it got 4,941 right answers from bb65462b beside 16 faults, 1,149 of them about punches (seed 790562341). Both runs had read leases.
 
 ### The seven bugs that became limits
 
