@@ -1045,6 +1045,9 @@ None of these marked tests could fail a run by showing its bug.
 `realmfs torture --kernel-cache` passes that option to the mounts. The load, the faults and the judge are unchanged, and the judge excuses nothing for it.
 Nine planted bugs, `internal/lab/sim/testdata/kernel-*.patch`, each take out one of [its rules](kernel-cache.md).
 
+## A mirror
+
+The tests that kill [a mirror](mirror.md) are new. The random changes of `TestRandomChangesArriveWhole` have moved to `artist_test.go`, unaltered, so that both can use them.
 ## A second reading, from "No mount is reset" to "A mode for the kernel's cache"
 
 Somebody who wrote none of these changes read them against `git diff d7851276 dc3e3e03`. No planted bug was run.
