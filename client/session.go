@@ -129,7 +129,7 @@ func (c *Client) keepSession() {
 		last = time.Now()
 		timer.Reset(wire.HeartbeatEvery)
 		if c.beat() {
-			ctx, cancel := context.WithTimeout(c.ctx, 2*beatLimit)
+			ctx, cancel := context.WithTimeout(c.ctx, 2*beatLimit+c.router.SuspicionDelay())
 			if c.openSession(ctx, nonce) == nil {
 				nonce = newNonce()
 			}
@@ -140,7 +140,7 @@ func (c *Client) keepSession() {
 
 // beat sends one heartbeat, and reports whether it is time for a new session.
 func (c *Client) beat() (reopen bool) {
-	ctx, cancel := context.WithTimeout(c.ctx, beatLimit)
+	ctx, cancel := context.WithTimeout(c.ctx, beatLimit+c.router.SuspicionDelay())
 	defer cancel()
 	started := time.Now()
 	c.mu.Lock()

@@ -262,6 +262,9 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A farm that fills its share of a server's memory gets almost no answers](bug-full-share-answers-nobody.md) | Fixed |
 | [With TLS, a busy client's heartbeats waited behind its paced probes and cancellations](bug-heartbeat-waits-behind-a-paced-frame.md) | Fixed |
 | [When thousands of mounts start a job, other nodes' saves stall](bug-launch-stalls-saves.md) | Fixed |
+| [A launch drowned undersized metas in probes for their leaders](bug-probes-drown-busy-metas.md) | Fixed, but for a limit |
+| [Among 10,000 sessions, a silent leader got every idle client fenced](bug-heartbeats-of-a-crowd-never-leave-a-silent-leader.md) | Fixed |
+| [A mount's lookups waited for seconds while tasks started on its machine](bug-lookups-wait-for-the-table-of-mounts.md) | Fixed |
 | [Listing a directory in a snapshot holds up commits for all its names of other times](bug-listing-a-snapshot-stops-commits.md) | Fixed |
 | [Naming the files of a lost version can take all of a meta node's memory](bug-locate-holds-every-use.md) | Fixed |
 | [A meta behind a slow link never catches up, and an heir never gets its seat's data](bug-meta-copy-collapses-on-a-slow-link.md) | Fixed |
@@ -350,6 +353,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [The console went on saying what was no longer true](bug-console-says-stale-things.md) | Fixed |
 | [The console carried a snapshot over from one view into another](bug-console-mixes-two-views.md) | Fixed |
 | [Once root had started many clusters, other users could start none](bug-stale-claims-keep-users-from-ports.md) | Fixed |
+| [The benchmark counted an unmounted directory's answers as wrong](bug-bench-blames-an-unmounted-directory.md) | Fixed |
 | [`realmfs up` failed when a removed meta exited](bug-up-fails-when-a-removed-meta-exits.md) | Fixed |
 | [An `up` that was killed could leave a node that `down` did not stop](bug-up-leaves-a-node-without-a-pid-file.md) | Fixed |
 | [`up` waited for two minutes if only the first of two crews had lost its directories](bug-up-waits-for-an-empty-first-crew.md) | Fixed |

@@ -1045,6 +1045,10 @@ None of these marked tests could fail a run by showing its bug.
 `realmfs torture --kernel-cache` passes that option to the mounts. The load, the faults and the judge are unchanged, and the judge excuses nothing for it.
 Nine planted bugs, `internal/lab/sim/testdata/kernel-*.patch`, each take out one of [its rules](kernel-cache.md).
 
+## The benchmark and a mount that has gone
+
+ENOENT from a directory that is no longer on its mount's device [counts as a failure](bug-bench-blames-an-unmounted-directory.md), and no longer as a wrong answer. Either fails the run.
+`TestAnIdleClientOfALargeFarmOutlastsASilentLeader` and `TestACrowdLeavesBusyMetasTheirTimeForWork` are new.
 ## A second reading, from "No mount is reset" to "A mode for the kernel's cache"
 
 Somebody who wrote none of these changes read them against `git diff d7851276 dc3e3e03`. No planted bug was run.

@@ -60,16 +60,19 @@ On the quiet machine 300 idle mounts added about 0.1% of a core each, and up to 
   One call that a meta passes on would cut those to a third. That is the next thing to build for such tasks.
 - **Live reads outside the shard's lock.** The line keeps few readers in it, and subtrees already read a frozen state. The lock's waits were not traced.
 
-## What failed, and is not explained
+## What failed
 
 - **20,000 sessions** on one credential (`dea99428`, 80 files of 1 KiB each, twenty sessions to a connection since the machine allows 20,000 open files) all ran their task within 123 s, with no wrong answer.
-  But three lost their session, and the savers' p99 was 40 s. The metas' five cores and the crowd's were full throughout. The logs were not kept. We suspect polls behind their fellows' reads, for which the passes were added, or starved clients. The run was not repeated.
+  But three lost their session, and the savers' p99 was 40 s. The metas' five cores and the crowd's were full throughout. The logs were not kept. We suspect polls behind their fellows' reads, for which the passes were added, or starved clients. Three more runs lost none, but the search found
+  [a way to lose them all](bug-heartbeats-of-a-crowd-never-leave-a-silent-leader.md).
+- **Savers beside 20,000 sessions** still wait. Before and after the change to probes, the launch took 92 and 95 s, and their p99 was 54 and 73 s. In the second, on a busier host, leaders lost their majority seven times.
+  Heartbeats and polls were over half of the metas' calls, and all are urgent. So are the 20,000 saves. `HoldPins` was served 58,000 times.
 - **Beside 300 pinned mounts** the savers' p99 was 3.0, 5.1 and 3.6 s with priorities, and 5.8, 3.6 and 2.0 s without, in alternating runs of `46f2646f`. In none of the six did any of their calls to a server take 100 ms.
-  So they wait on their own machine, whose kernel they share with 300 tasks that each copy a table of 300 mounts. The 454 ms above was luck.
+  Their mounts [waited for the kernel's table of mounts](bug-lookups-wait-for-the-table-of-mounts.md). The 454 ms above was luck.
 - **3,000 sessions against three metas on one core** did not finish in 134 s, and saves waited for all of that. The cluster was then stopped under the benchmark, which counted 147 failures and 2 wrong answers.
-  Their text was not kept; we take them for files that went missing with the mounts. Two more runs, with and without priorities, were ended after a minute. In both, probes for a leader were over
-  two thirds of all calls (590,000 and 548,000). The routers allow the crowd 10,000 rounds of probes a second (`wire/restraint.go`), which is more than such metas can answer. With priorities it is worse,
-  since probes are urgent: under 500 pins had been asked for, against 2,152. A call that waits for a handshake or a turn should raise no suspicion. That is not built.
+  Their text was not kept; they were [files that went missing with the mounts](bug-bench-blames-an-unmounted-directory.md), as far as can be told. Two more runs, with and without priorities, were ended after a minute. In both, probes for a leader were over
+  two thirds of all calls (590,000 and 548,000). The routers allowed the crowd 10,000 rounds of probes a second (`wire/restraint.go`), which is more than such metas can answer. With priorities it is worse,
+  since probes are urgent: under 500 pins had been asked for, against 2,152. [Busy leaders are now probed rarely](bug-probes-drown-busy-metas.md).
 
 ## Wrong guesses
 
@@ -84,3 +87,4 @@ On the quiet machine 300 idle mounts added about 0.1% of a core each, and up to 
 3. Does a leader's link fill with subtrees of a real job's size? Only then would followers pay.
 4. Do heartbeats, polls and probes, which are all urgent, fill the timeline's leader or its packet rate?
 5. Do 10,000 saves at the end of a launch, with 30,000 handshakes, hold up the others?
+6. If the timeline's leader is paused, do 10,000 mounts all get through their handshakes with its successor before they are fenced?

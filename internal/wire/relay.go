@@ -125,18 +125,18 @@ func (r *Router) through(via string) *Node {
 func (r *Router) needsDetour(from *route) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	since := r.troubles[from.group].since
-	return !since.IsZero() && time.Since(since) >= relayAfter && time.Since(r.contacts[from.address].heard) >= relayAfter
+	since, limit := r.troubles[from.group].since, relayAfter+r.busyGap()
+	return !since.IsZero() && time.Since(since) >= limit && time.Since(r.contacts[from.address].heard) >= limit
 }
 
 // tryDirect ends a detour that is no longer needed. It needs mu held.
 func (r *Router) tryDirect(ctx context.Context, from *route) {
-	if from.via == "" || time.Since(from.tried) < directEvery {
+	if from.via == "" || time.Since(from.tried) < directEvery+r.busyGap() {
 		return
 	}
 	from.tried = time.Now()
 	go func() {
-		if r.askLeads(ctx, from.group, from.address, "") == nil {
+		if r.askLeads(ctx, from.group, from.address, "", 0) == nil {
 			r.replace(from, from.address, "")
 		}
 	}()

@@ -11,6 +11,7 @@ import (
 // overloaded looks the same. Thousands of callers would then keep it overloaded,
 // and keep its crew from electing another. So a router spaces them out: by how
 // many it knows to be doing likewise, and by how long it has been without an answer.
+// A leader that is only silent, and that an election's time has not replaced, is most likely busy. It is then probed rarely.
 
 const (
 	// gapPerCaller holds all callers together to about 10,000 rounds of probes a second.
@@ -18,6 +19,11 @@ const (
 	// Trouble that is over within usualTrouble, as an election is, widens no gap.
 	usualTrouble = time.Second
 	maxGap       = 2 * time.Second
+
+	// busyGaps is how many times further apart the probes of a busy leader are: about 500 rounds a second for all callers.
+	busyGaps = 20
+	// maxBusyGap leaves a caller several rounds before it is fenced, should that leader fail after all.
+	maxBusyGap = FenceAfter / 4
 )
 
 // trouble is a router's spell without an answer from one group.
@@ -25,6 +31,15 @@ type trouble struct {
 	since time.Time // Zero if there is none.
 	next  time.Time // No probe goes out before.
 }
+
+// suspicion is a spell of probes that one leader's silence has caused. An answer does not end it, since a busy leader gives some.
+type suspicion struct {
+	since time.Time
+	next  time.Time // Silence causes no probe before. The spell ends if none follows within a few times busyGap.
+}
+
+// isBusy reports whether the spell has outlasted an election.
+func (s suspicion) isBusy() bool { return s.next.Sub(s.since) >= usualTrouble }
 
 // SetCrowd tells the router how many callers the cluster has.
 func (r *Router) SetCrowd(callers uint32) {
@@ -37,13 +52,41 @@ func (r *Router) SetCrowd(callers uint32) {
 // launch. Probing it sooner would take half of what it can answer. It needs mu held.
 func (r *Router) rush() time.Duration { return min(2*r.crowd, maxGap) }
 
+// SuspicionDelay returns how much later than usual the router turns from a silent leader, because of the crowd
+// and the distance. A caller that limits its calls must add this, or it gives each up before the search for the next leader begins.
+func (r *Router) SuspicionDelay() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.rush() + r.Node.FirstCall()
+}
+
 // gap returns how far apart to try a group now. It needs mu held.
 func (r *Router) gap(group realm.Shard) time.Duration {
 	gap := r.crowd
 	if since := r.troubles[group].since; !since.IsZero() {
 		gap = min(max(gap, (time.Since(since)-usualTrouble)/2), maxGap)
 	}
-	return gap/2 + rand.N(gap/2+1)
+	return jittered(gap)
+}
+
+func jittered(gap time.Duration) time.Duration { return gap/2 + rand.N(gap/2+1) }
+
+// busyGap is added to every period after which a caller makes more work for a silent leader. It needs mu held.
+func (r *Router) busyGap() time.Duration { return min(busyGaps*r.crowd, maxBusyGap) }
+
+// mayProbeSilent is mayProbe for a leader that has not been seen to fail. It needs mu held.
+func (r *Router) mayProbeSilent(to *route) bool {
+	s, now := &to.suspicion, time.Now()
+	if now.Before(s.next) || !r.mayProbe(to.group) {
+		return false
+	}
+	if now.Sub(s.next) > 4*r.busyGap() {
+		s.since = now
+	}
+	if s.next = now; s.isBusy() {
+		s.next = now.Add(jittered(r.busyGap()))
+	}
+	return true
 }
 
 // mayProbe reports whether it is time for another round. It needs mu held.

@@ -52,6 +52,8 @@ type route struct {
 	via     string    // If set, calls go through this node.
 	tried   time.Time // When they last tried not to; guarded by Router.mu.
 	heard   time.Time // Of the last answer; guarded by Router.mu.
+
+	suspicion suspicion // Guarded by Router.mu.
 }
 
 // hop is the node that the route's calls reach first.
@@ -136,13 +138,14 @@ func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shar
 			r.Node.noteFailure(err) // A detour calls through a node of its own.
 			return err
 		})
+		silent := a.ctx.Err() != nil
 		if r.end(a, final); final {
 			r.noteCrowd(reply)
 			return reply, err
 		}
 		// The first failure is most often a wrong guess at the leader.
 		if ctx.Err() == nil {
-			if gap := r.reroute(ctx, a.route, err) - time.Since(a.began); tries > 0 && gap > 0 {
+			if gap := r.reroute(ctx, a.route, err, silent) - time.Since(a.began); tries > 0 && gap > 0 {
 				_ = Sleep(ctx, gap)
 			}
 		}
@@ -191,7 +194,7 @@ func (r *Router) route(group realm.Shard) *route {
 }
 
 // reroute acts on a failed attempt, and returns how long after its start the next is due.
-func (r *Router) reroute(ctx context.Context, from *route, cause error) time.Duration {
+func (r *Router) reroute(ctx context.Context, from *route, cause error, silent bool) time.Duration {
 	e, _ := errors.AsType[*Error](cause)
 	hinted := slices.Contains(r.Cluster().Metas, e.Leader)
 	if hinted {
@@ -202,7 +205,7 @@ func (r *Router) reroute(ctx context.Context, from *route, cause error) time.Dur
 	if r.route(from.group) != from {
 		return 0
 	}
-	if !hinted && r.mayProbe(from.group) {
+	if !hinted && (silent && r.mayProbeSilent(from) || !silent && r.mayProbe(from.group)) {
 		go r.search(ctx, from) // A paused node among those asked must not delay the next try.
 	}
 	return r.gap(from.group)
@@ -212,17 +215,20 @@ func (r *Router) reroute(ctx context.Context, from *route, cause error) time.Dur
 func (r *Router) search(ctx context.Context, from *route) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	r.mu.Lock()
+	rush := r.rush() // All callers turn to a new leader at once.
+	r.mu.Unlock()
 	var probes sync.WaitGroup
 	probes.Go(func() { r.gossip(ctx, from.group) })
 	for _, address := range roster.Addresses(roster.CrewOf(r.Cluster(), from.group)) {
 		if address != from.address {
 			probes.Go(func() {
 				// Only a member that has answered can pass calls on.
-				if err := r.askLeads(ctx, from.group, address, ""); err == nil {
+				if err := r.askLeads(ctx, from.group, address, "", rush); err == nil {
 					r.replace(from, address, "")
 					cancel()
 				} else if Is(err, pb.Failure_NOT_LEADER) && address != from.via && r.needsDetour(from) &&
-					r.askLeads(ctx, from.group, from.address, address) == nil {
+					r.askLeads(ctx, from.group, from.address, address, 0) == nil {
 					r.replace(from, from.address, address)
 					cancel()
 				}
@@ -236,7 +242,7 @@ func (r *Router) search(ctx context.Context, from *route) {
 // does without the timeline, whose own crew that may be.
 func (r *Router) gossip(ctx context.Context, about realm.Shard) {
 	r.mu.Lock()
-	due := time.Since(r.gossiped) >= max(gossipEvery, 4*r.gap(about))
+	due := time.Since(r.gossiped) >= max(gossipEvery, 4*r.gap(about), 2*r.busyGap())
 	if due {
 		r.gossiped = time.Now()
 	}
@@ -251,7 +257,7 @@ func (r *Router) gossip(ctx context.Context, about realm.Shard) {
 		addresses = append(addresses, all[rand.IntN(len(all))])
 	}
 	slices.Sort(addresses)
-	ctx, cancel := r.Node.probing(ctx)
+	ctx, cancel := r.Node.probing(ctx, 0)
 	defer cancel()
 	var calls sync.WaitGroup
 	for _, address := range slices.Compact(addresses) {
@@ -267,13 +273,13 @@ func (r *Router) gossip(ctx context.Context, about realm.Shard) {
 
 // probing bounds a probe. A slow network must not hide the leader for good, so
 // some wait longer.
-func (n *Node) probing(ctx context.Context) (context.Context, context.CancelFunc) {
-	return WithSilenceLimit(ctx, probeLimit<<max(0, rand.IntN(8)-5)+n.FirstCall())
+func (n *Node) probing(ctx context.Context, extra time.Duration) (context.Context, context.CancelFunc) {
+	return WithSilenceLimit(ctx, probeLimit<<max(0, rand.IntN(8)-5)+n.FirstCall()+extra)
 }
 
-// askLeads returns nil if the node leads the group.
-func (r *Router) askLeads(ctx context.Context, group realm.Shard, address, via string) error {
-	ctx, cancel := r.Node.probing(ctx)
+// askLeads returns nil if the node leads the group. The node has some extra time to say so.
+func (r *Router) askLeads(ctx context.Context, group realm.Shard, address, via string, extra time.Duration) error {
+	ctx, cancel := r.Node.probing(ctx, extra)
 	defer cancel()
 	_, err := Leader.Call(ctx, r.through(via), address, &pb.Header{Shard: uint32(group)})
 	return err
@@ -286,6 +292,9 @@ func (r *Router) replace(from *route, address, via string) {
 		return
 	}
 	r.routes[from.group] = &route{group: from.group, address: address, via: via, tried: time.Now()}
+	if address == from.address || from.suspicion.isBusy() { // A busy leader's successor gets its load.
+		r.routes[from.group].suspicion = from.suspicion
+	}
 	for _, a := range r.attempts {
 		if a.route == from {
 			a.cancel()

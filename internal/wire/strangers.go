@@ -50,7 +50,7 @@ func (r *Router) isTakenOver(ctx context.Context, group realm.Shard) bool {
 }
 
 func sayHello(ctx context.Context, node *Node, address string) error {
-	ctx, cancel := node.probing(ctx)
+	ctx, cancel := node.probing(ctx, 0)
 	defer cancel()
 	_, err := Hello.Call(ctx, node, address, &pb.Empty{})
 	return err

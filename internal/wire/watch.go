@@ -102,12 +102,12 @@ func (r *Router) watch() {
 	now, allowed, probed := time.Now(), map[*route]bool{}, map[string]bool{}
 	for _, a := range r.attempts {
 		route, node, waited := a.route, r.contacts[a.route.hop()], a.waited(now)
-		if waited >= attemptLimit {
+		if waited >= attemptLimit+r.busyGap() {
 			a.cancel()
 			continue
 		}
 		probe := !probed[route.hop()] && a.suspects(now, waited-r.Node.FirstCall(), node, r.rush())
-		if !node.probed && !probe || !allowed[route] && !r.mayProbe(route.group) {
+		if !node.probed && !probe || !allowed[route] && !r.mayProbeSilent(route) {
 			continue
 		}
 		if node.probed && !allowed[route] {
@@ -127,8 +127,15 @@ func (r *Router) watch() {
 	}
 }
 
+// probe gives a busy leader time to answer before it asks around. The timeline's has none, since sessions end without it.
 func (r *Router) probe(ctx context.Context, route *route) {
-	if r.askLeads(ctx, route.group, route.address, route.via) == nil {
+	var extra time.Duration
+	r.mu.Lock()
+	if route.suspicion.isBusy() && route.group != realm.Timeline {
+		extra = r.busyGap()
+	}
+	r.mu.Unlock()
+	if r.askLeads(ctx, route.group, route.address, route.via, extra) == nil {
 		r.confirm(route)
 	} else if ctx.Err() == nil {
 		r.search(ctx, route)

@@ -2,6 +2,7 @@ package wire_test
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -121,4 +122,55 @@ func TestCrowdGivesABusyLeaderTime(t *testing.T) {
 			}
 		})
 	}
+}
+
+// See journal/bug-probes-drown-busy-metas.md. Every answer takes 4 s, and one caller of 3,000 keeps a call waiting at each group.
+func TestACrowdLeavesBusyMetasTheirTimeForWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net, names := simnet.New(1), []string{"a:1", "b:1", "c:1"}
+		defer net.Close()
+		cluster, err := roster.Found(names, 2, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		router := wire.NewRouter(wire.NewNode(net.Node("client")), names, cluster)
+		router.SetCrowd(3000)
+		var probes atomic.Int32
+		net.SetHook(func(call simnet.Call) simnet.Fate {
+			if call.Request.Method != wire.Reach.ID {
+				probes.Add(1)
+			}
+			turn := make(chan struct{})
+			time.AfterFunc(4*time.Second, func() { close(turn) })
+			return simnet.Fate{HoldRequest: turn}
+		})
+		for _, name := range names {
+			node := wire.NewNode(net.Node(name))
+			wire.Leader.Handle(node, func(_ context.Context, header *pb.Header) (*pb.Empty, error) {
+				if leader := router.Leader(realm.Shard(header.Shard)); leader != name {
+					return nil, wire.NotLeader(leader)
+				}
+				return &pb.Empty{}, nil
+			})
+			wire.Reach.Handle(node, func(context.Context, *pb.Milestone) (*pb.Empty, error) { return &pb.Empty{}, nil })
+			if _, err := node.Listen(name); err != nil {
+				t.Fatal(err)
+			}
+		}
+		const groups, callsEach = 3, 30
+		var callers sync.WaitGroup
+		for group := range realm.Shard(groups) {
+			callers.Go(func() {
+				for range callsEach {
+					if _, err := wire.Reach.Ask(t.Context(), router, group, &pb.Milestone{}); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		callers.Wait()
+		if t.Log(probes.Load(), "probes"); probes.Load() > 5*groups*callsEach {
+			t.Error("that is more than five for each call")
+		}
+	})
 }

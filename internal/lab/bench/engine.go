@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +54,7 @@ type run struct {
 	stock    shelf // What a scenario has made for its own ends.
 
 	requests map[int]requestCounter // By client, where the kernel counts them.
+	devices  devices
 	recorder *recorder
 	result   *Result
 	ended    chan error
@@ -89,6 +91,7 @@ func Run(ctx context.Context, target Target, config Config) (*Result, error) {
 	if r.clients == 0 {
 		return nil, errors.New("there is no client to measure")
 	}
+	r.devices = devicesOf(target.Clients)
 	r.config.Count = int(math.Ceil(float64(config.Count) * config.Scale))
 	r.result.Sequential = s.traits&sequential != 0
 	if s.traits&crowded != 0 {
@@ -108,8 +111,8 @@ func Run(ctx context.Context, target Target, config Config) (*Result, error) {
 	if err = <-r.ended; errors.Is(err, errStuck) {
 		return nil, err
 	}
-	r.result.Checked, r.result.Wrong, r.result.Failed = r.recorder.checked.Load(), r.recorder.wrong, r.recorder.failed
-	r.result.Problems = r.recorder.problems
+	r.result.Checked, r.result.Wrong, r.result.Failed = r.recorder.checked.Load(), r.recorder.wrong.count, r.recorder.failed.count
+	r.result.Problems = slices.Concat(r.recorder.wrong.first, r.recorder.failed.first)
 	return r.result, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/netip"
 	"os"
 	"sync"
@@ -148,11 +149,13 @@ func (s *sessions) open(ctx context.Context, order nodesOrder) error {
 		}
 		s.networks = append(s.networks, network)
 	}
+	errorsOnly := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}))
 	s.clients = make([]*client.Client, order.Count)
 	return parallel(order.Count, connectWidth, func(_, i int) (err error) {
 		connecting, cancel := context.WithTimeout(ctx, stuckAfter)
 		defer cancel()
 		config := client.Config{Metas: order.Metas, Network: s.networks[i%len(s.networks)], Name: fmt.Sprint("node.", order.First+i)}
+		config.Log = errorsOnly.With("node", config.Name) // It says why a session was lost.
 		s.clients[i], err = client.Connect(connecting, config)
 		return err
 	})

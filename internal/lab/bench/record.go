@@ -56,8 +56,13 @@ type recorder struct {
 	start         time.Time
 	samples       map[string][]sample
 	unchecked     map[*file]int // To the client that last changed it.
-	wrong, failed int
-	problems      []string
+	wrong, failed problems
+}
+
+// problems are kept by kind, so that no number of failures can hide the text of a wrong answer.
+type problems struct {
+	count int
+	first []string
 }
 
 func (r *recorder) reset() time.Time {
@@ -84,13 +89,12 @@ func (r *recorder) note(err error) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	kind := &r.failed
 	if errors.Is(err, errWrong) {
-		r.wrong++
-	} else {
-		r.failed++
+		kind = &r.wrong
 	}
-	if len(r.problems) < maxProblems {
-		r.problems = append(r.problems, strings.ReplaceAll(err.Error(), "\n", "; "))
+	if kind.count++; kind.count <= maxProblems {
+		kind.first = append(kind.first, strings.ReplaceAll(err.Error(), "\n", "; "))
 	}
 }
 

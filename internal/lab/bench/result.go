@@ -28,7 +28,7 @@ type Result struct {
 	Checked  int64    `json:"checked"`
 	Wrong    int      `json:"wrong"`
 	Failed   int      `json:"failed"`
-	Problems []string `json:"problems,omitempty"` // The first few of both kinds.
+	Problems []string `json:"problems,omitempty"` // The first few wrong answers, and then the first few failures.
 
 	// Sequential says that one operation ran at a time. Its median matters then, and not its p99.
 	Sequential bool `json:"sequential,omitempty"`

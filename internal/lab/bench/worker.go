@@ -155,6 +155,9 @@ func (w *worker) read(client FS, f *file, in *snapshot, name string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	if err != nil && w.devices.isUnmounted(client) {
+		return fmt.Errorf("%w: %w", errUnmounted, err)
+	}
 	w.recorder.checked.Add(1)
 	if err := judge(f.possible(span), data, err == nil); err != nil {
 		return fmt.Errorf("%s: %w", at, err)

@@ -1,11 +1,17 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"os"
+	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/lab/bench"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
@@ -33,5 +39,36 @@ func TestBenchLaunchesACrowdOfSessionsOrOfMounts(t *testing.T) {
 		if launch := result.Phases[1]; launch.Ops["task"].Count != c.tasks || (launch.Figures["calls_subtree"] > 0) != c.pinned {
 			t.Errorf("with %s the launch was %+v", c.flags, launch)
 		}
+	}
+}
+
+// See journal/bug-bench-blames-an-unmounted-directory.md.
+func TestBenchTellsAMissingFileFromAMissingMount(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Stores: 3, Mounts: 1})
+	config, err := bench.Defaults("main")
+	check(t, err)
+	config.Duration, config.Warmup, config.Size, config.MaxSize, config.KeepFiles = 100*time.Millisecond, time.Millisecond, 20<<10, 0, true
+	config.Rate, config.Reads, config.Snapshots, config.Publishes = 0.001, 200, 0, 0
+	config.Shots, config.Frames, config.Held, config.Assets = 1, 2, 0, 1
+	config.Mix = bench.Mix{1}
+	// The status is read between the warm-up and the phase, whose reads are all made, however late.
+	readsAfter := func(harm func() error) *bench.Result {
+		harm = sync.OnceValue(harm)
+		status := func(context.Context) (*admin.Report, error) { return nil, errors.Join(harm(), errors.ErrUnsupported) }
+		result, err := bench.Run(t.Context(), bench.Target{Clients: []bench.FS{bench.Mount(cluster.MountPath(0))}, Status: status}, config)
+		check(t, errors.Join(err, harm()))
+		return result
+	}
+	result := readsAfter(func() error {
+		assets, _ := filepath.Glob(cluster.MountPath(0) + "/bench-*/assets")
+		return os.RemoveAll(assets[0])
+	})
+	if result.Wrong == 0 || result.Failed > 0 {
+		t.Errorf("without the files: %d wrong, %d failed: %q", result.Wrong, result.Failed, result.Problems)
+	}
+	result = readsAfter(func() error { return cluster.Stop(cluster.Nodes(local.Mount)[0]) })
+	if result.Wrong > 0 || result.Failed == 0 {
+		t.Errorf("without the mount: %d wrong, %d failed: %q", result.Wrong, result.Failed, result.Problems)
 	}
 }

@@ -13,8 +13,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// tableLife is how long a table of mounts stays open. It is short, since that keeps the table's namespace alive.
-const tableLife = 250 * time.Millisecond
+const (
+	// tableLife is how long a table of mounts stays open. It is short, since that keeps the table's namespace alive.
+	tableLife = 250 * time.Millisecond
+	// tableWait is for how long callers wait for a table once its reading has begun. Reading needs a lock that every
+	// mount, unmount and new namespace of the machine takes, so it can last seconds while many tasks or containers start.
+	tableWait = 10 * time.Millisecond
+)
 
 // MountTables has the tables of mounts that callers have used lately. The zero value is ready.
 type MountTables struct {
@@ -26,6 +31,8 @@ type mountView struct{ namespace, root string }
 
 // MountTable knows the last names of a namespace's mount points in FUSE file systems.
 type MountTable struct {
+	began time.Time
+	read  chan struct{} // Closed once names is set.
 	names map[string]bool
 
 	mu         sync.Mutex
@@ -33,32 +40,63 @@ type MountTable struct {
 	isOutdated bool
 }
 
-// Of returns a thread's present table, or nil if that cannot be seen.
+// Of returns a thread's present table, or nil if that cannot be seen promptly.
 func (all *MountTables) Of(thread uint32) *MountTable {
 	namespace, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", thread))
 	root, rootErr := os.Readlink(fmt.Sprintf("/proc/%d/root", thread))
 	if err != nil || rootErr != nil {
 		return nil
 	}
-	view := mountView{namespace, root}
-	if known, found := all.byView.Load(view); found && known.(*MountTable).isCurrent() {
-		return known.(*MountTable)
+	return all.of(mountView{namespace, root}, pathOf(thread, "mountinfo"))
+}
+
+func (all *MountTables) of(view mountView, file string) *MountTable {
+	if known, found := all.byView.Load(view); found {
+		if table := known.(*MountTable).await(); table == nil || table.isCurrent() {
+			return table
+		}
 	}
-	fd, err := unix.Open(pathOf(thread, "mountinfo"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	fd, err := unix.Open(file, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil
 	}
-	mounts, err := mountinfo.GetMountsFromReader(descriptor(fd), nil)
-	table := &MountTable{names: namesInFuse(mounts), fd: descriptor(fd), isOutdated: err != nil}
+	table := &MountTable{began: time.Now(), read: make(chan struct{}), fd: descriptor(fd)}
 	all.byView.Store(view, table)
-	time.AfterFunc(tableLife, func() {
+	go func() { // Nothing can interrupt the reading, so nobody waits for this goroutine.
+		table.fill()
+		time.Sleep(tableLife)
 		all.byView.CompareAndDelete(view, table)
-		table.mu.Lock()
-		table.isOutdated = true
-		table.mu.Unlock()
-		_ = unix.Close(fd) // It was only read.
-	})
-	return table
+		table.close()
+	}()
+	return table.await()
+}
+
+func (t *MountTable) fill() {
+	mounts, err := mountinfo.GetMountsFromReader(t.fd, nil)
+	t.names, t.isOutdated = namesInFuse(mounts), err != nil
+	close(t.read)
+}
+
+// await returns the table, or nil if it is still being read after tableWait.
+func (t *MountTable) await() *MountTable {
+	select {
+	case <-t.read:
+		return t
+	default:
+	}
+	select {
+	case <-t.read:
+		return t
+	case <-time.After(tableWait - time.Since(t.began)):
+		return nil
+	}
+}
+
+func (t *MountTable) close() {
+	t.mu.Lock()
+	t.isOutdated = true
+	t.mu.Unlock()
+	_ = unix.Close(int(t.fd)) // It was only read.
 }
 
 func namesInFuse(mounts []*mountinfo.Info) map[string]bool {
