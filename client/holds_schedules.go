@@ -3,14 +3,9 @@ package client
 import (
 	"context"
 	"fmt"
-	"slices"
-	"sync"
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/realmfs/realmfs/client/internal/reader"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/snapshot/schedule"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -60,6 +55,7 @@ type Schedule struct {
 	Name string // Unique in the cluster. An empty one is filled in.
 	// Path is where the schedule's directory is now, or empty if that has been removed.
 	Path string
+	Dir  uint64 `json:",omitzero"` // Its inode. AddSchedule ignores this and Path.
 	// Pattern picks directories below that, as in a shell. Empty picks the directory itself.
 	Pattern string
 	Every   time.Duration
@@ -79,7 +75,7 @@ func (s Schedule) encode(dir uint64) *pb.Schedule {
 
 func decodeSchedule(s *pb.Schedule) Schedule {
 	return Schedule{
-		ID: s.GetId(), Name: s.GetName(), Path: string(s.GetPath()), Pattern: string(s.GetPattern()), Every: time.Duration(s.GetEveryNanoseconds()),
+		ID: s.GetId(), Name: s.GetName(), Dir: s.GetDir(), Path: string(s.GetPath()), Pattern: string(s.GetPattern()), Every: time.Duration(s.GetEveryNanoseconds()),
 		Last: s.GetLast(), Hourly: s.GetHourly(), Daily: s.GetDaily(), SkipUnchanged: s.GetSkipUnchanged(), UID: s.GetUid(),
 	}
 }
@@ -119,75 +115,4 @@ func (c *Client) SchedulesAfter(ctx context.Context, id uint64) (page []Schedule
 		page = append(page, decodeSchedule(s))
 	}
 	return page, reply.GetMore(), err
-}
-
-// Exclusive returns, for each snapshot, the bytes of file data that nothing else
-// holds: the lengths of its own objects, one copy counted. Deleting it frees less where
-// one of those shares bytes with a later version. It takes time in
-// proportion to what has changed since them, and is not read at one instant.
-func (c *Client) Exclusive(ctx context.Context, sequences []uint64) ([]uint64, error) {
-	roster, err := ask(ctx, c, wire.Roster, realm.Timeline, &pb.Empty{})
-	if err != nil {
-		return nil, err
-	}
-	var mu sync.Mutex
-	var shards errgroup.Group
-	shards.SetLimit(maxParallelStats)
-	totals := map[uint64]uint64{}
-	for shard := range roster.Open {
-		shards.Go(func() error {
-			for page := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(sequences))), wire.MaxSnapshotsPerPage) {
-				found, err := c.exclusiveOn(ctx, realm.Shard(shard+1), page)
-				if err != nil {
-					return err
-				}
-				mu.Lock()
-				for sequence, bytes := range found {
-					totals[sequence] += bytes
-				}
-				mu.Unlock()
-			}
-			return nil
-		})
-	}
-	if err := shards.Wait(); err != nil {
-		return nil, err
-	}
-	bytes := make([]uint64, len(sequences))
-	for i, sequence := range sequences {
-		bytes[i] = totals[sequence]
-	}
-	return bytes, nil
-}
-
-// sharedVersion is what has been seen of a version that several records name.
-type sharedVersion struct {
-	holder, seen uint64
-	disputed     bool // Two snapshots hold it.
-	length       uint32
-}
-
-func (c *Client) exclusiveOn(ctx context.Context, shard realm.Shard, sequences []uint64) (map[uint64]uint64, error) {
-	found, shared := map[uint64]uint64{}, map[reader.VersionKey]sharedVersion{}
-	request := &pb.ExclusiveRequest{Header: c.header(shard, nil), Snapshots: sequences}
-	for more := true; more; more = len(request.Resume) > 0 {
-		reply, err := ask(ctx, c, wire.Exclusive, shard, request)
-		if err != nil {
-			return nil, err
-		}
-		for i, bytes := range reply.Bytes[:min(len(reply.Bytes), len(sequences))] {
-			found[sequences[i]] += bytes
-		}
-		for _, share := range reply.Shares {
-			id := reader.KeyOf(share.Version)
-			v := shared[id]
-			v.disputed = v.disputed || v.holder != 0 && share.Snapshot != 0 && v.holder != share.Snapshot
-			v.holder, v.seen, v.length = max(v.holder, share.Snapshot), v.seen+1, max(v.length, share.Length)
-			if shared[id] = v; v.seen == share.Records && !v.disputed {
-				found[v.holder] += uint64(v.length)
-			}
-		}
-		request.Resume = reply.Resume
-	}
-	return found, nil
 }

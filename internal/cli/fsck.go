@@ -81,7 +81,7 @@ func giveUpLost(cmd *cobra.Command, network wire.Network, metas []string, report
 		question += fmt.Sprintf(" What %s may still hold of them will no longer be waited for.", admin.Abridge(report.Away))
 	}
 	if !yes && !confirm(cmd, question) {
-		return errors.New("not confirmed; answer y, or pass --yes")
+		return errNotConfirmed
 	}
 	if err := admin.GiveUp(cmd.Context(), network, metas, report); err != nil {
 		return err

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -76,6 +77,8 @@ func invocation() string {
 }
 
 var userName = users.Names{}.Of
+
+var errNotConfirmed = errors.New("not confirmed; answer y, or pass --yes")
 
 func confirm(cmd *cobra.Command, question string) bool {
 	cancelNotice(cmd)

@@ -91,7 +91,7 @@ func newRoot() *cobra.Command {
 	add("Moving data in and out:", newSync())
 	add("The processes of a cluster:", newInit(), newMeta(), newStore(), newMount())
 	add("At a distant site:", newCache(), newWarm())
-	add("Looking after a cluster:", newStatus(), newFsck(), newQuota(), newClients(), newPins(), newTop(), newAudit(), newCredential(),
+	add("Looking after a cluster:", newStatus(), newFsck(), newDu(), newQuota(), newClients(), newPins(), newTop(), newAudit(), newCredential(),
 		newShards(), newMetas(), newStores(), newErasure(), newUpgrade(), newBackup(), newForceRecovery(), newAcceptRecovery())
 	add("Measuring and testing:", newBench(), newFarm(), newTorture())
 	root.AddCommand(newVersion())

@@ -37,9 +37,11 @@ func reportSnapshot(dir string, s client.Snapshot) snapshotReport {
 	path := filepath.Join(dir, realm.SnapDir, s.Name)
 	return snapshotReport{
 		Name: s.Name, Path: path, Sequence: s.Sequence, Created: s.Created, UID: s.UID,
-		Inherited: strings.HasPrefix(s.Name, "_"), Held: s.Held, Scheduled: s.Scheduled,
+		Inherited: isInherited(s), Held: s.Held, Scheduled: s.Scheduled,
 	}
 }
+
+func isInherited(s client.Snapshot) bool { return strings.HasPrefix(s.Name, "_") }
 
 func newSnapshot() *cobra.Command {
 	cmd := &cobra.Command{
@@ -55,7 +57,8 @@ Wherever a command takes PATH NAME, it also takes PATH/.snap/NAME.`,
 	asJSON := cmd.PersistentFlags().Bool("json", false, "print JSON")
 	cmd.AddCommand(acceptSnapshotPath(newSnapshotCreate(asJSON), newSnapshotDelete(asJSON), newSnapshotFrames(asJSON),
 		newSnapshotDiff(asJSON), newSnapshotRollback(asJSON), newSnapshotClone(asJSON), newSnapshotHold(asJSON), newSnapshotRelease(asJSON))...)
-	cmd.AddCommand(newSnapshotList(asJSON), newSnapshotListAll(asJSON), newSnapshotRange(asJSON), newSnapshotIgnore(asJSON), newSchedule(asJSON), newSnapshotAbort(asJSON))
+	cmd.AddCommand(newSnapshotList(asJSON), newSnapshotListAll(asJSON), newSnapshotPurge(asJSON),
+		newSnapshotRange(asJSON), newSnapshotIgnore(asJSON), newSchedule(asJSON), newSnapshotAbort(asJSON))
 	attend(cmd)
 	return cmd
 }
@@ -69,7 +72,8 @@ func newSnapshotList(asJSON *bool) *cobra.Command {
 Those that were taken of an ancestor are called _NAME_INODE.
 
 FREES is the size of the 1 MiB pieces of files that only this snapshot has, counted
-once; the stores hold three copies. What two snapshots share counts for neither.
+once; the stores hold three copies. What two snapshots share counts for neither;
+'realmfs du --snapshots' includes that.
 Deleting the snapshot frees just that, if files were replaced or removed. A piece that
 was changed in place shares its unchanged bytes with its successor and still counts
 in full, so then less is freed. Of a piece that was cut short, only the rest counts.
@@ -126,37 +130,16 @@ func printSnapshots(cmd *cobra.Command, dir string, reports []snapshotReport) er
 	return nil
 }
 
-func newSnapshotDelete(asJSON *bool) *cobra.Command {
-	var yes bool
-	cmd := &cobra.Command{
-		Use:   "delete PATH NAME",
-		Short: "Delete a snapshot",
-		Long: `Delete a snapshot, after asking. It is gone at once; the space that nothing else
-holds is freed in the background.`,
-		Example: "  realmfs snapshot delete shots/010 before-review --yes",
-		Args:    cobra.ExactArgs(2),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			report, err := deleteSnapshot(cmd, args[0], args[1], yes)
-			if err != nil {
-				return fmt.Errorf("cannot delete snapshot %q of %s: %w", args[1], args[0], explainSnapshotError(err))
-			}
-			if *asJSON {
-				return printJSON(cmd, report)
-			}
-			cmd.Println("Deleted", report.Path)
-			return nil
-		},
-	}
-	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "don't ask")
-	return cmd
-}
-
 // ownSnapshot finds one that was taken of the directory itself.
 func ownSnapshot(dir, name string) (client.Snapshot, error) {
 	snapshots, err := control.Snapshots(dir)
 	if err != nil {
 		return client.Snapshot{}, err
 	}
+	return ownAmong(snapshots, name)
+}
+
+func ownAmong(snapshots []client.Snapshot, name string) (client.Snapshot, error) {
 	index := slices.IndexFunc(snapshots, func(s client.Snapshot) bool { return s.Name == name })
 	switch {
 	case index < 0:
@@ -165,27 +148,6 @@ func ownSnapshot(dir, name string) (client.Snapshot, error) {
 		return client.Snapshot{}, errors.New("it was taken of an ancestor; give that directory")
 	}
 	return snapshots[index], nil
-}
-
-func deleteSnapshot(cmd *cobra.Command, dir, name string, yes bool) (report snapshotReport, err error) {
-	snapshot, err := ownSnapshot(dir, name)
-	if err != nil {
-		return report, err
-	}
-	if report = reportSnapshot(dir, snapshot); report.Held {
-		return report, fmt.Errorf("it is held by %s; see 'realmfs snapshot release'", userName(snapshot.HeldBy))
-	}
-	if !yes {
-		frees, err := control.Exclusive(dir, []client.Snapshot{snapshot}, nil)
-		if err != nil {
-			return report, err
-		}
-		if !confirm(cmd, fmt.Sprintf("Delete %s, taken %s? What only it holds (%s) is lost for good.",
-			report.Path, report.Created.Local().Format(time.DateTime), formatBytes(frees[0]))) {
-			return report, errors.New("not confirmed; answer y, or pass --yes")
-		}
-	}
-	return report, explainGone(control.DeleteSnapshot(dir, snapshot))
 }
 
 // explainGone is for a change to a snapshot that was there a moment ago.

@@ -143,6 +143,7 @@ func (c *console) routes() http.Handler {
 	routes.Handle("GET /", http.FileServerFS(files))
 	routes.Handle("GET /api/health", c.answer(askLimit, c.status))
 	routes.Handle("GET /api/top", c.answer(askLimit, c.linked(busiest)))
+	routes.Handle("GET /api/space", c.answer(askLimit, c.linked(space)))
 	routes.Handle("GET /api/saves", c.answer(askLimit, c.linked(saveTimes)))
 	routes.Handle("GET /api/shots", c.answer(askLimit, c.linked(c.shots)))
 	routes.Handle("GET /api/history", c.answer(askLimit, c.linked(c.historyOf)))

@@ -127,8 +127,23 @@ func TestConsole(t *testing.T) {
 		testReview(t, b, c.FS())
 		testVerdicts(t, b, s)
 		testScale(t, b, c.FS())
+		testSpace(t, b, s)
 		testSilentServer(t, b)
 	})
+}
+
+func testSpace(t *testing.T, b *browser, s *studio) {
+	check(t, s.fs.MkdirAll(t.Context(), "/films/<b>large/sq1", 0o755))
+	check(t, s.fs.MkdirAll(t.Context(), "/films/0-empty", 0o755))
+	s.save("/films/<b>large/sq1/frame", strings.Repeat("x", 3072))
+	b.on("body", "location.hash += '&space=/films'")
+	b.await("#space-dirs tr:nth-child(2)", "<b>large")
+	b.await("#space-dirs tr:nth-child(2)", "3.0 KiB")
+	b.click("#space-dirs tr:nth-child(2) a")
+	b.await("#space-dirs", "sq1")
+	b.click("#space-up a")
+	b.await("#space-dirs", "0-empty")
+	b.photograph("space")
 }
 
 // The browser holds every call back, as if the console's machine had lost its power.

@@ -5,6 +5,7 @@ import { refreshHistory, showHistory } from "./history.js";
 import { showOutcome } from "./rollback.js";
 import { here, leadingTo, takeToken } from "./route.js";
 import { drawShots, refreshShots } from "./shots.js";
+import { refreshSpace } from "./space.js";
 import { followViewerLink } from "./viewer.js";
 import "./actions.js";
 
@@ -29,6 +30,7 @@ addEventListener("hashchange", () => {
   showHistory();
   followViewerLink();
   describeStore();
+  refreshSpace();
 });
 
 showView();
@@ -38,3 +40,4 @@ poll(3000, refreshHistory);
 poll(3000, refreshHealth);
 poll(2000, refreshSaves);
 poll(1000, refreshBusiest);
+poll(5000, refreshSpace);

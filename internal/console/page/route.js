@@ -1,5 +1,5 @@
 // The view is in the address's fragment, as in #shot=/shows/heron/sh010&snapshot=41. So every view
-// has a link, and outlasts a reload. Its keys are view, store, filter, hours, shot, dir, snapshot, against, play and frame.
+// has a link, and outlasts a reload. Its keys are view, store, space, filter, hours, shot, dir, snapshot, against, play and frame.
 
 export const here = () => Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
 

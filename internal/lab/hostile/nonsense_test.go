@@ -229,7 +229,7 @@ func (b *babbler) run(role credential.Role) {
 		commit, commit, commit, commit, commit, commit, commit, commit, commit, commit, b.babbleAtAStore,
 		babble(b, wire.Lookup), babble(b, wire.Stat), babble(b, wire.List), babble(b, wire.Renew), babble(b, wire.RenewAtOnce), babble(b, wire.ConfirmSnapshot), babble(b, wire.Snapshots), babble(b, wire.Acquire),
 		babble(b, wire.Attend), babble(b, wire.Finished), babble(b, wire.Exclusive), babble(b, wire.ChangedInodes), babble(b, wire.ChangedEntries),
-		babble(b, wire.Heartbeat), babble(b, wire.OpenSession), babble(b, wire.Spread), babble(b, wire.Quotas), babble(b, wire.CreateSnapshot),
+		babble(b, wire.Heartbeat), babble(b, wire.OpenSession), babble(b, wire.Spread), babble(b, wire.Quotas), babble(b, wire.DirSizes), babble(b, wire.CreateSnapshot),
 	}
 	if role == credential.Supervisor {
 		calls = append(calls, babble(b, wire.DeleteSnapshot), babble(b, wire.Keep), babble(b, wire.Restore), babble(b, wire.Catalog), babble(b, wire.Deeds))

@@ -52,7 +52,7 @@ func TestEachRoleMayCallTheseMethodsOnly(t *testing.T) {
 		wire.OpenSession.ID, wire.EndSession.ID, wire.Heartbeat.ID, wire.Attend.ID, wire.Commit.ID, wire.RenewAtOnce.ID,
 		wire.Lookup.ID, wire.Stat.ID, wire.List.ID, wire.Renew.ID, wire.Glance.ID, wire.ConfirmSnapshot.ID, wire.Read.ID, wire.Quotas.ID, wire.Losses.ID,
 		wire.Snapshots.ID, wire.Schedules.ID, wire.Exclusive.ID, wire.Spread.ID, wire.ChangedInodes.ID, wire.ChangedEntries.ID,
-		wire.Subtree.ID, wire.FindPin.ID, wire.HoldPins.ID,
+		wire.Subtree.ID, wire.DirSizes.ID, wire.FindPin.ID, wire.HoldPins.ID,
 	}
 	reading = append(reading, wire.Unreachable.ID)
 	render := append(slices.Clone(reading), wire.Acquire.ID, wire.Write.ID, wire.Ping.ID, wire.Reserve.ID, wire.Prospect.ID, wire.Finished.ID, wire.CreateSnapshot.ID)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/shard/records"
+	"github.com/realmfs/realmfs/internal/meta/shard/sums"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -30,7 +31,9 @@ func (l *leader) audit(ctx context.Context, _ *pb.AuditRequest) (*pb.AuditReply,
 func (m *Machine) audit(state pebble.Reader) *pb.AuditReply {
 	then := NewMachine(m.id)
 	then.loadRestores(state)
-	return records.Audit(state, m.keys.records, m.id, then.isRestoring)
+	reply := records.Audit(state, m.keys.records, m.id, then.isRestoring)
+	reply.Problems = append(reply.Problems, sums.Audit(state, m.keys.sums, records.Load(state, m.keys.records, m.id).Read(state))...)
+	return reply
 }
 
 // isRestoring implements records.Restoring.

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"errors"
-	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -216,8 +215,7 @@ func (u *update) unprepare(id laneID) {
 // snapshot sees all of the operation or none of it.
 func (u *update) decided(decision *pb.Decision) {
 	for _, move := range decision.Moves {
-		// A directory that is made or removed is empty, and the decision names the shards below any other.
-		u.moveDir(move, decision.Made == nil && move.Parent != 0 && slices.Contains(decision.Shards, uint32(u.id)))
+		u.moveDir(move)
 		u.forgetDepartures(move)
 	}
 	id := realm.Session(decision.Attempt.Session)

@@ -18,6 +18,9 @@ func (l *leader) exclusive(ctx context.Context, request *pb.ExclusiveRequest) (*
 		return nil, wire.Malformed("ask about %d snapshots at a time", wire.MaxSnapshotsPerPage)
 	}
 	hide := func(r records.Reader) error {
+		if dir := realm.Ino(request.Below); dir != 0 && !scopeOf(ctx, r).hasDir(dir, realm.Live) {
+			return errHidden
+		}
 		for i, sequence := range request.Snapshots {
 			if !scopeOf(ctx, r).hasDir(realm.Ino(r.Snapshot(realm.Position(sequence)).GetDir()), realm.Live) {
 				request.Snapshots[i] = 0 // It holds nothing.

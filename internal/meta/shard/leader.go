@@ -80,7 +80,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	}
 	l.readLeases, l.ahead.changes = readlease.New(term), map[uint64][]*readlease.Change{}
 	l.coder = coding.New(s.machine.id, codingHost{l}, s.router.Node, s.log)
-	l.accounts.book, l.accounts.wake = quota.NewBook(term), make(chan struct{}, 1)
+	l.accounts.book, l.accounts.urgent, l.accounts.uncounted = quota.NewBook(term), make(chan struct{}, 1), make(chan struct{}, 1)
 	s.group.View(func(state pebble.Reader) {
 		l.inheritTerms(state)
 		l.position.Store(s.machine.totals.Position)
@@ -103,6 +103,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	l.tasks.Go(func() { l.everyTick(l.removeMarks, l.sweepReadLeases) })
 	l.tasks.Go(func() { l.everyTick(l.sweep) })
 	l.tasks.Go(l.keepCounting)
+	l.tasks.Go(l.keepReporting)
 	l.tasks.Go(l.keepCountingBackups)
 	l.tasks.Go(func() { l.coder.Run(ctx) })
 	l.everyTick(l.reap)

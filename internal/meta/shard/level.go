@@ -15,6 +15,9 @@ func (u *update) raise(to int32) {
 	if u.followLevel(); was < level.One && u.Level > was {
 		u.upgrade()
 	}
+	if was < level.Two && u.Level >= level.Two {
+		u.summer.Count(countBudget) // That is all that a new shard needs.
+	}
 	u.publishLevel()
 }
 

@@ -33,6 +33,7 @@
 //	H slot                     see replica.Digests
 //	W                          the cluster's secret (see package warrant)
 //	Q dir                      pb.Quota: its limits
+//	z ...                      the sizes of directories (see package sums)
 //	m ...                      the cluster map (see package saved)
 package shard
 
@@ -49,6 +50,7 @@ import (
 	"github.com/realmfs/realmfs/internal/meta/saved"
 	"github.com/realmfs/realmfs/internal/meta/shard/quota"
 	"github.com/realmfs/realmfs/internal/meta/shard/records"
+	"github.com/realmfs/realmfs/internal/meta/shard/sums"
 	"github.com/realmfs/realmfs/internal/meta/share"
 	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -66,7 +68,7 @@ type keys struct {
 
 	secret, quotas, traces, cut, ended, answers, claims kv.Key
 
-	reigns, dismissed, departed, terms kv.Key
+	reigns, dismissed, departed, terms, sums kv.Key
 
 	digests replica.Digests
 }
@@ -106,6 +108,7 @@ type Machine struct {
 	cluster  *placement.Map
 	restores map[uint64]*pb.Restore
 	secret   []byte
+	sums     *sums.Table
 	meter    quota.Meter
 }
 
@@ -143,7 +146,7 @@ func NewMachine(id realm.Shard) *Machine {
 		locks: p.Byte('k'), lockers: p.Byte('K'), orphans: p.Byte('x'), queues: p.Byte('q'), cluster: p.Byte('m'),
 		restores: p.Byte('j'), marks: p.Byte('w'), secret: p.Byte('W'), quotas: p.Byte('Q'), traces: p.Byte('J'),
 		reigns: p.Byte('R'), dismissed: p.Byte('D'), departed: p.Byte('d'), digests: replica.Digests(p.Byte('H')),
-		cut: p.Byte('u'), ended: p.Byte('e'), answers: p.Byte('y'), claims: p.Byte('Y'), terms: p.Byte('T'),
+		cut: p.Byte('u'), ended: p.Byte('e'), answers: p.Byte('y'), claims: p.Byte('Y'), terms: p.Byte('T'), sums: p.Byte('z'),
 	}, ownFiles: ownFiles, commonFiles: commonFiles}
 }
 
@@ -168,15 +171,17 @@ func (m *Machine) load(state pebble.Reader) {
 	m.leases, m.leased = map[realm.Ino]lease{}, map[realm.Session]map[realm.Ino]bool{}
 	m.loadMarks(state)
 	m.loadPrepared(state)
+	m.sums = sums.Load(state, m.keys.sums)
+	m.loadQuotas(state)
 	for key := range kv.Under(state, m.keys.leases) {
 		inode := m.records.Read(state).Inode(realm.Ino(key.LastUint()), realm.Live)
 		m.noteLease(inode)
+		m.meter.NoteAnnouncement(m.records.Read(state), inode)
 	}
 	kv.Read(state, m.keys.secret, func(secret []byte) { m.secret = slices.Clone(secret) })
 	m.cut = loadSet[realm.Ino](state, m.keys.cut)
 	m.loadQueues(state)
 	m.loadRestores(state)
-	m.loadQuotas(state)
 	m.cluster = saved.Map(state, m.keys.cluster)
 }
 
@@ -184,6 +189,7 @@ func (m *Machine) load(state pebble.Reader) {
 type update struct {
 	*Machine
 	*records.Writer
+	summer   *sums.Writer
 	state    *kv.State
 	limits   *pb.Holder // Of a commit's caller, or nil.
 	recalled []uint64   // The read leases that the command may break.
@@ -214,7 +220,7 @@ func (m *Machine) applyDecoded(state *kv.State, index uint64, encoded []byte, co
 	u := &update{Machine: m, Writer: m.records.Write(state, realm.Position(m.totals.Position)), state: state}
 	u.followLevel()
 	defer u.finish()
-	u.watchInodes()
+	u.summer, u.Watch = m.sums.Write(state, &u.Reader), u.inodeChanged
 	u.digest(command, encoded)
 	u.recalled = command.Recalled
 	u.unmarkSome(command)
@@ -271,6 +277,8 @@ func (m *Machine) applyDecoded(state *kv.State, index uint64, encoded []byte, co
 		u.sweepSession(realm.Session(what.SweepSession), sweepWeight)
 	case *pb.ShardCommand_Trim:
 		u.Trim(int(what.Trim))
+	case *pb.ShardCommand_Count:
+		u.summer.Count(int(what.Count))
 	case *pb.ShardCommand_Delivered_:
 		u.delivered(what.Delivered.Stretches)
 	case *pb.ShardCommand_Stripes:
@@ -285,6 +293,8 @@ func (m *Machine) applyDecoded(state *kv.State, index uint64, encoded []byte, co
 
 func (u *update) finish() {
 	u.Finish()
+	u.summer.Finish(u.meter.Summed)
+	u.meter.Finish(&u.Reader)
 	u.trimming.Store(u.NeedsTrim())
 	u.queueNotices()
 	kv.Put(u.state, u.keys.totals, u.totals)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/meta/shard/quota"
 	"github.com/realmfs/realmfs/internal/meta/shard/records"
+	"github.com/realmfs/realmfs/internal/meta/shard/sums"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -97,7 +98,7 @@ func (l *leader) outcomeLimits(r records.Reader, outcomes []*pb.Outcome, writer 
 }
 
 // demand is what a step would add to each quota.
-type demand map[uint64]quota.Usage
+type demand map[uint64]sums.Sum
 
 // screen marks the steps that a quota has no room for. The mark goes into the Raft log
 // with the step, since the other replicas don't know the usage.
@@ -160,7 +161,7 @@ func (l *leader) demandOf(ctx context.Context, step *pb.Step) demand {
 	switch op := step.Op.(type) {
 	case *pb.Step_Make:
 		for _, dir := range l.quotasOver(op.Make.GetPlace().GetDir()) {
-			d[dir] = quota.Usage{Files: 1}
+			d[dir] = sums.Sum{Files: 1}
 		}
 	case *pb.Step_Link:
 		if to := op.Link.GetPlace().GetDir(); len(l.quotasOver(to)) > 0 {
@@ -186,7 +187,7 @@ func (l *leader) addMove(d demand, inode *pb.Inode, from, to uint64) {
 	if inode == nil {
 		return
 	}
-	parents, amount := append(slices.Clone(inode.Parents), to), quota.Of(inode)
+	parents, amount := append(slices.Clone(inode.Parents), to), sums.Of(inode)
 	if i := slices.Index(inode.Parents, from); i >= 0 {
 		parents = slices.Delete(parents, i, i+1)
 	}

@@ -234,7 +234,7 @@ func (u *update) mend(mend *pb.ShardMend, time int64) {
 		}
 	}
 	for _, move := range mend.Moves {
-		u.moveDir(move, true)
+		u.moveDir(move)
 	}
 	if dir := mend.Made; dir != nil && u.Inode(realm.Ino(dir.Ino), realm.Live) == nil {
 		dir.Atime, dir.Mtime, dir.Ctime = time, time, time

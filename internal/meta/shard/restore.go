@@ -48,7 +48,7 @@ func (m *Machine) loadRestores(state pebble.Reader) {
 // which is no loss: nothing of it can be in a frozen tree.
 func (u *update) restoring(news *pb.Restoring) {
 	for _, move := range news.Moves {
-		u.moveDir(move, true)
+		u.moveDir(move)
 		u.forgetDepartures(move)
 	}
 	if trace := news.Departure; trace != nil {

@@ -71,6 +71,7 @@ func Serve(router *wire.Router, outage func() bool, log *slog.Logger) *Dispatche
 	handle(d, wire.ShardStatus, (*leader).status)
 	handle(d, wire.Exclusive, (*leader).exclusive)
 	handle(d, wire.Quotas, (*leader).quotas)
+	handle(d, wire.DirSizes, (*leader).dirSizes)
 	handle(d, wire.Usage, (*leader).usage)
 	handle(d, wire.Audit, (*leader).audit)
 	handle(d, wire.Survey, (*leader).survey)

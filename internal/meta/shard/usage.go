@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/shard/quota"
-	"github.com/realmfs/realmfs/internal/meta/shard/records"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -19,24 +17,18 @@ import (
 
 // How a shard comes to know the usage of quotas. See package quota.
 
-const (
-	// countStride is how many inodes are counted between two rests.
-	countStride = 4096
-	// gatherLimit is how long a refusal waits for shards that are away or counting.
-	gatherLimit = time.Second
-)
+// gatherLimit is how long a refusal waits for shards that are away or counting.
+const gatherLimit = time.Second
 
 func (m *Machine) loadQuotas(state pebble.Reader) {
 	m.meter.Reset()
 	for _, value := range kv.Under(state, m.keys.quotas) {
-		m.meter.Set(kv.Decode[pb.Quota](value))
+		m.startMetering(state, kv.Decode[pb.Quota](value))
 	}
 }
 
-func (u *update) watchInodes() {
-	if u.meter.Any() {
-		u.Watch = func(was, now *pb.Inode) { u.meter.Changed(&u.Reader, was, now) }
-	}
+func (m *Machine) startMetering(state pebble.Reader, limits *pb.Quota) {
+	m.meter.Set(limits, m.sums.Below(state, realm.Ino(limits.Dir)))
 }
 
 func (u *update) setQuota(limits *pb.Quota) {
@@ -45,25 +37,15 @@ func (u *update) setQuota(limits *pb.Quota) {
 		u.meter.Remove(limits.Dir)
 	} else {
 		kv.Put(u.state, key, limits)
-		u.meter.Set(limits)
-	}
-	u.watchInodes()
-}
-
-// moveDir is told whether inodes of this shard may be below the directory.
-func (u *update) moveDir(move *pb.Decision_Move, laden bool) {
-	if laden && u.meter.Any() {
-		u.meter.Moving(u.Reader, move.Dir, move.Parent)
-	}
-	if u.Move(move); move.Parent == 0 && u.meter.Limits[move.Dir] != nil {
-		u.setQuota(&pb.Quota{Dir: move.Dir})
+		u.startMetering(u.state, limits)
 	}
 }
 
 // accounts is the leader's part.
 type accounts struct {
 	book      *quota.Book
-	wake      chan struct{} // Holds a token if a count or a report may be due.
+	urgent    chan struct{} // Holds a token if a report may be due.
+	uncounted chan struct{} // Holds one if the sums may need work.
 	following sync.Map      // Has each realm.Shard whose reports are being fetched.
 
 	gathering turns[struct{}]
@@ -73,65 +55,29 @@ type accounts struct {
 
 // reviewUsage is called in a View, after a command that may have changed inodes.
 func (l *leader) reviewUsage() {
-	if book, meter := l.accounts.book, &l.machine.meter; book.Outdated(meter) || meter.Any() && book.Urgent(meter) {
-		select {
-		case l.accounts.wake <- struct{}{}:
-		default:
-		}
+	if l.machine.needsCount() {
+		leaveToken(l.accounts.uncounted)
+	}
+	if meter := &l.machine.meter; meter.Any() && l.accounts.book.Urgent(meter) {
+		leaveToken(l.accounts.urgent)
 	}
 }
 
-func (l *leader) keepCounting() {
+func leaveToken(tokens chan<- struct{}) {
+	select {
+	case tokens <- struct{}{}:
+	default:
+	}
+}
+
+func (l *leader) keepReporting() {
 	for {
-		l.count()
 		l.publishUsage()
 		l.followOthers()
 		select {
-		case <-l.accounts.wake:
+		case <-l.accounts.urgent:
 		case <-l.ctx.Done():
 			return
-		}
-	}
-}
-
-// count reads a frozen state, so that commits go on meanwhile.
-func (l *leader) count() {
-	m, book := l.machine, l.accounts.book
-	var frozen *kv.State
-	var reading quota.Reading
-	l.group.View(func(state pebble.Reader) {
-		if book.Outdated(&m.meter) {
-			frozen, reading = m.records.Read(state).Freeze(), m.meter.Read()
-		}
-	})
-	if frozen == nil {
-		return
-	}
-	defer frozen.Close()
-	totals := quota.Ledger{}
-	if len(reading.Limits) > 0 {
-		r := records.Load(frozen, m.keys.records, m.id).Read(frozen)
-		totals = reading.Limits.Count(r, l.leisurely(r.Inodes()))
-	}
-	if l.ctx.Err() == nil {
-		book.Counted(reading, totals)
-	}
-}
-
-// leisurely rests as long as it works, and stops when the leadership ends.
-func (l *leader) leisurely(inodes iter.Seq[*pb.Inode]) iter.Seq[*pb.Inode] {
-	return func(yield func(*pb.Inode) bool) {
-		seen, since := 0, time.Now()
-		for inode := range inodes {
-			if seen++; seen%countStride == 0 {
-				if wire.Sleep(l.ctx, time.Since(since)) != nil {
-					return
-				}
-				since = time.Now()
-			}
-			if !yield(inode) {
-				return
-			}
 		}
 	}
 }
@@ -142,9 +88,9 @@ func (l *leader) publishUsage() {
 
 // shareUsage runs at each tick. Only a quota that is filling up gets reports in between.
 func (l *leader) shareUsage() {
+	l.group.View(func(pebble.Reader) { l.reviewUsage() })
 	if l.machine.meter.Any() {
 		l.publishUsage()
-		l.group.View(func(pebble.Reader) { l.reviewUsage() })
 		l.followOthers()
 	}
 }
@@ -184,21 +130,15 @@ func (l *leader) followUsage(shard realm.Shard) {
 }
 
 func (l *leader) usage(ctx context.Context, request *pb.UsageRequest) (*pb.UsageReply, error) {
-	var epoch uint64
 	if request.Fresh {
-		if err := l.barrier(ctx); err != nil {
+		if err := l.whenExact(ctx, func(pebble.Reader) { l.accounts.book.Publish(&l.machine.meter) }); err != nil {
 			return nil, err
 		}
-		l.group.View(func(pebble.Reader) {
-			epoch = l.machine.meter.Epoch()
-			l.accounts.book.Publish(&l.machine.meter)
-			l.reviewUsage()
-		})
 	}
 	ctx, done := l.poll(ctx)
 	defer done()
 	for {
-		reply, changed := l.accounts.book.Report(request, epoch)
+		reply, changed := l.accounts.book.Report(request)
 		if reply != nil {
 			return reply, nil
 		}

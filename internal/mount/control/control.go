@@ -69,7 +69,7 @@ func (op operation) changes() bool {
 	return !slices.Contains(taskOperations, op) && !slices.Contains([]operation{
 		opList, opCounters, opReset, opFind, opDiff, opOffer, opProgress, opFetch,
 		opNextSchedule, opExclusive, opEntries, opFrameRule, opGivenUp, opQuotas, opQuotasBelow,
-		opWarm,
+		opWarm, opSizes, opOnlyInSnapshots, opExclusiveTogether,
 	}, op)
 }
 
@@ -121,6 +121,9 @@ type message struct {
 	Quotas   []quota
 	GivenUp  bool `json:",omitzero"`
 
+	Subdirs int       `json:",omitzero"` // How many of their sizes to give.
+	Sizes   []dirSize `json:",omitzero"` // The directory's own comes first.
+
 	Task taskFields `json:",omitzero"`
 }
 
@@ -145,6 +148,7 @@ type Directory interface {
 	Reset() (heldUpBy []string, err error)
 	Reviewer
 	Keeper
+	Sizer
 	TaskHost
 }
 
@@ -199,6 +203,8 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		err = serveSchedules(in, &out, dir)
 	case opSetQuota, opQuotas, opQuotasBelow:
 		err = serveQuotas(in, &out, dir)
+	case opSizes, opOnlyInSnapshots, opExclusiveTogether:
+		err = serveSizes(in, &out, dir)
 	case opDiff, opRollback, opOffer, opClone:
 		err = d.work(folderKey{dir.UID(), in.Token}, in, &out, dir)
 	case opBeginTask, opPin, opNewView, opAddToView, opEndTask:

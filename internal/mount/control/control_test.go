@@ -31,6 +31,15 @@ func (visitor) Snapshots(_ uint64, limit int) (page []client.Snapshot, more bool
 	return page, true, nil
 }
 
+func (visitor) Sizes(_ string, limit int) (client.SizesPage, error) {
+	size := client.Size{Bytes: math.MaxUint64, StoredBytes: math.MaxUint64, Files: math.MaxUint64, Dirs: math.MaxUint64}
+	subdirs := slices.Repeat([]client.SubdirSize{{Name: largest(0).Name, Size: size}}, max(limit, 0))
+	return client.SizesPage{Total: size, Subdirs: subdirs, Next: largest(0).Name}, nil
+}
+
+func (visitor) OnlyInSnapshots() (uint64, error)           { return 0, nil }
+func (visitor) ExclusiveTogether([]uint64) (uint64, error) { return 0, nil }
+
 func (visitor) Counters() client.Counters { return client.Counters{} }
 func (visitor) Reset() ([]string, error)  { return nil, nil }
 func (visitor) UseProof(uint64) bool      { return true }
@@ -40,6 +49,7 @@ func FuzzEveryMessageGetsAReplyOrARefusal(f *testing.F) {
 	for _, request := range []string{
 		`{"Operation":"list"}`, `{"Operation":"create","Name":"eA=="}`, `{"Operation":"counters"}`,
 		`{"Operation":"entries"}`, `{"Operation":"hold"}`, `{"Operation":"next-schedule"}`, `{"Operation":"quotas"}`,
+		`{"Operation":"sizes","Subdirs":1000}`,
 		`{"Operation":"create","Flush":-1}`, `{"Operation":"format"}`, `{"Name":7}`, `null`, "\x00", "",
 	} {
 		f.Add([]byte(request))

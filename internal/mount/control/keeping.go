@@ -121,10 +121,7 @@ func Schedules(dir string) (all []client.Schedule, _ error) {
 // Exclusive is client.Client.Exclusive, for snapshots that hold the directory. It tells progress, unless that is nil.
 func Exclusive(dir string, snapshots []client.Snapshot, progress func(snapshots uint64)) (bytes []uint64, _ error) {
 	for page := range slices.Chunk(snapshots, maxSequences) {
-		in := message{Operation: opExclusive}
-		for _, s := range page {
-			in.Numbers = append(in.Numbers, s.Sequence)
-		}
+		in := message{Operation: opExclusive, Numbers: sequencesOf(page)}
 		if progress != nil {
 			progress(uint64(len(bytes)))
 		}

@@ -668,10 +668,13 @@ func (x *CatalogReply) GetResume() []byte {
 
 // Exclusive asks a shard for the file data that just one of these snapshots holds.
 type ExclusiveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Snapshots     []uint64               `protobuf:"varint,2,rep,packed,name=snapshots,proto3" json:"snapshots,omitempty"`
-	Resume        []byte                 `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"` // From the last reply.
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Header    *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Snapshots []uint64               `protobuf:"varint,2,rep,packed,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Resume    []byte                 `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"` // From the last reply.
+	// With either of these two the reply has one figure, and its shares name wire.AllTogether.
+	Together      bool   `protobuf:"varint,290,opt,name=together,proto3" json:"together,omitempty"` // What deleting all the snapshots would free.
+	Below         uint64 `protobuf:"varint,291,opt,name=below,proto3" json:"below,omitempty"`       // What only snapshots, whichever they are, hold of this directory's tree.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +728,20 @@ func (x *ExclusiveRequest) GetResume() []byte {
 		return x.Resume
 	}
 	return nil
+}
+
+func (x *ExclusiveRequest) GetTogether() bool {
+	if x != nil {
+		return x.Together
+	}
+	return false
+}
+
+func (x *ExclusiveRequest) GetBelow() uint64 {
+	if x != nil {
+		return x.Below
+	}
+	return 0
 }
 
 type ExclusiveReply struct {
@@ -1438,11 +1455,13 @@ const file_keeping_proto_rawDesc = "" +
 	"\x06resume\x18\x02 \x01(\fR\x06resume\x1aL\n" +
 	"\x05Realm\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12/\n" +
-	"\tsnapshots\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\"q\n" +
+	"\tsnapshots\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\"\xa5\x01\n" +
 	"\x10ExclusiveRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x03(\x04R\tsnapshots\x12\x16\n" +
-	"\x06resume\x18\x03 \x01(\fR\x06resume\"\x95\x02\n" +
+	"\x06resume\x18\x03 \x01(\fR\x06resume\x12\x1b\n" +
+	"\btogether\x18\xa2\x02 \x01(\bR\btogether\x12\x15\n" +
+	"\x05below\x18\xa3\x02 \x01(\x04R\x05below\"\x95\x02\n" +
 	"\x0eExclusiveReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05bytes\x18\x02 \x03(\x04R\x05bytes\x125\n" +

@@ -2576,6 +2576,7 @@ type ShardCommand struct {
 	//	*ShardCommand_SweepSession
 	//	*ShardCommand_Stripes
 	//	*ShardCommand_ListTerms_
+	//	*ShardCommand_Count
 	What          isShardCommand_What `protobuf_oneof:"what"`
 	Finished      []*Mark             `protobuf:"bytes,70,rep,name=finished,proto3" json:"finished,omitempty"`        // These go first, as far as the budget allows.
 	Recalled      []uint64            `protobuf:"varint,8,rep,packed,name=recalled,proto3" json:"recalled,omitempty"` // The read leases that the command may break.
@@ -2807,6 +2808,15 @@ func (x *ShardCommand) GetListTerms() *ShardCommand_ListTerms {
 	return nil
 }
 
+func (x *ShardCommand) GetCount() uint32 {
+	if x != nil {
+		if x, ok := x.What.(*ShardCommand_Count); ok {
+			return x.Count
+		}
+	}
+	return 0
+}
+
 func (x *ShardCommand) GetFinished() []*Mark {
 	if x != nil {
 		return x.Finished
@@ -2905,6 +2915,10 @@ type ShardCommand_ListTerms_ struct {
 	ListTerms *ShardCommand_ListTerms `protobuf:"bytes,360,opt,name=list_terms,json=listTerms,proto3,oneof"`
 }
 
+type ShardCommand_Count struct {
+	Count uint32 `protobuf:"varint,290,opt,name=count,proto3,oneof"` // The budget of sums.Writer.Count.
+}
+
 func (*ShardCommand_Advance) isShardCommand_What() {}
 
 func (*ShardCommand_Commit) isShardCommand_What() {}
@@ -2944,6 +2958,8 @@ func (*ShardCommand_SweepSession) isShardCommand_What() {}
 func (*ShardCommand_Stripes) isShardCommand_What() {}
 
 func (*ShardCommand_ListTerms_) isShardCommand_What() {}
+
+func (*ShardCommand_Count) isShardCommand_What() {}
 
 type ShardTotals struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -5887,7 +5903,7 @@ const file_meta_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
 	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\x12,\n" +
-	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\x9f\r\n" +
+	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\xb8\r\n" +
 	"\fShardCommand\x12'\n" +
 	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
@@ -5911,7 +5927,8 @@ const file_meta_proto_rawDesc = "" +
 	"\rsweep_session\x18\xf1\x01 \x01(\x04H\x00R\fsweepSession\x123\n" +
 	"\astripes\x18\x86\x03 \x01(\v2\x16.realmfs.StripeCommandH\x00R\astripes\x12A\n" +
 	"\n" +
-	"list_terms\x18\xe8\x02 \x01(\v2\x1f.realmfs.ShardCommand.ListTermsH\x00R\tlistTerms\x12)\n" +
+	"list_terms\x18\xe8\x02 \x01(\v2\x1f.realmfs.ShardCommand.ListTermsH\x00R\tlistTerms\x12\x17\n" +
+	"\x05count\x18\xa2\x02 \x01(\rH\x00R\x05count\x12)\n" +
 	"\bfinished\x18F \x03(\v2\r.realmfs.MarkR\bfinished\x12\x1a\n" +
 	"\brecalled\x18\b \x03(\x04R\brecalled\x1a\xc9\x01\n" +
 	"\aAcquire\x12\x18\n" +
@@ -6433,6 +6450,7 @@ func file_meta_proto_init() {
 		(*ShardCommand_SweepSession)(nil),
 		(*ShardCommand_Stripes)(nil),
 		(*ShardCommand_ListTerms_)(nil),
+		(*ShardCommand_Count)(nil),
 	}
 	file_meta_proto_msgTypes[24].OneofWrappers = []any{}
 	file_meta_proto_msgTypes[27].OneofWrappers = []any{

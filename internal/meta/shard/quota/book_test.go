@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/meta/shard/sums"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -13,20 +14,19 @@ import (
 
 func TestUsageBeyond64BitsStaysOverTheLimit(t *testing.T) {
 	const dir, files = 7, 3 << 14
-	sparse := Usage{Bytes: 1 << 50, Files: 1}
+	sparse := sums.Sum{Bytes: 1 << 50, Files: 1}
 	var meter Meter
 	meter.Reset()
-	meter.Set(&pb.Quota{Dir: dir, Bytes: 1 << 20})
+	meter.Set(&pb.Quota{Dir: dir, Bytes: 1 << 20}, sums.Sum{})
 	book := NewBook(1)
-	book.Counted(meter.Read(), Ledger{})
 	for i := range files {
-		meter.changes[Account{Dir: dir}] = meter.changes[Account{Dir: dir}].Plus(sparse)
-		if described := book.Describe(&meter, dir); Fits(described, Usage{Bytes: 1}) {
+		meter.used[Account{Dir: dir}] = meter.used[Account{Dir: dir}].Plus(sparse)
+		if described := book.Describe(&meter, dir); Fits(described, sums.Sum{Bytes: 1}) {
 			t.Fatalf("%d files of 1 PiB leave room: %v", i+1, described)
 		}
 	}
 	for range files - 1 {
-		meter.changes[Account{Dir: dir}] = meter.changes[Account{Dir: dir}].Minus(sparse)
+		meter.used[Account{Dir: dir}] = meter.used[Account{Dir: dir}].Minus(sparse)
 	}
 	if used := book.Describe(&meter, dir).UsedBytes; used != 1<<50 {
 		t.Errorf("with one file left, %d bytes are used", used)
@@ -45,16 +45,15 @@ func TestAReportOfManyAnnouncementsFitsInAMessage(t *testing.T) {
 	meter.Reset()
 	var dirs []uint64
 	for dir := range uint64(nested) {
-		meter.Set(&pb.Quota{Dir: dir, Bytes: 1 << 20})
+		meter.Set(&pb.Quota{Dir: dir, Bytes: 1 << 20}, sums.Sum{})
 		dirs = append(dirs, dir)
 	}
 	book, other := NewBook(1), NewBook(1)
-	book.Counted(meter.Read(), Ledger{})
 	for session := range uint64(sessions) {
-		meter.changes.enter(&pb.Inode{Writer: 1<<40 + session, Announced: 1 << 40}, dirs, Usage.Plus)
+		meter.used.enter(announcement{session: realm.Session(1<<40 + session), bytes: 1 << 40}, dirs, sums.Sum.Plus)
 	}
 	book.Publish(&meter)
-	reply, _ := book.Report(&pb.UsageRequest{}, 0)
+	reply, _ := book.Report(&pb.UsageRequest{})
 	if size := proto.Size(reply); size > wire.MaxMessage/2 {
 		t.Errorf("the report has %d bytes", size)
 	}
