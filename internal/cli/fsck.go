@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -81,7 +80,7 @@ func giveUpLost(cmd *cobra.Command, network wire.Network, metas []string, report
 		question += fmt.Sprintf(" What %s may still hold of them will no longer be waited for.", admin.Abridge(report.Away))
 	}
 	if !yes && !confirm(cmd, question) {
-		return errNotConfirmed
+		return errDeclined
 	}
 	if err := admin.GiveUp(cmd.Context(), network, metas, report); err != nil {
 		return err

@@ -78,7 +78,7 @@ func invocation() string {
 
 var userName = users.Names{}.Of
 
-var errNotConfirmed = errors.New("not confirmed; answer y, or pass --yes")
+var errDeclined = errors.New("not confirmed; answer y, or pass --yes")
 
 func confirm(cmd *cobra.Command, question string) bool {
 	cancelNotice(cmd)

@@ -144,7 +144,7 @@ func rollBack(cmd *cobra.Command, id restoreID, paths []string, name string, yes
 
 func confirmRollback(cmd *cobra.Command, paths ...string) error {
 	if !confirm(cmd, "Roll "+strings.Join(paths, ", ")+" back? The present state is kept as a snapshot.") {
-		return errNotConfirmed
+		return errDeclined
 	}
 	return nil
 }

@@ -159,7 +159,7 @@ func previewDeletion(cmd *cobra.Command, dir string, doomed []client.Snapshot, a
 		question = fmt.Sprintf("Delete these %d snapshots? What only they hold (%s) is lost for good.", len(doomed), frees)
 	}
 	if !confirm(cmd, question) {
-		return errNotConfirmed
+		return errDeclined
 	}
 	return nil
 }

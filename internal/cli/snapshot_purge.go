@@ -79,7 +79,7 @@ func (p *purge) run(cmd *cobra.Command, yes bool) (err error) {
 	}
 	if !yes && !confirm(cmd, fmt.Sprintf("Remove %s for good, with %s (%s) and %s?",
 		printable(p.top), count(int(sizes.Total.Files), "file"), formatBytes(sizes.Total.Bytes), count(len(p.agreed), "snapshot"))) {
-		return errNotConfirmed
+		return errDeclined
 	}
 	if identify(p.top).Ino != ino {
 		return control.ErrReplaced

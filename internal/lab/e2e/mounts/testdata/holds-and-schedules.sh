@@ -49,3 +49,25 @@ realmfs snapshot schedule add private/project --every 1h >/dev/null
 is 1 grep -c private/project <(as 1001 "$T/realmfs" snapshot schedule list .)
 is '[]' as 1002 "$T/realmfs" snapshot schedule list . --json
 realmfs snapshot schedule remove . auto >/dev/null
+
+# A shot that is on a schedule can be purged.
+cd "$A"
+mkdir -p film/sq{1,2}/render film/.snap/wed
+realmfs snapshot hold film wed
+echo pixels >film/sq1/render/frame
+mkdir film/sq1/render/.snap/mine
+realmfs snapshot schedule add 'film/sq*' --every 1s --name space-all
+realmfs snapshot schedule add film/sq1 --every 1s --name space-own
+until [ -n "$(ls film/sq1/.snap | grep '^space-own')" ]; do sleep 0.1; done
+fails 'it is held' realmfs snapshot purge film --yes
+fails 'with 1 file (7 B)' realmfs snapshot purge film/sq1 </dev/null
+ln -s film/sq1 link
+fails 'not a directory' realmfs snapshot purge link/ --yes
+fails 'by its name' realmfs snapshot purge . --yes
+is pixels cat film/sq1/render/frame
+realmfs snapshot purge film/sq1/ --yes | grep 'Removed schedule space-own'
+is sq2 ls "$B/film"
+test -d film/.snap/wed/sq1
+realmfs snapshot release film wed
+realmfs snapshot purge film --yes --json | grep '"space-all"'
+test ! -e film

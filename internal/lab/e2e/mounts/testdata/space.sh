@@ -33,22 +33,5 @@ is 6 grep -c . <(ls show/.snap)
 realmfs snapshot delete show --match 'auto-*' --yes
 is 2 grep -c '"name"' <(realmfs snapshot delete show mon tue mon --yes --json)
 is 'auto-2 wed' echo $(ls show/.snap)
-
-# A shot that is on a schedule.
-echo pixels >show/sq1/render/frame
-mkdir show/sq1/render/.snap/mine
-realmfs snapshot schedule add 'show/sq*' --every 1s --name space-all
-realmfs snapshot schedule add show/sq1 --every 1s --name space-own
-until [ -n "$(ls show/sq1/.snap | grep '^space-own')" ]; do sleep 0.1; done
-fails 'it is held' realmfs snapshot purge show --yes
-fails 'with 1 file (7 B)' realmfs snapshot purge show/sq1 </dev/null
-ln -s show/sq1 link
-fails 'not a directory' realmfs snapshot purge link/ --yes
-fails 'by its name' realmfs snapshot purge . --yes
-is pixels cat show/sq1/render/frame
-realmfs snapshot purge show/sq1/ --yes | grep 'Removed schedule space-own'
-is sq2 ls "$B/show"
-test -d show/.snap/wed/sq1
 realmfs snapshot release show auto-2
-realmfs snapshot purge show --yes --json | grep '"space-all"'
-test ! -e show
+realmfs snapshot delete show --all --yes
