@@ -8,6 +8,11 @@ import (
 	"testing"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/lab/sim"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 // walked is what a walk finds below a directory.
@@ -152,5 +157,28 @@ func TestWhatSeveralSnapshotsShareIsShown(t *testing.T) {
 		}
 		w.ok(w.a.Clone(w.ctx, client.Place{Dir: w.ref("show/a")}, s[0], client.Place{Dir: client.Root, Name: "clone"}, client.RestoreOptions{}))
 		only("/", 200) // A live file has that data again.
+	})
+}
+
+func TestALimitedCredentialGetsNoSizesOutsideItsSubtrees(t *testing.T) {
+	run(t, func(w *world) {
+		mine, theirs := w.twoShards()
+		w.save(w.a, mine+"/f", noise(1, 3))
+		w.save(w.a, theirs+"/f", noise(1, 5))
+		w.Net.SetHolder("c", credential.Holder{Name: "c", Serial: 7, Role: credential.Supervisor, Subtrees: []realm.Ino{realm.Ino(w.ref(mine).Ino)}})
+		c, hidden := w.Connect("c"), w.ref(theirs)
+		size, err := c.SizeOf(w.ctx, w.ref(mine))
+		w.ok(err)
+		w.equal("its own bytes", size.Bytes, 3)
+		w.fails(second(c.SizeOf(w.ctx, client.Root)), syscall.ENOENT)
+		w.fails(second(c.OnlyInSnapshots(w.ctx, hidden)), syscall.ESTALE)
+
+		w.Net.SetHolder("d", credential.Holder{Name: "d", Serial: 8, Role: credential.Supervisor, Subtrees: []realm.Ino{realm.Ino(w.ref(mine).Ino)}})
+		router, err := wire.Discover(w.ctx, wire.NewNode(w.Net.Node("d")), sim.Names(w.Metas))
+		w.ok(err)
+		shard := realm.Ino(hidden.Ino).Shard()
+		reply, err := wire.DirSizes.Ask(w.ctx, router, shard, &pb.DirSizesRequest{Header: &pb.Header{Shard: uint32(shard)}, Dirs: []uint64{hidden.Ino}})
+		w.ok(err)
+		w.equal("the bytes that the shard tells", reply.Sizes[0].Bytes, 0)
 	})
 }

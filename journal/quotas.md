@@ -5,6 +5,8 @@ logs of many clients. And a save must not get slower.
 
 ## Who counts (reasoned; only the last was built)
 
+[Stored sums for every directory](directory-sizes.md) have since replaced this.
+
 | Option | Why not |
 |---|---|
 | Totals in every directory, passed upwards | Every save everywhere would write its ancestors, on other shards. |

@@ -1044,3 +1044,8 @@ None of these marked tests could fail a run by showing its bug.
 
 `realmfs torture --kernel-cache` passes that option to the mounts. The load, the faults and the judge are unchanged, and the judge excuses nothing for it.
 Nine planted bugs, `internal/lab/sim/testdata/kernel-*.patch`, each take out one of [its rules](kernel-cache.md).
+
+## Stored sizes of directories
+
+The planted bugs `quotas-are-not-loaded` and `quotas-miss-moves` were rewritten for [the new counting](directory-sizes.md). They plant the same mistakes, with the same rounds. They apply, and have not been run since.
+A shard's audit now also compares its sums with its inodes, so every test that audits demands more. The test of roles and that of nonsense include `DirSizes`.
