@@ -44,3 +44,15 @@ that all its holders are in a set, or that its file lay below a directory in the
 
 A mark in the timeline could stop the schedule for a directory, but it would be left behind by an interrupted command. `purge` needs no state: it empties the directory, deletes its snapshots,
 and tries `rmdir` again if the schedule came in between. Files go first, so a removal that fails leaves the snapshots to roll back to.
+
+## Figures
+
+`scripts/measure-du`: a million files in 1,100 directories, with the whole cluster on four cores of a busy machine, at a low priority. Each time includes the start of the program.
+`fsck` then found no problem.
+
+| | Five runs, ms |
+|---|---|
+| `du --summarize` | 26, 26, 26, 28, 27 (with 30,000 files: 32, 26, 23, 23, 22) |
+| `du`, with a line for each of 100 shots | 54, 46, 41, 39, 39 |
+
+One run missed the target of 50 ms. The ioctl has room for 28 subdirectories, so that table takes four rounds of calls.
