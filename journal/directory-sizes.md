@@ -56,3 +56,15 @@ and tries `rmdir` again if the schedule came in between. Files go first, so a re
 | `du`, with a line for each of 100 shots | 54, 46, 41, 39, 39 |
 
 One run missed the target of 50 ms. The ioctl has room for 28 subdirectories, so that table takes four rounds of calls.
+
+**A save's cost is not settled.** `BenchmarkACommandEightDirectoriesDeep` takes 11 µs on that busy machine. Two commands on three replicas make that about 70 µs of CPU for a save,
+without the second decoding of each stored inode. On the quiet machine, `SYSTEMS=new SCALE=0.4 scripts/compare DIR saves plain-burst` gave figures for only one pair of runs of three,
+since my command deleted results that the later rounds needed. One pair proves nothing about the target of 1.05 times, and two of its rows are above that.
+
+| ms | Before (bb65462b) | After (4a9dba8e) |
+|---|--:|--:|
+| A burst's p99 | 21.2 | 20.5 |
+| The servers' CPU for one of its saves | 12.6 | 12.5 |
+| 24 MiB as EXR | 108 | 105 |
+| 1 MiB by rename | 12.2 | 12.9 |
+| 16 MiB by 4 KiB | 158 | 185 |

@@ -28,7 +28,7 @@ type model struct {
 	table   *Table
 }
 
-func newModel(t *testing.T) *model {
+func newModel(t testing.TB) *model {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true})
 	if err != nil {
 		t.Fatal(err)
@@ -181,5 +181,17 @@ func TestTheAuditFindsWrongSums(t *testing.T) {
 		if got := strings.Join(Audit(m.state, prefix, m), "\n"); !strings.Contains(got, want) {
 			t.Errorf("the audit says %q, and nothing of %s", got, want)
 		}
+	}
+}
+
+// A save has two such commands: one makes the file, and one gives it its size.
+func BenchmarkACommandEightDirectoriesDeep(b *testing.B) {
+	m := newModel(b)
+	m.settle()
+	for dir := realm.Ino(2); dir <= 8; dir++ {
+		m.parents[dir] = dir - 1
+	}
+	for size := uint64(1); b.Loop(); size++ {
+		m.apply(func(w *Writer) { m.put(w, 1, size, 8) })
 	}
 }
