@@ -30,6 +30,8 @@ type OpenOptions struct {
 	Check func(*File, Attr) error
 	// Caller is set by a mount, and names the calling thread as Write.Caller does.
 	Caller *uint64
+	// NoReadAhead keeps the handle from fetching the objects that follow those which it reads.
+	NoReadAhead bool
 
 	origin Origin
 }
@@ -84,6 +86,7 @@ func (c *Client) newFile(n *inode, options OpenOptions) *File {
 		synchronous: options.has(os.O_SYNC | syscall.O_DSYNC), opened: c.position.Load(),
 		sessionsLost: c.counters.SessionsLost, users: options.origin,
 	}
+	f.reads.NoReadAhead = options.NoReadAhead
 	if n.handles++; f.writable {
 		n.writers++
 		c.writers[f] = true

@@ -18,7 +18,7 @@ guesses. Figures are as they were measured then; [docs/](../docs/) has the prese
 | The kernel's cache | [names, attributes and pages under a lease](kernel-cache.md) |
 | Cold data | [erasure coding](erasure-coding.md) |
 | Supervisors | [rollback, clones and diffs](rollback.md), [a rollback and its writers](rollback-and-writers.md), [unfinished frames](unfinished-frames.md), [schedules and space](schedules-and-space.md), [the console](console.md), [its pictures and verdicts](pictures-and-verdicts.md), [quotas](quotas.md), [safe to review](safe-to-review.md), [mixed takes](mixed-takes.md), [their second reading](reading-takes-and-absences.md) |
-| Operations | [installing and watching](installing-and-watching.md), [who is busy](top.md), [a parallel copier](sync.md), [a quicker switch](quicker-switch.md), [format levels](format-levels.md), [rolling upgrades](rolling-upgrades.md), [old disks](old-disks.md), [a second reading of the servers](reading-the-servers.md) |
+| Operations | [installing and watching](installing-and-watching.md), [who is busy](top.md), [a parallel copier](sync.md), [a mirror](mirror.md), [a quicker switch](quicker-switch.md), [format levels](format-levels.md), [rolling upgrades](rolling-upgrades.md), [old disks](old-disks.md), [a second reading of the servers](reading-the-servers.md) |
 | Proof | [every bug found](bugs.md), [changes to the fault tests](test-changes.md), [the history checker](history-checker.md), [its campaigns](campaigns.md), [checking holds, schedules, frames and links](checking-supervisors-tools.md), [checking what an operator relies on](checking-an-operator.md), [checking the mount](checking-the-mount.md), [the simulation](simulation.md), [health and fsck](health-and-fsck.md), [the benchmark](benchmark.md), [the whole farm](the-whole-farm.md), [a job launch](job-launch.md), [the crowd](the-crowd.md), [what grew in the soak](what-grew.md), [noise, and background work](background-work.md), [how it gives way](giving-way.md), [the time that tests take](test-time.md), [one command for the check](checking-the-promises.md) |
 | Measuring | [comparing with the peers](comparing-with-peers.md), [past measurements](past-measurements.md) |
 

@@ -36,6 +36,7 @@ contents:
   - {src: deploy/kubernetes/*, dst: /usr/share/realmfs/}
   - {src: deploy/samba/*, dst: /usr/share/realmfs/}
   - {src: docs/*.md, dst: /usr/share/doc/realmfs/}
+  - {src: deploy/restic/*, dst: /usr/share/realmfs/}
   - {src: LICENSE, dst: /usr/share/doc/realmfs/LICENSE}
   - {src: "${BUILT}/bash", dst: /usr/share/bash-completion/completions/realmfs, expand: true}
   - {src: "${BUILT}/fish", dst: /usr/share/fish/vendor_completions.d/realmfs.fish, expand: true}

@@ -1,5 +1,5 @@
 # docs/operations.md says what to do about each. They expect every node to be scraped
-# under the job "realmfs", with the label kind: meta, store or mount.
+# under the job "realmfs", with the label kind: meta, store, mount or mirror.
 groups:
   - name: realmfs
     rules:
@@ -38,6 +38,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The metadata has no backup from the last 13 hours."
+
+      - alert: RealmfsMirrorLags
+        expr: realmfs_mirror_lag_seconds > 3600
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The mirror at {{ $labels.instance }} is {{ $value | humanizeDuration }} behind."
+
+      - alert: RealmfsMirrorDown
+        expr: up{job="realmfs", kind="mirror"} == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The mirror at {{ $labels.instance }} does not answer, so its copy is getting old."
 
       - alert: RealmfsNodeNotReady
         expr: realmfs_ready == 0

@@ -32,6 +32,8 @@ type syncProblem struct {
 // maxSyncProblems bounds the list in --json. The counts, and standard error, have them all.
 const maxSyncProblems = 10000
 
+var errInterruptedCopy = errors.New("interrupted; run the same command again to go on")
+
 func newSync() *cobra.Command {
 	var options copier.Options
 	var asJSON, checksum, remove bool
@@ -69,13 +71,17 @@ with its removals.`,
 		},
 	}
 	flags := cmd.Flags()
-	flags.IntVar(&options.Workers, "workers", 384, "how many files to work on at a time")
+	registerWorkers(cmd, &options.Workers)
 	flags.BoolVar(&remove, "delete", false, "remove what DESTINATION has and SOURCE lacks")
 	flags.BoolVar(&checksum, "checksum", false, "compare the contents of all files, even where size and time agree")
 	flags.StringVar((*string)(&options.ReadBack), "read-back", "auto", "always, never, or auto: all but large files in realmfs, which its stores check")
 	flags.DurationVar(&every, "progress", 2*time.Second, "print the progress this often, or never if 0")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
+}
+
+func registerWorkers(cmd *cobra.Command, workers *int) {
+	cmd.Flags().IntVar(workers, "workers", 384, "how many files to work on at a time")
 }
 
 func runSync(cmd *cobra.Command, source, destination string, options copier.Options, every time.Duration) (*syncReport, error) {
@@ -108,7 +114,7 @@ func runSync(cmd *cobra.Command, source, destination string, options copier.Opti
 	stop()
 	showing.Wait()
 	if errors.Is(err, context.Canceled) {
-		err = errors.New("interrupted; run the same command again to go on")
+		err = errInterruptedCopy
 	}
 	report.Counts, report.Seconds = run.Counts(), time.Since(began).Seconds()
 	return report, err

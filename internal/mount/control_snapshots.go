@@ -47,6 +47,22 @@ func (r controlled) Release(name string, sequence uint64) (client.Snapshot, erro
 	return r.client.ReleaseOwn(ctx, r.here(), name, r.caller.Uid)
 }
 
+// SetHoldOf lets a program that runs as root keep a hold apart from root's own.
+func (r controlled) SetHoldOf(uid uint32, name string, sequence uint64, held bool) error {
+	if _, err := r.dir(fuse.X_OK); err != nil {
+		return err
+	}
+	if r.caller.Uid != 0 {
+		return syscall.EPERM
+	}
+	change := r.client.ReleaseOwn
+	if held {
+		change = r.client.Hold
+	}
+	_, err := change(client.OnlySnapshot(r.ctx, sequence), r.here(), name, uid)
+	return err
+}
+
 func (r controlled) AddSchedule(s client.Schedule) (client.Schedule, error) {
 	dir, err := r.dir(fuse.W_OK | fuse.X_OK)
 	if err != nil {

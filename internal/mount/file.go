@@ -14,6 +14,10 @@ import (
 // openFlags are those that the client heeds.
 const openFlags = syscall.O_ACCMODE | syscall.O_TRUNC
 
+// noReadAhead is how a program asks for just what it reads, since FUSE does not pass posix_fadvise on.
+// O_DIRECT alone does not, because programs that stream use it.
+const noReadAhead = syscall.O_DIRECT | syscall.O_RSYNC
+
 // opened hands a file to the kernel.
 func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) error {
 	attr, err := file.Stat(r.ctx, client.Recent)

@@ -65,7 +65,9 @@ func (r *request) open(in *fuse.OpenIn, out *fuse.OpenOut) error {
 		ctx = r.checkedContext()
 	}
 	admitAppends := r.excludeAppends(in.Flags)
-	file, err := r.client.OpenNode(ctx, r.node.ID, client.OpenOptions{Flags: int(in.Flags) & openFlags, Caller: new(uint64(in.Pid))})
+	file, err := r.client.OpenNode(ctx, r.node.ID, client.OpenOptions{
+		Flags: int(in.Flags) & openFlags, Caller: new(uint64(in.Pid)), NoReadAhead: in.Flags&noReadAhead == noReadAhead,
+	})
 	admitAppends()
 	if err != nil {
 		return err

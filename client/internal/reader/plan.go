@@ -20,14 +20,16 @@ const (
 
 // Pattern tells a handle's streaming reads from its random ones. The handle's lock guards it.
 type Pattern struct {
-	next, run uint64
-	page      uint64 // The latest that PageAhead has returned.
+	NoReadAhead bool
+	next, run   uint64
+	page        uint64 // The latest that PageAhead has returned.
 }
 
 // Request is one read of a handle.
 type Request struct {
 	offset, length uint64
 	run            uint64 // How many bytes the handle has read in a row, with these.
+	noReadAhead    bool
 }
 
 // Next notes a read. The kernel's own read-ahead arrives a little out of order, so a large read
@@ -38,7 +40,7 @@ func (p *Pattern) Next(offset, length uint64) Request {
 		p.run = 0
 	}
 	p.next, p.run = offset+length, p.run+length
-	return Request{offset: offset, length: length, run: p.run}
+	return Request{offset: offset, length: length, run: p.run, noReadAhead: p.NoReadAhead}
 }
 
 // PageAhead returns the start of a page of the object map that a stream will soon need, once for each page.
@@ -56,7 +58,7 @@ func (q Request) streams() bool {
 
 // looksAhead spares most of a stream's small reads the search for what to fetch next.
 func (q Request) looksAhead() bool {
-	return q.streams() && q.run/kernelRead != (q.run-q.length)/kernelRead
+	return q.streams() && !q.noReadAhead && q.run/kernelRead != (q.run-q.length)/kernelRead
 }
 
 // File is the state of a file. It must not change during a call of Reader.Plan.

@@ -107,10 +107,11 @@ type message struct {
 	Fingerprint []byte   `json:",omitzero"`
 	Earlier     snapshot `json:",omitzero"` // The one that was restored under the id.
 
-	// For sync.
+	// For sync and mirror.
 	Origin    uint64 `json:",omitzero"`
 	Exact     bool   `json:",omitzero"`
 	Abandoned bool   `json:",omitzero"`
+	Holder    uint32 `json:",omitzero"`
 
 	Numbers  []uint64        // Sequences, or their bytes.
 	Schedule client.Schedule `json:",omitzero"`
@@ -173,6 +174,8 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		out.Snapshot.Snapshot, err = dir.Hold(name, in.From)
 	case opRelease:
 		out.Snapshot.Snapshot, err = dir.Release(name, in.From)
+	case opHoldFor, opReleaseFor:
+		err = dir.SetHoldOf(in.Holder, name, in.From, in.Operation == opHoldFor)
 	case opList:
 		err = serveList(in, &out, dir)
 	case opCounters:

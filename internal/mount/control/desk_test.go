@@ -37,6 +37,7 @@ func (visitor) Rollback(string, uint64, client.RestoreOptions) (client.Snapshot,
 func (visitor) DeleteSnapshot(string, uint64) error                  { return nil }
 func (visitor) Hold(string, uint64) (client.Snapshot, error)         { return largest(1), nil }
 func (visitor) Release(string, uint64) (client.Snapshot, error)      { return largest(1), nil }
+func (visitor) SetHoldOf(uint32, string, uint64, bool) error         { return nil }
 func (visitor) AddSchedule(client.Schedule) (client.Schedule, error) { return client.Schedule{}, nil }
 func (visitor) RemoveSchedule(uint64) error                          { return nil }
 func (visitor) NextSchedule(uint64) (client.Schedule, error)         { return client.Schedule{}, nil }

@@ -40,10 +40,11 @@ func (m *message) schedule() client.Schedule {
 
 // Keeper is the part of a Directory for holds, schedules, quotas, space and frames.
 type Keeper interface {
-	// These three take a sequence as client.OnlySnapshot does.
+	// These four take a sequence as client.OnlySnapshot does.
 	DeleteSnapshot(name string, sequence uint64) error
 	Hold(name string, sequence uint64) (client.Snapshot, error)
 	Release(name string, sequence uint64) (client.Snapshot, error)
+	SetHoldOf(uid uint32, name string, sequence uint64, held bool) error
 	AddSchedule(client.Schedule) (client.Schedule, error)
 	RemoveSchedule(id uint64) error
 	NextSchedule(after uint64) (client.Schedule, error) // Its ID is 0 at the end.

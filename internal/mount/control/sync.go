@@ -6,7 +6,11 @@ import (
 	"github.com/realmfs/realmfs/client"
 )
 
-const opSetAbandoned operation = "set-abandoned"
+const (
+	opSetAbandoned operation = "set-abandoned"
+	opHoldFor      operation = "hold-for"
+	opReleaseFor   operation = "release-for"
+)
 
 // Unfinished returns the names in a directory whose files are being written, or were left by a writer that never closed them.
 func Unfinished(dir string) (map[string]bool, error) {
@@ -35,6 +39,18 @@ func SetAbandoned(dir, name string, abandoned bool) error {
 // CreateCopiedSnapshot takes a snapshot with a client.SnapshotOptions.Origin.
 func CreateCopiedSnapshot(dir, name string, origin uint64) error {
 	_, err := call(dir, message{Operation: opCreate, Name: []byte(name), Origin: origin})
+	return err
+}
+
+// HoldFor is Hold in the name of another user. Only root may call it.
+func HoldFor(uid uint32, dir string, s client.Snapshot) error {
+	_, err := call(dir, message{Operation: opHoldFor, Holder: uid, Name: []byte(s.Name), From: s.Sequence})
+	return err
+}
+
+// ReleaseFor undoes HoldFor, and leaves the holds of others.
+func ReleaseFor(uid uint32, dir string, s client.Snapshot) error {
+	_, err := call(dir, message{Operation: opReleaseFor, Holder: uid, Name: []byte(s.Name), From: s.Sequence})
 	return err
 }
 

@@ -27,6 +27,8 @@ type Detail struct {
 	Alike bool
 	// OtherName is where the new tree has an Added file under a name that the old tree had too.
 	OtherName string
+	// Restored means that a rollback or a clone has made this regular file since, so an earlier snapshot may have its data.
+	Restored bool
 }
 
 func isUnfinished(file *pb.Inode) bool { return file != nil && wire.Unfinished(file) }
@@ -118,6 +120,7 @@ func (d *differ) describe(ctx context.Context, change *exactChange) (err error) 
 		}
 	}
 	was, now := d.Rewritten[change.was.Ino].GetWas(), change.now.inode
+	change.Detail.Restored = change.now.Type == syscall.S_IFREG && change.was.Ino != change.now.Ino && realm.Ino(change.now.Ino).IsCopy()
 	if change.Kind != Changed || now == nil { // The live tree may have lost it meanwhile.
 		return nil
 	}
@@ -130,10 +133,13 @@ func (d *differ) describe(ctx context.Context, change *exactChange) (err error) 
 }
 
 // staleObjects goes by the names of versions, since equal names mean equal bytes. The
-// first object always counts, which spares a small file the calls.
+// object of a file that has only one always counts, which spares a small file the calls.
 func (d *differ) staleObjects(ctx context.Context, was, now *pb.Inode) ([]uint64, error) {
-	stale := []uint64{0}
-	for first := uint64(1); first*realm.ObjectSize < now.Size; first += wire.MaxObjectsPerPage {
+	if now.Size <= realm.ObjectSize {
+		return []uint64{0}, nil
+	}
+	var stale []uint64
+	for first := uint64(0); first*realm.ObjectSize < now.Size; first += wire.MaxObjectsPerPage {
 		old, err := d.Old.objects(ctx, was.Ino, first)
 		if err != nil {
 			return nil, err

@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"io"
 	"os"
+	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -17,6 +18,8 @@ const (
 	// largeAtOnce is how many files of more than one buffer are written at a time. A few fill
 	// a link. More would all end together, and then be read back while nothing is written.
 	largeAtOnce = 4
+	// longPart is the most that a source is expected to read ahead.
+	longPart = 128 << 20
 )
 
 var (
@@ -94,6 +97,9 @@ func holesAgree(e *entry, parts []Extent) (bool, error) {
 func (w *walk) fill(ctx context.Context, e *entry, name string, file *node, parts []Extent) error {
 	t := transfer{Copier: w.Copier, source: e.source, destination: file}
 	t.hash.SetSeed(hashSeed)
+	if t.nearby = w.openNearby(e.path); t.nearby != nil {
+		defer t.nearby.Close()
+	}
 	err := t.run(ctx, parts)
 	if err == nil && !w.Ordered {
 		err = file.file.Sync()
@@ -120,10 +126,30 @@ func (w *walk) fill(ctx context.Context, e *entry, name string, file *node, part
 	return err
 }
 
+// openNearby returns nil if the file has to be read from the source, also because the other tree has gone.
+func (c *Copier) openNearby(path string) *os.File {
+	if c.Nearby[path] == "" {
+		return nil
+	}
+	top, err := openTop(c.Nearby[path])
+	if err != nil {
+		return nil
+	}
+	defer top.close()
+	found, err := top.find(path)
+	if err != nil {
+		return nil
+	}
+	defer found.close()
+	file, _ := found.reopen(os.O_RDONLY)
+	return file
+}
+
 // transfer moves the contents of one file.
 type transfer struct {
 	*Copier
 	source, destination *node
+	nearby              *os.File // If set, the bytes are read from here. The source still says where the holes are.
 
 	data []Extent     // What has been written,
 	hash maphash.Hash // and a hash of it.
@@ -136,15 +162,8 @@ func (t *transfer) run(ctx context.Context, parts []Extent) error {
 		defer func() { <-t.large }()
 	}
 	if before.Size > 0 {
-		reader, err := t.source.reopen(os.O_RDONLY)
-		if err != nil {
+		if err := t.copyParts(ctx, parts); err != nil {
 			return err
-		}
-		defer reader.Close()
-		for _, part := range parts {
-			if err := t.copyPart(ctx, reader, Extent{part.Start, min(part.End, before.Size)}); err != nil {
-				return err
-			}
 		}
 	}
 	size := oldSize
@@ -165,21 +184,53 @@ func (t *transfer) run(ctx context.Context, parts []Extent) error {
 	return nil
 }
 
+func (t *transfer) copyParts(ctx context.Context, parts []Extent) (err error) {
+	reader := t.nearby
+	if reader == nil || !t.isDense() { // Even opening a small file may fetch it.
+		if reader, err = t.source.reopen(t.readFlags(parts)); err != nil {
+			return err
+		}
+		defer reader.Close()
+	}
+	for _, part := range parts {
+		if err := t.copyPart(ctx, reader, Extent{part.Start, min(part.End, t.source.stat.Size)}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readFlags allows reading ahead where it wastes little: up to the file's end, or after a long part.
+func (t *transfer) readFlags(parts []Extent) int {
+	isLong := func(part Extent) bool { return part.End-part.Start > longPart }
+	if len(parts) == 1 && parts[0].End >= t.source.stat.Size || slices.ContainsFunc(parts, isLong) {
+		return os.O_RDONLY
+	}
+	return os.O_RDONLY | t.NoReadAhead
+}
+
+// isDense is true of a small file that has no holes. Not looking for them spares two calls.
+func (t *transfer) isDense() bool {
+	return t.source.stat.Size <= bufferSize && t.source.stat.Blocks*512 >= t.source.stat.Size
+}
+
 // copyPart writes the data in a part, and skips its holes.
 func (t *transfer) copyPart(ctx context.Context, reader *os.File, part Extent) (err error) {
-	// Not looking for holes spares a small file two calls.
-	dense := t.source.stat.Size <= bufferSize && t.source.stat.Blocks*512 >= t.source.stat.Size
+	from, count := reader, &t.bytes
+	if t.nearby != nil {
+		from, count = t.nearby, &t.reused
+	}
 	for part.Start < part.End {
 		data := part
-		if !dense {
+		if !t.isDense() {
 			if data, err = nextData(reader, part); err != nil {
 				return err
 			}
 		}
-		err = read(ctx, reader, data, func(chunk []byte, offset int64) error {
+		err = read(ctx, from, data, func(chunk []byte, offset int64) error {
 			_, _ = t.hash.Write(chunk)
 			n, err := t.destination.file.WriteAt(chunk, offset)
-			t.bytes.Add(int64(n))
+			count.Add(int64(n))
 			return err
 		})
 		if err != nil {

@@ -43,6 +43,11 @@ type Options struct {
 	// MayRemove, if set, picks what is removed of the names that only the destination has.
 	// A directory goes with all that is below it.
 	MayRemove func(path string) bool
+	// Nearby has, by path, the files whose bytes are cheaper to read from another tree than from
+	// the source. It gives the top of that tree, which must have the same bytes at the same path.
+	Nearby map[string]string
+	// NoReadAhead has the flags of open(2) that keep the source from reading ahead, if there are any.
+	NoReadAhead int
 	// SourceMarks and DestinationMarks are nil for a file system that does not know which files are unfinished.
 	SourceMarks, DestinationMarks Marks
 	// Report is told of each problem. The copy goes on.
@@ -84,6 +89,7 @@ type Counts struct {
 	Removed int64 `json:"removed"`
 	Extra   int64 `json:"extra"` // Names that only the destination has, and that were left.
 	Bytes   int64 `json:"bytes"`
+	Reused  int64 `json:"reused"` // Further bytes, which were read Nearby and not from the source.
 	Failed  int64 `json:"failed"`
 	NotKept int64 `json:"not_kept"` // Attributes.
 }
@@ -97,13 +103,21 @@ type Copier struct {
 	large chan struct{} // And this for each large one that is being written.
 	links links
 
-	checked, copied, renamed, removed, extra, bytes, failed, notKept atomic.Int64
+	checked, copied, renamed, removed, extra, bytes, reused, failed, notKept atomic.Int64
+}
+
+// CheckWorkers refuses what Open would refuse as Options.Workers.
+func CheckWorkers(workers int) error {
+	if workers < 1 || workers > maxWorkers {
+		return fmt.Errorf("a copy needs at least one worker, and takes at most %d", maxWorkers)
+	}
+	return nil
 }
 
 // Open checks the two directories, and makes the destination if it is missing.
 func Open(source, destination string, options Options) (*Copier, error) {
-	if options.Workers < 1 || options.Workers > maxWorkers {
-		return nil, fmt.Errorf("a copy needs at least one worker, and takes at most %d", maxWorkers)
+	if err := CheckWorkers(options.Workers); err != nil {
+		return nil, err
 	}
 	if options.ReadBack != Auto && options.ReadBack != Always && options.ReadBack != Never {
 		return nil, fmt.Errorf("files are read back %q, %q or %q", Auto, Always, Never)
@@ -121,7 +135,7 @@ func Open(source, destination string, options Options) (*Copier, error) {
 }
 
 func openDestination(source, destination string) (*node, error) {
-	if err := checkApart(source, destination); err != nil {
+	if err := CheckApart(source, destination); err != nil {
 		return nil, err
 	}
 	if err := os.Mkdir(destination, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
@@ -139,9 +153,9 @@ func openDestination(source, destination string) (*node, error) {
 	return top, nil
 }
 
-// checkApart refuses trees of which one contains the other. The copy would remove its
+// CheckApart refuses trees of which one contains the other. The copy would remove its
 // own source, or never end.
-func checkApart(source, destination string) error {
+func CheckApart(source, destination string) error {
 	from, err := resolve(source)
 	if err != nil {
 		return err
@@ -196,7 +210,7 @@ func (c *Copier) finish(ctx context.Context) error {
 func (c *Copier) Counts() Counts {
 	return Counts{
 		Checked: c.checked.Load(), Copied: c.copied.Load(), Renamed: c.renamed.Load(), Removed: c.removed.Load(),
-		Extra: c.extra.Load(), Bytes: c.bytes.Load(), Failed: c.failed.Load(), NotKept: c.notKept.Load(),
+		Extra: c.extra.Load(), Bytes: c.bytes.Load(), Reused: c.reused.Load(), Failed: c.failed.Load(), NotKept: c.notKept.Load(),
 	}
 }
 

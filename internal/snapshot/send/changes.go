@@ -3,13 +3,8 @@ package send
 import (
 	"context"
 	"errors"
-	"fmt"
-	"hash/fnv"
-	"os"
 	"path"
 	"slices"
-	"strings"
-	"syscall"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/control"
@@ -20,80 +15,40 @@ import (
 // errNoShortcut means that the trees have to be compared whole.
 var errNoShortcut = errors.New("the changes are not known")
 
-// history is the snapshots of both sides, oldest first.
-type history struct {
-	dir            uint64 // The inode of the source's live directory.
-	sent, received []client.Snapshot
-}
-
-func (s *Send) readHistory() (h history, err error) {
-	live, err := os.Stat(s.liveDir)
-	if err != nil {
-		return h, err
-	}
-	h.dir = live.Sys().(*syscall.Stat_t).Ino
-	if h.sent, err = control.Snapshots(s.liveDir); err != nil {
-		return h, fmt.Errorf("cannot list the snapshots of %s: %w", s.liveDir, err)
-	}
-	if h.received, err = control.Snapshots(s.destination); err != nil {
-		return h, fmt.Errorf("cannot list the snapshots of %s: %w", s.destination, err)
-	}
-	return h, nil
-}
-
-// originOf tells one directory in one snapshot from all others. Sequences and inodes are
-// unique only within a cluster, so it also takes in the time, which has nanoseconds.
-func (h history) originOf(snapshot client.Snapshot) uint64 {
-	hash := fnv.New64a()
-	fmt.Fprint(hash, h.dir, snapshot.Sequence, snapshot.Created.UnixNano())
-	return hash.Sum64() | 1 // An ordinary snapshot has the origin 0.
-}
-
-// base finds the snapshot that was received last, among those that the source still has
-// and that are no newer than the given one.
-func (h history) base(upTo client.Snapshot) (sent, received client.Snapshot, found bool) {
-	byOrigin := map[uint64]client.Snapshot{}
-	for _, snapshot := range h.sent {
-		if snapshot.Sequence <= upTo.Sequence {
-			byOrigin[h.originOf(snapshot)] = snapshot
-		}
-	}
-	for _, received := range slices.Backward(h.received) {
-		sent, found := byOrigin[received.Origin]
-		if found && !strings.HasPrefix(received.Name, "_") { // An ancestor's is a copy of something else.
-			return sent, received, true
-		}
-	}
-	return sent, received, false
-}
-
 // copyChanges applies the source's diff, if the destination is still what it last received.
 // It returns the name of that snapshot. Otherwise it tells the copier what it has learnt.
-func (s *Send) copyChanges(ctx context.Context, h history) (since string, _ error) {
-	sent, received, found := h.base(s.snapshot)
-	if !found {
+func (s *Send) copyChanges(ctx context.Context, h History) (since string, _ error) {
+	earlier := slices.DeleteFunc(h.Common(), func(pair Pair) bool { return pair.Source.Sequence > s.snapshot.Sequence })
+	if len(earlier) == 0 {
 		return "", errNoShortcut
 	}
-	changes, sourceErr := control.Subject{Dir: s.liveDir}.ExactDiff(sent.Sequence, s.snapshot.Sequence)
-	drift, destinationErr := control.Subject{Dir: s.destination}.ExactDiff(received.Sequence, 0)
+	base := earlier[len(earlier)-1]
+	changes, sourceErr := control.Subject{Dir: s.liveDir}.ExactDiff(base.Source.Sequence, s.snapshot.Sequence)
+	drift, destinationErr := ChangesSince(s.destination, base.Destination)
 	if sourceErr != nil || destinationErr != nil {
 		s.Suspect = func(string) bool { return true } // Any file may have changed and kept its size and its time.
 		return "", errNoShortcut
 	}
-	drift = slices.DeleteFunc(drift, func(change client.Change) bool { return change.Detail != nil && change.Detail.Alike })
 	if s.MayRemove == nil {
 		s.MayRemove = untouchedBy(drift) // The earlier snapshot keeps that.
 	}
 	if s.Suspect != nil { // Whoever asks for contents to be compared means all of them.
 		return "", errNoShortcut
 	}
+	s.Nearby = s.findRestored(ctx, changes, earlier)
 	if len(drift) == 0 {
 		if err := s.Apply(ctx, planOf(changes)); !errors.Is(err, copier.ErrNotApplied) {
-			return received.Name, err
+			return base.Destination.Name, err
 		}
 	}
 	s.Suspect = suspectsOf(slices.Concat(changes, drift)).has
 	return "", errNoShortcut
+}
+
+// ChangesSince returns how a live directory differs from one of its snapshots.
+func ChangesSince(dir string, snapshot client.Snapshot) ([]client.Change, error) {
+	changes, err := control.Subject{Dir: dir}.ExactDiff(snapshot.Sequence, 0)
+	return slices.DeleteFunc(changes, func(change client.Change) bool { return change.Detail != nil && change.Detail.Alike }), err
 }
 
 // untouchedBy picks the paths at and below which nothing was added or changed.

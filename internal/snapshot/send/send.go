@@ -8,11 +8,13 @@
 package send
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/control"
@@ -33,6 +35,9 @@ type Result struct {
 // Send is one run.
 type Send struct {
 	*copier.Copier
+	// Name, if set, is what the destination's snapshot is called, in place of the source's name.
+	Name string
+
 	source, destination string
 
 	// The rest is set only if a snapshot is being sent.
@@ -65,6 +70,7 @@ func (s *Send) examine() (err error) {
 	if s.SourceMarks == nil {
 		return nil
 	}
+	s.NoReadAhead = syscall.O_DIRECT | syscall.O_RSYNC
 	return s.findSnapshot()
 }
 
@@ -90,13 +96,13 @@ func (s *Send) Run(ctx context.Context) (result Result, err error) {
 	if s.snapshot.Sequence == 0 {
 		return result, s.Copy(ctx)
 	}
-	history, err := s.readHistory()
+	history, err := ReadHistory(s.liveDir, s.destination)
 	if err != nil {
 		return result, err
 	}
-	name, origin := s.snapshot.OwnName(), history.originOf(s.snapshot)
-	same := slices.IndexFunc(history.received, func(taken client.Snapshot) bool { return taken.Name == name })
-	if same >= 0 && history.received[same].Origin != origin {
+	name, origin := cmp.Or(s.Name, s.snapshot.OwnName()), history.Source.originOf(s.snapshot)
+	same := slices.IndexFunc(history.Destination.Snapshots, func(taken client.Snapshot) bool { return taken.Name == name })
+	if same >= 0 && history.Destination.originOf(history.Destination.Snapshots[same]) != origin {
 		return result, fmt.Errorf("%s has another snapshot called %q; delete that one first", s.destination, name)
 	}
 

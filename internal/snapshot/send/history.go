@@ -1,0 +1,83 @@
+package send
+
+import (
+	"fmt"
+	"hash/fnv"
+	"os"
+	"syscall"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/control"
+)
+
+// Listing is the snapshots that hold a directory, oldest first. Those of its ancestors are among them.
+type Listing struct {
+	dir       uint64 // The inode.
+	Snapshots []client.Snapshot
+}
+
+// List fails unless the directory is in realmfs.
+func List(dir string) (l Listing, err error) {
+	live, err := os.Stat(dir)
+	if err != nil {
+		return l, err
+	}
+	l.dir = live.Sys().(*syscall.Stat_t).Ino
+	if l.Snapshots, err = control.Snapshots(dir); err != nil {
+		return l, fmt.Errorf("cannot list the snapshots of %s: %w", dir, err)
+	}
+	return l, nil
+}
+
+// Own leaves out the ancestors' snapshots.
+func (l Listing) Own() (own []client.Snapshot) {
+	for _, snapshot := range l.Snapshots {
+		if snapshot.Dir == l.dir {
+			own = append(own, snapshot)
+		}
+	}
+	return own
+}
+
+// IsCopy reports whether a send took the snapshot. Those have odd origins, and an ordinary one has 0.
+func IsCopy(snapshot client.Snapshot) bool { return snapshot.Origin&1 != 0 }
+
+// originOf tells one directory in one snapshot from all others. Sequences and inodes are
+// unique only within a cluster, so it also takes in the time, which has nanoseconds.
+// A copy stands for its original, so changes can be sent in either direction.
+func (l Listing) originOf(snapshot client.Snapshot) uint64 {
+	if IsCopy(snapshot) && snapshot.Dir == l.dir { // An ancestor's is a copy of something else.
+		return snapshot.Origin
+	}
+	hash := fnv.New64a()
+	fmt.Fprint(hash, l.dir, snapshot.Sequence, snapshot.Created.UnixNano())
+	return hash.Sum64() | 1
+}
+
+// History is the snapshots of both sides.
+type History struct{ Source, Destination Listing }
+
+// ReadHistory lists the snapshots of two live directories.
+func ReadHistory(source, destination string) (h History, err error) {
+	if h.Source, err = List(source); err == nil {
+		h.Destination, err = List(destination)
+	}
+	return h, err
+}
+
+// Pair is a snapshot as each side has it.
+type Pair struct{ Source, Destination client.Snapshot }
+
+// Common returns the snapshots that both sides have, in the destination's order.
+func (h History) Common() (pairs []Pair) {
+	byOrigin := map[uint64]client.Snapshot{}
+	for _, snapshot := range h.Source.Snapshots {
+		byOrigin[h.Source.originOf(snapshot)] = snapshot
+	}
+	for _, received := range h.Destination.Own() {
+		if sent, found := byOrigin[h.Destination.originOf(received)]; found {
+			pairs = append(pairs, Pair{sent, received})
+		}
+	}
+	return pairs
+}
