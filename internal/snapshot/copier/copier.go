@@ -50,6 +50,8 @@ type Options struct {
 	NoReadAhead int
 	// SourceMarks and DestinationMarks are nil for a file system that does not know which files are unfinished.
 	SourceMarks, DestinationMarks Marks
+	// AwaitCloses keeps the copy from ending before the destination has noted that its files are closed.
+	AwaitCloses bool
 	// Report is told of each problem. The copy goes on.
 	Report func(Problem)
 }

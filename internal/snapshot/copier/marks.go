@@ -1,8 +1,11 @@
 package copier
 
 import (
+	"context"
 	"errors"
 	"path"
+	"slices"
+	"time"
 )
 
 // Marks is a file system's record of the files that their writers have not finished.
@@ -12,7 +15,15 @@ type Marks interface {
 	SetUnfinished(dir, name string, unfinished bool) error
 }
 
-var errNoMarks = errors.New("its writer had not closed it, and the destination cannot record that")
+const (
+	closeLimit = time.Minute
+	closePoll  = 50 * time.Millisecond
+)
+
+var (
+	errNoMarks   = errors.New("its writer had not closed it, and the destination cannot record that")
+	errStillOpen = errors.New("another program is writing a file in this directory of the destination")
+)
 
 func unfinishedIn(marks Marks, dir *node) (map[string]bool, error) {
 	if marks == nil {
@@ -41,4 +52,20 @@ func (c *Copier) keepMark(dir *directory, name string) {
 	if err != nil {
 		c.lose(path.Join(dir.path, name), "unfinished", err)
 	}
+}
+
+// awaitCloses waits until only those of some names are unfinished that are so in the source. The kernel
+// reports a last close in the background, and a snapshot that came first would have the file unfinished for good.
+// No snapshot follows a problem, and that may have left a mark, so it ends the wait.
+func (c *Copier) awaitCloses(ctx context.Context, dir *directory, names []string) error {
+	for began := time.Now(); c.AwaitCloses && ctx.Err() == nil && c.failed.Load()+c.notKept.Load() == 0; time.Sleep(closePoll) {
+		marked, err := unfinishedIn(c.DestinationMarks, dir.destination)
+		if err != nil || !slices.ContainsFunc(names, func(name string) bool { return marked[name] && !dir.unfinished[name] }) {
+			return err
+		}
+		if time.Since(began) > closeLimit {
+			return errStillOpen
+		}
+	}
+	return nil
 }

@@ -154,7 +154,7 @@ func (w *walk) visit(ctx context.Context, dir *directory) (err error) {
 		}
 		return err
 	})
-	return nil
+	return w.awaitCloses(ctx, dir, names)
 }
 
 // list returns the names on each side, in order.

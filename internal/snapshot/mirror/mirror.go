@@ -35,6 +35,9 @@ import (
 // maxRetryDelay bounds the rest after a failure. That is as long as the attempt was, since a retry may compare the trees whole.
 const maxRetryDelay = 10 * time.Minute
 
+// maxOutdatedListings is how many passes in a row may meet a change that their listing lacks.
+const maxOutdatedListings = 3
+
 var errNoSnapshots = errors.New("the source has no snapshot of its own; see 'realmfs snapshot schedule add'")
 
 // Config says what to mirror.
@@ -130,30 +133,43 @@ func (m *Mirror) Run(ctx context.Context, every time.Duration) {
 
 // CatchUp returns nil once the destination has the source's newest snapshot.
 func (m *Mirror) CatchUp(ctx context.Context) error {
-	for ctx.Err() == nil {
-		listed := time.Now()
-		history, err := send.ReadHistory(m.Source, m.Destination)
-		if err != nil {
+	for outdated := 0; ctx.Err() == nil; {
+		switch done, err := m.pass(ctx); {
+		// A snapshot may have expired since the listing, or the last request of a run that was killed may have made one.
+		case (errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist)) && outdated < maxOutdatedListings:
+			outdated++
+		case done || err != nil:
 			return err
-		}
-		if !slices.ContainsFunc(history.Source.Own(), func(s client.Snapshot) bool { return !isMarker(s) }) {
-			return errNoSnapshots
-		}
-		base := last(history.Common())
-		pending := pendingAfter(base, history)
-		m.Progress.noteListing(listed, base.Source, pending)
-		err = m.tidy(history, base, pending)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue // A snapshot has been deleted since the listing.
-		}
-		if err != nil || len(pending) == 0 {
-			return err
-		}
-		if err := m.transfer(ctx, history, pending[0]); err != nil {
-			return fmt.Errorf("snapshot %q: %w", pending[0].Name, err)
+		default:
+			outdated = 0
 		}
 	}
 	return ctx.Err()
+}
+
+// pass sends the next snapshot, or reports that there is none.
+func (m *Mirror) pass(ctx context.Context) (done bool, _ error) {
+	listed := time.Now()
+	history, err := send.ReadHistory(m.Source, m.Destination)
+	if err != nil {
+		return false, err
+	}
+	base := last(history.Common())
+	pending := pendingAfter(base, history)
+	if len(pending) == 0 && base.Source.Sequence == 0 {
+		return false, errNoSnapshots
+	}
+	m.Progress.noteListing(listed, base.Source, pending)
+	if err := m.tidy(history, base, pending); err != nil {
+		return false, err
+	}
+	if len(pending) == 0 {
+		return true, nil
+	}
+	if err := m.transfer(ctx, history, pending[0]); err != nil {
+		return false, fmt.Errorf("snapshot %q: %w", pending[0].Name, err)
+	}
+	return false, nil
 }
 
 // pendingAfter returns the snapshots that are still to be sent, oldest first. The base may be zero.

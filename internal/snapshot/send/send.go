@@ -106,6 +106,7 @@ func (s *Send) Run(ctx context.Context) (result Result, err error) {
 		return result, fmt.Errorf("%s has another snapshot called %q; delete that one first", s.destination, name)
 	}
 
+	s.AwaitCloses = true
 	result.Since, err = s.copyChanges(ctx, history)
 	if errors.Is(err, errNoShortcut) {
 		err = s.Copy(ctx)

@@ -1,13 +1,16 @@
 package copies
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 	"github.com/realmfs/realmfs/internal/mount/control"
@@ -116,6 +119,15 @@ func testHolds(t *testing.T, s sites) {
 	other.mirror(t)
 	wantSnapshots(t, s.first, "a b c d", "b d")
 	shell(t, s.first, `[[ $(realmfs snapshot delete . d --yes 2>&1) == *'held by a mirror'* ]]`)
+
+	refusal := make(chan error)
+	go func() {
+		runtime.LockOSThread() // The thread ends with the goroutine.
+		refusal <- errors.Join(syscall.Setfsuid(1000), control.HoldFor(1001, s.first, client.Snapshot{Name: "a"}))
+	}()
+	if err := <-refusal; !errors.Is(err, syscall.EPERM) {
+		t.Errorf("a user's hold in the name of another gave %v", err)
+	}
 }
 
 func testDeletions(t *testing.T, s sites) {
