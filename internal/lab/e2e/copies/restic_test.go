@@ -1,0 +1,51 @@
+//go:build heavy
+
+package copies
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+)
+
+// startS3 runs a mock that keeps its objects in memory, and returns its port.
+func startS3(t *testing.T) string {
+	build := exec.CommandContext(t.Context(), "go", "tool", "-n", "-modfile=tools/s3-tool.mod", "gofakes3")
+	build.Dir, build.Stderr = repository, t.Output()
+	program, err := build.Output()
+	check(t, err)
+	server := exec.CommandContext(t.Context(), strings.TrimSpace(string(program)), "-backend=memory", "-initialbucket=studio", "-host=127.0.0.1:0")
+	port, _ := startServer(t, server, `using port: (\d+)`)
+	return port
+}
+
+func TestBackingUpWithResticByTheRunbook(t *testing.T) {
+	t.Parallel()
+	labtest.NeedTool(t, "restic")
+	elsewhere := labtest.Dir(t)
+	r := newRunbook(t, startSite(t).MountPath(0), elsewhere)
+	// With these keys set, restic asks no other service for any.
+	prelude := `echo secret >password; export RESTIC_PASSWORD_FILE=$PWD/password RESTIC_CACHE_DIR=$PWD/cache
+		export AWS_ACCESS_KEY_ID=mock AWS_SECRET_ACCESS_KEY=mock RESTIC_REPOSITORY=s3:http://127.0.0.1:` + startS3(t) + "/studio\n"
+	backUp := func(name, want string) {
+		t.Helper()
+		r.snapshot(t, name)
+		shell(t, r.disk, prelude+r.paths.Replace(`output=$(/usr/share/realmfs/restic-snapshot /farm/shows `+name+`); [[ $output =~ `+want+` ]]`))
+	}
+	shell(t, r.first, `mkdir -p shot/{left,right}; cd shot; for frame in {left,right}/{1..5}; do head -c 99K /dev/urandom >$frame; done
+		touch -d 2020-01-01 */*; chown 12:34 left/1; ln left/2 link; ln -s left/3 symlink`)
+	r.run(prelude, "A backup on S3")
+	shell(t, r.first, `echo again >shot/left/4; chmod 600 shot/left/5; echo new >shot/new`)
+	backUp("tuesday", `Files:\ +1\ new,\ +1\ changed,\ +10\ unmodified`)
+	shell(t, r.first, `cd shot; mv left other; mv right left`) // The frames keep their sizes and times.
+	backUp("wednesday", "saved")
+
+	r.run(prelude, "Restoring")
+	labtest.WantEqualTrees(t, r.first+"/.snap/monday/shot", elsewhere+"/restored/shot")
+	for _, day := range []string{"tuesday", "wednesday"} {
+		shell(t, r.disk, prelude+"restic restore latest --tag "+day+" --target "+day)
+		labtest.WantEqualTrees(t, r.first+"/.snap/"+day+"/shot", r.disk+"/"+day+"/shot")
+	}
+}
