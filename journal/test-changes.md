@@ -1044,3 +1044,7 @@ None of these marked tests could fail a run by showing its bug.
 
 `realmfs torture --kernel-cache` passes that option to the mounts. The load, the faults and the judge are unchanged, and the judge excuses nothing for it.
 Nine planted bugs, `internal/lab/sim/testdata/kernel-*.patch`, each take out one of [its rules](kernel-cache.md).
+
+## A mirror
+
+The tests that kill [a mirror](mirror.md) are new. The random changes of `TestRandomChangesArriveWhole` have moved to `artist_test.go`, unaltered, so that both can use them.
