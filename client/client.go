@@ -42,6 +42,7 @@ import (
 	"github.com/realmfs/realmfs/client/internal/site"
 	"github.com/realmfs/realmfs/client/internal/stores"
 	"github.com/realmfs/realmfs/client/internal/tree"
+	"github.com/realmfs/realmfs/internal/process/workers"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/activity"
@@ -96,7 +97,7 @@ type Client struct {
 	config  Config
 	ctx     context.Context // Ends when the client stops.
 	cancel  context.CancelFunc
-	tasks   sync.WaitGroup
+	tasks   workers.Pool
 	sockets *transport.Network // Set if the client made its own network.
 	router  *wire.Router
 	stores  *stores.Pool

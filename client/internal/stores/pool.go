@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/process/workers"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -57,7 +58,7 @@ type Pool struct {
 	node      *wire.Node
 	refresh   func()
 	launching func() time.Duration
-	calls     sync.WaitGroup
+	calls     workers.Pool
 	seed      uint64
 	// forwardAbove is the size of the largest write that goes to every member of its group.
 	forwardAbove  int

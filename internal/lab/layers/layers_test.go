@@ -25,7 +25,7 @@ var mayImport = map[string][]string{
 	"internal/credential":     nil,
 	"internal/wire":           nil,
 	"internal/placement":      nil,
-	"internal/wire/transport": nil,
+	"internal/wire/transport": {"internal/process/workers"},
 
 	// Servers reach the network only through what they are given, so that they
 	// also run in a simulation. They know nothing of the client.
@@ -49,7 +49,7 @@ var mayImport = map[string][]string{
 	"internal/snapshot/copier":  nil,
 	"internal/snapshot/send":    {"client", "internal/mount/control", "internal/snapshot/copier"},
 	"internal/snapshot/mirror":  {"client", "internal/mount/control", "internal/snapshot/copier", "internal/snapshot/send"},
-	"client":                    {"internal/process/cache", "internal/snapshot/compare", "internal/process/private", "internal/snapshot/schedule", "internal/wire/transport"},
+	"client":                    {"internal/process/cache", "internal/snapshot/compare", "internal/process/private", "internal/process/workers", "internal/snapshot/schedule", "internal/wire/transport"},
 	"internal/mount/control":    {"client", "internal/process/machine", "internal/snapshot/frames"},
 	"internal/mount":            {"client", "internal/mount/control", "internal/process/private", "internal/snapshot/frames"},
 	"internal/pin":              {"client", "internal/mount/control"},
@@ -60,6 +60,7 @@ var mayImport = map[string][]string{
 	"internal/process/tuning":   {"internal/process/machine"},
 	"internal/process/users":    nil,
 	"internal/process/private":  nil,
+	"internal/process/workers":  nil,
 	"internal/process/machine":  nil,
 	"internal/local":            {"internal/admin", "internal/process/private", "internal/wire/transport"},
 

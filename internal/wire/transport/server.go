@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/process/workers"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/lobby"
 )
@@ -20,8 +21,6 @@ const (
 	// frameLimit is how long each framePiece bytes of a request may take to arrive, once it has begun to.
 	frameLimit = 30 * time.Second
 	framePiece = 256 << 10
-	// spareWorkers keep their grown stacks from call to call.
-	spareWorkers = 32
 )
 
 type server struct {
@@ -29,13 +28,11 @@ type server struct {
 	handler  wire.Handler
 	trust    *trust // Nil without TLS.
 	running  sync.WaitGroup
+	calls    workers.Pool
 	budget   budget
 	lobby    lobby.Lobby
 	desks    desks
 	anteroom anteroom
-
-	mu    sync.Mutex
-	spare []chan func() // One for each worker that waits.
 
 	complained atomic.Pointer[time.Time]
 }
@@ -90,7 +87,7 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 		}
 	})
 	n.own.Store(s)
-	return func() { n.own.Store(nil); cancel(); listener.Close(); s.dismiss(); s.running.Wait() }, nil
+	return func() { n.own.Store(nil); cancel(); listener.Close(); s.running.Wait(); s.calls.Wait() }, nil
 }
 
 // caller is the serving end of one connection.
@@ -233,7 +230,7 @@ func (s *server) receiveCall(c *caller, h header, bill *bill) error {
 			return nil
 		}
 	}
-	s.start(func() { answer(s.handler(ctx, request)) })
+	s.calls.Go(func() { answer(s.handler(ctx, request)) })
 	return nil
 }
 
@@ -294,43 +291,4 @@ func (c *caller) reply(ctx context.Context, request header, reply wire.Reply) {
 	if c.takeTurn(ctx) {
 		c.send(context.Background(), h, reply.Message, reply.Bulk)
 	}
-}
-
-// start runs a job at once, on a new worker or on the spare one that worked last,
-// whose stack is still in the processor's cache.
-func (s *server) start(job func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if last := len(s.spare) - 1; last >= 0 {
-		s.spare[last] <- job // It has room for one.
-		s.spare = s.spare[:last]
-		return
-	}
-	s.running.Go(func() {
-		for jobs := make(chan func(), 1); job != nil; job = s.next(jobs) {
-			job()
-		}
-	})
-}
-
-// next returns nil if the worker is to end.
-func (s *server) next(jobs chan func()) func() {
-	s.mu.Lock()
-	if len(s.spare) == spareWorkers || s.ctx.Err() != nil {
-		s.mu.Unlock()
-		return nil
-	}
-	s.spare = append(s.spare, jobs)
-	s.mu.Unlock()
-	return <-jobs
-}
-
-// dismiss follows the end of the server's context.
-func (s *server) dismiss() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, jobs := range s.spare {
-		close(jobs)
-	}
-	s.spare = nil
 }
