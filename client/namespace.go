@@ -248,18 +248,26 @@ func (c *Client) SetAttr(ctx context.Context, node Node, change AttrChange) (Att
 		c.yieldBeforeMtime(node)
 	}
 	if change != (AttrChange{Size: change.Size}) || change.Size == nil {
-		request := &pb.SetAttr{
-			Ino: node.Ino, Mode: own(change.Mode), Uid: own(change.UID), Gid: own(change.GID),
-			Atime: own(change.Atime), Mtime: own(change.Mtime), Drop: privilegesToDrop(ctx), Owner: requiredOwner(ctx),
-			Abandoned: own(change.Abandoned),
-			AccessAcl: encodeACL(change.ACL), DefaultAcl: encodeACL(change.DefaultACL), ClearSetgid: change.ClearSetgid,
-		}
-		step := &pb.Step{Op: &pb.Step_SetAttr{SetAttr: request}}
-		if err := c.submit(ctx, c.operation(step, func() { c.tree.Doubt(c.inode(node)) }, nil)); err != nil {
+		if err := c.commitAttr(ctx, node, change); err != nil {
 			return Attr{}, err
 		}
 	}
 	return c.statChanged(ctx, node)
+}
+
+// commitAttr sets all but the size.
+func (c *Client) commitAttr(ctx context.Context, node Node, change AttrChange) error {
+	if done, err := c.confirmIfUnchanged(ctx, node, change); done {
+		return err
+	}
+	request := &pb.SetAttr{
+		Ino: node.Ino, Mode: own(change.Mode), Uid: own(change.UID), Gid: own(change.GID),
+		Atime: own(change.Atime), Mtime: own(change.Mtime), Drop: privilegesToDrop(ctx), Owner: requiredOwner(ctx),
+		Abandoned: own(change.Abandoned),
+		AccessAcl: encodeACL(change.ACL), DefaultAcl: encodeACL(change.DefaultACL), ClearSetgid: change.ClearSetgid,
+	}
+	step := &pb.Step{Op: &pb.Step_SetAttr{SetAttr: request}}
+	return c.submit(ctx, c.operation(step, func() { c.tree.Doubt(c.inode(node)) }, nil))
 }
 
 // own copies a value, since a step may outlive its caller.
