@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -199,6 +200,25 @@ func TestALateAnswerDoesNotMakeAStoreTheForwarder(t *testing.T) {
 		w.Net.Pause(victim)
 		defer w.Net.Resume(victim)
 		w.within(20*time.Millisecond, func() { w.save(w.a, "second", frame) })
+	})
+}
+
+func TestSlowDisksAreNotTakenForASlowLink(t *testing.T) {
+	var slow atomic.Bool
+	syncing := func(server *sim.Server) {
+		if slow.Load() && strings.HasPrefix(server.Name, "store") {
+			time.Sleep(8 * time.Millisecond) // A store holds no mutex while it syncs a segment.
+		}
+	}
+	runWith(t, sim.Options{Stores: 3, Syncing: syncing}, func(w *world) {
+		slow.Store(true)
+		w.save(w.a, "first", noise(1, mib/2))
+		slow.Store(false)
+		time.Sleep(100 * time.Millisecond)
+		sent := w.countBulk(func(simnet.Call) simnet.Fate { return simnet.Fate{} })
+		w.save(w.a, "second", noise(1, mib/2))
+		time.Sleep(100 * time.Millisecond)
+		w.equal("copies that the client has sent", sent.Load()/(mib/2), 3)
 	})
 }
 

@@ -13,3 +13,10 @@ func (c *Client) BeginWalk(at Node) Walk {
 	defer c.mu.Unlock()
 	return c.tree.BeginWalk(at.id())
 }
+
+// BeginWalkAtMade is BeginWalk for the rest of a call that has made the node, and so needs no later record of it.
+func (c *Client) BeginWalkAtMade(made Node) Walk {
+	walk := c.BeginWalk(made)
+	walk.NoteFound(made.id())
+	return walk
+}

@@ -145,6 +145,8 @@ func (r *request) created(at place, file *client.File, in *fuse.CreateIn, out *f
 	r.node.impose(attr, false, &out.Attr)
 	if err = r.opened(file, in.Flags, &out.OpenOut); err != nil {
 		f.table.Forget(r.node.Number, 1)
+	} else if file.Created() {
+		r.noteMade()
 	}
 	return r.endOpen(err)
 }

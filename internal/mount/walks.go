@@ -24,6 +24,7 @@ import (
 //  3. Any call can end with a lookup all the same: by crossing into another mount, or at a file, as with ENOTDIR. The thread's
 //     next call can have the same registers, and reach that node by a descriptor. So rule 2 holds only for a directory that
 //     is no mount point of the caller, and for a file of which nobody can have a descriptor.
+//  4. An open that has made a file goes on to check its permissions. The answer to the create will do for that.
 
 // maxWalkers bounds the threads that are remembered, each of which takes a descriptor.
 const maxWalkers = 256
@@ -32,6 +33,7 @@ const maxWalkers = 256
 type walker struct {
 	walk    client.Walk
 	checked *node // Whose attributes the thread has last asked for (rule 1).
+	made    *node // By its latest request (rule 4).
 	found   *node
 	name    string            // Under which it has found that.
 	call    caller.SystemCall // In which it has found that (rule 2). It is read once for each walk.
@@ -102,7 +104,7 @@ func (r *request) attrContext() context.Context {
 		w.begin(r)
 	}
 	w.walk.SkipsTimes = r.node.ID.IsDir() && w.systemCall(r).ShowsNoAttributes()
-	r.walker, w.checked, w.found = w, r.node, nil
+	r.walker, w.checked, w.found, w.made = w, r.node, nil, nil
 	return w.walk.Context(r.ctx)
 }
 
@@ -117,8 +119,11 @@ func (w *walker) systemCall(r *request) caller.SystemCall {
 	return w.call
 }
 
-// continuesAt applies rules 2 and 3.
+// continuesAt applies rules 2 to 4.
 func (w *walker) continuesAt(r *request) bool {
+	if w.made == r.node {
+		return w.call != caller.Unknown && w.call == w.watch.SystemCall(r.caller.Pid)
+	}
 	if w.found != r.node || time.Since(w.used) > client.MaxAge {
 		return false
 	}
@@ -163,5 +168,14 @@ func (r *request) noteFound(name string, answer *fuse.EntryOut) {
 		r.table.NoteUnheld(found)
 	} else if w.mounts == nil {
 		w.mounts = r.walkers.mounts.Of(r.caller.Pid)
+	}
+}
+
+// noteMade follows a create that has made the request's node.
+func (r *request) noteMade() {
+	if r.needsWalk() && r.caller.Pid != 0 {
+		r.walker = r.walkers.take(r.caller.Pid)
+		r.walker.made = r.node
+		r.walker.walk = r.client.BeginWalkAtMade(r.node.ID)
 	}
 }

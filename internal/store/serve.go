@@ -144,6 +144,7 @@ func (s *store) write(ctx context.Context, request *pb.WriteRequest, data []byte
 		// The other members check the rest for themselves, and need not wait while this store does.
 		defer s.transit.offer(idOf(request.Version), data)()
 	}
+	arrived := time.Now()
 	w, err := s.parseWrite(ctx, request, data)
 	if err != nil {
 		return nil, nil, err
@@ -168,6 +169,7 @@ func (s *store) write(ctx context.Context, request *pb.WriteRequest, data []byte
 	if !trusted {
 		reply.Receipt = s.key.Receipt(s.id, s.incarnation, &pb.Object{Version: versionOf(w.ID), Length: w.Length, Sequence: w.Context.Sequence})
 	}
+	reply.StoringNanos = int64(time.Since(arrived))
 	return reply, nil, nil
 }
 

@@ -251,7 +251,7 @@ func (s *sending) deliver(ctx context.Context, store uint32, address string) (*p
 		reply, _, err := wire.Write.CallBulk(ctx, p.node, address, request, bulk)
 		took := time.Since(began)
 		if first := err == nil && s.ample.CompareAndSwap(nil, new(began.Add(outpacedBy*took))); first && s.bytes > p.forwardAbove {
-			p.noteSpeed(s.bytes, took)
+			p.noteSpeed(s.bytes, took-time.Duration(reply.StoringNanos))
 		}
 		// An answer after the quorum may come from a store that is about to stall again.
 		if err == nil && f != nil && f.open.Err() == nil {

@@ -12,7 +12,7 @@ type linkSpeed struct {
 	writes         int
 }
 
-// note takes the time until a store confirmed a write, which includes that of its disk.
+// note takes the time until a store confirmed a write, less the time for which the store had the bytes.
 func (l *linkSpeed) note(bytes int, took time.Duration) {
 	l.bytesPerSecond[l.writes%len(l.bytesPerSecond)] = float64(bytes) / took.Seconds()
 	l.writes++

@@ -87,5 +87,8 @@ func (w *Walk) noteStep(source metacache.Source, tick uint64) {
 	}
 }
 
+// NoteFound says that the table's record of an inode is as fresh as the walk needs.
+func (w *Walk) NoteFound(id ID) { w.found = id }
+
 // hasFound accepts nil.
 func (w *Walk) hasFound(id ID) bool { return w != nil && w.found == id }

@@ -303,6 +303,7 @@ type WriteReply struct {
 	DigestHigh    uint64                 `protobuf:"fixed64,4,opt,name=digest_high,json=digestHigh,proto3" json:"digest_high,omitempty"` // These complete the version's name.
 	DigestLow     uint64                 `protobuf:"fixed64,5,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
 	Receipt       []byte                 `protobuf:"bytes,6,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	StoringNanos  int64                  `protobuf:"varint,350,opt,name=storing_nanos,json=storingNanos,proto3" json:"storing_nanos,omitempty"` // From the arrival of the bytes to this reply. The rest of the call was the network's.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +378,13 @@ func (x *WriteReply) GetReceipt() []byte {
 		return x.Receipt
 	}
 	return nil
+}
+
+func (x *WriteReply) GetStoringNanos() int64 {
+	if x != nil {
+		return x.StoringNanos
+	}
+	return 0
 }
 
 // Reserve sets how much room a store keeps for a session's writes that have yet to arrive.
@@ -1578,7 +1586,7 @@ const file_store_proto_rawDesc = "" +
 	"\x06length\x18\x02 \x01(\rR\x06length\"r\n" +
 	"\x0eForwardRequest\x12*\n" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x124\n" +
-	"\x06extent\x18\x02 \x01(\v2\x1c.realmfs.WriteRequest.ExtentR\x06extent\"\xb2\x01\n" +
+	"\x06extent\x18\x02 \x01(\v2\x1c.realmfs.WriteRequest.ExtentR\x06extent\"\xd8\x01\n" +
 	"\n" +
 	"WriteReply\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
@@ -1588,7 +1596,8 @@ const file_store_proto_rawDesc = "" +
 	"digestHigh\x12\x1d\n" +
 	"\n" +
 	"digest_low\x18\x05 \x01(\x06R\tdigestLow\x12\x18\n" +
-	"\areceipt\x18\x06 \x01(\fR\areceipt\"\xde\x01\n" +
+	"\areceipt\x18\x06 \x01(\fR\areceipt\x12$\n" +
+	"\rstoring_nanos\x18\xde\x02 \x01(\x03R\fstoringNanos\"\xde\x01\n" +
 	"\x0eReserveRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04pass\x18\x02 \x01(\fR\x04pass\x12\x16\n" +

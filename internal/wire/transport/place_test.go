@@ -105,7 +105,7 @@ func piped(t *testing.T, handler wire.Handler) (s *server, ours net.Conn) {
 	ours, theirs := net.Pipe()
 	ctx, stop := context.WithCancel(t.Context())
 	s = &server{ctx: ctx, handler: handler}
-	t.Cleanup(func() { stop(); s.dismiss(); s.running.Wait() })
+	t.Cleanup(func() { stop(); s.running.Wait(); s.calls.Wait() })
 	s.running.Go(func() { s.serve(theirs) })
 	readGreeting(ours, 0)
 	ours.Write([]byte(greeting))

@@ -277,7 +277,7 @@ func TestAReplyThatTheBudgetHasNoRoomForIsLetGo(t *testing.T) {
 		}
 		cancel()
 		ours.Close()
-		s.dismiss()
+		s.calls.Wait()
 	})
 }
 

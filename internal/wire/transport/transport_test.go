@@ -350,7 +350,7 @@ func FuzzConnection(f *testing.F) {
 		s := &server{ctx: ctx, handler: echo}
 		s.serve(socket())
 		stop()
-		s.dismiss()
+		s.calls.Wait()
 		s.running.Wait()
 		if s.budget.used != [pools]int{} {
 			t.Error("the budget leaked")

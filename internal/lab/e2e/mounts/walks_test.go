@@ -55,6 +55,44 @@ func TestACallWithoutClocksAsksEachShardOnce(t *testing.T) {
 	})
 }
 
+func TestACreateWithoutClocksNeedsNoReadOfItsFile(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root's mount sees its callers' system calls")
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	d, made := withoutLeases(t), 0
+	create := func() int {
+		made++
+		fd, err := unix.Open(fmt.Sprint(d.a, "/", made), unix.O_CREAT|unix.O_WRONLY|unix.O_CLOEXEC, 0o600)
+		check(t, err)
+		return fd
+	}
+	stats := func() uint64 {
+		counters, err := control.Counters(d.a)
+		check(t, err)
+		return counters.Calls["stat"]
+	}
+	labtest.Eventually(t, time.Minute, func() error {
+		const creates = 10
+		before := stats()
+		for range creates {
+			check(t, unix.Close(create()))
+		}
+		if got := stats() - before; got >= creates {
+			return fmt.Errorf("%d creates took %d reads of inodes", creates, got)
+		}
+		return nil
+	})
+
+	fd, attr := create(), unix.Stat_t{}
+	check(t, errors.Join(os.Chmod(fmt.Sprint(d.b, "/", made), 0o640), unix.Fstat(fd, &attr), unix.Close(fd)))
+	if attr.Mode&0o777 != 0o640 {
+		t.Errorf("the creator's next call shows the mode %o, which another mount has changed", attr.Mode)
+	}
+}
+
 // Each first call ends with its lookup of a directory, and the second begins there. They have the same arguments.
 func TestTwoCallsWithoutClocksAreNotTakenForOne(t *testing.T) {
 	t.Parallel()
