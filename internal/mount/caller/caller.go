@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -47,12 +48,18 @@ func field(text, label string, base int) (uint64, bool) {
 	return number, err == nil
 }
 
+// lastProcess is a guess for Process. Checking a guess is far cheaper than reading procfs.
+var lastProcess atomic.Uint32
+
 // Process returns the id of a thread's process, or 0.
 func Process(thread uint32) uint32 {
-	if InProcess(thread, thread) {
-		return thread
+	for _, guess := range []uint32{thread, lastProcess.Load()} {
+		if InProcess(thread, guess) {
+			return guess
+		}
 	}
 	process, _ := field(read(thread, "status"), "Tgid:", 10)
+	lastProcess.Store(uint32(process))
 	return uint32(process)
 }
 
