@@ -178,6 +178,7 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 		return cmp.Or(witness.seen(timelineGroup), &pb.LogPoint{}), nil
 	})
 	dir.serveNote(s.node)
+	s.node.ServeToken()
 	s.node.Consult(config.Metas)
 	stop, err := s.node.Listen(config.Listen)
 	if err != nil {

@@ -44,6 +44,7 @@ type link struct {
 	peer    member
 	address string
 	tenure  uint64
+	kept    keptPledge
 
 	outbox  []*pb.RaftMessage
 	urgency urgency           // Of the outbox.
@@ -280,7 +281,7 @@ func (h *Host) takeBatch(l *link, batch *pb.RaftBatch) {
 		h.shakeHands(l, batch)
 	}
 	// The era may have ended while the batch waited.
-	if batch.Echo != h.challenge || !sameEra(batch.Era, h.identity().Era) {
+	if h.shuns(l.tenure) || batch.Echo != h.challenge || !sameEra(batch.Era, h.identity().Era) {
 		return
 	}
 	l.heard, l.limps, l.stalls, l.outvoted = h.ticks, batch.Limps, batch.Stalls, batch.Outvoted
