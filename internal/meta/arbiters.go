@@ -17,7 +17,7 @@ func (n *node) arbiters(ctx context.Context, keeper string) []string {
 }
 
 // rankArbiters orders the stores that are up. Those on the keeper's machine would die with the keeper, and then could not
-// free this node, so they are left out. Those on this node's machine are a last resort, since its reboot would void the pledge.
+// free this node, so they are left out. Those on this node's machine come last, since its reboot would void the pledge.
 func rankArbiters(stores []*pb.Store, self, keeper string) []string {
 	var firstOfDomain, others, own []string
 	domains := map[string]bool{}
@@ -33,10 +33,7 @@ func rankArbiters(stores []*pb.Store, self, keeper string) []string {
 			firstOfDomain, domains[store.Domain] = append(firstOfDomain, store.Address), true
 		}
 	}
-	if len(firstOfDomain) == 0 {
-		return own
-	}
-	return slices.Concat(firstOfDomain, others)
+	return slices.Concat(firstOfDomain, others, own)
 }
 
 func hostOf(address string) string {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 )
 
@@ -57,10 +56,28 @@ func TestNoOperatorIsNeededIfALostMetaComesBack(t *testing.T) {
 
 func TestRestartBesideALostMetaNeedsNoOperator(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "raft-one-dead-one-restarted-waits", func(t *testing.T) { upsetBesideALostMeta(t, "gone", "one restarts cleanly") })
+	upsetBesideALostMeta(t, "gone", "one restarts cleanly")
 }
 
-func TestPowerCutBesideALostMetaNeedsNoOperator(t *testing.T) {
+// Two metas that both restart cannot tell their disks from old copies, so they must wait. An operator who can tell starts an empty third.
+func TestAfterAPowerCutBesideALostMetaStatusAdvisesAnEmptyOne(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "raft-one-dead-one-restarted-waits", func(t *testing.T) { upsetBesideALostMeta(t, "gone", "power cut") })
+	inWarehouse(t, Options{Shards: 1}, func(w *warehouse) {
+		w.Metas[0].SwapDisk(simdisk.New(DiskCapacity))
+		time.Sleep(10 * time.Second)
+		w.must(frames(w.ctx, w.fs, "/after", 10))
+		w.Metas[1].CutPower(1)
+		w.Metas[2].CutPower(1)
+		w.Metas[1].Start()
+		w.Metas[2].Start()
+		time.Sleep(30 * time.Second)
+		w.wantTrouble("there is no leader of the timeline")
+		w.wantTrouble("start an empty meta node at meta0")
+		w.Metas[0].Start()
+		w.await(time.Minute, w.healthy)
+		w.must(holdsFrames(w.ctx, w.Connect("viewer").FS(), "/after", 10))
+		if recovery := w.status().Recovery; recovery != nil {
+			t.Errorf("that has ended every session: %+v", recovery)
+		}
+	})
 }

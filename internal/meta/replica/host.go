@@ -213,6 +213,7 @@ func Open(config Config) (*Host, error) {
 	sendPoll.Handle(config.Node, h.answerPoll)
 	givePledge.Handle(config.Node, h.takePledge)
 	withdrawPledge.Handle(config.Node, h.dropPledge)
+	wire.VoidPledges.Handle(config.Node, h.dropAllPledges)
 	sendChunk.Handle(config.Node, h.receiveChunk)
 	sendReplay.Handle(config.Node, h.receiveReplay)
 	askLegacy.Handle(config.Node, h.answerLegacy)
@@ -299,7 +300,7 @@ func (h *Host) Run(ctx context.Context) error {
 		h.workers.Go(h.watchEras)
 		h.workers.Go(h.keepComparing)
 	}
-	if h.seats == 3 && h.config.Arbiters != nil { // A larger crew has members to spare.
+	if h.seats == wire.PledgingSeats && h.config.Arbiters != nil {
 		h.workers.Go(h.tendPledges)
 	}
 	for _, g := range h.groups {

@@ -16,7 +16,7 @@ import (
 // with the other, the pledge's keeper:
 //
 //  1. It binds itself: it takes no Raft message and answers no poll of anybody else.
-//  2. It reads the tokens of a few stores, its arbiters. A token is a number in a store's memory.
+//  2. It reads the tokens of three stores, its arbiters. A token is a number in a store's memory.
 //  3. The keeper takes the pledge, in its memory, once its own logs have all that the member's have (pledge_keeper.go).
 //
 // The pledge holds while the keeper has it and every arbiter has the same token. Until then the keeper knows all that the member
@@ -30,8 +30,6 @@ const (
 	absentTicks = 20
 	// checkPledgeEvery is how often a member looks whether it needs a pledge, and whether that still holds.
 	checkPledgeEvery = time.Second
-	// maxArbiters is enough for one to be up. Each further one is another whose restart voids a pledge.
-	maxArbiters = 3
 )
 
 var (
@@ -154,9 +152,9 @@ func (h *Host) pledgeAnew(b *bond) error {
 	candidates := h.config.Arbiters(lookup, b.keeper.Address)
 	cancel()
 	offer := h.pledgeRequest()
-	offer.Pledge = &pb.Pledge{Era: b.era, Arbiters: h.readTokens(b.needed, candidates[:min(maxArbiters, len(candidates))])}
-	if len(offer.Pledge.Arbiters) == 0 { // Only the keeper could free this member.
-		return wire.Unavailable("no arbiter answers")
+	offer.Pledge = &pb.Pledge{Era: b.era, Arbiters: h.readTokens(b.needed, candidates[:min(wire.Arbiters, len(candidates))])}
+	if len(offer.Pledge.Arbiters) < wire.Arbiters {
+		return wire.Unavailable("too few arbiters answer")
 	}
 	ticket, err := callBriefly(b.needed, h, withdrawPledge, b.keeper.Address, h.pledgeRequest())
 	if err != nil {
@@ -183,7 +181,7 @@ func (h *Host) readTokens(ctx context.Context, addresses []string) []*pb.Pledge_
 	var calls sync.WaitGroup
 	for i, address := range addresses {
 		calls.Go(func() {
-			if reply, err := callBriefly(ctx, h, wire.Token, address, &pb.TokenRequest{}); err == nil {
+			if reply, err := callBriefly(ctx, h, wire.ReadToken, address, &pb.Empty{}); err == nil {
 				arbiters[i] = &pb.Pledge_Arbiter{Address: address, Token: reply.Token}
 			}
 		})
@@ -209,7 +207,7 @@ func (h *Host) voidPledge(b *bond) bool {
 	ctx, cancel := context.WithCancel(h.life)
 	defer cancel()
 	var void atomic.Bool
-	note := func(_ *pb.TokenReply, err error) {
+	note := func(_ any, err error) {
 		if err == nil {
 			void.Store(true)
 			cancel()
@@ -218,7 +216,7 @@ func (h *Host) voidPledge(b *bond) bool {
 	var calls sync.WaitGroup
 	calls.Go(func() { note(callBriefly(ctx, h, withdrawPledge, b.keeper.Address, h.pledgeRequest())) })
 	for _, arbiter := range b.offer.Pledge.Arbiters {
-		calls.Go(func() { note(callBriefly(ctx, h, wire.Token, arbiter.Address, &pb.TokenRequest{Replace: true})) })
+		calls.Go(func() { note(callBriefly(ctx, h, wire.VoidPledges, arbiter.Address, &pb.Empty{})) })
 	}
 	calls.Wait()
 	return void.Load() || b.era != h.identity().Era.GetNumber()

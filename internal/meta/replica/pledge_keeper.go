@@ -58,6 +58,15 @@ func (h *Host) dropPledge(ctx context.Context, request *pb.PledgeRequest) (*pb.T
 	})
 }
 
+func (h *Host) dropAllPledges(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) {
+	return inLoop(ctx, h, func() *pb.Empty {
+		for _, l := range h.links {
+			l.kept = keptPledge{}
+		}
+		return &pb.Empty{}
+	})
+}
+
 // takePledge succeeds again for the pledge that it keeps. It refuses one that it can never take.
 func (h *Host) takePledge(ctx context.Context, request *pb.PledgeRequest) (*pb.Empty, error) {
 	return withLink(ctx, h, request, func(l *link) (*pb.Empty, error) {

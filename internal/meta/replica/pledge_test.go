@@ -123,6 +123,7 @@ func TestR15APledgeThatWasTakenBackDoesNotCount(t *testing.T) {
 			c.net.Heal()
 		},
 		"by a run that heard from both": func(c *cluster) {
+			c.net.Partition(arbiters, c.names)
 			c.replaceDisk(b, c.copyDisk(b))
 			c.awaitHealthy(b)
 		},

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 	"sync"
@@ -243,6 +244,9 @@ func (h *Host) awaited(p *poll) string {
 	blank := len(p.replies) - whole
 	if p.own.Blank {
 		blank++
+	}
+	if len(p.silent) == 1 && blank == 0 && p.own.Cluster != 0 && len(p.replies) == h.seats-2 { // That ends no session.
+		override = "and all the others have their latest disks, start an empty meta node at " + h.address(member(bits.TrailingZeros64(^p.heard))) + "; otherwise " + override
 	}
 	silent := strings.Join(p.silent, "; ")
 	switch trusted := p.trusted; {

@@ -382,7 +382,9 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 	for _, change := range known {
 		cluster = cluster.With(change)
 	}
-	l.voidPledges(cluster)
+	if err := l.voidPledges(cluster); err != nil {
+		return err
+	}
 	era := realm.NextEra(time.Now(), used)
 	begin := &pb.RecoveryStep_Begin{Era: era, Restores: realm.RestoresInEra(era, restores), Map: cluster.Renewed(), Resumed: resumed, Postponed: postponed}
 	for _, shard := range standings {
@@ -394,18 +396,6 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 		l.endSeeding()
 	}
 	return err
-}
-
-// voidPledges keeps a meta node that was abandoned, but still runs, from vouching for another on a disk of the
-// ended era (see replica/pledge.go). A store that does not answer now does the same when it hears of the new era.
-func (l *leader) voidPledges(cluster *placement.Map) {
-	ctx, cancel := context.WithTimeout(l.ctx, wire.HeartbeatEvery)
-	defer cancel()
-	var calls sync.WaitGroup
-	for _, store := range cluster.Present() {
-		calls.Go(func() { _, _ = wire.Token.Call(ctx, l.router.Node, store.Address, &pb.TokenRequest{Replace: true}) })
-	}
-	calls.Wait()
 }
 
 // resumable returns the rollbacks and clones that can be finished. Their edits are worked

@@ -76,50 +76,6 @@ func (x *Pledge) GetArbiters() []*Pledge_Arbiter {
 	return nil
 }
 
-type TokenRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replace       bool                   `protobuf:"varint,1,opt,name=replace,proto3" json:"replace,omitempty"` // Draw another first, which voids every pledge that names this arbiter.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TokenRequest) Reset() {
-	*x = TokenRequest{}
-	mi := &file_pledge_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TokenRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TokenRequest) ProtoMessage() {}
-
-func (x *TokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pledge_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TokenRequest.ProtoReflect.Descriptor instead.
-func (*TokenRequest) Descriptor() ([]byte, []int) {
-	return file_pledge_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *TokenRequest) GetReplace() bool {
-	if x != nil {
-		return x.Replace
-	}
-	return false
-}
-
 type TokenReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -129,7 +85,7 @@ type TokenReply struct {
 
 func (x *TokenReply) Reset() {
 	*x = TokenReply{}
-	mi := &file_pledge_proto_msgTypes[2]
+	mi := &file_pledge_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -141,7 +97,7 @@ func (x *TokenReply) String() string {
 func (*TokenReply) ProtoMessage() {}
 
 func (x *TokenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_pledge_proto_msgTypes[2]
+	mi := &file_pledge_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -154,7 +110,7 @@ func (x *TokenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenReply.ProtoReflect.Descriptor instead.
 func (*TokenReply) Descriptor() ([]byte, []int) {
-	return file_pledge_proto_rawDescGZIP(), []int{2}
+	return file_pledge_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *TokenReply) GetToken() uint64 {
@@ -174,7 +130,7 @@ type Pledge_Arbiter struct {
 
 func (x *Pledge_Arbiter) Reset() {
 	*x = Pledge_Arbiter{}
-	mi := &file_pledge_proto_msgTypes[3]
+	mi := &file_pledge_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +142,7 @@ func (x *Pledge_Arbiter) String() string {
 func (*Pledge_Arbiter) ProtoMessage() {}
 
 func (x *Pledge_Arbiter) ProtoReflect() protoreflect.Message {
-	mi := &file_pledge_proto_msgTypes[3]
+	mi := &file_pledge_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,9 +182,7 @@ const file_pledge_proto_rawDesc = "" +
 	"\barbiters\x18\x02 \x03(\v2\x17.realmfs.Pledge.ArbiterR\barbiters\x1a9\n" +
 	"\aArbiter\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x06R\x05token\"(\n" +
-	"\fTokenRequest\x12\x18\n" +
-	"\areplace\x18\x01 \x01(\bR\areplace\"\"\n" +
+	"\x05token\x18\x02 \x01(\x06R\x05token\"\"\n" +
 	"\n" +
 	"TokenReply\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05tokenB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
@@ -245,15 +199,14 @@ func file_pledge_proto_rawDescGZIP() []byte {
 	return file_pledge_proto_rawDescData
 }
 
-var file_pledge_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_pledge_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_pledge_proto_goTypes = []any{
 	(*Pledge)(nil),         // 0: realmfs.Pledge
-	(*TokenRequest)(nil),   // 1: realmfs.TokenRequest
-	(*TokenReply)(nil),     // 2: realmfs.TokenReply
-	(*Pledge_Arbiter)(nil), // 3: realmfs.Pledge.Arbiter
+	(*TokenReply)(nil),     // 1: realmfs.TokenReply
+	(*Pledge_Arbiter)(nil), // 2: realmfs.Pledge.Arbiter
 }
 var file_pledge_proto_depIdxs = []int32{
-	3, // 0: realmfs.Pledge.arbiters:type_name -> realmfs.Pledge.Arbiter
+	2, // 0: realmfs.Pledge.arbiters:type_name -> realmfs.Pledge.Arbiter
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -272,7 +225,7 @@ func file_pledge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pledge_proto_rawDesc), len(file_pledge_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
