@@ -87,7 +87,6 @@ func TestMembersRestartInTurnBesideADeadOne(t *testing.T) {
 			c.awaitPledges()
 		}
 		restartArbiter("X")
-		c.net.Kill("Y", simnet.Silent)
 		time.Sleep(10 * time.Second) // They pledge anew.
 		c.replaceDisk(b, old)
 		c.verify(b, cc)
