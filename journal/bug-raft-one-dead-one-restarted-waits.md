@@ -1,6 +1,7 @@
 # With one meta gone, a mere restart of another stops the cluster until an operator forces it
 
-**State** Open. A fix was made, and undone.
+**State** A limit. The restart of one member is fixed, by [pledges](pledges.md). If both are down at once they must wait, by the first argument below, and `status` advises an empty third.
+The rest of this entry is from before that fix.
 
 **Kind** Hang. Nothing confirmed is lost by the wait itself.
 
@@ -25,11 +26,11 @@ The attempt did nothing for a crash, or a power cut of the other two, and no fix
 
 In all these cases `force-recovery` loses nothing if the two disks are the latest. A crew of five has none of these problems.
 
-**Test** `TestRestartBesideALostMetaNeedsNoOperator` and `TestPowerCutBesideALostMetaNeedsNoOperator` in `internal/lab/sim` are expected to fail. `TestNoOperatorIsNeededIfALostMetaComesBack` has the four controls.
+**Test** `TestRestartBesideALostMetaNeedsNoOperator` in `internal/lab/sim` now passes, and `TestAfterAPowerCutBesideALostMetaStatusAdvisesAnEmptyOne` pins the limit. `TestNoOperatorIsNeededIfALostMetaComesBack` has the four controls.
 
 **Cost** None.
 
-**Known issue** With one meta of three dead, a restart of another stops the cluster until it is forced. Replace the dead one first, or run five.
+**Known issue** With one meta of three dead, the crew waits if both others are down at once, since nothing tells their disks from old copies. Start an empty meta at the dead one's address, or run five.
 
 **Attack** A second reader read the attempt against old and empty disks, runs in between, late, repeated and relayed polls, votes, new groups and moved seats, and it held in all of those. A forced recovery broke it.
 The two arguments about crashes hold as long as no disk and no clock is trusted. The first is a proof. The second shows a choice between two stops, and not that no other design exists.

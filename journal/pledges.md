@@ -1,0 +1,51 @@
+# Restarting beside a dead meta
+
+**The problem.** A member that starts cannot tell its disk from an old copy, so it polls both others of its three. With one of them dead, [a mere restart stopped the crew](bug-raft-one-dead-one-restarted-waits.md).
+Call the dead one A, the restarted one B, and the third C. C cannot tell "A is dead" from "A and B committed while I was cut off, and B has forgotten that".
+So B must promise beforehand not to work with A, and somebody must know if it takes that back.
+
+| Option | Why not |
+|---|---|
+| B leaves word with C as it stops | Tried and undone. It did nothing for a crash, and [could undo a forced recovery](bug-raft-backup-meets-abandoned-meta.md). |
+| B and C vote A out, on their disks or by an ordinary change of membership | If C then dies and A returns, two sound members wait for good, where today they serve. An old disk says that A is out when it is back. A forced recovery breaks it as above. |
+| The same, and first hear the points and eras of most stores | The stores' points lag by a second, so a loss only becomes unlikely. |
+| A majority of all stores arbitrates | A cluster of three machines that has lost two has no majority, so it would stop where it serves today. |
+| **B pledges to C, in C's memory. The pledge holds while three stores keep the tokens that it names** | Chosen. No disk and no clock is trusted, and any one of four nodes can free B. |
+
+The stores do not vote, and store nothing: a token is one number in memory. One that restarts has another, which errs on the safe side.
+That answers the old objection that arbiters are only more voters with old disks.
+
+## What the first design got wrong
+
+All were found on paper, and each now has a test.
+
+- **A pledge can arrive late,** when its maker is no longer bound. So it carries a number that the keeper changes at each withdrawal and each new run.
+- **A new run need not poll the keeper,** if a spare has taken the keeper's seat. A later run on an old disk could then meet the former keeper, who knows nothing.
+  So the seat is checked: by the timeline, or in the timeline's own crew by the keeper's log, applied or not.
+- **A forced recovery** also starts without the keeper. The stores void the pledge when they hear of the new era, and at first that seemed enough. But they may be cut off together with the keeper.
+  So an era now begins only when all metas, or all but two stores, have voided all pledges.
+- Fewer than three arbiters were allowed at first. That rule needs the number to be fixed.
+
+## What it costs
+
+- B and a returning A wait, where they served before, if C and all three arbiters are out of B's reach. The arbiters are not on C's machine, and in different failure domains where there are enough.
+- A recovery waits if a meta and three or more stores are silent. An empty meta at that address frees it, and `status` says so.
+- A's return takes one more round trip. While A is away, B and C each make five small calls a second.
+
+## What it does not do
+
+The crew still waits, as before, in these cases. `status` now advises the empty meta that ends the wait without a fence.
+
+- B and C are both down at once. Nothing then tells their disks from copies.
+- B restarts within about 4 s of A's death, or on an empty disk, or an arbiter is down or restarts meanwhile. On only three machines the arbiters are on B's own, so B survives a restart but not a reboot.
+
+The rule for eras goes by the stores and metas that the recovered cluster knows. It can miss a pledge if a crew is forced on disks from before the arbiters joined, or if a keeper that still runs has been removed.
+To do harm, the keeper and all three arbiters must also never hear of the new era, and B must then be put back on a disk from before it.
+
+## The evidence
+
+RUNS
+
+Eleven bugs were planted in the code, one at a time. The directed tests of `pledge_test.go` found ten. They missed a run that starts with both others and withdraws nothing,
+because C voided the pledge by chance as it freed itself. That test now cuts the arbiters off, and finds it. 24 seeds of random faults found only the two that concern the arbiters, so the seeds alone show little.
+The model in `pledge_model_test.go` has 216,556 states. It is safe, and unsafe without any one of seven rules. It has no seats and no eras.
