@@ -252,6 +252,8 @@ func (h *Host) awaited(p *poll) string {
 	switch trusted := p.trusted; {
 	case awaitsEra(p.own):
 		return h.awaitedAfterRestore(p)
+	case p.pledged:
+		return ""
 	case p.cluster == 0 && silent != "":
 		return "an answer from " + silent + ". A crew is founded only when all its meta nodes are up and empty: start them all"
 	case p.cluster == 0 && h.founded():
@@ -265,7 +267,7 @@ func (h *Host) awaited(p *poll) string {
 			"Only to found a new one, create the file " + h.foundFile() + " at " + h.config.Self
 	case p.cluster == 0 && h.self != 0:
 		return h.address(0) + ", which is founding the crew"
-	case p.pledged, trusted != 0 && p.heard&trusted == trusted, trusted == 0 && whole >= h.majority():
+	case trusted != 0 && p.heard&trusted == trusted, trusted == 0 && whole >= h.majority():
 		return ""
 	case silent != "":
 		return "an answer from " + silent + ". This node may have lost changes that only they hold. " +
