@@ -1015,3 +1015,7 @@ Somebody who wrote none of them read these changes, and `verdicts.go` and `judge
 - `TestPledges` adds a fault to the simulation, which no other test draws. `TestRandomFaultsWithPledges` is new. The older tests of package `replica` have no arbiters, and so make no pledges.
 - `TestARackWithAMetaCatchesUpFromTheLog` is new: a rack with the timeline's leader is away, its stores for five minutes and its meta for ten.
 - The round `upgrade-kills` now fences the sessions of the killed old mounts before it raises the floor. It had passed before, but waited 30 s for them.
+## A distant site
+
+- `realmfs torture --site` is new. It puts all mounts but the first 70 ms away, behind two site caches with faults of their own. Those are not recorded, so they excuse nothing.
+  The final audit runs at home without caches. The judge has one more count, and no other rule or limit. Runs without the option draw and play what they did.
