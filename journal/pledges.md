@@ -44,8 +44,14 @@ To do harm, the keeper and all three arbiters must also never hear of the new er
 
 ## The evidence
 
-RUNS
+| Run | Result |
+|---|---|
+| `TestRandomFaultsWithPledges`: old and empty disks, partitions, power cuts, restarted arbiters | 400 seeds passed |
+| The whole system: `TestPledges`, which restarts metas beside an absent one | 100 seeds passed |
+| `TestFaults`, `TestGrowth`, `TestRecoveries`, `TestBackups` | 200, 40, 30 and 8 seeds passed |
+| `realmfs torture --rounds hard-case,storm,hard-case,leaders,forced-recovery` | 7 pledges, no violation |
 
 Eleven bugs were planted in the code, one at a time. The directed tests of `pledge_test.go` found ten. They missed a run that starts with both others and withdraws nothing,
 because C voided the pledge by chance as it freed itself. That test now cuts the arbiters off, and finds it. 24 seeds of random faults found only the two that concern the arbiters, so the seeds alone show little.
+Two more, in the rule for eras, were found by `TestAPledgeDoesNotOutlastAForcedRecovery`.
 The model in `pledge_model_test.go` has 216,556 states. It is safe, and unsafe without any one of seven rules. It has no seats and no eras.
