@@ -37,4 +37,6 @@ What the first run under `realmfs torture` found:
 | `upgrade` | 38 s | 36 | 0 | 0.85 s of 8,085 |
 | `upgrade-kills` | 70 s | 36, and two power cuts | 0 | |
 
-That leaves out the load's readings which keep a file open for a second on purpose. A mount that is restarted fails its own callers, so the runbook does that between tasks.
+The runbook was also followed on a cluster of `realmfs up --tls`, with signals in place of `systemctl` and a copied program in place of the packages.
+
+The longest call leaves out the load's readings which keep a file open for a second on purpose. A mount that is restarted fails its own callers, so the runbook does that between tasks.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -67,6 +68,9 @@ func (c *Cache) heartbeat(ctx context.Context) error {
 	c.stores.Update(reply.Map, reply.Era)
 	c.router.SetCrowd(reply.Sessions)
 	c.router.Learn(reply.Roster)
+	if err := wire.CheckMountFloor(c.router.Cluster(), level.Highest); err != nil {
+		return err
+	}
 	c.era.Store(reply.Era)
 	c.heardAt.Store(&sent)
 	return nil
