@@ -28,6 +28,10 @@ type OpenOptions struct {
 	// Check, if set, sees an existing file before anything is changed, and can
 	// refuse it.
 	Check func(*File, Attr) error
+	// Caller is set by a mount, and names the calling thread as Write.Caller does.
+	Caller *uint64
+	// NoReadAhead keeps the handle from fetching the objects that follow those which it reads.
+	NoReadAhead bool
 
 	origin Origin
 }
@@ -82,6 +86,7 @@ func (c *Client) newFile(n *inode, options OpenOptions) *File {
 		synchronous: options.has(os.O_SYNC | syscall.O_DSYNC), opened: c.position.Load(),
 		sessionsLost: c.counters.SessionsLost, users: options.origin,
 	}
+	f.reads.NoReadAhead = options.NoReadAhead
 	if n.handles++; f.writable {
 		n.writers++
 		c.writers[f] = true
@@ -196,7 +201,9 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 	if err == nil && options.changes() && options.origin.HasFailed() {
 		err = errTaskFailed // A write-back has no caller, so it could not be refused later.
 	}
-	if err == nil && options.has(os.O_TRUNC) {
+	if err == nil && options.has(os.O_TRUNC) && options.Caller != nil {
+		err = f.truncateInTurn(ctx, *options.Caller)
+	} else if err == nil && options.has(os.O_TRUNC) {
 		err = f.Truncate(ctx, 0)
 	}
 	if err != nil {
@@ -209,11 +216,17 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 	return f, nil
 }
 
-// create makes a file and takes its lease, in one commit.
+// CreateUnnamed makes a file that has no name, as O_TMPFILE does. Link can give it one, in any
+// directory. Otherwise it goes when it is closed, or when this client's session ends.
+func (c *Client) CreateUnnamed(ctx context.Context, dir Node, options OpenOptions) (*File, error) {
+	return c.create(ctx, Place{Dir: dir}, options)
+}
+
+// create makes a file and takes its lease, in one commit. The name is empty only for CreateUnnamed.
 func (c *Client) create(ctx context.Context, at Place, options OpenOptions) (*File, error) {
 	request := &pb.Make{
 		Mode: syscall.S_IFREG | options.Mode&^syscall.S_IFMT, Uid: options.UID, Gid: options.GID,
-		Umask: options.Umask, Lease: options.has(os.O_WRONLY | os.O_RDWR),
+		Umask: options.Umask, Lease: options.has(os.O_WRONLY | os.O_RDWR), Unnamed: at.Name == "",
 	}
 	var f *File
 	began := time.Now()

@@ -10,18 +10,18 @@ guesses. Figures are as they were measured then; [docs/](../docs/) has the prese
 | Stores | [the disk engine](store-engine.md), [the trash](trash.md), [repair](store-repair.md), [repair that always finishes](repair-that-finishes.md), [placing by bytes](placing-by-bytes.md), [lost versions](lost-versions.md), [moving data, and restarts](moving-data.md), [what a write costs](store-costs.md), [hot data](hot-data.md), [forwarding](forwarding.md), [stores that are away](stores-that-are-away.md), [large stores](large-stores.md), [an index on another disk](index-on-another-disk.md), [the servers' caches](server-caches.md), [the way of the bytes](way-of-the-bytes.md) |
 | Fences | [a fence that needs no operator](tasks-after-a-fence.md) |
 | Clients | [the log](client-log.md), [its own package](write-log.md), [the backlog](client-backlog.md), [after a fence](after-a-fence.md), [what a save waits for](save-path.md), [small files and the tail](small-files-and-the-tail.md), [the slowest saves](slowest-saves.md), [what a mount costs](mount-costs.md), [the write path's trade-offs](write-trade-offs.md), [the kernel's caches](kernel-caches.md), [its size and pages of a changing file](page-cache.md), [the transport](transport.md), [mappings and whole writes](mappings.md), [no names in the kernel](no-names-in-the-kernel.md), [read leases](read-leases.md), [checking them](checking-read-leases.md), [how the mount reaches itself](private-copy.md), [finding the end of a write](marker.md), [a save beside a stream](beside-a-stream.md), [a cache on disk](disk-cache.md), [answering from the cache](cached-requests.md), [polling the device](polling-the-device.md), [paths without leases](paths-without-leases.md), [one round trip for a call](one-round-trip.md), [the reader and the tree](reader-and-tree.md), [mappers as writers](mapped-writers.md), [a second reading of these](reading-the-new-mount.md), [the calls of a small file](kept-leases.md), [pinned tasks](pinned-tasks.md), [their hidden snapshots](hidden-snapshots.md), [taking turns](taking-turns.md) |
+| Saves | [what a create or a rename must wait for](order-of-calls.md), [lookups without the followers](lookups-in-a-term.md), [timer slack](timer-slack.md), [the roofline](save-roofline.md) |
 | Distant sites | [a site cache](site-cache.md), [long links](long-links.md) |
 | Cold reads | [snapshots and small files](reading-snapshots-cold.md), [streams, tiles and the size of the cache](streams-and-tiles.md) |
-| Cold data | [erasure coding](erasure-coding.md) |
-| Security | [TLS and credentials](tls.md), [hostile clients](authorisation.md), [bounding one command](bounded-commands.md), [budgets for clients](budgets.md), [control commands](control-commands.md) |
-| Stores | [the disk engine](store-engine.md), [the trash](trash.md), [repair](store-repair.md), [repair that always finishes](repair-that-finishes.md), [placing by bytes](placing-by-bytes.md), [lost versions](lost-versions.md), [moving data, and restarts](moving-data.md), [what a write costs](store-costs.md), [hot data](hot-data.md), [forwarding](forwarding.md), [the way of the bytes](way-of-the-bytes.md), [stores that are away](stores-that-are-away.md) |
-| Clients | [the log](client-log.md), [its own package](write-log.md), [the backlog](client-backlog.md), [after a fence](after-a-fence.md), [what a save waits for](save-path.md), [small files and the tail](small-files-and-the-tail.md), [the slowest saves](slowest-saves.md), [what a mount costs](mount-costs.md), [the write path's trade-offs](write-trade-offs.md), [the kernel's caches](kernel-caches.md), [its size and pages of a changing file](page-cache.md), [the transport](transport.md), [mappings and whole writes](mappings.md), [no names in the kernel](no-names-in-the-kernel.md), [read leases](read-leases.md), [checking them](checking-read-leases.md), [how the mount reaches itself](private-copy.md), [finding the end of a write](marker.md), [a save beside a stream](beside-a-stream.md), [taking turns](taking-turns.md), [a cache on disk](disk-cache.md), [answering from the cache](cached-requests.md), [polling the device](polling-the-device.md), [paths without leases](paths-without-leases.md), [the reader and the tree](reader-and-tree.md), [mappers as writers](mapped-writers.md), [a second reading of these](reading-the-new-mount.md) |
-| Security | [TLS and credentials](tls.md), [hostile clients](authorisation.md), [bounding one command](bounded-commands.md), [budgets for clients](budgets.md), [pacing by the disk](pacing-by-the-disk.md), [control commands](control-commands.md) |
-| Moving in | [POSIX ACLs](acls.md) |
+| Moving in | [POSIX ACLs](acls.md), [holes and unnamed files](holes-and-unnamed-files.md), [Samba and Previous Versions](previous-versions.md) |
 | Security | [TLS and credentials](tls.md), [hostile clients](authorisation.md), [bounding one command](bounded-commands.md), [budgets for clients](budgets.md), [control commands](control-commands.md), [pacing by the disk](pacing-by-the-disk.md) |
-| Supervisors | [rollback, clones and diffs](rollback.md), [a rollback and its writers](rollback-and-writers.md), [unfinished frames](unfinished-frames.md), [schedules and space](schedules-and-space.md), [the console](console.md), [its pictures and verdicts](pictures-and-verdicts.md), [quotas](quotas.md), [safe to review](safe-to-review.md), [mixed takes](mixed-takes.md), [their second reading](reading-takes-and-absences.md) |
+| The kernel's cache | [names, attributes and pages under a lease](kernel-cache.md) |
+| Cold data | [erasure coding](erasure-coding.md) |
+| Supervisors | [rollback, clones and diffs](rollback.md), [a rollback and its writers](rollback-and-writers.md), [unfinished frames](unfinished-frames.md), [schedules and space](schedules-and-space.md), [the console](console.md), [its pictures and verdicts](pictures-and-verdicts.md), [quotas](quotas.md), [the sizes of directories](directory-sizes.md), [safe to review](safe-to-review.md), [mixed takes](mixed-takes.md), [their second reading](reading-takes-and-absences.md) |
 | Operations | [installing and watching](installing-and-watching.md), [who is busy](top.md), [a parallel copier](sync.md), [a quicker switch](quicker-switch.md), [format levels](format-levels.md), [rolling upgrades](rolling-upgrades.md), [old disks](old-disks.md), [a second reading of the servers](reading-the-servers.md) |
-| Proof | [every bug found](bugs.md), [changes to the fault tests](test-changes.md), [the history checker](history-checker.md), [its campaigns](campaigns.md), [checking holds, schedules, frames and links](checking-supervisors-tools.md), [checking what an operator relies on](checking-an-operator.md), [checking the mount](checking-the-mount.md), [the simulation](simulation.md), [health and fsck](health-and-fsck.md), [the benchmark](benchmark.md), [the whole farm](the-whole-farm.md), [a job launch](job-launch.md), [what grew in the soak](what-grew.md), [noise, and background work](background-work.md), [how it gives way](giving-way.md), [the time that tests take](test-time.md), [one command for the check](checking-the-promises.md) |
+| Supervisors | [rollback, clones and diffs](rollback.md), [a rollback and its writers](rollback-and-writers.md), [unfinished frames](unfinished-frames.md), [schedules and space](schedules-and-space.md), [the console](console.md), [its pictures and verdicts](pictures-and-verdicts.md), [quotas](quotas.md), [safe to review](safe-to-review.md), [mixed takes](mixed-takes.md), [their second reading](reading-takes-and-absences.md) |
+| Operations | [installing and watching](installing-and-watching.md), [who is busy](top.md), [a parallel copier](sync.md), [a mirror](mirror.md), [a quicker switch](quicker-switch.md), [format levels](format-levels.md), [rolling upgrades](rolling-upgrades.md), [old disks](old-disks.md), [a second reading of the servers](reading-the-servers.md) |
+| Proof | [every bug found](bugs.md), [changes to the fault tests](test-changes.md), [the history checker](history-checker.md), [its campaigns](campaigns.md), [checking holds, schedules, frames and links](checking-supervisors-tools.md), [checking what an operator relies on](checking-an-operator.md), [checking the mount](checking-the-mount.md), [the simulation](simulation.md), [health and fsck](health-and-fsck.md), [the benchmark](benchmark.md), [the whole farm](the-whole-farm.md), [a job launch](job-launch.md), [the crowd](the-crowd.md), [what grew in the soak](what-grew.md), [noise, and background work](background-work.md), [how it gives way](giving-way.md), [the time that tests take](test-time.md), [one command for the check](checking-the-promises.md) |
 | Measuring | [comparing with the peers](comparing-with-peers.md), [past measurements](past-measurements.md) |
 
 ## Bugs
@@ -30,7 +30,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 
 | Lost data | State |
 |---|---|
-| [A file that another mount was saving again was read with zeros that it never had](bug-check-read-beside-overwrite-gives-zeros.md) | Partly fixed |
+| [A file that another mount was saving again was read with zeros that it never had](bug-check-read-beside-overwrite-gives-zeros.md) | A limit |
 | [A read beside a truncation on the same mount gave zeros](bug-check-read-beside-truncate-gives-zeros.md) | A limit |
 | [An open descriptor ended at the file's old length, long after another mount's close](bug-reads-open-file-read-cut-short.md) | Fixed |
 | [A mount read bytes that it had itself truncated away, after another mount had moved the file](bug-reads-own-truncation-unseen-after-a-move.md) | Fixed |
@@ -123,7 +123,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | Wrong answers | State |
 |---|---|
 | [Ordinary spellings on the command line gave other results](bug-typed-input-is-misread.md) | Fixed |
-| [Snapshots hold part of a single write()](bug-mount-write-cut-in-half.md) | Partly fixed |
+| [Snapshots hold part of a single write()](bug-mount-write-cut-in-half.md) | A limit |
 | [One unprivileged writer stops all saves and snapshots on a healthy mount, and gets it fenced](bug-mount-slow-writer-gets-mount-fenced.md) | Fixed |
 | [A snapshot has a client's done marker without the mapped stores that came before it](bug-mount-mapped-store-missing-before-done.md) | A limit |
 | [Thousands of first writes beside one long write() make a step that the shard refuses, and the session is lost](bug-mount-many-writers-lose-the-session.md) | Fixed |
@@ -206,7 +206,8 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A store that had moved to a dead store's address said for that one that it lacked a version](bug-store-answers-for-a-dead-one.md) | Fixed |
 | [After two rebuilds of its index, a store could give one version's bytes for another](bug-store-rebuild-repeats-a-blob-id.md) | Fixed |
 | [A recovery served half of a directory that had been rolled back by its name](bug-torn-rollback-by-name-is-missed.md) | Fixed |
-| [On a full cluster, a snapshot held one page of a write that was waiting for room](bug-write-back-saves-part-of-a-waiting-write.md) | Partly fixed |
+| [On a full cluster, a snapshot held one page of a write that was waiting for room](bug-write-back-saves-part-of-a-waiting-write.md) | A limit |
+| [A mapping that began just after a fence got EBUSY from its close](bug-mapping-after-a-fence-gets-ebusy.md) | Fixed |
 
 | Hangs and crashes | State |
 |---|---|
@@ -242,7 +243,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A distant mount without a trusted clock breaks the judge's time limits](bug-distant-walks-exceed-the-time-limits.md) | Open |
 | [A file with links below very many directories holds up its shard at each change](bug-one-search-is-never-split.md) | Open |
 | [An overload of hundreds of stores went on after its load had ended](bug-overloaded-stores-never-recover.md) | Fixed |
-| [Mounts that share an address and use up its budget wait minutes for a `stat`](bug-paced-calls-starve.md) | Partly fixed |
+| [Mounts that share an address and use up its budget wait minutes for a `stat`](bug-paced-calls-starve.md) | Fixed |
 | [A drain never ended if its spare had once been given a dead meta's seat, and lost it](bug-raft-former-heir-never-copies-again.md) | Fixed |
 | [Two dead metas of a crew of five were never replaced, though two spares had their seats](bug-raft-two-heirs-wait-for-each-other.md) | Fixed |
 | [A rollback of one name could freeze a whole tree above it, and void its writers' leases](bug-rollback-of-a-name-freezes-a-tree.md) | Fixed |
@@ -256,18 +257,21 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A call waits for as long as its mount's wall clock has been set back](bug-clock-set-back-holds-a-call.md) | Fixed |
 | [A mount whose accepted writes have lost their room cannot delete](bug-deleting-waits-behind-writes-without-room.md) | A limit |
 | [A program that ends with too many files open for writing can hang for good](bug-exit-waits-for-its-own-leases.md) | Fixed |
-| [An append and a copy of a shortened file wait for each other](bug-append-and-copy-wait-for-each-other.md) | Open |
-| [Changes wait for the unreachable writer of a mapped file, with their directory locked](bug-change-waits-for-a-mapped-files-writer.md) | Open |
+| [An append and a copy of a shortened file wait for each other](bug-append-and-copy-wait-for-each-other.md) | A limit |
+| [Changes wait for the unreachable writer of a mapped file, with their directory locked](bug-change-waits-for-a-mapped-files-writer.md) | A limit |
 | [One huge sparse picture holds up the check of a shot's frames](bug-frames-check-walks-every-hole.md) | Fixed |
 | [`fsck` could run a meta out of memory](bug-fsck-fills-a-meta.md) | Fixed |
 | [A farm that fills its share of a server's memory gets almost no answers](bug-full-share-answers-nobody.md) | Fixed |
 | [With TLS, a busy client's heartbeats waited behind its paced probes and cancellations](bug-heartbeat-waits-behind-a-paced-frame.md) | Fixed |
-| [When thousands of mounts start a job, other nodes' saves stall](bug-launch-stalls-saves.md) | Partly fixed |
+| [When thousands of mounts start a job, other nodes' saves stall](bug-launch-stalls-saves.md) | Fixed |
+| [A launch drowned undersized metas in probes for their leaders](bug-probes-drown-busy-metas.md) | Fixed, but for a limit |
+| [Among 10,000 sessions, a silent leader got every idle client fenced](bug-heartbeats-of-a-crowd-never-leave-a-silent-leader.md) | Fixed |
+| [A mount's lookups waited for seconds while tasks started on its machine](bug-lookups-wait-for-the-table-of-mounts.md) | Fixed |
 | [Listing a directory in a snapshot holds up commits for all its names of other times](bug-listing-a-snapshot-stops-commits.md) | Fixed |
 | [Naming the files of a lost version can take all of a meta node's memory](bug-locate-holds-every-use.md) | Fixed |
 | [A meta behind a slow link never catches up, and an heir never gets its seat's data](bug-meta-copy-collapses-on-a-slow-link.md) | Fixed |
 | [A `fallocate` and a cached read waited for each other, until the read failed](bug-mount-allocation-and-read-wait-for-each-other.md) | Fixed |
-| [Callers can hang if a mount and its guard are killed together](bug-mount-callers-hang-without-the-guard.md) | Partly fixed |
+| [Callers can hang if a mount and its guard are killed together](bug-mount-callers-hang-without-the-guard.md) | A limit |
 | [A change in the top waited for its own lock, 5 s for each mapped file](bug-mount-change-waits-for-the-top-that-it-has-locked.md) | Fixed |
 | [A `chown` of many open files took a thread of the mount for each](bug-mount-new-owners-take-a-thread-each.md) | Fixed |
 | [On a full cluster, a mount's writes waited for room the longer, the more there were](bug-queue-for-room-stretches-the-wait.md) | Fixed |
@@ -278,7 +282,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [On a cluster with plenty of room, a write that had to reserve some stalled, or got ENOSPC](bug-reserving-stalls-with-room-free.md) | Fixed |
 | [Slow callers that come all at once turn each other out, and none gets in](bug-slow-crowd-never-gets-in.md) | Fixed |
 | [A copy of a store ousted the original while another store was down](bug-store-copy-ousts-the-original.md) | Fixed |
-| [Adding stores that only the servers can call makes old files unreadable](bug-store-that-clients-cannot-call-gets-data.md) | Partly fixed |
+| [Adding stores that only the servers can call makes old files unreadable](bug-store-that-clients-cannot-call-gets-data.md) | A limit |
 | [All writes stop while the metas cannot call the stores, though clients can](bug-stores-all-fall-silent.md) | Fixed |
 | [A write waits for a store on a slow link, although other groups could take it](bug-write-waits-for-a-trickling-store.md) | Fixed |
 
@@ -351,6 +355,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [The console went on saying what was no longer true](bug-console-says-stale-things.md) | Fixed |
 | [The console carried a snapshot over from one view into another](bug-console-mixes-two-views.md) | Fixed |
 | [Once root had started many clusters, other users could start none](bug-stale-claims-keep-users-from-ports.md) | Fixed |
+| [The benchmark counted an unmounted directory's answers as wrong](bug-bench-blames-an-unmounted-directory.md) | Fixed |
 | [`realmfs up` failed when a removed meta exited](bug-up-fails-when-a-removed-meta-exits.md) | Fixed |
 | [An `up` that was killed could leave a node that `down` did not stop](bug-up-leaves-a-node-without-a-pid-file.md) | Fixed |
 | [`up` waited for two minutes if only the first of two crews had lost its directories](bug-up-waits-for-an-empty-first-crew.md) | Fixed |

@@ -1015,8 +1015,73 @@ Somebody who wrote none of them read these changes, and `verdicts.go` and `judge
 - `TestPledges` adds a fault to the simulation, which no other test draws. `TestRandomFaultsWithPledges` is new. The older tests of package `replica` have no arbiters, and so make no pledges.
 - `TestARackWithAMetaCatchesUpFromTheLog` is new: a rack with the timeline's leader is away, its stores for five minutes and its meta for ten.
 - The round `upgrade-kills` now fences the sessions of the killed old mounts before it raises the floor. It had passed before, but waited 30 s for them.
+## Holes and files without a name
+
+`TestHoles` and `TestHolesUnderFaults` are new: `TestModel` and `TestFaults` with punches, unnamed files and links to open files. They set `trial.punching`.
+Without that, `planAny` draws the same numbers as before, so no other test's seeds change. The model's nodes have a new field, and no judge changed.
+## Stores that clients cannot call
+
+- `TestStatusTellsOfStoresThatAReaderCannotCall` is no longer expected to fail, and also wants health back once the port opens. The test of roles admits `Unreachable` for every client.
+## The crowd
+
+- `TestALaunchOverManyDirectoriesKeepsFewReadersAheadOfACommit` was marked, and looked at the shard's lines. The fix is in the transport, so the test moved there. It has the same 4,000 clients, and allows two for each processor where it allowed 256.
+- `TestAPacedLookupByPathEndsWithinTwentySeconds` lost only its mark.
+- Two tests follow limits that were doubled: `TestACredentialHasABoundedNumberOfSessions` opens 32,768 sessions, and `TestACredentialOnManyMachinesLeavesHalfOfEachPool` has 64 machines.
+- `realmfs bench --scenario hostile` has one more flood, `lookups`, which is also part of `everything`.
+- The planted bugs `pin-asks-one-shard`, `pin-disregards-for-all` and `recalls-pile-up` follow renamed variables, and plant the same bugs.
 ## A distant site
 
 - `realmfs torture --site` is new. It puts all mounts but the first 70 ms away, behind two site caches with faults of their own. Those are not recorded, so they excuse nothing.
   The final audit runs at home without caches. The judge has one more count, and no other rule or limit. Runs without the option draw and play what they did.
+
+## The mount's known bugs that are fixed, or are limits
+
+None of these marked tests could fail a run by showing its bug.
+
+| Change | What takes its place |
+|---|---|
+| `TestAnAppendAndACopyOfAnEmptiedLogDoNotWaitForEachOther` has lost its mark | Itself, unchanged. |
+| `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot` has lost its mark and its limit of 5 s, and has four kinds of change | The other mount resumes only after the snapshot, so a snapshot that waits gets it fenced, and the test fails. It also checks both mounts' bytes. |
+| `TestCachedReadsOfShrinkingFiles`, `TestAWriteWithRWFDSYNCIsWhole`, `TestAWriteBackSavesNoPartOfAWriteThatIsBeingCopied` and `TestAMountThatDiesWithItsGuardFreesItsCallers` are gone | Existing tests of the safe behaviour, which each bug's entry names. |
+| `TestTheOffsetAfterAnAppendIsTheEnd` and `TestAWriteThatCannotBeWatchedIsWhole` are gone | New tests: the bytes and the second offset are right, and a file with a cut write is marked as unfinished. |
+| `TestStoresToAMappingOutlastAFellowThatHasTakenAllLeases` also begins a mapping | It only demands more. |
 - `TestADistantReaderWithoutClocksWalksASnapshotInFiveSeconds` is new, and is marked as a known bug.
+
+## A mode for the kernel's cache
+
+`realmfs torture --kernel-cache` passes that option to the mounts. The load, the faults and the judge are unchanged, and the judge excuses nothing for it.
+Nine planted bugs, `internal/lab/sim/testdata/kernel-*.patch`, each take out one of [its rules](kernel-cache.md).
+
+## The benchmark and a mount that has gone
+
+ENOENT from a directory that is no longer on its mount's device [counts as a failure](bug-bench-blames-an-unmounted-directory.md), and no longer as a wrong answer. Either fails the run.
+`TestAnIdleClientOfALargeFarmOutlastsASilentLeader` and `TestACrowdLeavesBusyMetasTheirTimeForWork` are new.
+## Stored sizes of directories
+
+The planted bugs `quotas-are-not-loaded` and `quotas-miss-moves` were rewritten for [the new counting](directory-sizes.md). They plant the same mistakes, with the same rounds. They apply, and have not been run since.
+A shard's audit now also compares its sums with its inodes, so every test that audits demands more. The test of roles and that of nonsense include `DirSizes`.
+## A mirror
+
+The tests that kill [a mirror](mirror.md) are new. The random changes of `TestRandomChangesArriveWhole` have moved to `artist_test.go`, unaltered, so that both can use them.
+## A second reading, from "No mount is reset" to "A mode for the kernel's cache"
+
+Somebody who wrote none of these changes read them against `git diff d7851276 dc3e3e03`. No planted bug was run.
+
+| Entry | Is it as strict? |
+|---|---|
+| No mount is reset | The run is stricter: a reset was excused, and now the EIO fails it. Both planted bugs still hide the whole loss. The marked test is gone, and its successor asks for less: a reset on the mount's own machine. |
+| Erasure coding | Yes. `Tidy` and the shared bodies are the same without coding. The new run is played in both modes, so the plan grows by two. |
+| Rolling upgrades; holes; a distant site; the kernel's cache | Yes. They only add, and draw no random number unless they are on. |
+| Stores that clients cannot call | Stricter. Its one reader is over a tenth of the clients, so it says nothing of fewer. |
+| The crowd: the launch's test | **No.** Its bound is lower, but the test itself labels the reads as background and decides when a processor is idle. It shows that the line works, and not that a launch's calls stay in it. Probes do not, and [they stalled saves](the-crowd.md#what-failed-and-is-not-explained). |
+| The crowd: the paced lookup | Its text is the same. But its budget has no background line, so it tries only an idle server. `TestStepsBeyondTheBudgetArePacedWhileACrowdNeedsTheTime` shows that a busy one paces as before. |
+| The crowd: doubled limits, the flood and the planted bugs | Yes. |
+| The append beside a copy; the fellow with all leases | Stricter. |
+| The change that waits for a mapped file's writer | It can now fail a run, and has more cases. **But its bound has grown from 5 s to the fence's 30 s,** so a snapshot that waits 20 s passes, and breaks Y2. It should get the 5 s back. |
+| Four marked tests that are gone | No run could fail by them. **But they have no equal:** nothing now looks for zeros from `sendfile` racing another mount's saves or truncations, or stalls an `O_SYNC` write over a mapped page for good. |
+| Two marked tests that were replaced | The new ones pin the limits, and so ask for less than S5 and a local disk do. |
+
+Two small changes had no entry, and weaken nothing. `TestOneViolationBreaksItsPromiseAndNoOther` breaks Y3 by a violation in place of a reset, and the POSIX suite no longer skips `Tmpfile`.
+
+After that reading, the 5 s were put back in `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot`, and `TestTheOffsetAfterAnAppendIsTheEnd` returned with its mark.
+The same reader checked both: the first is now stricter than it ever was, and the second is as it was.

@@ -86,8 +86,8 @@ type Report struct {
 	// Backups are those whose file data the stores keep, and LastBackup is the newest that is complete, or nil.
 	Backups    []BackupReport `json:"backups"`
 	LastBackup *BackupReport  `json:"last_backup"`
-	// BackupBytes is the file data that only backups need, all copies counted. It is too
-	// high for files that were patched in place, whose versions share blocks at the stores.
+	// BackupBytes is the file data that only backups need, all copies counted. The stores
+	// are asked in the background, so it is an estimate for a moment after a change.
 	BackupBytes uint64 `json:"backup_bytes"`
 
 	Restores []RestoreReport `json:"restores"` // Rollbacks and clones that are under way.
@@ -468,6 +468,7 @@ func (s *survey) askTimeline(ctx context.Context) *placement.Map {
 	}
 	s.settled, s.OutAfterSeconds = a.reply.Settled, time.Duration(a.reply.OutAfterNanoseconds).Seconds()
 	s.noteRecovery(a.reply)
+	s.explainUnreachable(cluster, a.reply)
 	s.Erasure.ErasurePolicy = policyOf(cluster)
 	s.noteBackups(a.reply.Backups)
 	s.noteRestores(a.reply.Restores)

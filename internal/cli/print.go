@@ -3,10 +3,10 @@ package cli
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
-	"os/user"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -15,6 +15,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/process/users"
 )
 
 // What all commands share in talking to people and to scripts.
@@ -74,12 +76,9 @@ func invocation() string {
 	return quote(os.Args[0])
 }
 
-func userName(uid uint32) string {
-	if known, err := user.LookupId(fmt.Sprint(uid)); err == nil {
-		return known.Username
-	}
-	return fmt.Sprint(uid)
-}
+var userName = users.Names{}.Of
+
+var errDeclined = errors.New("not confirmed; answer y, or pass --yes")
 
 func confirm(cmd *cobra.Command, question string) bool {
 	cancelNotice(cmd)

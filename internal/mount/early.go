@@ -8,6 +8,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/device"
+	"github.com/realmfs/realmfs/internal/mount/kernelcache"
 )
 
 // lobby holds requests back until the file system has a client, so that a machine can
@@ -26,6 +27,12 @@ func (l *lobby) admit(connection Connection) {
 	}
 	c.OnFlush(l.saveMappedWrites)
 	c.OnRolledBack(l.failTasksWriting)
+	if l.wantsKernelCache && c.TrustsClocks() {
+		l.kept = kernelcache.New(cachingKernel{l.fileSystem})
+		c.OnRecall(l.kept.Recall)
+	} else if l.wantsKernelCache {
+		l.log.Warn("the kernel's cache stays off, since this mount has been told to rely on no clock")
+	}
 	close(l.open)
 }
 
@@ -84,6 +91,10 @@ func (l *lobby) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string
 
 func (l *lobby) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return l.after(&in.InHeader, func() fuse.Status { return l.fileSystem.OpenDir(interrupt, in, out) })
+}
+
+func (l *lobby) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
+	return l.after(&in.InHeader, func() fuse.Status { return l.fileSystem.Tmpfile(interrupt, in, out) })
 }
 
 func (l *lobby) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {

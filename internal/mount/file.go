@@ -14,6 +14,10 @@ import (
 // openFlags are those that the client heeds.
 const openFlags = syscall.O_ACCMODE | syscall.O_TRUNC
 
+// noReadAhead is how a program asks for just what it reads, since FUSE does not pass posix_fadvise on.
+// O_DIRECT alone does not, because programs that stream use it.
+const noReadAhead = syscall.O_DIRECT | syscall.O_RSYNC
+
 // opened hands a file to the kernel.
 func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) error {
 	attr, err := file.Stat(r.ctx, client.Recent)
@@ -104,7 +108,8 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 
 // Fallocate reserves nothing, because every write takes new space anyway.
 func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
-	if in.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0 {
+	const zeroing = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
+	if in.Mode&^(zeroing|unix.FALLOC_FL_KEEP_SIZE) != 0 {
 		return fuse.ENOTSUP
 	}
 	r := f.begin(interrupt, &in.InHeader)
@@ -115,6 +120,9 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 	}
 	if in.Uid != 0 { // The kernel has no flag for this.
 		r.dropPrivileges()
+	}
+	if in.Mode&zeroing != 0 {
+		return r.status(r.punch(in))
 	}
 	r.node.pages.BeginChange()
 	err := f.files.get(in.Fh).Extend(r.ctx, in.Offset+in.Length)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"syscall"
 	"time"
@@ -63,7 +64,11 @@ func (r *request) open(in *fuse.OpenIn, out *fuse.OpenOut) error {
 	if in.Flags&syscall.O_TRUNC == 0 { // A truncation may wait for other writers, and must then see what they did.
 		ctx = r.checkedContext()
 	}
-	file, err := r.client.OpenNode(ctx, r.node.ID, client.OpenOptions{Flags: int(in.Flags) & openFlags})
+	admitAppends := r.excludeAppends(in.Flags)
+	file, err := r.client.OpenNode(ctx, r.node.ID, client.OpenOptions{
+		Flags: int(in.Flags) & openFlags, Caller: new(uint64(in.Pid)), NoReadAhead: in.Flags&noReadAhead == noReadAhead,
+	})
+	admitAppends()
 	if err != nil {
 		return err
 	}
@@ -85,6 +90,7 @@ func (r *request) endOpen(err error) fuse.Status {
 	}
 	if status == fuse.Status(syscall.ESTALE) {
 		r.reopens.add(r.caller.Pid)
+		return r.stale()
 	} else if r.caller.Pid != 0 { // All callers in another pid namespace have this number.
 		r.reopens.remove(r.caller.Pid)
 	}
@@ -95,12 +101,41 @@ func (r *request) endOpen(err error) fuse.Status {
 func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	if r.waitsUnlocked {
+		return r.endOpen(errWalkAgain)
+	}
 	at := place{Dir: r.node, Name: name}
 	r.dropPrivilegesAtOpen(in.OpenFlags)
+	r.beganWithLookupOf(at)
 	file, err := r.create(at, in)
 	if err != nil {
 		return r.endOpen(err)
 	}
+	return r.created(at, file, in, out)
+}
+
+// Tmpfile is an open with O_TMPFILE.
+func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
+	r := f.begin(interrupt, &in.InHeader)
+	defer r.end()
+	if status := r.checkWay(r.node); !status.Ok() { // No lookup in this directory has come first.
+		return status
+	}
+	file, err := f.client.CreateUnnamed(r.ctx, r.node.ID, client.OpenOptions{
+		Flags: int(in.Flags) & syscall.O_ACCMODE, Mode: in.Mode & 0o7777, Umask: in.Umask, UID: in.Uid, GID: in.Gid,
+	})
+	if err != nil {
+		return r.status(err)
+	}
+	// The table enters a node only under a name, so this one gets an impossible name for a moment.
+	at := place{Dir: r.node, Name: fmt.Sprint("/", file.Node().Ino)}
+	defer func() { f.table.Move(f.table.Dentry(at), place{}) }()
+	return r.created(at, file, in, out)
+}
+
+// created gives the kernel a node and a handle in one answer.
+func (r *request) created(at place, file *client.File, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
+	f := r.fileSystem
 	attr, err := file.Stat(r.ctx, client.Recent)
 	if err != nil {
 		_ = file.Close(f.ctx) // The first error is the one to tell.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,7 @@ type Target struct {
 	Revive func(context.Context) error
 	// Extra connects more clients, which set large scenarios up faster than mounts.
 	Extra func(ctx context.Context, count int) (clients []FS, disconnect func() error, err error)
+	Crowd Crowd
 }
 
 // A run is one scenario in progress. Its phases follow one another.
@@ -52,6 +54,7 @@ type run struct {
 	stock    shelf // What a scenario has made for its own ends.
 
 	requests map[int]requestCounter // By client, where the kernel counts them.
+	devices  devices
 	recorder *recorder
 	result   *Result
 	ended    chan error
@@ -88,8 +91,13 @@ func Run(ctx context.Context, target Target, config Config) (*Result, error) {
 	if r.clients == 0 {
 		return nil, errors.New("there is no client to measure")
 	}
+	r.devices = devicesOf(target.Clients)
 	r.config.Count = int(math.Ceil(float64(config.Count) * config.Scale))
 	r.result.Sequential = s.traits&sequential != 0
+	if s.traits&crowded != 0 {
+		r.clients = min(r.clients, bystanders)
+		r.savers = r.clients
+	}
 	if s.traits&oneSaver != 0 {
 		r.savers = 1
 	}
@@ -103,8 +111,8 @@ func Run(ctx context.Context, target Target, config Config) (*Result, error) {
 	if err = <-r.ended; errors.Is(err, errStuck) {
 		return nil, err
 	}
-	r.result.Checked, r.result.Wrong, r.result.Failed = r.recorder.checked.Load(), r.recorder.wrong, r.recorder.failed
-	r.result.Problems = r.recorder.problems
+	r.result.Checked, r.result.Wrong, r.result.Failed = r.recorder.checked.Load(), r.recorder.wrong.count, r.recorder.failed.count
+	r.result.Problems = slices.Concat(r.recorder.wrong.first, r.recorder.failed.first)
 	return r.result, err
 }
 

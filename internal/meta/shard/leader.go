@@ -61,6 +61,9 @@ type leader struct {
 	accounts   accounts
 	coder      *coding.Coder
 
+	backupCount  atomic.Pointer[backupCount]
+	backupsAsked atomic.Bool
+
 	preparedTicks map[*pb.Prepared]int // Only abortStalled uses this.
 	firstOrphan   kv.Key               // None comes before it. Only reap uses this.
 
@@ -77,7 +80,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	}
 	l.readLeases, l.ahead.changes = readlease.New(term), map[uint64][]*readlease.Change{}
 	l.coder = coding.New(s.machine.id, codingHost{l}, s.router.Node, s.log)
-	l.accounts.book, l.accounts.wake = quota.NewBook(term), make(chan struct{}, 1)
+	l.accounts.book, l.accounts.urgent, l.accounts.uncounted = quota.NewBook(term), make(chan struct{}, 1), make(chan struct{}, 1)
 	s.group.View(func(state pebble.Reader) {
 		l.inheritTerms(state)
 		l.position.Store(s.machine.totals.Position)
@@ -100,6 +103,8 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	l.tasks.Go(func() { l.everyTick(l.removeMarks, l.sweepReadLeases) })
 	l.tasks.Go(func() { l.everyTick(l.sweep) })
 	l.tasks.Go(l.keepCounting)
+	l.tasks.Go(l.keepReporting)
+	l.tasks.Go(l.keepCountingBackups)
 	l.tasks.Go(func() { l.coder.Run(ctx) })
 	l.everyTick(l.reap)
 	l.tasks.Wait()
@@ -240,7 +245,7 @@ func (l *leader) reapAll(doomed []*pb.ShardCommand_Orphan) error {
 			for ; len(doomed) > 0; doomed = doomed[1:] {
 				ino := realm.Ino(doomed[0].Ino)
 				_, leased := l.machine.leases[ino]
-				if !leased && kv.Get[pb.Remains](state, l.machine.keys.orphans.Uint(doomed[0].Since).Uint(uint64(ino))) != nil {
+				if !leased && !l.machine.isBeingLinked(ino) && kv.Get[pb.Remains](state, l.machine.keys.orphans.Uint(doomed[0].Since).Uint(uint64(ino))) != nil {
 					return
 				}
 				l.guests.forget(ino)

@@ -186,6 +186,9 @@ func objects(r records.Reader, file *pb.Inode, first uint64, count uint32, at re
 }
 
 func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *pb.LookupReply, err error) {
+	if reply = l.lookupInTerm(ctx, request); reply != nil {
+		return reply, nil
+	}
 	reply = &pb.LookupReply{}
 	dir, at := request.Place.GetDir(), realm.Position(request.Snapshot)
 	asksFor := func(name []byte) bool {
@@ -567,7 +570,7 @@ func (l *leader) status(ctx context.Context, _ *pb.ShardStatusRequest) (status *
 			Leases: uint64(len(m.leases)), Undecided: uint64(len(m.prepared)), ReadLeases: uint64(l.readLeases.Held()),
 		}
 		status.TrimBacklog += uint64(len(m.cut) + len(m.ended))
-		status.BackupBytes = r.BackupBytes()
+		status.BackupBytes = l.backupBytes(r.BackupBytes())
 		status.TrimBacklog += r.UnderExpiredBackups()
 		for _, marked := range m.marks {
 			status.Leases += uint64(len(marked))

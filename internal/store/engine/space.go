@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"crypto/rand"
 	"errors"
+	"io"
 	"io/fs"
 	"sync"
 	"syscall"
@@ -172,6 +174,14 @@ func (s *space) judgeFull() bool {
 	return s.full
 }
 
+// nearlyFull reports whether less than one more margin is left for new writes. Compaction then
+// frees all that it can, while it still has time to give way to clients.
+func (s *space) nearlyFull() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.free()-s.reserve() < 2*s.margin()
+}
+
 func (s *space) stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -235,8 +245,21 @@ func (e *Engine) setAside(name string, want int64, grow, shrink bool) {
 	// Without it the store still works, and may have to wait for others to make room.
 	if file, err := e.config.FS.OpenReadWrite(e.path(name), vfs.WriteCategoryUnspecified); err == nil {
 		_ = file.Preallocate(0, want)
+		fillIfUnreserved(file, want)
 		_ = file.Close()
 	}
+}
+
+// fillIfUnreserved is for a file system whose fallocate reserves nothing, such as ZFS. The bytes are random, since it may compress.
+func fillIfUnreserved(file vfs.File, size int64) {
+	info, err := file.Stat()
+	if err != nil {
+		return
+	}
+	if stat, known := info.Sys().(*syscall.Stat_t); !known || stat.Blocks*512 >= size {
+		return
+	}
+	_, _ = io.CopyN(io.NewOffsetWriter(file, info.Size()), rand.Reader, size-info.Size()) // A part helps too.
 }
 
 // ranOut gives up the ballast, and reports whether there was any.

@@ -3,59 +3,13 @@
 package mounts
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"os"
-	"syscall"
 	"testing"
-	"time"
 
 	"github.com/realmfs/realmfs/internal/lab/known"
-	"github.com/realmfs/realmfs/internal/lab/labtest"
-	"github.com/realmfs/realmfs/internal/local"
 )
-
-func TestCachedReadsOfShrinkingFiles(t *testing.T) {
-	t.Run("saves", func(t *testing.T) {
-		known.RacyBug(t, "check-read-beside-overwrite-gives-zeros", func(t *testing.T) {
-			playAll(t, scenario{"sendfile", func(t *testing.T, d dirs) { testReadsBesideSaves(t, d, sendAll) }})
-		})
-	})
-	t.Run("appends", func(t *testing.T) {
-		known.RacyBug(t, "check-read-beside-overwrite-gives-zeros", func(t *testing.T) {
-			playAll(t, scenario{"sendfile", func(t *testing.T, d dirs) {
-				write(t, d.a+"/log", "x")
-				log, reading := open(t, d.a+"/log", os.O_WRONLY|os.O_APPEND), withoutZeros(sendUnlessStale, d.a+"/log")
-				save := func(i int) error { return os.WriteFile(d.b+"/log", bytes.Repeat([]byte("x"), 100+i%2*30000), 0o644) }
-				beside(t, repeat(3*time.Second, save), reading, reading, func() error {
-					_, err := log.WriteString("x")
-					return err
-				})
-			}})
-		})
-	})
-	t.Run("truncations", func(t *testing.T) {
-		known.RacyBug(t, "check-read-beside-overwrite-gives-zeros", func(t *testing.T) {
-			playAll(t, scenario{"sendfile", func(t *testing.T, d dirs) { testReadsBesideTruncations(t, d, sendAll) }})
-		})
-	})
-}
-
-func TestAnAppendAndACopyOfAnEmptiedLogDoNotWaitForEachOther(t *testing.T) {
-	known.RacyBug(t, "append-and-copy-wait-for-each-other", func(t *testing.T) {
-		playAll(t, scenario{"sendfile", func(t *testing.T, d dirs) {
-			log := open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY|os.O_APPEND)
-			beside(t, repeat(5*time.Second, func(int) error { return os.WriteFile(d.a+"/log", nil, 0o644) }), func() error {
-				_, err := sendAll(d.a + "/log")
-				return err
-			}, func() error {
-				_, err := log.WriteString("x")
-				return err
-			})
-		}})
-	})
-}
 
 // A handle that is opened before the mapping is in use is direct, and its mmap drops all pages.
 func TestAReadIntoAMappingStaysBesideAnotherMmap(t *testing.T) {
@@ -63,51 +17,6 @@ func TestAReadIntoAMappingStaysBesideAnotherMmap(t *testing.T) {
 		playAll(t, scenario{"mmap", func(t *testing.T, d dirs) {
 			early := open(t, d.a+"/copy", os.O_CREATE|os.O_RDWR)
 			testReadIntoMapping(t, d, func(string) error { return mapBriefly(early) })
-		}})
-	})
-}
-
-// The write stalls when the kernel has copied its first page, and has sent no request yet. This needs userfaultfd.
-func TestAWriteBackSavesNoPartOfAWriteThatIsBeingCopied(t *testing.T) {
-	known.RacyBug(t, "write-back-saves-part-of-a-waiting-write", func(t *testing.T) {
-		playAll(t, scenario{"stalled", func(t *testing.T, d dirs) {
-			page := os.Getpagesize()
-			check(t, os.WriteFile(d.a+"/mapped", make([]byte, 2*page), 0o644))
-			file := open(t, d.a+"/mapped", os.O_RDWR|os.O_SYNC)
-			mapShared(t, file, 2*page)[0] = 1
-			source, play := stallingWrite(t)
-			play(func() error {
-				_, err := file.WriteAt(source[len(source)/2-page:][:2*page], 0)
-				return err
-			}, func() error { return os.Mkdir(d.a+"/.snap/during", 0o755) })
-			if found := bytes.Count([]byte(read(t, d.b+"/.snap/during/mapped")), []byte("x")); found > 0 {
-				t.Fatalf("a snapshot holds %d bytes of a write that is under way", found)
-			}
-		}})
-	})
-}
-
-// Without userfaultfd it cannot be set up, so it is marked as racy.
-func TestAWriteWithRWFDSYNCIsWhole(t *testing.T) {
-	known.RacyBug(t, "mount-write-cut-in-half", func(t *testing.T) {
-		playAll(t, scenario{"stalled", func(t *testing.T, d dirs) {
-			if size := sizeDuringSynchronousWrite(t, d); size != 0 {
-				t.Fatalf("a snapshot holds %d bytes of a write that is under way", size)
-			}
-		}})
-	})
-}
-
-func TestTheOffsetAfterAnAppendIsTheEnd(t *testing.T) {
-	known.Bug(t, "mount-append-goes-to-wrong-place", func(t *testing.T) {
-		playAll(t, scenario{"offset", func(t *testing.T, d dirs) {
-			file := afterAnotherMountsAppend(t, d, os.O_APPEND)
-			_, err := file.WriteString("third")
-			offset, seekErr := file.Seek(0, io.SeekCurrent)
-			check(t, errors.Join(err, seekErr))
-			if want := len("first second third"); offset != int64(want) {
-				t.Fatalf("the offset is %d, in a file of %d bytes", offset, want)
-			}
 		}})
 	})
 }
@@ -125,56 +34,16 @@ func TestGetcwdSeesAnotherMountsMove(t *testing.T) {
 	})
 }
 
-// Only older kernels show it. See scripts/old-kernel.
-func TestAMountThatDiesWithItsGuardFreesItsCallers(t *testing.T) {
-	known.RacyBug(t, "mount-callers-hang-without-the-guard", func(t *testing.T) {
-		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
-		killGuard(t, cluster)
-		testKillDuringNotify(t, cluster)
-	})
-}
-
-// sendUnlessStale allows the error that a page gives if an append needs it, and would uncover its padding.
-func sendUnlessStale(path string) ([]byte, error) {
-	data, err := sendAll(path)
-	if errors.Is(err, syscall.ESTALE) {
-		return nil, nil
-	}
-	return data, err
-}
-
-// sendAll reads a file through the kernel's pages.
-func sendAll(path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return send(file)
-}
-
-// The change keeps the shot locked while it waits, and the kernel has not yet looked up the shot's .snap.
-func TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot(t *testing.T) {
-	known.RacyBug(t, "change-waits-for-a-mapped-files-writer", func(t *testing.T) {
-		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
-		shot := cluster.MountPath(0) + "/shot"
-		check(t, os.Mkdir(shot, 0o755))
-		write(t, shot+"/frame", "..")
-		memory := mapShared(t, open(t, shot+"/frame", os.O_RDWR), page)
-		writeAt(t, open(t, cluster.MountPath(1)+"/shot/frame", os.O_WRONLY), 1, ".")
-		check(t, cluster.Pause(secondMount))
-		memory[0] = 'x'
-		together(t, func() error { return os.Mkdir(shot+"/done", 0o755) }, func() error {
-			time.Sleep(8 * time.Second)
-			return cluster.Resume(secondMount)
-		}, func() error {
-			time.Sleep(time.Second) // If the change does not wait by then, the test only shows less.
-			began := time.Now()
-			err := os.Mkdir(shot+"/.snap/during", 0o755)
-			if took := time.Since(began); took > 5*time.Second {
-				t.Errorf("the snapshot took %v", took)
+func TestTheOffsetAfterAnAppendIsTheEnd(t *testing.T) {
+	known.Bug(t, "mount-append-goes-to-wrong-place", func(t *testing.T) {
+		playAll(t, scenario{"offset", func(t *testing.T, d dirs) {
+			file := afterAnotherMountsAppend(t, d, os.O_APPEND)
+			_, err := file.WriteString("third")
+			offset, seekErr := file.Seek(0, io.SeekCurrent)
+			check(t, errors.Join(err, seekErr))
+			if want := len("first second third"); offset != int64(want) {
+				t.Fatalf("the offset is %d, in a file of %d bytes", offset, want)
 			}
-			return err
-		})
+		}})
 	})
 }

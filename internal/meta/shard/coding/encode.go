@@ -21,7 +21,7 @@ const (
 	// A shard has one stripe under way for each storesPerStripe stores, within these bounds.
 	storesPerStripe, minUnderWay, maxUnderWay = 16, 2, 64
 	// While clients write, a stripe is followed by a rest that is busyRest times as long as it took.
-	busyRest, maxBusyRest = 11, 2 * time.Second
+	busyRest, maxBusyRest = 23, 3 * time.Second
 	// encodeLimit ends the wait for a store that is paused or cut off.
 	encodeLimit = 30 * time.Second
 	// After maxFailures stripes in a row have failed, the rest of a window is left to the next pass.
@@ -81,6 +81,7 @@ func (p *pass) code(ctx context.Context, stripes [][]*pb.Stripe_Entry) {
 				return err
 			}
 			failures.Store(0)
+			p.busy.Store(encoded.Busy)
 			coded.Add(sum(encoded.Stripe.Entries))
 			if p.addLeft(-sum(encoded.Stripe.Entries)); encoded.Busy && !p.urgent {
 				_ = wire.Sleep(ctx, min(busyRest*took, maxBusyRest))
@@ -113,7 +114,7 @@ func (p *pass) encode(ctx context.Context, cluster *placement.Map, set placement
 	ctx, cancel := context.WithTimeout(ctx, encodeLimit)
 	defer cancel()
 	encoder := cluster.Store(set[stripe.Rotation].Members[0])
-	return wire.Encode.Call(ctx, p.node, encoder.Address, &pb.EncodeRequest{Stripe: stripe, MapPosition: uint64(cluster.Position), Urgent: p.urgent})
+	return wire.Encode.Call(ctx, p.node, encoder.Address, &pb.EncodeRequest{Stripe: stripe, MapPosition: uint64(cluster.Position), Urgent: p.urgent, Busy: p.busy.Load()})
 }
 
 // setChooser remembers which sets can take stripes under one map.
