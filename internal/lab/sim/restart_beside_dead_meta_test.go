@@ -2,10 +2,14 @@ package sim
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 )
 
 // upsetBesideALostMeta has meta0 lose its disk, with a spare up. Ten seconds later the other two are disturbed,
@@ -79,5 +83,59 @@ func TestAfterAPowerCutBesideALostMetaStatusAdvisesAnEmptyOne(t *testing.T) {
 		if recovery := w.status().Recovery; recovery != nil {
 			t.Errorf("that has ended every session: %+v", recovery)
 		}
+	})
+}
+
+// Meta0 is dead, and meta1 and meta2 work with three new stores. Those stores and meta2 are cut off and keep running, while
+// an operator forces meta0 and meta1 on disks that know none of the new stores. Later meta1 returns to meta2 on the disk that it had.
+// The five see exactly what they would after a plain restart of meta1, so no rule may let them serve.
+func TestARestartBesideALostMetaLooksLikeAnUndoneRecovery(t *testing.T) {
+	t.Parallel()
+	inWarehouse(t, Options{Shards: 1, Stores: 3}, func(w *warehouse) {
+		setApart := func(names ...string) {
+			w.Net.SetHook(func(call simnet.Call) simnet.Fate {
+				return simnet.Fate{DropRequest: slices.Contains(names, call.From) != slices.Contains(names, call.To)}
+			})
+		}
+		early, firstStores := w.backUp(0), w.Stores
+		for range 3 {
+			w.addStore()
+		}
+		time.Sleep(10 * time.Second)
+		for _, server := range append([]*Server{w.Metas[0]}, firstStores...) {
+			server.Kill()
+		}
+		time.Sleep(20 * time.Second)
+		w.Metas[1].Kill()
+		latest := w.Metas[1].Disk().Copy()
+
+		abandoned := []string{"meta2", "store3", "store4", "store5"}
+		setApart(abandoned...)
+		w.Metas[0].SwapDisk(early.disks[0])
+		w.Metas[1].SwapDisk(early.disks[1])
+		for _, server := range append([]*Server{w.Metas[0], w.Metas[1]}, firstStores...) {
+			server.Start()
+		}
+		w.await(time.Minute, func(ctx context.Context) error {
+			_, err := admin.ForceRecovery(ctx, w.Net.Node("operator"), "meta1", true)
+			return err
+		})
+		_, err := w.awaitRecovery(w.ctx)
+		w.must(err)
+		w.must(w.Connect("saver").FS().Mkdir(w.ctx, "/confirmed", 0o755))
+
+		w.Metas[1].SwapDisk(latest)
+		setApart(append(abandoned, "meta1", "viewer", "operator")...)
+		w.Metas[1].Start()
+		limited, cancel := context.WithTimeout(w.ctx, 30*time.Second)
+		defer cancel()
+		if viewer, err := w.Dial(limited, "viewer"); err == nil {
+			_, err := viewer.FS().Stat(limited, "/confirmed")
+			t.Fatalf("the ended era is served, and a confirmed directory gives: %v", err)
+		} else if !errors.Is(limited.Err(), context.DeadlineExceeded) {
+			t.Fatal(err)
+		}
+		w.wantTrouble("is recovering, and awaits an answer from meta0")
+		w.Net.SetHook(nil)
 	})
 }
