@@ -1,7 +1,6 @@
 # With one meta gone, a mere restart of another stops the cluster until an operator forces it
 
-**State** A limit. The restart of one member is fixed, by [pledges](pledges.md). If both are down at once they must wait, by the first argument below, and `status` advises an empty third.
-The rest of this entry is from before that fix.
+**State** A limit. Two fixes were made and undone, because each could lose confirmed changes. The entry on [pledges](pledges.md) has the second, and the argument that none is safe.
 
 **Kind** Hang. Nothing confirmed is lost by the wait itself.
 
@@ -26,11 +25,11 @@ The attempt did nothing for a crash, or a power cut of the other two, and no fix
 
 In all these cases `force-recovery` loses nothing if the two disks are the latest. A crew of five has none of these problems.
 
-**Test** `TestRestartBesideALostMetaNeedsNoOperator` in `internal/lab/sim` now passes, and `TestAfterAPowerCutBesideALostMetaStatusAdvisesAnEmptyOne` pins the limit. `TestNoOperatorIsNeededIfALostMetaComesBack` has the four controls.
+**Test** `TestARestartBesideALostMetaWaitsForAnEmptyOne` in `internal/lab/sim` pins the wait, the advice that `status` now gives, and that following it loses nothing. `TestNoOperatorIsNeededIfALostMetaComesBack` has the four controls.
 
 **Cost** None.
 
-**Known issue** With one meta of three dead, the crew waits if both others are down at once, since nothing tells their disks from old copies. Start an empty meta at the dead one's address, or run five.
+**Known issue** With one meta of three dead, a restart of another stops the crew, since nothing tells its disk from an old copy. Start an empty meta at the dead one's address, as `status` says: nothing is lost, and no mount is fenced. Five metas need no such help.
 
 **Attack** A second reader read the attempt against old and empty disks, runs in between, late, repeated and relayed polls, votes, new groups and moved seats, and it held in all of those. A forced recovery broke it.
 The two arguments about crashes hold as long as no disk and no clock is trusted. The first is a proof. The second shows a choice between two stops, and not that no other design exists.

@@ -1008,13 +1008,6 @@ Somebody who wrote none of them read these changes, and `verdicts.go` and `judge
 - `realmfs torture` has the new rounds `upgrade` and `upgrade-kills`, which are played only when named, and the judge has the alarm "upgrade" for them. No older round, rule or limit has changed.
 - The test of roles admits `UpgradeStatus` for supervisors, and `FinishUpgrade` for administrators. The hostile client can now fill an `int32`, since `OpenSession` has one.
 
-## Pledges
-
-- `TestRestartBesideALostMetaNeedsNoOperator` has lost its mark, and is otherwise unchanged.
-- `TestPowerCutBesideALostMetaNeedsNoOperator` was expected to fail, and demanded what [cannot be safe](bug-raft-one-dead-one-restarted-waits.md). Its replacement pins the wait, the advice, and that following it loses nothing.
-- `TestPledges` adds a fault to the simulation, which no other test draws. `TestRandomFaultsWithPledges` is new. The older tests of package `replica` have no arbiters, and so make no pledges.
-- `TestARackWithAMetaCatchesUpFromTheLog` is new: a rack with the timeline's leader is away, its stores for five minutes and its meta for ten.
-- The round `upgrade-kills` now fences the sessions of the killed old mounts before it raises the floor. It had passed before, but waited 30 s for them.
 ## Holes and files without a name
 
 `TestHoles` and `TestHolesUnderFaults` are new: `TestModel` and `TestFaults` with punches, unnamed files and links to open files. They set `trial.punching`.
@@ -1085,3 +1078,10 @@ Two small changes had no entry, and weaken nothing. `TestOneViolationBreaksItsPr
 
 After that reading, the 5 s were put back in `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot`, and `TestTheOffsetAfterAnAppendIsTheEnd` returned with its mark.
 The same reader checked both: the first is now stricter than it ever was, and the second is as it was.
+
+## A restart beside a dead meta is a limit
+
+- `TestRestartBesideALostMetaNeedsNoOperator` and `TestPowerCutBesideALostMetaNeedsNoOperator` were expected to fail, and demanded what [cannot be safe](pledges.md#why-no-design-is-safe).
+  `TestARestartBesideALostMetaWaitsForAnEmptyOne` replaces both. It pins the wait, the advice, and that following the advice loses nothing.
+- `TestARestartBesideALostMetaLooksLikeAnUndoneRecovery` is new, and failed with pledges.
+- `TestARackWithAMetaCatchesUpFromTheLog` is new: a rack with the timeline's leader is away, its stores for five minutes and its meta for ten.

@@ -124,7 +124,7 @@ func (n *node) serve(ctx context.Context, founding *pb.Cluster) (err error) {
 	shards := shard.Serve(n.router, n.outage, n.Log)
 	n.host, err = replica.Open(replica.Config{
 		Node: endpoint, FS: n.FS, Dir: n.Dir, Self: n.Advertise, Founding: founding, Latest: n.router.Refresh, Contacts: n.Metas,
-		KeepLogBytes: n.KeepLogBytes, ReplaceAfter: n.ReplaceAfter, Restart: n.Restart, Arbiters: n.arbiters, Log: n.Log,
+		KeepLogBytes: n.KeepLogBytes, ReplaceAfter: n.ReplaceAfter, Restart: n.Restart, Log: n.Log,
 		Machine: func(group *replica.Group) replica.Machine {
 			if group.ID() == realm.Timeline {
 				return line.Attach(group)

@@ -187,7 +187,6 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 		return cmp.Or(witness.seen(timelineGroup), &pb.LogPoint{}), nil
 	})
 	dir.serveNote(s.node)
-	s.node.ServeToken()
 	s.node.Consult(config.Metas)
 	loops, ctx := errgroup.WithContext(ctx)
 	s.running = ctx

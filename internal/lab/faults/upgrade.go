@@ -95,9 +95,6 @@ func (p *play) upgradeWithKills() {
 	}, func(flags ...string) bool {
 		servers := p.Nodes(local.Meta, local.Store)
 		defer sleep(p.ctx, 2*time.Second)
-		if len(flags) > 0 && !p.await(p.ctx, upgrading, healLimit, p.fenceOldSessions) {
-			return false
-		}
 		defer p.begin("power cut of every server", "while an upgrade is finished", servers...)()
 		limited, cancel := context.WithTimeout(p.ctx, time.Duration(p.random.Int64N(int64(150*time.Millisecond))))
 		defer cancel()
@@ -110,17 +107,6 @@ func (p *play) upgradeWithKills() {
 		p.lanes.Wait()
 		return p.await(p.ctx, upgrading, healLimit, func(ctx context.Context) error { return p.command(ctx, finishing(flags)...) }) && p.heal(p.ctx)
 	})
-}
-
-// fenceOldSessions spares the 30 s for which the sessions of killed mounts hold the floor back.
-func (r *rig) fenceOldSessions(ctx context.Context) error {
-	list, err := askTimeline(ctx, r, wire.Sessions)
-	for _, state := range list.GetSessions() {
-		if !state.Stuck && wire.LevelOf(state.Session.Program) < level.Highest {
-			err = errors.Join(err, r.command(ctx, "clients", "fence", fmt.Sprint(state.Session.Id)))
-		}
-	}
-	return err
 }
 
 // crash kills a node, and half the time has a server lose what it had not synced.

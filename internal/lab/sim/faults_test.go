@@ -86,8 +86,6 @@ type farm struct {
 	reshelving bool
 	// With rebooting, stores are away for over a minute.
 	rebooting bool
-	// With pledging, metas restart while another of their crew is away.
-	pledging bool
 	// With crowded, there are twice as many renderers, and all share one mount.
 	crowded bool
 

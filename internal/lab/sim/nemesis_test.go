@@ -86,9 +86,6 @@ func (n *nemesis) run(ctx context.Context) {
 	if n.rebooting {
 		kinds = append(kinds, absences(n.random, len(kinds))...)
 	}
-	if n.pledging {
-		kinds = append(kinds, slices.Repeat([]faultKind{{"restart a meta beside an absent one", (*fault).restartBesideAbsence}}, (len(kinds)+1)/2)...)
-	}
 	for range 2 {
 		n.stir()
 		_ = wire.Sleep(ctx, 150*time.Millisecond)

@@ -13,7 +13,7 @@ import (
 )
 
 // upsetBesideALostMeta has meta0 lose its disk, with a spare up. Ten seconds later the other two are disturbed,
-// but keep their disks. The cases in which meta0's machine comes back are the control.
+// but keep their disks, and meta0's machine comes back.
 func upsetBesideALostMeta(t *testing.T, loss, upset string) {
 	directed(t, Options{Metas: 4, Joiners: 1, ReplaceAfter: time.Minute, HandOverLimit: 2 * time.Second}, func(ctx context.Context, c *Cluster, must func(error)) {
 		disk := c.Metas[0].Disk().Copy()
@@ -33,9 +33,7 @@ func upsetBesideALostMeta(t *testing.T, loss, upset string) {
 		}
 		c.Metas[1].Start()
 		c.Metas[2].Start()
-		if loss != "gone" {
-			c.Metas[0].Start()
-		}
+		c.Metas[0].Start()
 
 		limited, cancel := context.WithTimeout(ctx, 4*time.Minute)
 		defer cancel()
@@ -58,32 +56,30 @@ func TestNoOperatorIsNeededIfALostMetaComesBack(t *testing.T) {
 	}
 }
 
-func TestRestartBesideALostMetaNeedsNoOperator(t *testing.T) {
+// A meta that restarts cannot tell its disk from an old copy, so it must wait. An operator who can tell starts an empty third.
+func TestARestartBesideALostMetaWaitsForAnEmptyOne(t *testing.T) {
 	t.Parallel()
-	upsetBesideALostMeta(t, "gone", "one restarts cleanly")
-}
-
-// Two metas that both restart cannot tell their disks from old copies, so they must wait. An operator who can tell starts an empty third.
-func TestAfterAPowerCutBesideALostMetaStatusAdvisesAnEmptyOne(t *testing.T) {
-	t.Parallel()
-	inWarehouse(t, Options{Shards: 1}, func(w *warehouse) {
-		w.Metas[0].SwapDisk(simdisk.New(DiskCapacity))
-		time.Sleep(10 * time.Second)
-		w.must(frames(w.ctx, w.fs, "/after", 10))
-		w.Metas[1].CutPower(1)
-		w.Metas[2].CutPower(1)
-		w.Metas[1].Start()
-		w.Metas[2].Start()
-		time.Sleep(30 * time.Second)
-		w.wantTrouble("there is no leader of the timeline")
-		w.wantTrouble("start an empty meta node at meta0")
-		w.Metas[0].Start()
-		w.await(time.Minute, w.healthy)
-		w.must(holdsFrames(w.ctx, w.Connect("viewer").FS(), "/after", 10))
-		if recovery := w.status().Recovery; recovery != nil {
-			t.Errorf("that has ended every session: %+v", recovery)
-		}
-	})
+	for restarted := 1; restarted <= 2; restarted++ {
+		inWarehouse(t, Options{Shards: 1}, func(w *warehouse) {
+			w.Metas[0].SwapDisk(simdisk.New(DiskCapacity))
+			time.Sleep(10 * time.Second)
+			w.must(frames(w.ctx, w.fs, "/after", 10))
+			for _, server := range w.Metas[1:][:restarted] {
+				server.CutPower(1)
+				server.Start()
+			}
+			time.Sleep(time.Minute)
+			w.wantTrouble("there is no leader of the timeline")
+			w.wantTrouble("start an empty meta node at meta0")
+			w.Metas[0].Start()
+			w.await(time.Minute, w.healthy)
+			w.must(holdsFrames(w.ctx, w.Connect("viewer").FS(), "/after", 10))
+			w.must(frames(w.ctx, w.fs, "/later", 1))
+			if recovery := w.status().Recovery; recovery != nil {
+				t.Errorf("that has ended every session: %+v", recovery)
+			}
+		})
+	}
 }
 
 // Meta0 is dead, and meta1 and meta2 work with three new stores. Those stores and meta2 are cut off and keep running, while

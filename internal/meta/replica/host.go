@@ -14,7 +14,6 @@
 //     in Pebble yet: see writeback.go.
 //   - No member trusts the disk that it starts on (R15): see recovery.go. Nobody
 //     counts what an earlier run of a member promised: see link.go.
-//   - A member whose pledge holds works only with that pledge's keeper: see pledge.go.
 //   - A node that has lost its seat counts no more, even unawares: see seat.go.
 //   - A seat's data outlasts its occupant, and a drain passes it on whole: see drain_target.go.
 //   - Rot is not taken for a torn write (stamp.go), and is looked for (repair.go).
@@ -89,8 +88,6 @@ type Config struct {
 	Latest func(context.Context) (*pb.Cluster, error)
 	// Contacts are meta nodes that may know the roster while the timeline is down.
 	Contacts []string
-	// Arbiters lists nodes that serve wire.Token, for a pledge to a keeper, the best first. If it is nil, the member makes no pledges.
-	Arbiters func(ctx context.Context, keeper string) []string
 	// Machine makes what a group replicates, and may call the group's OnLead. It
 	// is called as the node comes to host the group, and must not wait.
 	Machine func(*Group) Machine
@@ -147,7 +144,6 @@ type Host struct {
 	pause   atomic.Int64 // Until the next tick.
 
 	newEra     chan struct{}           // Says that somebody spoke of an era that leaves this member out.
-	bound      chan struct{}           // Wakes tendPledges.
 	succession chan struct{}           // Wakes tendSuccession.
 	ahead      atomic.Pointer[pb.Seat] // What this spare is to copy.
 	copied     atomic.Uint64           // The tenure that it has copied.
@@ -160,7 +156,6 @@ type Host struct {
 	// The rest belongs to the loop.
 	groups      []*Group // In the crew's order.
 	links       []*link  // To the other members.
-	bond        *bond    // Nil unless it works with only one of them.
 	running     bool
 	draining    uint64   // The set of members that are being drained.
 	outvotedIn  []uint32 // The groups that it must not lead, as of the last tick.
@@ -211,9 +206,6 @@ func Open(config Config) (*Host, error) {
 	Scrub.Handle(config.Node, h.scrubNow)
 	sendBatch.Handle(config.Node, h.receiveBatch)
 	sendPoll.Handle(config.Node, h.answerPoll)
-	givePledge.Handle(config.Node, h.takePledge)
-	withdrawPledge.Handle(config.Node, h.dropPledge)
-	wire.VoidPledges.Handle(config.Node, h.dropAllPledges)
 	sendChunk.Handle(config.Node, h.receiveChunk)
 	sendReplay.Handle(config.Node, h.receiveReplay)
 	askLegacy.Handle(config.Node, h.answerLegacy)
@@ -241,7 +233,6 @@ func open(config Config, w *watchdog) (*Host, error) {
 		rotten:    make(chan struct{}),
 
 		newEra:     make(chan struct{}, 1),
-		bound:      make(chan struct{}, 1),
 		succession: make(chan struct{}, 1),
 	}
 	h.scrubTurn <- struct{}{}
@@ -299,9 +290,6 @@ func (h *Host) Run(ctx context.Context) error {
 		h.workers.Go(h.recoverGroups)
 		h.workers.Go(h.watchEras)
 		h.workers.Go(h.keepComparing)
-	}
-	if h.seats == wire.PledgingSeats && h.config.Arbiters != nil {
-		h.workers.Go(h.tendPledges)
 	}
 	for _, g := range h.groups {
 		h.workers.Go(g.applyCommitted)

@@ -44,7 +44,6 @@ type link struct {
 	peer    member
 	address string
 	tenure  uint64
-	kept    keptPledge
 
 	outbox  []*pb.RaftMessage
 	urgency urgency           // Of the outbox.
@@ -281,7 +280,7 @@ func (h *Host) takeBatch(l *link, batch *pb.RaftBatch) {
 		h.shakeHands(l, batch)
 	}
 	// The era may have ended while the batch waited.
-	if h.shuns(l.tenure) || batch.Echo != h.challenge || !sameEra(batch.Era, h.identity().Era) {
+	if batch.Echo != h.challenge || !sameEra(batch.Era, h.identity().Era) {
 		return
 	}
 	l.heard, l.limps, l.stalls, l.outvoted = h.ticks, batch.Limps, batch.Stalls, batch.Outvoted

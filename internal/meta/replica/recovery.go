@@ -42,7 +42,6 @@ type poll struct {
 	cluster uint64          // 0 if neither this member nor any that replied has joined the crew.
 	replies []*pb.PollReply // From members of that cluster, or of none yet.
 	trusted uint64          // The members that suffice, if this poll told them that recovery is forced.
-	pledged bool            // The only reply is enough, since it is from the keeper of a pledge.
 	heard   uint64          // The set of those, and this member.
 	silent  []string        // The others, each with the reason.
 	foreign []error         // Of those that belong elsewhere.
@@ -84,7 +83,6 @@ func (h *Host) recoverOnce() (done bool, err error) {
 	if h.self == 0 && len(h.unrestored(p)) == 0 {
 		return false, h.beginRestoredEra(p)
 	}
-	p.pledged = h.holdsPledge(p)
 	if awaits := h.awaited(p); awaits != "" {
 		return false, h.post(h.life, func() { h.noteAwaits(awaits) })
 	}
@@ -100,9 +98,6 @@ func (h *Host) recoverOnce() (done bool, err error) {
 		return false, err
 	}
 	h.announce(h.identity().Cluster)
-	if !p.pledged && !h.withdrawPledges(p) {
-		return false, nil
-	}
 	return false, h.post(h.life, func() { h.adopt(p) })
 }
 
@@ -245,15 +240,14 @@ func (h *Host) awaited(p *poll) string {
 	if p.own.Blank {
 		blank++
 	}
-	if len(p.silent) == 1 && blank == 0 && p.own.Cluster != 0 && len(p.replies) == h.seats-2 { // That ends no session.
-		override = "and all the others have their latest disks, start an empty meta node at " + h.address(member(bits.TrailingZeros64(^p.heard))) + "; otherwise " + override
+	if len(p.silent) == 1 && blank == 0 && p.own.Cluster != 0 && len(p.replies) == h.seats-2 { // Unlike force, this remedy ends no session.
+		absent := h.address(member(bits.TrailingZeros64(^p.heard)))
+		override = "and all the others have their latest disks, start an empty meta node at " + absent + "; otherwise " + override
 	}
 	silent := strings.Join(p.silent, "; ")
 	switch trusted := p.trusted; {
 	case awaitsEra(p.own):
 		return h.awaitedAfterRestore(p)
-	case p.pledged:
-		return ""
 	case p.cluster == 0 && silent != "":
 		return "an answer from " + silent + ". A crew is founded only when all its meta nodes are up and empty: start them all"
 	case p.cluster == 0 && h.founded():
@@ -333,9 +327,6 @@ func (h *Host) noteAwaits(awaits string) {
 // adopt takes each group's floor, and at first its term, from a sufficient poll.
 func (h *Host) adopt(p *poll) {
 	h.awaits = ""
-	if p.pledged && !h.started {
-		h.inheritPledge(p)
-	}
 	for i, g := range h.groups {
 		var term uint64
 		g.floor = entryID{}
@@ -422,41 +413,26 @@ func (h *Host) answerPoll(ctx context.Context, request *pb.PollRequest) (*pb.Pol
 	var reply *pb.PollReply
 	err := h.disk.changeIdentity(func(id *pb.MetaIdentity) (err error) {
 		reply, err = inLoop(ctx, h, func() *pb.PollReply { return h.describe(from, request.Run) })
-		if err == nil && reply == nil {
-			return wire.Unavailable("it must first take back a pledge, at the crew's third meta node or at a store; if those are gone for good, restart it")
-		}
 		if err == nil && request.Forcing {
 			// It is on the disk before the answer leaves, so a restart does not cost this disk its place.
 			id.OfferedBy, reply.Identity.OfferedBy = h.run, h.run
 		}
 		return err
 	})
-	if err == nil && reply.Pledge != nil {
-		reply.KnowsLatestRoster = h.knowsLatestRoster(ctx, reply.Identity.Roster.Version)
-	}
 	return reply, err
 }
 
-// describe returns nil while this member is bound to another than the asker.
 func (h *Host) describe(asker member, run uint64) *pb.PollReply {
-	l := h.linkTo(asker)
-	if h.shuns(l.tenure) {
-		return nil
-	}
 	if h.askers[asker] != run {
-		h.askers[asker], l.kept.token = run, 0
+		h.askers[asker] = run
 		h.polls++
 		h.forgetPromises()
 	}
-	reply := &pb.PollReply{Identity: proto.CloneOf(h.identity()), SetAside: h.hasSetDataAside(), Groups: h.describeGroups(), Pledge: l.kept.pledge}
+	reply := &pb.PollReply{Identity: proto.CloneOf(h.identity()), SetAside: h.hasSetDataAside()}
 	reply.Identity.Blank = reply.Identity.Blank && h.recovering() || awaitsEra(reply.Identity)
-	return reply
-}
-
-func (h *Host) describeGroups() (groups []*pb.PollReply_Group) {
 	for _, g := range h.groups {
 		last := g.log.last()
-		groups = append(groups, &pb.PollReply_Group{Term: g.log.term, LastTerm: last.term, LastIndex: last.index})
+		reply.Groups = append(reply.Groups, &pb.PollReply_Group{Term: g.log.term, LastTerm: last.term, LastIndex: last.index})
 	}
-	return groups
+	return reply
 }

@@ -8,7 +8,6 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -24,15 +23,6 @@ func (u update) setRoster(changed *pb.Cluster) any {
 	u.roster = changed
 	kv.Put(u.state, rosterKey, changed)
 	return changed
-}
-
-// Roster implements replica.RosterMachine.
-func (m *Machine) Roster() *pb.Cluster { return m.roster }
-
-// ChangesRoster implements replica.RosterMachine.
-func (*Machine) ChangesRoster(entry []byte) bool {
-	var command pb.TimelineCommand
-	return proto.Unmarshal(entry, &command) == nil && command.GetRoster() != nil
 }
 
 // rosterAfter returns the roster, unless the caller has it.

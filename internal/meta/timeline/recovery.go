@@ -382,9 +382,6 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 	for _, change := range known {
 		cluster = cluster.With(change)
 	}
-	if err := l.voidPledges(cluster); err != nil {
-		return err
-	}
 	era := realm.NextEra(time.Now(), used)
 	begin := &pb.RecoveryStep_Begin{Era: era, Restores: realm.RestoresInEra(era, restores), Map: cluster.Renewed(), Resumed: resumed, Postponed: postponed}
 	for _, shard := range standings {

@@ -698,14 +698,12 @@ func (x *PollRequest) GetForcing() bool {
 }
 
 type PollReply struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Identity          *MetaIdentity          `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	Groups            []*PollReply_Group     `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`                                                     // In the order of the crew's.
-	SetAside          bool                   `protobuf:"varint,3,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`                                // It has a damaged-N directory that may hold a cluster's data.
-	Pledge            *Pledge                `protobuf:"bytes,270,opt,name=pledge,proto3" json:"pledge,omitempty"`                                                   // The asker's, if it keeps one.
-	KnowsLatestRoster bool                   `protobuf:"varint,271,opt,name=knows_latest_roster,json=knowsLatestRoster,proto3" json:"knows_latest_roster,omitempty"` // With a pledge: it hosts the timeline, whose log there has no later roster than its identity.
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Identity      *MetaIdentity          `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Groups        []*PollReply_Group     `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`                      // In the order of the crew's.
+	SetAside      bool                   `protobuf:"varint,3,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"` // It has a damaged-N directory that may hold a cluster's data.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PollReply) Reset() {
@@ -759,114 +757,6 @@ func (x *PollReply) GetSetAside() bool {
 	return false
 }
 
-func (x *PollReply) GetPledge() *Pledge {
-	if x != nil {
-		return x.Pledge
-	}
-	return nil
-}
-
-func (x *PollReply) GetKnowsLatestRoster() bool {
-	if x != nil {
-		return x.KnowsLatestRoster
-	}
-	return false
-}
-
-// PledgeRequest gives a member a pledge to keep. With only its first three fields, it withdraws one.
-type PledgeRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Era     *Era                   `protobuf:"bytes,2,opt,name=era,proto3" json:"era,omitempty"`
-	Tenure  uint64                 `protobuf:"varint,3,opt,name=tenure,proto3" json:"tenure,omitempty"` // The sender's.
-	Pledge  *Pledge                `protobuf:"bytes,4,opt,name=pledge,proto3" json:"pledge,omitempty"`
-	Token   uint64                 `protobuf:"fixed64,5,opt,name=token,proto3" json:"token,omitempty"` // The answer to the last withdrawal.
-	// How far the sender was, once it was bound. The keeper must have got as far.
-	Groups        []*PollReply_Group `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
-	RosterVersion uint64             `protobuf:"varint,7,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PledgeRequest) Reset() {
-	*x = PledgeRequest{}
-	mi := &file_replica_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PledgeRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PledgeRequest) ProtoMessage() {}
-
-func (x *PledgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PledgeRequest.ProtoReflect.Descriptor instead.
-func (*PledgeRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *PledgeRequest) GetCluster() uint64 {
-	if x != nil {
-		return x.Cluster
-	}
-	return 0
-}
-
-func (x *PledgeRequest) GetEra() *Era {
-	if x != nil {
-		return x.Era
-	}
-	return nil
-}
-
-func (x *PledgeRequest) GetTenure() uint64 {
-	if x != nil {
-		return x.Tenure
-	}
-	return 0
-}
-
-func (x *PledgeRequest) GetPledge() *Pledge {
-	if x != nil {
-		return x.Pledge
-	}
-	return nil
-}
-
-func (x *PledgeRequest) GetToken() uint64 {
-	if x != nil {
-		return x.Token
-	}
-	return 0
-}
-
-func (x *PledgeRequest) GetGroups() []*PollReply_Group {
-	if x != nil {
-		return x.Groups
-	}
-	return nil
-}
-
-func (x *PledgeRequest) GetRosterVersion() uint64 {
-	if x != nil {
-		return x.RosterVersion
-	}
-	return 0
-}
-
 // StateChunk is a piece of a group's state, for a member that the leader's log
 // no longer reaches. Keys ascend through the whole transfer.
 type StateChunk struct {
@@ -887,7 +777,7 @@ type StateChunk struct {
 
 func (x *StateChunk) Reset() {
 	*x = StateChunk{}
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +789,7 @@ func (x *StateChunk) String() string {
 func (*StateChunk) ProtoMessage() {}
 
 func (x *StateChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +802,7 @@ func (x *StateChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChunk.ProtoReflect.Descriptor instead.
 func (*StateChunk) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{9}
+	return file_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StateChunk) GetCluster() uint64 {
@@ -996,7 +886,7 @@ type LegacyRequest struct {
 
 func (x *LegacyRequest) Reset() {
 	*x = LegacyRequest{}
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +898,7 @@ func (x *LegacyRequest) String() string {
 func (*LegacyRequest) ProtoMessage() {}
 
 func (x *LegacyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +911,7 @@ func (x *LegacyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyRequest.ProtoReflect.Descriptor instead.
 func (*LegacyRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{10}
+	return file_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LegacyRequest) GetRoster() *Cluster {
@@ -1049,7 +939,7 @@ type Legacy struct {
 
 func (x *Legacy) Reset() {
 	*x = Legacy{}
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +951,7 @@ func (x *Legacy) String() string {
 func (*Legacy) ProtoMessage() {}
 
 func (x *Legacy) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +964,7 @@ func (x *Legacy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Legacy.ProtoReflect.Descriptor instead.
 func (*Legacy) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{11}
+	return file_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Legacy) GetFiles() []*Legacy_File {
@@ -1112,7 +1002,7 @@ type LegacyPieceRequest struct {
 
 func (x *LegacyPieceRequest) Reset() {
 	*x = LegacyPieceRequest{}
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1014,7 @@ func (x *LegacyPieceRequest) String() string {
 func (*LegacyPieceRequest) ProtoMessage() {}
 
 func (x *LegacyPieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1027,7 @@ func (x *LegacyPieceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPieceRequest.ProtoReflect.Descriptor instead.
 func (*LegacyPieceRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{12}
+	return file_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LegacyPieceRequest) GetRun() uint64 {
@@ -1191,7 +1081,7 @@ type LegacyPiece struct {
 
 func (x *LegacyPiece) Reset() {
 	*x = LegacyPiece{}
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1093,7 @@ func (x *LegacyPiece) String() string {
 func (*LegacyPiece) ProtoMessage() {}
 
 func (x *LegacyPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1106,7 @@ func (x *LegacyPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPiece.ProtoReflect.Descriptor instead.
 func (*LegacyPiece) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{13}
+	return file_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LegacyPiece) GetData() []byte {
@@ -1247,7 +1137,7 @@ type MetaStatus struct {
 
 func (x *MetaStatus) Reset() {
 	*x = MetaStatus{}
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1149,7 @@ func (x *MetaStatus) String() string {
 func (*MetaStatus) ProtoMessage() {}
 
 func (x *MetaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1162,7 @@ func (x *MetaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaStatus.ProtoReflect.Descriptor instead.
 func (*MetaStatus) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{14}
+	return file_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MetaStatus) GetAddress() string {
@@ -1356,7 +1246,7 @@ type ForceRecoveryRequest struct {
 
 func (x *ForceRecoveryRequest) Reset() {
 	*x = ForceRecoveryRequest{}
-	mi := &file_replica_proto_msgTypes[15]
+	mi := &file_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1258,7 @@ func (x *ForceRecoveryRequest) String() string {
 func (*ForceRecoveryRequest) ProtoMessage() {}
 
 func (x *ForceRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[15]
+	mi := &file_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1271,7 @@ func (x *ForceRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ForceRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{15}
+	return file_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ForceRecoveryRequest) GetAcceptDataLoss() bool {
@@ -1402,7 +1292,7 @@ type ForceRecoveryReply struct {
 
 func (x *ForceRecoveryReply) Reset() {
 	*x = ForceRecoveryReply{}
-	mi := &file_replica_proto_msgTypes[16]
+	mi := &file_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1304,7 @@ func (x *ForceRecoveryReply) String() string {
 func (*ForceRecoveryReply) ProtoMessage() {}
 
 func (x *ForceRecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[16]
+	mi := &file_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1317,7 @@ func (x *ForceRecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoveryReply.ProtoReflect.Descriptor instead.
 func (*ForceRecoveryReply) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{16}
+	return file_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ForceRecoveryReply) GetKept() []string {
@@ -1461,7 +1351,7 @@ type RaftMessage_Entry struct {
 
 func (x *RaftMessage_Entry) Reset() {
 	*x = RaftMessage_Entry{}
-	mi := &file_replica_proto_msgTypes[17]
+	mi := &file_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1363,7 @@ func (x *RaftMessage_Entry) String() string {
 func (*RaftMessage_Entry) ProtoMessage() {}
 
 func (x *RaftMessage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[17]
+	mi := &file_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1404,7 @@ type PollReply_Group struct {
 
 func (x *PollReply_Group) Reset() {
 	*x = PollReply_Group{}
-	mi := &file_replica_proto_msgTypes[18]
+	mi := &file_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1416,7 @@ func (x *PollReply_Group) String() string {
 func (*PollReply_Group) ProtoMessage() {}
 
 func (x *PollReply_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[18]
+	mi := &file_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1463,7 @@ type Legacy_File struct {
 
 func (x *Legacy_File) Reset() {
 	*x = Legacy_File{}
-	mi := &file_replica_proto_msgTypes[19]
+	mi := &file_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1475,7 @@ func (x *Legacy_File) String() string {
 func (*Legacy_File) ProtoMessage() {}
 
 func (x *Legacy_File) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[19]
+	mi := &file_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1488,7 @@ func (x *Legacy_File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Legacy_File.ProtoReflect.Descriptor instead.
 func (*Legacy_File) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{11, 0}
+	return file_replica_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Legacy_File) GetName() string {
@@ -1634,7 +1524,7 @@ type MetaStatus_Group struct {
 
 func (x *MetaStatus_Group) Reset() {
 	*x = MetaStatus_Group{}
-	mi := &file_replica_proto_msgTypes[20]
+	mi := &file_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1536,7 @@ func (x *MetaStatus_Group) String() string {
 func (*MetaStatus_Group) ProtoMessage() {}
 
 func (x *MetaStatus_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[20]
+	mi := &file_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1549,7 @@ func (x *MetaStatus_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaStatus_Group.ProtoReflect.Descriptor instead.
 func (*MetaStatus_Group) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{14, 0}
+	return file_replica_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *MetaStatus_Group) GetGroup() uint32 {
@@ -1743,7 +1633,7 @@ var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
 	"\n" +
-	"\rreplica.proto\x12\arealmfs\x1a\rcompare.proto\x1a\fpledge.proto\x1a\vtypes.proto\"\x99\x02\n" +
+	"\rreplica.proto\x12\arealmfs\x1a\rcompare.proto\x1a\vtypes.proto\"\x99\x02\n" +
 	"\fMetaIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12(\n" +
 	"\x06roster\x18\x02 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x18\n" +
@@ -1810,26 +1700,16 @@ const file_replica_proto_rawDesc = "" +
 	"\x06target\x18\x03 \x01(\rR\x06target\x12\x16\n" +
 	"\x06forced\x18\x04 \x01(\bR\x06forced\x12\x18\n" +
 	"\arelayed\x18\x05 \x01(\bR\arelayed\x12\x18\n" +
-	"\aforcing\x18\x06 \x01(\bR\aforcing\"\xc1\x02\n" +
+	"\aforcing\x18\x06 \x01(\bR\aforcing\"\xe6\x01\n" +
 	"\tPollReply\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.realmfs.MetaIdentityR\bidentity\x120\n" +
 	"\x06groups\x18\x02 \x03(\v2\x18.realmfs.PollReply.GroupR\x06groups\x12\x1b\n" +
-	"\tset_aside\x18\x03 \x01(\bR\bsetAside\x12(\n" +
-	"\x06pledge\x18\x8e\x02 \x01(\v2\x0f.realmfs.PledgeR\x06pledge\x12/\n" +
-	"\x13knows_latest_roster\x18\x8f\x02 \x01(\bR\x11knowsLatestRoster\x1aW\n" +
+	"\tset_aside\x18\x03 \x01(\bR\bsetAside\x1aW\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndex\"\xf9\x01\n" +
-	"\rPledgeRequest\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1e\n" +
-	"\x03era\x18\x02 \x01(\v2\f.realmfs.EraR\x03era\x12\x16\n" +
-	"\x06tenure\x18\x03 \x01(\x04R\x06tenure\x12'\n" +
-	"\x06pledge\x18\x04 \x01(\v2\x0f.realmfs.PledgeR\x06pledge\x12\x14\n" +
-	"\x05token\x18\x05 \x01(\x06R\x05token\x120\n" +
-	"\x06groups\x18\x06 \x03(\v2\x18.realmfs.PollReply.GroupR\x06groups\x12%\n" +
-	"\x0eroster_version\x18\a \x01(\x04R\rrosterVersion\"\xfc\x01\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\"\xfc\x01\n" +
 	"\n" +
 	"StateChunk\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1e\n" +
@@ -1907,7 +1787,7 @@ func file_replica_proto_rawDescGZIP() []byte {
 	return file_replica_proto_rawDescData
 }
 
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_replica_proto_goTypes = []any{
 	(*MetaIdentity)(nil),         // 0: realmfs.MetaIdentity
 	(*Era)(nil),                  // 1: realmfs.Era
@@ -1917,50 +1797,44 @@ var file_replica_proto_goTypes = []any{
 	(*ReplayReply)(nil),          // 5: realmfs.ReplayReply
 	(*PollRequest)(nil),          // 6: realmfs.PollRequest
 	(*PollReply)(nil),            // 7: realmfs.PollReply
-	(*PledgeRequest)(nil),        // 8: realmfs.PledgeRequest
-	(*StateChunk)(nil),           // 9: realmfs.StateChunk
-	(*LegacyRequest)(nil),        // 10: realmfs.LegacyRequest
-	(*Legacy)(nil),               // 11: realmfs.Legacy
-	(*LegacyPieceRequest)(nil),   // 12: realmfs.LegacyPieceRequest
-	(*LegacyPiece)(nil),          // 13: realmfs.LegacyPiece
-	(*MetaStatus)(nil),           // 14: realmfs.MetaStatus
-	(*ForceRecoveryRequest)(nil), // 15: realmfs.ForceRecoveryRequest
-	(*ForceRecoveryReply)(nil),   // 16: realmfs.ForceRecoveryReply
-	(*RaftMessage_Entry)(nil),    // 17: realmfs.RaftMessage.Entry
-	(*PollReply_Group)(nil),      // 18: realmfs.PollReply.Group
-	(*Legacy_File)(nil),          // 19: realmfs.Legacy.File
-	(*MetaStatus_Group)(nil),     // 20: realmfs.MetaStatus.Group
-	(*Cluster)(nil),              // 21: realmfs.Cluster
-	(*Pledge)(nil),               // 22: realmfs.Pledge
-	(*Disagreement)(nil),         // 23: realmfs.Disagreement
+	(*StateChunk)(nil),           // 8: realmfs.StateChunk
+	(*LegacyRequest)(nil),        // 9: realmfs.LegacyRequest
+	(*Legacy)(nil),               // 10: realmfs.Legacy
+	(*LegacyPieceRequest)(nil),   // 11: realmfs.LegacyPieceRequest
+	(*LegacyPiece)(nil),          // 12: realmfs.LegacyPiece
+	(*MetaStatus)(nil),           // 13: realmfs.MetaStatus
+	(*ForceRecoveryRequest)(nil), // 14: realmfs.ForceRecoveryRequest
+	(*ForceRecoveryReply)(nil),   // 15: realmfs.ForceRecoveryReply
+	(*RaftMessage_Entry)(nil),    // 16: realmfs.RaftMessage.Entry
+	(*PollReply_Group)(nil),      // 17: realmfs.PollReply.Group
+	(*Legacy_File)(nil),          // 18: realmfs.Legacy.File
+	(*MetaStatus_Group)(nil),     // 19: realmfs.MetaStatus.Group
+	(*Cluster)(nil),              // 20: realmfs.Cluster
+	(*Disagreement)(nil),         // 21: realmfs.Disagreement
 }
 var file_replica_proto_depIdxs = []int32{
-	21, // 0: realmfs.MetaIdentity.roster:type_name -> realmfs.Cluster
+	20, // 0: realmfs.MetaIdentity.roster:type_name -> realmfs.Cluster
 	1,  // 1: realmfs.MetaIdentity.era:type_name -> realmfs.Era
 	1,  // 2: realmfs.RaftBatch.era:type_name -> realmfs.Era
 	3,  // 3: realmfs.RaftBatch.messages:type_name -> realmfs.RaftMessage
-	17, // 4: realmfs.RaftMessage.entries:type_name -> realmfs.RaftMessage.Entry
+	16, // 4: realmfs.RaftMessage.entries:type_name -> realmfs.RaftMessage.Entry
 	1,  // 5: realmfs.ReplayRequest.era:type_name -> realmfs.Era
 	3,  // 6: realmfs.ReplayRequest.append:type_name -> realmfs.RaftMessage
 	0,  // 7: realmfs.PollRequest.asker:type_name -> realmfs.MetaIdentity
 	0,  // 8: realmfs.PollReply.identity:type_name -> realmfs.MetaIdentity
-	18, // 9: realmfs.PollReply.groups:type_name -> realmfs.PollReply.Group
-	22, // 10: realmfs.PollReply.pledge:type_name -> realmfs.Pledge
-	1,  // 11: realmfs.PledgeRequest.era:type_name -> realmfs.Era
-	22, // 12: realmfs.PledgeRequest.pledge:type_name -> realmfs.Pledge
-	18, // 13: realmfs.PledgeRequest.groups:type_name -> realmfs.PollReply.Group
-	1,  // 14: realmfs.StateChunk.era:type_name -> realmfs.Era
-	21, // 15: realmfs.LegacyRequest.roster:type_name -> realmfs.Cluster
-	19, // 16: realmfs.Legacy.files:type_name -> realmfs.Legacy.File
-	0,  // 17: realmfs.Legacy.identity:type_name -> realmfs.MetaIdentity
-	20, // 18: realmfs.MetaStatus.groups:type_name -> realmfs.MetaStatus.Group
-	21, // 19: realmfs.MetaStatus.roster:type_name -> realmfs.Cluster
-	23, // 20: realmfs.MetaStatus.Group.disagreement:type_name -> realmfs.Disagreement
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	17, // 9: realmfs.PollReply.groups:type_name -> realmfs.PollReply.Group
+	1,  // 10: realmfs.StateChunk.era:type_name -> realmfs.Era
+	20, // 11: realmfs.LegacyRequest.roster:type_name -> realmfs.Cluster
+	18, // 12: realmfs.Legacy.files:type_name -> realmfs.Legacy.File
+	0,  // 13: realmfs.Legacy.identity:type_name -> realmfs.MetaIdentity
+	19, // 14: realmfs.MetaStatus.groups:type_name -> realmfs.MetaStatus.Group
+	20, // 15: realmfs.MetaStatus.roster:type_name -> realmfs.Cluster
+	21, // 16: realmfs.MetaStatus.Group.disagreement:type_name -> realmfs.Disagreement
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1969,7 +1843,6 @@ func file_replica_proto_init() {
 		return
 	}
 	file_compare_proto_init()
-	file_pledge_proto_init()
 	file_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1977,7 +1850,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
