@@ -41,8 +41,21 @@ Lending the forwarder's buffer to its two replies would save 5% at most. We did 
 
 ## ENOSPC
 
-With no fault, a write to a full cluster was refused after 0.08 to 0.21 s. It takes 10 s more while a store has staged versions that nobody commits, as after a kill (`stagedSettleIn`).
-We left that. Such a commit may also truncate a file, and a live client may take 3 s to send it, so an answer within 1 s could be wrong.
+With no fault, a write to a full cluster was refused after 0.08 to 0.21 s. It took 10 s more while a store had staged versions that nobody would commit, as after the kill of a mount.
+A store waits for such a commit (`stagedSettleIn`) because it may overwrite or truncate a file.
+
+| Option | |
+|---|---|
+| Wait for 1 s only | A live client may take 3 s to commit, so the answer could be wrong |
+| Count the 10 s from each version's own write | That helps only once the kill is 10 s old |
+| The store watches the writer's connection | A store that has restarted knows no connection, and a session may have several |
+| **The store names the writers to the shards, which it asks anyway** | Chosen. A writer always polls its shard, and the kernel ends that poll when the process dies |
+
+A shard counts on a writer unless its poll has been broken for 0.5 s, or it has not found a new leader within 5 s (`shard/releasing.go`).
+In the simulation, five runs each, the refused save took 10.04 to 10.07 s before and takes 0.46 to 0.60 s now. If the metas were killed too, it takes 0.22 to 0.33 s.
+
+Two waits remain. A paused mount, or one whose machine has lost power, closes nothing and still costs the 10 s, since it may yet commit.
+And room that a dead mount had reserved is on its way: a write waits for the fence, and then succeeds.
 
 ## A write has no callbacks
 

@@ -270,10 +270,19 @@ func (l *ledger) stage(ids ...engine.ID) {
 	}
 }
 
-func (l *ledger) hasStaged() bool {
+// stagingSessions returns, for each shard, the sessions that have staged versions.
+func (l *ledger) stagingSessions() map[uint32][]uint64 {
+	byShard := map[uint32][]uint64{}
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	return len(l.staged) > 0
+	for id := range l.staged {
+		byShard[id.Shard] = append(byShard[id.Shard], id.Session)
+	}
+	l.mu.Unlock()
+	for shard, sessions := range byShard {
+		slices.Sort(sessions)
+		byShard[shard] = slices.Compact(sessions)
+	}
+	return byShard
 }
 
 // dueStaged returns the staged versions to ask about now.

@@ -80,8 +80,7 @@ func (s *store) prospect(ctx context.Context, request *pb.ProspectRequest) (*pb.
 // roomIsComing looks at each stage on the way from a write to free space. It goes in
 // that order, so that nothing can slip from a later stage into one that has been looked at.
 func (s *store) roomIsComing(ctx context.Context) bool {
-	settling := s.ledger.hasStaged() && time.Since(s.engine.LastWrite()) < stagedSettleIn
-	if !s.keeping.Load() && (settling || s.shardsAreReleasing(ctx) || s.engine.HasTrash()) {
+	if !s.keeping.Load() && (s.shardsAreReleasing(ctx) || s.engine.HasTrash()) {
 		return true
 	}
 	return s.engine.Reclaiming()
@@ -94,7 +93,8 @@ type inquiry struct {
 	releasing bool
 }
 
-// shardsAreReleasing also says yes if it cannot find out: while servers are down, calls wait.
+// shardsAreReleasing counts on the commits of what has been staged lately.
+// It also says yes if it cannot find out: while servers are down, calls wait.
 func (s *store) shardsAreReleasing(ctx context.Context) bool {
 	q, asked := &s.inquiry, time.Now()
 	ctx, cancel := context.WithTimeout(ctx, inquiryLimit)
@@ -111,11 +111,16 @@ func (s *store) shardsAreReleasing(ctx context.Context) bool {
 		return true
 	}
 	q.began = time.Now()
+	var staging map[uint32][]uint64
+	if time.Since(s.engine.LastWrite()) < stagedSettleIn {
+		staging = s.ledger.stagingSessions()
+	}
 	var releasing atomic.Bool
 	var calls sync.WaitGroup
 	for shard := range s.router.Cluster().Open {
 		calls.Go(func() {
-			reply, err := askShard(ctx, s, wire.Releasing, shard+1, &pb.ReleasingRequest{Header: s.header(shard + 1), Store: s.id})
+			request := &pb.ReleasingRequest{Header: s.header(shard + 1), Store: s.id, Staging: staging[shard+1]}
+			reply, err := askShard(ctx, s, wire.Releasing, shard+1, request)
 			if err != nil || reply.Soon {
 				releasing.Store(true)
 			}

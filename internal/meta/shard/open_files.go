@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -58,6 +59,7 @@ type guest struct {
 	unheard bool                 // It may have opened files under an earlier leader.
 	silent  int                  // Ticks since it last attended, or pinned before its end.
 	sending bool                 // See pb.AttendRequest.
+	hungUp  time.Time            // When its latest Attend broke off, or zero if that has not.
 
 	contexts map[realm.Ino]*pb.Context
 	pushes   share.Peak // Of contexts.
@@ -358,6 +360,9 @@ func (g *guests) attend(ctx context.Context, request *pb.AttendRequest, pinned f
 			return &pb.AttendReply{}
 		}
 		if ended {
+			if errors.Is(ctx.Err(), context.Canceled) {
+				s.hungUp = time.Now()
+			}
 			break
 		}
 	}
@@ -381,7 +386,7 @@ func (g *guests) attend(ctx context.Context, request *pb.AttendRequest, pinned f
 
 func (g *guests) report(s *guest, request *pb.AttendRequest) {
 	g.heard(s)
-	s.silent, s.floor, s.sending = 0, request.UnpinBelow, request.Sending
+	s.silent, s.hungUp, s.floor, s.sending = 0, time.Time{}, request.UnpinBelow, request.Sending
 	if request.Flushed <= s.flush {
 		s.flushed = max(s.flushed, request.Flushed)
 	}

@@ -3756,9 +3756,11 @@ func (x *NamedReply) GetPoint() *LogPoint {
 
 // Releasing asks whether the shard is about to release versions that a store may hold.
 type ReleasingRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Store         uint32                 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Store  uint32                 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
+	// The sessions that have staged versions of this shard at the store. Their commits may release something.
+	Staging       []uint64 `protobuf:"varint,270,rep,packed,name=staging,proto3" json:"staging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3805,6 +3807,13 @@ func (x *ReleasingRequest) GetStore() uint32 {
 		return x.Store
 	}
 	return 0
+}
+
+func (x *ReleasingRequest) GetStaging() []uint64 {
+	if x != nil {
+		return x.Staging
+	}
+	return nil
 }
 
 type ReleasingReply struct {
@@ -5528,10 +5537,11 @@ const file_shard_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12,\n" +
 	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12(\n" +
-	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"Q\n" +
+	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"l\n" +
 	"\x10ReleasingRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x14\n" +
-	"\x05store\x18\x02 \x01(\rR\x05store\"$\n" +
+	"\x05store\x18\x02 \x01(\rR\x05store\x12\x19\n" +
+	"\astaging\x18\x8e\x02 \x03(\x04R\astaging\"$\n" +
 	"\x0eReleasingReply\x12\x12\n" +
 	"\x04soon\x18\x01 \x01(\bR\x04soon\"=\n" +
 	"\x12ShardStatusRequest\x12'\n" +
