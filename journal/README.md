@@ -1,32 +1,193 @@
 # Journal
 
-One file for each design decision: the problem, the options with their numbers, the choice, and the wrong
-guesses. Figures are as they were measured then; [docs/](../docs/) has the present ones.
+The journal has one file for each [design decision](#decisions), with the options, their numbers and the wrong guesses, and one for each [bug](#bugs).
+Figures and paths are as they were then. [The manual](../docs/README.md) has the present ones.
 
-| | |
-|---|---|
-| The idea | [why a commit](why-a-commit.md), [who decides a clone](who-decides-a-clone.md), [how a shard keeps the past](key-layout.md), [trimming in any order](trimming-in-any-order.md), [who counts copies](who-counts-copies.md), [open files](open-files.md) |
-| Metadata | [recovery](raft-recovery.md), [eras, after a forced recovery](eras.md), [a Raft commit](raft-commit-path.md), [what a call costs](metadata-speed.md), [the servers' CPU](server-cpu.md), [the timeline's trade-offs](timeline-trade-offs.md), [growing](growing-the-metadata.md), [spreading shots](spreading-shots.md), [comparing the replicas](comparing-replicas.md), [backups](backups.md), [its shape](the-shape-of-a-commit.md), [a lost leader](lost-leader.md), [an absent meta](an-absent-meta.md) |
-| Stores | [the disk engine](store-engine.md), [the trash](trash.md), [repair](store-repair.md), [repair that always finishes](repair-that-finishes.md), [placing by bytes](placing-by-bytes.md), [lost versions](lost-versions.md), [moving data, and restarts](moving-data.md), [what a write costs](store-costs.md), [hot data](hot-data.md), [forwarding](forwarding.md), [stores that are away](stores-that-are-away.md), [large stores](large-stores.md), [an index on another disk](index-on-another-disk.md), [the servers' caches](server-caches.md), [the way of the bytes](way-of-the-bytes.md) |
-| Fences | [a fence that needs no operator](tasks-after-a-fence.md) |
-| Clients | [the log](client-log.md), [its own package](write-log.md), [the backlog](client-backlog.md), [after a fence](after-a-fence.md), [what a save waits for](save-path.md), [small files and the tail](small-files-and-the-tail.md), [the slowest saves](slowest-saves.md), [what a mount costs](mount-costs.md), [the write path's trade-offs](write-trade-offs.md), [the kernel's caches](kernel-caches.md), [its size and pages of a changing file](page-cache.md), [the transport](transport.md), [mappings and whole writes](mappings.md), [no names in the kernel](no-names-in-the-kernel.md), [read leases](read-leases.md), [checking them](checking-read-leases.md), [how the mount reaches itself](private-copy.md), [finding the end of a write](marker.md), [a save beside a stream](beside-a-stream.md), [a cache on disk](disk-cache.md), [answering from the cache](cached-requests.md), [polling the device](polling-the-device.md), [paths without leases](paths-without-leases.md), [one round trip for a call](one-round-trip.md), [the reader and the tree](reader-and-tree.md), [mappers as writers](mapped-writers.md), [a second reading of these](reading-the-new-mount.md), [the calls of a small file](kept-leases.md), [pinned tasks](pinned-tasks.md), [their hidden snapshots](hidden-snapshots.md), [taking turns](taking-turns.md) |
-| Saves | [what a create or a rename must wait for](order-of-calls.md), [lookups without the followers](lookups-in-a-term.md), [timer slack](timer-slack.md), [the roofline](save-roofline.md) |
-| Distant sites | [a site cache](site-cache.md), [long links](long-links.md) |
-| Cold reads | [snapshots and small files](reading-snapshots-cold.md), [streams, tiles and the size of the cache](streams-and-tiles.md) |
-| Moving in | [POSIX ACLs](acls.md), [holes and unnamed files](holes-and-unnamed-files.md), [Samba and Previous Versions](previous-versions.md) |
-| Security | [TLS and credentials](tls.md), [hostile clients](authorisation.md), [bounding one command](bounded-commands.md), [budgets for clients](budgets.md), [control commands](control-commands.md), [pacing by the disk](pacing-by-the-disk.md) |
-| The kernel's cache | [names, attributes and pages under a lease](kernel-cache.md) |
-| Cold data | [erasure coding](erasure-coding.md) |
-| Supervisors | [rollback, clones and diffs](rollback.md), [a rollback and its writers](rollback-and-writers.md), [unfinished frames](unfinished-frames.md), [schedules and space](schedules-and-space.md), [the console](console.md), [its pictures and verdicts](pictures-and-verdicts.md), [quotas](quotas.md), [the sizes of directories](directory-sizes.md), [safe to review](safe-to-review.md), [mixed takes](mixed-takes.md), [their second reading](reading-takes-and-absences.md) |
-| Operations | [installing and watching](installing-and-watching.md), [who is busy](top.md), [a parallel copier](sync.md), [a quicker switch](quicker-switch.md), [format levels](format-levels.md), [rolling upgrades](rolling-upgrades.md), [old disks](old-disks.md), [a second reading of the servers](reading-the-servers.md) |
-| Supervisors | [rollback, clones and diffs](rollback.md), [a rollback and its writers](rollback-and-writers.md), [unfinished frames](unfinished-frames.md), [schedules and space](schedules-and-space.md), [the console](console.md), [its pictures and verdicts](pictures-and-verdicts.md), [quotas](quotas.md), [safe to review](safe-to-review.md), [mixed takes](mixed-takes.md), [their second reading](reading-takes-and-absences.md) |
-| Operations | [installing and watching](installing-and-watching.md), [who is busy](top.md), [a parallel copier](sync.md), [a mirror](mirror.md), [a quicker switch](quicker-switch.md), [format levels](format-levels.md), [rolling upgrades](rolling-upgrades.md), [old disks](old-disks.md), [a second reading of the servers](reading-the-servers.md) |
-| Proof | [every bug found](bugs.md), [changes to the fault tests](test-changes.md), [the history checker](history-checker.md), [its campaigns](campaigns.md), [checking holds, schedules, frames and links](checking-supervisors-tools.md), [checking what an operator relies on](checking-an-operator.md), [checking the mount](checking-the-mount.md), [the simulation](simulation.md), [health and fsck](health-and-fsck.md), [the benchmark](benchmark.md), [the whole farm](the-whole-farm.md), [a job launch](job-launch.md), [the crowd](the-crowd.md), [what grew in the soak](what-grew.md), [noise, and background work](background-work.md), [how it gives way](giving-way.md), [the time that tests take](test-time.md), [one command for the check](checking-the-promises.md) |
-| Measuring | [comparing with the peers](comparing-with-peers.md), [past measurements](past-measurements.md) |
+## Start here
+
+1. [Why a commit was added](why-a-commit.md): why CephFS's design alone cannot keep the five promises.
+2. [How a shard keeps the past](key-layout.md): the layout that makes snapshots cost writers nothing.
+3. [The client's log](client-log.md): how a snapshot gets a prefix of each client's writes.
+4. [A meta that cannot trust its disk](raft-recovery.md): Raft for members that return with old or empty disks.
+5. [The kernel caches no live name](no-names-in-the-kernel.md): a fast design that could not be made right, and what replaced it.
+6. [Pinned tasks](pinned-tasks.md): how snapshots win that speed back.
+7. [The roofline of the slowest saves](save-roofline.md): where the time of a save goes.
+8. [One level for all formats](format-levels.md): why a command's result is stored data.
+9. [The history checker](history-checker.md): how the promises are judged under faults.
+10. [Replaying a simulation from its seed](simulation.md): how the real code runs deterministically.
+
+## Decisions
+
+### Snapshots
+
+- [Why a commit was added to client-cooperative snapshots](why-a-commit.md)
+- [Who decides whether an overwritten version is kept](who-decides-a-clone.md)
+- [How a shard keeps the past](key-layout.md)
+- [Trimming in any order](trimming-in-any-order.md)
+- [The shard counts the copies](who-counts-copies.md)
+- [Keeping an unlinked file for those who have it open](open-files.md)
+- [Rollback, clones and diffs](rollback.md)
+- [A rollback and its writers](rollback-and-writers.md)
+- [How long a rollback makes snapshots wait](quicker-switch.md)
+- [Schedules, holds, and what a snapshot costs](schedules-and-space.md)
+
+### Metadata and Raft
+
+- [A meta node that cannot trust its disk (R15)](raft-recovery.md)
+- [Eras: what follows a forced recovery](eras.md)
+- [A lost leader](lost-leader.md)
+- [A meta that was away](an-absent-meta.md)
+- [Comparing the replicas](comparing-replicas.md)
+- [Backups of the metadata](backups.md)
+- [Letting the metadata grow](growing-the-metadata.md)
+- [Spreading shots over the shards](spreading-shots.md)
+- [Two questions about the timeline](timeline-trade-offs.md)
+- [Quotas](quotas.md)
+- [The sizes of directories](directory-sizes.md)
+
+### Stores
+
+- [The store's disk engine](store-engine.md)
+- [How a store stays in step](store-repair.md)
+- [Repair that always finishes](repair-that-finishes.md)
+- [Placing by bytes](placing-by-bytes.md)
+- [Moving data between stores, and restarts](moving-data.md)
+- [Stores that are away](stores-that-are-away.md)
+- [Giving up a lost version](lost-versions.md)
+- [A trash at the stores](trash.md)
+- [Stores with 300,000 segments](large-stores.md)
+- [A store's index on another disk](index-on-another-disk.md)
+- [Erasure coding](erasure-coding.md)
+
+### The client
+
+- [The client's log](client-log.md)
+- [The write log as a package](write-log.md)
+- [A frame beside a stream, and a mount's memory](client-backlog.md)
+- [The client's reader and its tree became packages](reader-and-tree.md)
+- [Read leases](read-leases.md)
+- [What a fenced mount may still do](after-a-fence.md)
+- [A fence that needs no operator](tasks-after-a-fence.md)
+- [The transport: gRPC first, then plain frames](transport.md)
+
+### The mount and the kernel
+
+- [Letting the kernel cache names, and still opening the right file](kernel-caches.md)
+- [The kernel caches no live name](no-names-in-the-kernel.md)
+- [What the kernel may hold of a file that changes](page-cache.md)
+- [Mappings, the page cache and whole writes](mappings.md)
+- [A mapper is a writer that its shard knows of](mapped-writers.md)
+- [Finding the end of a write](marker.md)
+- [How the mount reaches itself](private-copy.md)
+- [The kernel keeps names, attributes and pages under a lease](kernel-cache.md)
+- [POSIX ACLs](acls.md)
+- [Holes, and files without a name](holes-and-unnamed-files.md)
+
+### Fast saves
+
+- [The roofline of the slowest saves](save-roofline.md)
+- [What a save waits for](save-path.md)
+- [The slowest saves, traced](slowest-saves.md)
+- [What small files and the slowest saves wait for](small-files-and-the-tail.md)
+- [Four trade-offs of the write path](write-trade-offs.md)
+- [A frame leaves its client once](forwarding.md)
+- [The way of a save's bytes](way-of-the-bytes.md)
+- [A save beside a stream](beside-a-stream.md)
+- [Saves take turns](taking-turns.md)
+- [What a create or a rename must wait for](order-of-calls.md)
+- [The calls of a small file](kept-leases.md)
+- [Lookups without the followers](lookups-in-a-term.md)
+- [The path of a Raft commit](raft-commit-path.md)
+- [The shape of a commit](the-shape-of-a-commit.md)
+
+### Fast reads
+
+- [Pinned tasks](pinned-tasks.md)
+- [Hidden snapshots for tasks](hidden-snapshots.md)
+- [Answering from the cache](cached-requests.md)
+- [The round trips of a path, without leases](paths-without-leases.md)
+- [One round trip for a system call, with no clock](one-round-trip.md)
+- [Reading a snapshot cold](reading-snapshots-cold.md)
+- [Streams, tiles and the size of the cache](streams-and-tiles.md)
+- [A cache on a node's disk](disk-cache.md)
+- [A cache for a distant site](site-cache.md)
+- [Clients behind a long link](long-links.md)
+
+### CPU and memory
+
+- [What a mount costs](mount-costs.md)
+- [Polling the device](polling-the-device.md)
+- [What a metadata call costs](metadata-speed.md)
+- [The servers' CPU for a file and for a GiB](server-cpu.md)
+- [What a write costs a store](store-costs.md)
+- [Timer slack for servers](timer-slack.md)
+- [The servers' caches](server-caches.md)
+- [Which misses are noise, and what background work costs a save](background-work.md)
+- [How background work gives way](giving-way.md)
+- [What grew in the soak](what-grew.md)
+
+### Large farms
+
+- [The whole farm](the-whole-farm.md)
+- [A job launch](job-launch.md)
+- [The crowd](the-crowd.md)
+- [Hot data](hot-data.md)
+
+### Security
+
+- [TLS and credentials](tls.md)
+- [Keeping a hostile client from snapshots](authorisation.md)
+- [Bounding what one command can do](bounded-commands.md)
+- [Budgets for clients](budgets.md)
+- [Pacing by the disk](pacing-by-the-disk.md)
+- [What a user can do with a mount's control commands](control-commands.md)
+
+### Supervisors' tools
+
+- [Knowing that a frame is unfinished](unfinished-frames.md)
+- [Safe to review](safe-to-review.md)
+- [Mixed takes](mixed-takes.md)
+- [The web console](console.md)
+- [Pictures and verdicts in the console](pictures-and-verdicts.md)
+- [Snapshots as Previous Versions](previous-versions.md)
+
+### Operators' tools
+
+- [Installing and watching](installing-and-watching.md)
+- [What "healthy" means, and how fsck copes with a moving cluster](health-and-fsck.md)
+- [Who is busy](top.md)
+- [A parallel copier, and a second site](sync.md)
+- [A mirror](mirror.md)
+- [One level for all formats](format-levels.md)
+- [Rolling upgrades](rolling-upgrades.md)
+- [Opening the disks of 0.1 and 34e1abb](old-disks.md)
+
+### Testing
+
+- [The history checker](history-checker.md)
+- [Replaying a simulation from its seed](simulation.md)
+- [One command for the check of the promises](checking-the-promises.md)
+- [Checking the mount as real programs use it](checking-the-mount.md)
+- [Checking the read leases](checking-read-leases.md)
+- [Checking holds, schedules, frames and links under faults](checking-supervisors-tools.md)
+- [Checking what an operator relies on](checking-an-operator.md)
+- [Keeping the tests under five minutes on two cores](test-time.md)
+- [Timing a save fairly, and checking the answer](benchmark.md)
+
+### Records of runs and reviews
+
+- [One yardstick for realmfs and its peers](comparing-with-peers.md)
+- [Past measurements](past-measurements.md)
+- [Campaigns of faults](campaigns.md)
+- [Changes to the fault tests and their judge](test-changes.md)
+- [The work that CI refused](refused-work.md)
+- [A second reading of the marker, the private copy, mapped writes and the page cache](reading-the-new-mount.md)
+- [A second reading of the servers](reading-the-servers.md)
+- [A second reading of mixed takes and absent stores](reading-takes-and-absences.md)
 
 ## Bugs
 
-One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
+The [known issues](../docs/known-issues.md) list those that are open or remain as limits. The earliest bugs share [one file](bugs.md).
 
 | Lost data | State |
 |---|---|

@@ -4,7 +4,7 @@
 
 **Kind** Security.
 
-**Seen** In a survey of [every call](../docs/security.md#every-call). A client ended its own session with the reason "an operator fenced it", and the line was the same as a true one. Line breaks were already quoted.
+**Seen** In a survey of [every call](../docs/resource-limits.md#every-call). A client ended its own session with the reason "an operator fenced it", and the line was the same as a true one. Line breaks were already quoted.
 
 **Cause** The line had the caller's reason, and not the caller.
 

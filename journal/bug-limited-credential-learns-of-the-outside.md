@@ -4,7 +4,7 @@
 
 **Kind** Security.
 
-**Seen** In a survey of [every call](../docs/security.md#every-call). With a credential for one shot:
+**Seen** In a survey of [every call](../docs/resource-limits.md#every-call). With a credential for one shot:
 
 - `realmfs audit` gave the path and the snapshot from which somebody had cloned into the shot, and the old path, snapshots and undo snapshots of a directory that had been moved in.
 - `realmfs clients` named the files of every stuck client.

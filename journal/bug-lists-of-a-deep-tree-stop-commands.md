@@ -4,7 +4,7 @@
 
 **Kind** Security.
 
-**Seen** In a survey of [every call](../docs/security.md#every-call). A supervisor of one shot made 2,046 levels, 256 schedules at the bottom, and 10,000 snapshots. One call of Schedules then took 2.4 s, a page of Deeds 1.1 s, and one of Snapshots 0.8 s.
+**Seen** In a survey of [every call](../docs/resource-limits.md#every-call). A supervisor of one shot made 2,046 levels, 256 schedules at the bottom, and 10,000 snapshots. One call of Schedules then took 2.4 s, a page of Deeds 1.1 s, and one of Snapshots 0.8 s.
 All of that was in one View, so no command of the timeline, or of that shard, could be applied. The last needs only a render credential. Catalog and TimelineStatus are built in the same way.
 A rollback or a clone searched all snapshots of any directory as it was applied, which took about 10 ms on every replica. Each Exclusive and ChangedInodes loads the table of all snapshots, and any number could run at once.
 

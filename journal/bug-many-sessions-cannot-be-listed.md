@@ -4,7 +4,7 @@
 
 **Kind** Security.
 
-**Seen** In a survey of [every call](../docs/security.md#every-call). A render credential with 64 subtrees opened 10,000 sessions. The list had 8.7 MB and was refused. `clients fence` and `clients reset` list first, so they failed too.
+**Seen** In a survey of [every call](../docs/resource-limits.md#every-call). A render credential with 64 subtrees opened 10,000 sessions. The list had 8.7 MB and was refused. `clients fence` and `clients reset` list first, so they failed too.
 
 **Cause** The list had no pages. The bound on a client's name was meant to make one credential's sessions fit, but each also carries its credential, and there may be any number of credentials.
 

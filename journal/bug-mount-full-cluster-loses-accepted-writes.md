@@ -11,7 +11,7 @@
 **Cause** A client accepts bytes unless it has heard that all groups are full (client/write.go:120). Nothing ties the sum over all clients to the margin (internal/store/engine/space.go:62).
 After `RoomPatience` (client/internal/stores/stage.go:124) the job fails, and client/stage.go:25 gives up the session. (Line numbers are those of 34e1abb.)
 
-**Fix** Rule R18 of [the architecture](../docs/architecture.md#room). A write is accepted only against an allowance from the timeline, which the stores' margins back, or a reservation at one group's stores.
+**Fix** Rule R18 of [the architecture](../docs/architecture.md#space). A write is accepted only against an allowance from the timeline, which the stores' margins back, or a reservation at one group's stores.
 All waiting for room is done before the log, so deleting works beside it. A job that finds no room all the same waits without end, and `RoomPatience` is gone. That also removes the limit on B14 for disks that another program fills.
 
 Grants from the timeline alone were rejected: its figures are a second old, and only a store knows its own room. Reservations alone would make every first write wait for the stores.

@@ -4,7 +4,7 @@
 
 **Kind** Security.
 
-**Seen** In a survey of [every call](../docs/security.md#every-call). Behind 12,000 reads of a millisecond each, another credential's read waited for 12 s, and for 5.7 s if they were spread over 2,000 inodes. The flood needs no right to those.
+**Seen** In a survey of [every call](../docs/resource-limits.md#every-call). Behind 12,000 reads of a millisecond each, another credential's read waited for 12 s, and for 5.7 s if they were spread over 2,000 inodes. The flood needs no right to those.
 A supervisor of one subtree could keep all 64 places for rollbacks and clones busy, and could add all 256 schedules.
 
 **Cause** All three were first come, first served.

@@ -10,7 +10,7 @@
 
 **Cause** A write is accepted before any store is asked. One that covers only part of an object needs the rest, and without that it can never be committed.
 By P2 no later write of the client may be committed without it, so the client gives up its session (`client/stage.go`).
-That keeps the promises: [operations.md](../docs/operations.md#when-data-is-lost) says that such a write gives EIO, and S22 that no later one succeeds. But nothing said that other files and locks would pay for it.
+That keeps the promises: [lost-data.md](../docs/lost-data.md) says that such a write gives EIO, and S22 that no later one succeeds. But nothing said that other files and locks would pay for it.
 
 **Fix** A write that needs bytes which have been *given up* is refused with EIO before it is accepted. It changes nothing, and its handle, the other files and the locks go on (`client/given_up.go`).
 A shard counts the versions that are given up, and says with each write lease whether it has any. Only then does the client ask about the base of a patch. No store is asked, and a shard without losses gets no question.

@@ -12,7 +12,7 @@
 
 **Cause** internal/wire/transport/budget.go:228 limits a credential as a whole, first come, first served. Sixteen addresses fill its 256 MiB for heartbeats, and eight its 512 MiB for calls, with small calls whose replies they do not read. Nothing limits how long a reply may wait. Every other address of that credential is then turned away. Revoking it locks out the farm too. (Line numbers are those of 34e1abb.)
 
-**Fix** `internal/wire/transport/share.go` divides a credential's share, and [security.md](../docs/security.md#budgets) has the rules. Each address has a little memory of its own, for its heartbeats and three polls.
+**Fix** `internal/wire/transport/share.go` divides a credential's share, and [security.md](../docs/resource-limits.md#budgets) has the rules. Each address has a little memory of its own, for its heartbeats and three polls.
 The end of each share is kept for addresses that hold little, and is freed by closing connections of the one that holds most. The last of the connections take turns, so a client can reach a new leader.
 
 A stalled client had a second way to a fence: it could not answer a recall, since its writes or its commit were turned away. A refusal now says that it came from the budget, and the client then asks for the time that a slow link gets.

@@ -10,7 +10,7 @@ exited within a minute, with "too many open files". The data was sound after a r
 **Cause** A server accepted without any limit, and kept a silent connection for 30 s. Sockets took the descriptors that Pebble needs, and a failed open counts as a failed disk.
 The `--http` listeners did the same, and the budget of 131,072 client connections took no notice of the process's limit.
 
-**Fix** Whatever a caller can hold before it has an account is now [bounded](../docs/security.md#strangers).
+**Fix** Whatever a caller can hold before it has an account is now [bounded](../docs/resource-limits.md#strangers).
 - Its connection is in a lobby (`internal/wire/lobby`). A full lobby closes the oldest connection of the address that has the most. To stop accepting would let a stranger keep everybody out.
 - TLS would have buffered 256 KiB of certificates for each. A handshake may now have 48 KiB, which fits the largest credential.
 - Handshakes compute on half of the processors, and none has its turn while it waits for its caller. The listener queues behind them before it accepts.

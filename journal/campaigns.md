@@ -325,7 +325,7 @@ The checker wrote none of the product's code. Fixes were still landing, so the r
 - **A forced recovery on current disks repeated a whole rollback** in run 20. That did no harm there, but it [could take later saves out of a shot](bug-check-recovery-on-latest-disks-undoes-saves.md), which is fixed now.
   The run's three violations were [a mistake of the judge](test-changes.md#a-recoverys-snapshot-is-no-undo-snapshot).
 - **Removing a tree took 5 to 14 s** in runs 12 and 15, which each shared eight cores with another cluster. [Its cause](bug-slow-removal-of-a-tree.md) has since been removed.
-- **A forced recovery cancelled a rollback that had changed nothing**, with ECANCELED, in run 32. That is as [documented](../docs/operations.md#forcing-a-recovery), but the judge does not allow it, and was left so then.
+- **A forced recovery cancelled a rollback that had changed nothing**, with ECANCELED, in run 32. That is as [documented](../docs/recovery.md), but the judge does not allow it, and was left so then.
 
 Of the 129 promises, 92 held, 34 were broken, and 3 were not checked.
 

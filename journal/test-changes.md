@@ -630,7 +630,7 @@ No limit, timing, workload or seed has changed. A second reader agrees with all 
 | Change | Why | Why it is as strict |
 |---|---|---|
 | A snapshot with the start of an unconfirmed write from the container's mount is reported as `whole writes in a container`. | A report has ten violations for each promise. In seed 950001 [the known bug](bug-mount-write-cut-in-half.md) took all ten, so a torn write on another mount would not have shown. | It is still a violation, and fails the run. Any other mount, a confirmed write, zeros, or old bytes that are gone stay `whole writes` (`TestOnlyTheStartOfAContainersWriteCountsAsTheKnownBug`). |
-| A rollback may get ECANCELED during a forced recovery. | That is [documented](../docs/operations.md#forcing-a-recovery), and failed seed 940032. | Not a clone, and at no other time. Such a rollback must now not have happened though its mount was fenced, which the judge did not demand before. Three stories. |
+| A rollback may get ECANCELED during a forced recovery. | That is [documented](../docs/recovery.md), and failed seed 940032. | Not a clone, and at no other time. Such a rollback must now not have happened though its mount was fenced, which the judge did not demand before. Three stories. |
 | In a solo area, a snapshot whose request failed may be missing. | The load reads and deletes it in case it exists, and the judge took ENOENT for a lost snapshot, four times in seed 950022. Outside those areas it has always allowed that. | The request's own error still needs a fault. Once it has succeeded, or a reading has, ENOENT is a violation as before. Two stories. |
 
 `audit-forgets-at-restart.patch`, `p5-fence-after-55s.patch` and `restore-misses-names.patch` no longer applied. They were made anew, plant the same bugs, and are caught by the same runs.
@@ -1066,7 +1066,7 @@ Somebody who wrote none of these changes read them against `git diff d7851276 dc
 | Erasure coding | Yes. `Tidy` and the shared bodies are the same without coding. The new run is played in both modes, so the plan grows by two. |
 | Rolling upgrades; holes; a distant site; the kernel's cache | Yes. They only add, and draw no random number unless they are on. |
 | Stores that clients cannot call | Stricter. Its one reader is over a tenth of the clients, so it says nothing of fewer. |
-| The crowd: the launch's test | **No.** Its bound is lower, but the test itself labels the reads as background and decides when a processor is idle. It shows that the line works, and not that a launch's calls stay in it. Probes do not, and [they stalled saves](the-crowd.md#what-failed-and-is-not-explained). |
+| The crowd: the launch's test | **No.** Its bound is lower, but the test itself labels the reads as background and decides when a processor is idle. It shows that the line works, and not that a launch's calls stay in it. Probes do not, and [they stalled saves](the-crowd.md#what-failed). |
 | The crowd: the paced lookup | Its text is the same. But its budget has no background line, so it tries only an idle server. `TestStepsBeyondTheBudgetArePacedWhileACrowdNeedsTheTime` shows that a busy one paces as before. |
 | The crowd: doubled limits, the flood and the planted bugs | Yes. |
 | The append beside a copy; the fellow with all leases | Stricter. |

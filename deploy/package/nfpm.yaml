@@ -10,7 +10,7 @@ priority: optional
 description: |-
   distributed file system with instant, consistent snapshots
   The servers, the mount and the tools, in one static program. Nothing runs
-  until it is configured: see /usr/share/doc/realmfs/operations.md.
+  until it is configured: see /usr/share/doc/realmfs/install.md.
 umask: 0o022
 
 overrides:

@@ -1,4 +1,4 @@
-# docs/operations.md says what to do about each. They expect every node to be scraped
+# docs/monitoring.md says what to do about each. They expect every node to be scraped
 # under the job "realmfs", with the label kind: meta, store, mount or mirror.
 groups:
   - name: realmfs

@@ -1,5 +1,5 @@
 # A whole configuration for Prometheus. Put alerts.yml and targets.json beside it.
-# 'realmfs up' writes such a file, DIR/run/targets.json; docs/operations.md shows one.
+# 'realmfs up' writes such a file, DIR/run/targets.json; docs/monitoring.md shows one.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

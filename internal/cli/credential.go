@@ -114,7 +114,7 @@ func newCredentialIssue(f *credentialFlags) *cobra.Command {
   cache          is for 'realmfs cache', and has no rights of its own
 
 Only --subtree needs the cluster. It means the directory that is there now, wherever
-that is moved later. docs/security.md says more.`,
+that is moved later. docs/credentials.md says more.`,
 		Example: `  realmfs credential issue meta1 --role server --authority keys/authority.pem
   realmfs credential issue vendor --role render --subtree /shows/heron --read-only --valid 720h \
       --authority keys/authority.pem --metas meta1:7100 --credential keys/administrator.pem`,

@@ -116,7 +116,7 @@ type store struct {
 
 	note *pb.StoreNote // What noteFile holds, or nil if that is damaged. The same loop uses it.
 
-	// What callers wait in line for: see docs/security.md.
+	// What callers wait in line for: see docs/resource-limits.md.
 	reads, heavyWrites, baseFetches, rosterLookups, rebuilds *turns
 	// Repair and coding have flows of their own, so that they never wait for room behind what callers have asked for.
 	repairDownloads, codingDownloads, callerDownloads wire.Flow

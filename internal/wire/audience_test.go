@@ -109,7 +109,7 @@ func TestEveryMethodHasItsOwnIDAndSaysWhoMayCallIt(t *testing.T) {
 
 // Whoever adds a method must think about how large it can get.
 func TestTheDocumentsSayWhatBoundsEachMethod(t *testing.T) {
-	document, err := os.ReadFile("../../docs/security.md")
+	document, err := os.ReadFile("../../docs/resource-limits.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -123,7 +123,7 @@ func TestTheDocumentsSayWhatBoundsEachMethod(t *testing.T) {
 		}
 		if literal, ok := spec.Values[0].(*ast.CompositeLit); ok && declaresMethod(literal) {
 			if methods++; !strings.Contains(section, "`"+spec.Names[0].Name+"`") {
-				t.Errorf("docs/security.md, under \"Every call\", does not say what bounds %s", spec.Names[0].Name)
+				t.Errorf("docs/resource-limits.md, under \"Every call\", does not say what bounds %s", spec.Names[0].Name)
 			}
 		}
 	})

@@ -99,11 +99,11 @@ func TestMetricsAndHealth(t *testing.T) {
 func TestEveryAlertHasAdvice(t *testing.T) {
 	rules, err := os.ReadFile("../../../deploy/prometheus/alerts.yml")
 	check(t, err)
-	guide, err := os.ReadFile("../../../docs/operations.md")
+	guide, err := os.ReadFile("../../../docs/monitoring.md")
 	check(t, err)
 	for _, alert := range regexp.MustCompile(`Realmfs\w+`).FindAllString(string(rules), -1) {
 		if !strings.Contains(string(guide), "| `"+alert+"` |") {
-			t.Errorf("docs/operations.md does not say what to do about %s", alert)
+			t.Errorf("docs/monitoring.md does not say what to do about %s", alert)
 		}
 	}
 }

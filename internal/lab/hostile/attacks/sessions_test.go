@@ -20,7 +20,7 @@ import (
 func TestSessionsHoldNoMoreThanABudget(t *testing.T) {
 	t.Parallel()
 	cluster := labtest.Start(t, local.Options{TLS: true, Stores: 3, Mounts: 1})
-	const sessions, mostMiB = 750, 512 // The most that docs/security.md gives the calls of one credential.
+	const sessions, mostMiB = 750, 512 // The most that docs/resource-limits.md gives the calls of one credential.
 	v := newVendor(t, cluster, false)
 	v.setUp(os.WriteFile(v.path("f"), nil, 0o666))
 	for _, name := range []string{"user.a", "user.b"} {
