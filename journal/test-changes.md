@@ -1078,3 +1078,10 @@ Two small changes had no entry, and weaken nothing. `TestOneViolationBreaksItsPr
 
 After that reading, the 5 s were put back in `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot`, and `TestTheOffsetAfterAnAppendIsTheEnd` returned with its mark.
 The same reader checked both: the first is now stricter than it ever was, and the second is as it was.
+
+## A restart beside a dead meta is a limit
+
+- `TestRestartBesideALostMetaNeedsNoOperator` and `TestPowerCutBesideALostMetaNeedsNoOperator` were expected to fail, and demanded what [cannot be safe](pledges.md#why-no-design-is-safe).
+  `TestARestartBesideALostMetaWaitsForAnEmptyOne` replaces both. It pins the wait, the advice, and that following the advice loses nothing.
+- `TestARestartBesideALostMetaLooksLikeAnUndoneRecovery` is new, and failed with pledges.
+- `TestARackWithAMetaCatchesUpFromTheLog` is new: a rack with the timeline's leader is away, its stores for five minutes and its meta for ten.
