@@ -1,6 +1,6 @@
 # After another mount has moved the working directory, ../ reads, writes and deletes in the old parent
 
-**State** Partly fixed.
+**State** A limit.
 
 **Kind** Wrong answer. The wrong file can be deleted.
 
@@ -28,7 +28,7 @@ The second version had root's mount read the caller's memory for a `..`, and wal
 and the kernel starts the call again. The mount then knows that it climbs, tries a hundred times, and waits out a stall. Without a read lease, each directory on a path is asked for at its shard.
 Skipping that just after the thread's own lookup was written and dropped: an open with `O_PATH` ends with a lookup, so the next call could pass for the same one.
 
-What is left:
+What was left then:
 
 - `getcwd` sends no request, so it gives the old path until a path has led through the moved directory, and the old name after a rename within one parent. No answer can mend that.
 - If the move cannot be made, a `..` that ends a call which asks nothing more, such as an open with `O_PATH`, gives the old parent.
@@ -37,13 +37,11 @@ What is left:
 - The kernel's check for loops can still refuse a legal rename, if the moved directory is above the one where the path starts.
 
 **Test** `TestDirectoriesThatAnotherMountHasMoved` and `TestAParentThatCannotBeReachedGivesAnError` in `internal/lab/e2e/mounts/moved_test.go`, which fail without the fix, and `TestMounts/container`. The original reproducer passes unchanged.
-`TestAMoveIsFollowedOnAMountThatHasBeenCovered` needs the private copy. `TestGetcwdSeesAnotherMountsMove` is expected to fail. The other leftovers have no test.
+`TestAMoveIsFollowedOnAMountThatHasBeenCovered` needs the private copy. The last section has the later tests.
 
 **Cost** Each directory on a path takes a second request of the kernel. Without a read lease, that asks a shard.
 `stat` of a path through three directories took 114 µs in place of 75 with leases, and 6.7 ms in place of 4.2 without (5.2 ms by reading the caller's memory), on a busy machine.
 A mount that cannot see its callers may give ESTALE for any relative path in a moved directory, while renames keep it busy.
-
-**Known issue** After another mount has moved your working directory, `getcwd` may give the old path, and `../` may give ESTALE, as may any relative path on a mount in a container. `..` can still be the old parent if the directory has also been removed. `cd` again.
 
 **Attack** This is about the second version. A second reader found four new bugs. Each is fixed, with a test that fails without that:
 
@@ -57,3 +55,29 @@ A call without `..` could wait for the shards of its new ancestors, and now does
 
 `cat`, `du`, `find`, `cp` and `rm -r` ran without an error in a shot that another mount kept moving: on a plain mount, through a bind mount and in a pid namespace, also beside three streams of renames. `rsync` failed, since it goes by `getcwd`.
 A user's mount, and one without `/bin/sh`, were not run. The alias can show to a `getcwd` in the moment before it is removed.
+
+## The guide queues for its locks
+
+`realmfs torture --site --wide` (seed 547550949) gave ESTALE after 16 s. The record showed that mount's renames between directories waiting for each other for up to 10 s, without a gap.
+`__d_unalias` only tries for the rename mutex and for the former parent's lock, so a hundred guides failed. Six threads that rename, or that make directories in the former parent, do the same with no fault.
+
+| Option | Verdict |
+|---|---|
+| Try for as long as renames are answered | No error, but no end either while the queue lasts. Not built. |
+| Drain the queue, by holding new calls back | The mount sees a rename only once that has the mutex, and cannot tell whether an earlier request holds a lock. Not built. |
+| Answer the climber's lookups from the true parent | Wrong for `chdir("..")`, and impossible for hidden callers. Not built. |
+| The guide renames the directory, and the mount says yes without asking anybody | Chosen, after three failed lookups (`internal/mount/moved_queue.go`). The call takes as long as one rename does there. |
+
+That had been rejected above, since the caller may hold the lock. The deadlock is real, but can be seen: no other rename gets its turn. So the caller waits while renames pass, and gives up after 2 s without one, as before.
+Watchers of the two parents get an inotify event for the alias. A user's mount needs the right to write to all three directories, and the former parent must still exist. Otherwise only the lookups are left.
+
+The new test found a worse case, which the list above had taken for exotic. `mv frame ..` and `cp` open their target with `O_PATH`, and on a busy mount that gave **the old parent, with no error**.
+Such an open now counts as climbing, and gets ESTALE if the move cannot be made. A call that the mount cannot trace waits for the move as long as a climber does.
+
+A change by way of a directory that another client has removed now gets ENOENT. Refusing every `..` there, as NFS does, would stop `find` and `du` beside a deletion, so calls that only look still get the last parent that the mount knew.
+Keeping each removed directory's last parent at the shard would take room for ever.
+
+**Test** `TestAMoveIsFollowedThroughAQueueOfChanges` failed in three of its four cases without this, twice with ESTALE and once with the old parent. `TestNothingIsChangedByWayOfADirectoryThatWasMovedAndRemoved` failed too.
+
+**Why the rest is a limit** `getcwd` reads the kernel's dentries and calls no file system, and the kernel does not say which directories are somebody's. "getcwd follows after any use of the directory" pins what is safe.
+If the move cannot be made, as on a mount that cannot reach itself, ESTALE is the safe answer. An `fstat`, a change and an open with `O_PATH` send the same request, so a caller that cannot be traced is not refused in the last two cases above.

@@ -134,6 +134,8 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	attr, err := r.stat(in.Fh())
 	if errors.Is(err, errWalkAgain) {
 		return r.stale()
+	} else if errors.Is(err, errRemovedDir) {
+		return fuse.ENOENT
 	}
 	if isGone(err) {
 		// This may be fstat of a removed directory, which must succeed.

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"maps"
 	"time"
 
@@ -31,10 +32,32 @@ func (m *moves) climbs(thread uint32, dir *node) bool {
 	return true
 }
 
+// mayClimbUnseen reports whether the caller must be taken to climb, because no request would follow its "..".
+// An open with O_PATH is such a call, and mv and cp begin with one.
+func (r *request) mayClimbUnseen() bool {
+	call := r.systemCall()
+	return call.OpensPath() || call.MayOpenPath() && !r.moves.isResting(r.node)
+}
+
+var errRemovedDir = errors.New("a change leads through a directory that another client has removed")
+
+// letIntoRemoved judges a caller in a directory that has no parent, given the error of its stat. Another client may have
+// moved it first, and nobody remembers where. A change could succeed only by way of "..", and might then hit the wrong file.
+func (r *request) letIntoRemoved(err error) error {
+	switch {
+	case r.table.Parent(r.node) == nil: // This mount has removed it.
+	case err != nil && r.client.HasSubtrees(): // It may have been moved out of those.
+		return r.letInAstray()
+	case r.systemCall().ChangesByPath():
+		return errRemovedDir
+	}
+	return nil
+}
+
 // letInAstray lets the caller into a directory whose dentry is under a former parent.
-// It refuses a caller whose next request cannot be recognised.
+// It refuses a caller whose next request cannot be recognised, or may never come.
 func (r *request) letInAstray() error {
-	if r.caller.Pid == 0 {
+	if r.caller.Pid == 0 || r.systemCall().OpensPath() {
 		return errWalkAgain
 	}
 	m, parent := r.moves, r.table.Parent(r.node)

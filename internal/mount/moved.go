@@ -27,14 +27,15 @@ import (
 // The kernel moves a directory's dentry when a lookup elsewhere gives its node. So a guide, which is a thread
 // of the mount, walks to the new place in the private copy (self.go), and its lookup alone gets the old node.
 //
-// The kernel only tries for the locks that the move takes. Renames can keep them busy, and the
-// caller itself may hold them. climb.go says what
+// The kernel only tries for the locks that the move takes. If other changes keep them busy, the guide queues
+// for them (moved_queue.go). The caller itself may hold them, so that wait has a limit, and climb.go says what
 // becomes of a caller if the move keeps failing. But while another request may hold them and is
 // stalled, as during an outage, no failure counts: the caller waits, as that one does.
 
 const (
 	maxGuides    = 100 // For one request of a call that climbs,
 	fewGuides    = 10  // and for any other.
+	quickGuides  = 3   // After so many, those of a call that climbs queue for the locks.
 	guidesAtOnce = 32  // Each takes a thread, and any user can have the mount start them.
 	guidePause   = 10 * time.Millisecond
 	stallPause   = 250 * time.Millisecond
@@ -55,6 +56,7 @@ type moves struct {
 	guides    map[uint32]*guide // By their threads.
 	strays    map[uint32]stray  // By their threads (climb.go).
 	lastStray time.Time
+	renames   int // Counts those between directories.
 }
 
 func newMoves() *moves {
@@ -72,6 +74,10 @@ type guide struct {
 	taken   *node
 	offered place // Where the kernel has been given the node.
 	arrived bool
+
+	queued    *route // Set while it is in a rename of its own.
+	hasSource bool   // That has been given the node,
+	renamedTo *node  // and has been allowed to bring it under this parent.
 }
 
 func (g *guide) alias() string { return fmt.Sprint(".realmfs-moved-", g.node.Number) }
@@ -90,13 +96,17 @@ func (r *request) statInPlace(ctx context.Context) (client.Attr, error) {
 		return r.client.Stat(r.ctx, r.node.ID, client.Recent)
 	}
 	climbs := r.moves.climbs(r.caller.Pid, r.node)
-	for tries, isStuck := 0, false; ; ctx = r.ctx {
+	for guides, tries, isStuck := 0, 0, false; ; ctx, guides = r.ctx, guides+1 {
 		attr, at, err := r.client.StatDir(ctx, r.node.ID, client.Latest)
 		switch {
-		case isGone(err) && r.client.HasSubtrees() && r.table.Parent(r.node) != nil:
-			return attr, cmp.Or(r.letInAstray(), err) // It may have been moved out of the subtrees.
-		case err != nil || at == (client.Place{}) || r.table.IsIn(r.node, at.Dir):
+		case isGone(err) || err == nil && at == (client.Place{}):
+			return attr, cmp.Or(r.letIntoRemoved(err), err)
+		case err != nil || r.table.IsIn(r.node, at.Dir):
 			return attr, err
+		case guides == 0:
+			climbs = climbs || r.mayClimbUnseen()
+		}
+		switch {
 		case isStuck || tries == maxGuides || tries == fewGuides && !climbs:
 			r.log.Warn("the kernel would not follow a directory that another client has moved", "inode", r.node.ID.Ino)
 			r.moves.rest(r.node)
@@ -107,7 +117,7 @@ func (r *request) statInPlace(ctx context.Context) (client.Attr, error) {
 		var arrived bool
 		wasStalled := r.stalls.Load() > 0
 		if climbs {
-			arrived, err = r.follow(r.ctx, at, guidePatience)
+			arrived, err = r.follow(r.ctx, at, guidePatience, guides >= quickGuides)
 		} else {
 			arrived, err = r.followBriefly(at)
 		}
@@ -130,7 +140,7 @@ func (r *request) statInPlace(ctx context.Context) (client.Attr, error) {
 func (r *request) followBriefly(to client.Place) (arrived bool, err error) {
 	ctx, cancel := context.WithTimeout(r.ctx, guidePatience)
 	defer cancel()
-	if arrived, err = r.follow(ctx, to, briefPatience); err != nil {
+	if arrived, err = r.follow(ctx, to, briefPatience, false); err != nil {
 		return false, errGuideStuck
 	}
 	return arrived, nil
@@ -140,16 +150,20 @@ var errGuideStuck = errors.New("the guide is getting nowhere")
 
 // follow sends a guide, or waits for the one that is under way. That one may have
 // set out before this request began, so its arrival does not count.
-func (r *request) follow(ctx context.Context, to client.Place, patience time.Duration) (arrived bool, err error) {
+func (r *request) follow(ctx context.Context, to client.Place, patience time.Duration, queues bool) (arrived bool, err error) {
 	way, err := r.wayTo(ctx, to.Dir)
 	if isGone(err) {
 		return false, nil // It has moved again.
 	} else if err != nil {
 		return false, err
 	}
+	var wayBack []string
+	if queues {
+		wayBack, queues = r.wayToFormerParent(ctx)
+	}
 	g, isNew := r.moves.guideFor(r.node)
 	if isNew {
-		go r.runGuide(g, way, to.Name) // It ends with the mount.
+		go r.runGuide(g, route{to, way, wayBack, queues}) // It ends with the mount.
 	}
 	for before := -1; ; {
 		answered, asking := r.moves.progressOf(g)
@@ -158,7 +172,7 @@ func (r *request) follow(ctx context.Context, to client.Place, patience time.Dur
 		}
 		select {
 		case <-g.done:
-			return isNew && g.arrived, nil
+			return isNew && (g.arrived || g.renamedTo != nil), nil
 		case <-ctx.Done():
 			return false, syscall.EINTR
 		case <-time.After(patience):
@@ -190,7 +204,15 @@ func (r *request) wayTo(ctx context.Context, dir client.Node) (steps []string, _
 	return steps, nil
 }
 
-func (f *fileSystem) runGuide(g *guide, way []string, name string) {
+// route is where a guide goes. The ways are results of wayTo.
+type route struct {
+	client.Place
+	way     []string // To the new parent.
+	wayBack []string // To the former parent, if the guide queues.
+	queues  bool
+}
+
+func (f *fileSystem) runGuide(g *guide, to route) {
 	if f.kept != nil {
 		f.kept.Rest() // A kept name at the new place would spare the guide its lookup.
 	}
@@ -202,7 +224,7 @@ func (f *fileSystem) runGuide(g *guide, way []string, name string) {
 		m.guides[uint32(unix.Gettid())] = g
 		m.mu.Unlock()
 		defer m.dismiss(g) // Before the thread gets other work.
-		g.walk(top, way, name)
+		f.walk(g, top, to)
 	})
 }
 
@@ -221,13 +243,16 @@ func openWay(top string, way []string) (dir int, err error) {
 }
 
 // walk ignores errors, since its requests show how far it gets.
-func (g *guide) walk(top string, way []string, name string) {
-	dir, err := openWay(top, way)
+func (f *fileSystem) walk(g *guide, top string, to route) {
+	dir, err := openWay(top, to.way)
 	if err != nil {
 		return
 	}
 	defer unix.Close(dir)
-	for _, last := range []string{name + "/.", g.alias() + "/.", g.alias()} { // The third lookup takes the alias away again.
+	if to.queues {
+		f.renameInto(g, dir, top, to)
+	}
+	for _, last := range []string{to.Name + "/.", g.alias() + "/.", g.alias()} { // The third lookup takes the alias away again.
 		if fd, err := unix.Openat2(dir, last, &walkHow); err == nil {
 			_ = unix.Close(fd)
 		}
@@ -237,6 +262,9 @@ func (g *guide) walk(top string, way []string, name string) {
 // lookupForGuide gives the guide's node where that belongs. Otherwise it leaves the answer to the caller.
 func (r *request) lookupForGuide(g *guide, at place, out *fuse.EntryOut) (answered bool) {
 	isAlias := at.Name == g.alias()
+	if move := r.moves.queuedBy(g); move != nil && isAlias {
+		return r.lookupSource(g, move, at, out)
+	}
 	var attr client.Attr
 	var err error
 	if isAlias {
@@ -332,5 +360,8 @@ func (m *moves) endGuided(g *guide) {
 func (m *moves) progressOf(g *guide) (answered int, asking bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return g.answered, g.asked > g.answered
+	if g.queued != nil { // A rename that gets its turn shows that no caller who waits for the guide holds their lock.
+		answered = m.renames
+	}
+	return answered + g.answered, g.asked > g.answered
 }

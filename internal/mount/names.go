@@ -104,6 +104,9 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name s
 }
 
 func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
+	if status, answered := f.renameForGuide(in); answered {
+		return status
+	}
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	flags := client.RenameFlags(in.Flags)

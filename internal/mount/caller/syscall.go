@@ -127,6 +127,44 @@ func (c SystemCall) StartsAgain() bool {
 	return false
 }
 
+// openFlags reports false if the call is no open, or has its flags in memory.
+func (c SystemCall) openFlags() (flags uint64, isOpen bool) {
+	const oldOpen = 2
+	if c.Number == oldOpen && runtime.GOARCH == "amd64" {
+		return c.Address, true
+	}
+	return c.Count, c.Number == unix.SYS_OPENAT
+}
+
+// OpensPath reports whether the call is an open with O_PATH.
+func (c SystemCall) OpensPath() bool {
+	flags, isOpen := c.openFlags()
+	return isOpen && flags&unix.O_PATH != 0
+}
+
+// MayOpenPath reports whether the call may do that without showing it.
+func (c SystemCall) MayOpenPath() bool {
+	return c.Number == Unknown.Number || c.Number == unix.SYS_OPENAT2 || c.Number == unix.SYS_OPEN_TREE
+}
+
+// ChangesByPath reports whether the call is known to change what a path leads to.
+// All such calls but bind walk their path a second time after ESTALE, and that one is left out.
+func (c SystemCall) ChangesByPath() bool {
+	const oldMkdir, oldCreat, oldLink, oldSymlink, oldChmod, oldChown, oldLchown, oldMknod = 83, 85, 86, 88, 90, 92, 94, 133
+	switch c.Number {
+	case unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_LINKAT, unix.SYS_UNLINKAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2,
+		unix.SYS_TRUNCATE, unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_FCHOWNAT,
+		unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR:
+		return true
+	case unix.SYS_UTIMENSAT:
+		return c.Address != 0 // That is the path.
+	case oldMkdir, oldCreat, oldLink, oldSymlink, oldMknod, oldRename, oldRmdir, oldUnlink, oldChmod, oldChown, oldLchown:
+		return runtime.GOARCH == "amd64"
+	}
+	flags, isOpen := c.openFlags()
+	return isOpen && flags&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC) != 0
+}
+
 // narrowPwritev2 is that call's number in a 32-bit program. No call of a 64-bit one has it.
 var narrowPwritev2 = map[string]int{"amd64": 379, "arm64": 393}
 

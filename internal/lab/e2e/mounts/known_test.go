@@ -21,19 +21,6 @@ func TestAReadIntoAMappingStaysBesideAnotherMmap(t *testing.T) {
 	})
 }
 
-// The kernel names no working directory to the mount, until a path leads through it.
-func TestGetcwdSeesAnotherMountsMove(t *testing.T) {
-	known.Bug(t, "mount-dotdot-acts-in-old-parent", func(t *testing.T) {
-		playAll(t, scenario{"getcwd", func(t *testing.T, d dirs) {
-			shot := holdShot(t, d)
-			check(t, os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"))
-			if got := pathOf(t, shot); got != d.b+"/sq2/shot" {
-				t.Fatalf("the directory is said to be %s", got)
-			}
-		}})
-	})
-}
-
 func TestTheOffsetAfterAnAppendIsTheEnd(t *testing.T) {
 	known.Bug(t, "mount-append-goes-to-wrong-place", func(t *testing.T) {
 		playAll(t, scenario{"offset", func(t *testing.T, d dirs) {

@@ -38,6 +38,7 @@ func TestDirectoriesThatAnotherMountHasMoved(t *testing.T) {
 
 var movedScenarios = []scenario{
 	{"the parent is the new one at once", testParentAfterMoves},
+	{"getcwd follows after any use of the directory", testPathAfterAStat},
 	{"also in a symbolic link", testParentInASymlink},
 	{"so is an ancestor's", testGrandparentAfterMove},
 	{"whoever entered by the new name is not disturbed", testParentBesideANewcomer},
