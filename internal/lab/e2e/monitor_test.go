@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"os/exec"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
@@ -51,6 +53,24 @@ func awaitMetrics(t *testing.T, cluster *local.Cluster, wanted ...string) {
 	})
 }
 
+// addMirrorTarget starts a mirror that has no snapshot to send, and adds it to the targets file.
+func addMirrorTarget(t *testing.T, cluster *local.Cluster) (stop func()) {
+	t.Helper()
+	check(t, os.Mkdir(cluster.MountPath(0)+"/idle", 0o755))
+	mirror, log := background(t, "mirror", cluster.MountPath(0)+"/idle", cluster.MountPath(0)+"/copy", "--http", "127.0.0.1:0")
+	awaitText(t, log, "the source has no snapshot")
+	text, err := os.ReadFile(log)
+	check(t, err)
+	targets, err := os.ReadFile(cluster.TargetsPath())
+	check(t, err)
+	first := fmt.Appendf(nil, `[{"targets": [%q]},`, regexp.MustCompile(`http://([\d.:]+)`).FindSubmatch(text)[1])
+	check(t, os.WriteFile(cluster.TargetsPath(), bytes.Replace(targets, []byte("["), first, 1), 0o644))
+	return func() {
+		check(t, mirror.Process.Signal(syscall.SIGTERM))
+		check(t, mirror.Wait())
+	}
+}
+
 // scripts/check-monitoring does the same with a real Prometheus, and takes minutes.
 func TestMetricsAndHealth(t *testing.T) {
 	t.Parallel()
@@ -78,7 +98,9 @@ func TestMetricsAndHealth(t *testing.T) {
 		check(t, err)
 		wanted = append(wanted, regexp.MustCompile(`\b(realmfs|process)_\w+`).FindAllString(string(text), -1)...)
 	}
+	stopMirror := addMirrorTarget(t, cluster)
 	awaitMetrics(t, cluster, wanted...)
+	stopMirror()
 
 	check(t, cluster.Kill(store0))
 	awaitMetrics(t, cluster, down+" 1")
