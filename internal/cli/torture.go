@@ -22,7 +22,8 @@ const (
 	crowdsHelp    = "also save small files in bursts, from many threads at once"
 	scenariosHelp = "also play short scenarios across the mounts, and raise counters that a lock file guards"
 	tasksHelp     = "also run pinned tasks beside publishes, and long runs of changes as rsync makes"
-	lightHelp     = "leave out most of the load, so that --scenarios and --tasks run at full speed"
+	featuresHelp  = "also use ACLs, holes, unnamed files, du, snapshot purge, and a mirror that is killed"
+	lightHelp     = "leave out most of the load, so that --scenarios, --tasks and --features run at full speed"
 	wideHelp      = "also read files that shrink, keep descriptors open, move working directories, and make large and scattered writes"
 )
 
@@ -58,46 +59,7 @@ are kept. The subcommands are its parts, for a cluster that you run yourself.`,
 				}
 			}
 			config.Progress = cmd.ErrOrStderr()
-			run := fmt.Sprintf("Commit %s, %s from seed %d, %v each, in %s", builtFrom(), count(clusters, "cluster"), config.Seed, config.Duration, config.Dir)
-			if config.NoReadLeases {
-				run += ", without read leases"
-			}
-			if config.KernelCache {
-				run += ", with the kernel's cache"
-			}
-			if config.TLS {
-				run += ", with TLS"
-			}
-			if config.Operator {
-				run += ", with an operator"
-			}
-			if config.Crowds {
-				run += ", with crowds"
-			}
-			if config.Harsh {
-				run += ", harsh"
-			}
-			if config.Wide {
-				run += ", wide"
-			}
-			if config.Scenarios {
-				run += ", with scenarios"
-			}
-			if config.Tasks {
-				run += ", with tasks"
-			}
-			if config.Light {
-				run += ", light"
-			}
-			if config.DiskCache {
-				run += ", with a cache on disk"
-			}
-			if config.Site {
-				run += ", with a distant site"
-			}
-			if config.Erasure {
-				run += ", with erasure coding"
-			}
+			run := fmt.Sprintf("Commit %s, %s from seed %d, in %s, with %s", builtFrom(), count(clusters, "cluster"), config.Seed, config.Dir, strings.Join(config.Flags(), " "))
 			cmd.PrintErrln(run)
 			report, err := faults.Campaign(cmd.Context(), config, clusters)
 			if report == nil {
@@ -134,6 +96,7 @@ func registerTorture(cmd *cobra.Command, config *faults.Config) {
 	cmd.Flags().BoolVar(&config.Wide, "wide", false, wideHelp)
 	cmd.Flags().BoolVar(&config.Scenarios, "scenarios", false, scenariosHelp)
 	cmd.Flags().BoolVar(&config.Tasks, "tasks", false, tasksHelp)
+	cmd.Flags().BoolVar(&config.Features, "features", false, featuresHelp)
 	cmd.Flags().BoolVar(&config.Light, "light", false, lightHelp)
 	cmd.Flags().IntVar(&config.StoreDisk, "store-disk", 0, "the size of each store's disk in `MIB` (default 4096)")
 	cmd.Flags().StringVar(&config.OldRelease, "old-release", "", "start the cluster with this `PROGRAM`, of the level before, for a round to upgrade it")
@@ -236,6 +199,7 @@ same time. A mount may be killed and mounted again meanwhile, and so may the loa
 	cmd.Flags().BoolVar(&config.Wide, "wide", false, wideHelp)
 	cmd.Flags().BoolVar(&config.Scenarios, "scenarios", false, scenariosHelp)
 	cmd.Flags().BoolVar(&config.Tasks, "tasks", false, tasksHelp)
+	cmd.Flags().BoolVar(&config.Features, "features", false, featuresHelp)
 	cmd.Flags().BoolVar(&config.Light, "light", false, lightHelp)
 	cmd.Flags().BoolVar(&config.Locks, "locks", false, "also raise counters under advisory locks")
 	cmd.Flags().StringVar(&config.RenderNode, "render-node", "", "the `NAME` of a mount, not the first, that has a render node's role")
@@ -255,6 +219,7 @@ func newTortureAudit() *cobra.Command {
 			return record.run(cmd.Context(), config, args, load.Audit)
 		},
 	}
+	cmd.Flags().BoolVar(&config.Features, "features", false, "also compare du with a walk of the whole tree")
 	cmd.Flags().IntVar(&config.Readers, "readers", 1, "how many snapshots to read at once")
 	record.register(cmd)
 	return cmd

@@ -11,7 +11,7 @@ import (
 )
 
 // Plan returns the runs of a whole check, with consecutive seeds and the longest first. It plays
-// every kind of round twice: with read leases, and without them as on a virtual machine.
+// every kind of round but the upgrades, which need a second program, twice: with read leases, and without them as on a virtual machine.
 func Plan(dir string, seed uint64, progress io.Writer) (runs []Config) {
 	everything := Config{TLS: true, Operator: true, Harsh: true, Crowds: true, Wide: true, Scenarios: true, Metas: 3}
 	plain := Config{Wide: true, Scenarios: true, Metas: 3}
@@ -19,6 +19,8 @@ func Plan(dir string, seed uint64, progress io.Writer) (runs []Config) {
 	spare, twoCrews, cached, narrow, coded := everything, everything, everything, everything, everything
 	spare.Metas, twoCrews.Metas, cached.DiskCache, coded.Erasure = 4, 6, true, true
 	narrow.Wide = false // These rounds leave too little room, or too slow a link, for its large writes.
+	features := Config{Features: true, Light: true, Metas: 3}
+	kernelCache := Config{KernelCache: true, Scenarios: true, Tasks: true, Features: true, Metas: 3}
 	for _, run := range []struct {
 		Config
 		rounds string
@@ -37,8 +39,12 @@ func Plan(dir string, seed uint64, progress io.Writer) (runs []Config) {
 		{tasks, "leaders wake backups leaders clients"},
 		{light, "leaders wake storm leaders fences"},
 		{coded, "storm blackout drain hard-case"},
+		{features, "leaders storm blackout wake full hard-case fences"},
+		{kernelCache, "leaders storm wake"},
+		{Config{Site: true, Metas: 3}, "leaders storm wake"},
 	} {
 		for _, leaseless := range []bool{false, true} {
+			run.KernelCache = run.KernelCache && !leaseless // It needs leases.
 			run.Dir, run.Seed, run.Progress = dir, seed+uint64(len(runs)), progress
 			run.Rounds, run.NoReadLeases = strings.Fields(run.rounds), leaseless
 			runs = append(runs, run.Config)

@@ -61,7 +61,9 @@ type Config struct {
 	Scenarios bool
 	// Tasks adds the workloads of load.Config.Tasks.
 	Tasks bool
-	Light bool // See load.Config.
+	// Features adds the workloads of load.Config.Features.
+	Features bool
+	Light    bool // See load.Config.
 	// StoreDisk is the size of each store's disk in MiB, or 0 for the default.
 	StoreDisk int
 	// DiskCache gives some mounts a cache on a local disk, and damages it all the time.
@@ -87,8 +89,7 @@ func (c Config) Flags() []string {
 	switches := map[string]bool{
 		"--no-read-leases": c.NoReadLeases, "--kernel-cache": c.KernelCache, "--tls": c.TLS, "--operator": c.Operator, "--crowds": c.Crowds,
 		"--wide": c.Wide, "--scenarios": c.Scenarios, "--tasks": c.Tasks, "--light": c.Light, "--harsh": c.Harsh, "--disk-cache": c.DiskCache,
-		"--site":    c.Site,
-		"--erasure": c.Erasure,
+		"--site": c.Site, "--erasure": c.Erasure, "--features": c.Features,
 	}
 	maps.DeleteFunc(switches, func(_ string, on bool) bool { return !on })
 	return append(flags, slices.Sorted(maps.Keys(switches))...)
@@ -222,7 +223,7 @@ func (r *rig) torture(ctx context.Context) error {
 	load := r.onMounts(loading, "load", "--record", r.record("load"), "--seed", strconv.FormatUint(r.config.Seed, 10), "--duration", "0",
 		"--quotas="+strconv.FormatBool(r.config.Operator), "--crowds="+strconv.FormatBool(r.config.Crowds),
 		"--locks="+strconv.FormatBool(r.config.Harsh), "--wide="+strconv.FormatBool(r.config.Wide), "--scenarios="+strconv.FormatBool(r.config.Scenarios),
-		"--tasks="+strconv.FormatBool(r.config.Tasks), "--light="+strconv.FormatBool(r.config.Light))
+		"--tasks="+strconv.FormatBool(r.config.Tasks), "--features="+strconv.FormatBool(r.config.Features), "--light="+strconv.FormatBool(r.config.Light))
 	if err := load.Start(); err != nil {
 		return err
 	}
@@ -296,7 +297,7 @@ func (r *rig) finish(ctx context.Context) {
 		}
 		return err == nil
 	}
-	if !audit("audit", "--record", r.record("audit")) || !r.heal(ctx) || !r.await(ctx, "P4", 0, r.fsck) ||
+	if !audit("audit", "--record", r.record("audit"), "--features="+strconv.FormatBool(r.config.Features)) || !r.heal(ctx) || !r.await(ctx, "P4", 0, r.fsck) ||
 		!r.await(ctx, history.Auditing, 0, r.recordDeeds) || !audit("clear") {
 		return
 	}

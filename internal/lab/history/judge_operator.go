@@ -77,13 +77,16 @@ func actionOf(e *Event) string {
 // often than it was tried.
 func (j *judge) judgeDeeds(audit *Event) {
 	listed, least, most := map[deed]int{}, map[deed]int{}, map[deed]int{}
-	shelves := map[bool]int{}
+	shelves, byCommand := map[bool]int{}, map[deed]bool{}
 	for _, line := range audit.Names {
 		action, rest, _ := strings.Cut(line, " ")
 		path, snapshot, _ := strings.Cut(rest, " ")
 		_, staged, _ := strings.Cut(path, "/"+StagesDir+"/")
 		if shelves[action == "create"]++; action != "remove-schedule" {
 			listed[deed{action, Owner(staged), snapshot}]++
+		}
+		if InCommandsDir(path) {
+			byCommand[deed{action, Owner(staged), snapshot}] = true
 		}
 	}
 	for _, e := range j.events {
@@ -106,7 +109,7 @@ func (j *judge) judgeDeeds(audit *Event) {
 		if d.action == "delete" {
 			most[d] = 1 // A Retire deletes snapshots without naming them.
 		}
-		if listed[d] < least[d] || listed[d] > most[d] {
+		if listed[d] < least[d] || listed[d] > most[d] && !byCommand[d] {
 			j.violated(Auditing, audit.Start, "the audit has %v %d times, not from %d to %d", d, listed[d], least[d], most[d])
 		}
 	}

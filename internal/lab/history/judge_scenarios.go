@@ -16,7 +16,16 @@ const Save Kind = "save"
 // Task starts a command under "realmfs pin" with Path pinned, or waits for its end. Only scenarios have it.
 const Task Kind = "task"
 
-// TaskFailed is the error of a Task whose exit status is not 0.
+// Mirror runs "realmfs mirror" into Path. That makes many calls, so no limit on delay applies to it.
+const Mirror Kind = "mirror"
+
+// CommandsDir is the directory of an area in which commands take and hold snapshots that the record lacks.
+const CommandsDir = "commands"
+
+// InCommandsDir reports whether a path is below an area's CommandsDir.
+func InCommandsDir(path string) bool { return strings.Contains(path, ScenarioArea+"/"+CommandsDir+"/") }
+
+// TaskFailed is the error of a Task, or of another command, whose exit status is not 0.
 const TaskFailed = "a failed task"
 
 // errnoOldID refuses the id of a rollback from before a forced recovery.
@@ -29,7 +38,7 @@ func (j *judge) judgeScenario(events []*Event) {
 		if e.End >= never {
 			continue
 		}
-		if !slices.ContainsFunc(e.Nodes, func(mount string) bool { return j.faults.afflicted[mount].settled().touches(e.Start, e.End) }) {
+		if e.Kind != Mirror && !slices.ContainsFunc(e.Nodes, func(mount string) bool { return j.faults.afflicted[mount].settled().touches(e.Start, e.End) }) {
 			j.judgeDelay(e)
 		}
 		switch {

@@ -41,6 +41,12 @@ var scenarioStories = []tale{
 		s.inScenario(Event{Kind: Rollback, Name: "old", ID: "id"})
 		s.add(Event{Kind: Deeds, Names: slices.Repeat([]string{"rollback /" + StagesDir + "/s" + ScenarioArea + " old"}, either(bad, 2, 1))})
 	}},
+	{Auditing, "a snapshot that no call took is outside the commands' directory", func(s *story, bad bool) {
+		s.add(Event{Kind: Deeds, Names: []string{"create /" + StagesDir + "/s" + ScenarioArea + "/" + either(bad, "lib", CommandsDir) + "/to copy"}})
+	}},
+	{Progress, "a slow step is not a mirror", func(s *story, bad bool) {
+		s.stall(s.inScenario(Event{Kind: either(bad, Task, Mirror)}), 6)
+	}},
 	{Errors, "a task fails though its mount was not fenced while it ran", func(s *story, bad bool) {
 		began := s.now + 1
 		s.fault(OperatorFence, 3, "mount.2")

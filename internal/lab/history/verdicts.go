@@ -163,6 +163,6 @@ func Verdicts(reports []*Report) []Verdict {
 
 // compareIDs orders ids as docs/promises.md does.
 func compareIDs(a, b string) int {
-	const sections = "BSAOTVNY"
+	const sections = "BSAOTVNCDMY"
 	return cmp.Or(cmp.Compare(strings.IndexByte(sections, a[0]), strings.IndexByte(sections, b[0])), cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
 }

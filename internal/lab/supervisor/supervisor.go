@@ -60,6 +60,11 @@ func (Requests) Release(dir, snapshot string) error {
 	return err
 }
 
+func (Requests) Size(dir string) (history.Amount, error) {
+	sizes, err := control.Sizes(dir, false)
+	return history.Amount{Bytes: sizes.Total.Bytes, Files: sizes.Total.Files + sizes.Total.Dirs}, err
+}
+
 func (Requests) Frames(dir, snapshot string) (map[string]history.Entry, error) {
 	taken, err := control.FindSnapshot(dir, snapshot)
 	if err != nil {

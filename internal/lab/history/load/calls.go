@@ -145,6 +145,11 @@ func (c *client) removeAll(name string) error {
 }
 
 func (c *client) empty(dir string) error {
+	if history.InCommandsDir(dir) {
+		if err := c.releaseAll(fmt.Sprintf("/proc/self/fd/%d/%s", c.root, dir)); err != nil {
+			return err
+		}
+	}
 	snapshots, err := c.readDir(path.Join(dir, snapDir))
 	for _, name := range snapshots {
 		if err == nil && !strings.HasPrefix(name, "_") {

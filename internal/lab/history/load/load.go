@@ -62,6 +62,8 @@ type Config struct {
 	Supervisor Supervisor
 	// Tasks adds the scenarios of pins.go and runs.go. This program must be realmfs.
 	Tasks bool
+	// Features adds the scenarios of features.go and commands.go. This program must be realmfs.
+	Features bool
 	// Light leaves out most of the other work. Beside that, a small machine makes no change fast enough to keep a lease.
 	Light bool
 	// RenderNode names a mount, not the first, whose role lets it delete no snapshot.

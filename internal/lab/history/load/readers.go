@@ -214,6 +214,9 @@ func Audit(ctx context.Context, config Config) error {
 		if err == nil && m.index == 0 {
 			err = errors.Join(c.auditReels(ctx), c.auditQuotas(ctx))
 		}
+		if err == nil && m.index == 0 && config.Features {
+			err = c.auditSizes()
+		}
 		if m.detach(); err != nil {
 			return err
 		}
@@ -227,10 +230,10 @@ func Clear(dir string, keeper Keeper) error {
 	if err != nil {
 		return fmt.Errorf("open %s: %w", dir, err)
 	}
-	c := &client{root: root}
+	c := &client{root: root, mount: &mount{load: newLoad(Config{Keeper: keeper})}}
 	if _, err = c.stat(path.Join(history.LogDirs()[0], history.LogName)); err != nil {
 		err = fmt.Errorf("%s does not hold a load's tree: %w", dir, err)
-	} else if err = c.releaseReels(keeper); err == nil {
+	} else if err = c.releaseReels(); err == nil {
 		err = c.empty(".")
 	}
 	return errors.Join(err, unix.Close(root))

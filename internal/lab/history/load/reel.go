@@ -30,6 +30,8 @@ type Keeper interface {
 	IsScheduled(dir, name string) (bool, error)
 	// Unschedule does nothing if there is no such schedule.
 	Unschedule(dir, name string) error
+	// Size returns what "realmfs du" does, with the directories among the files.
+	Size(dir string) (history.Amount, error)
 	SetQuota(dir string, limit history.Amount) error
 	// Quota asks a directory about the quota above it whose path ends in of. It
 	// returns no limit if there is none.
@@ -257,16 +259,20 @@ func (c *client) reels() (all []*reel, _ error) {
 }
 
 // releaseReels lets all their snapshots be deleted, and no more be taken.
-func (c *client) releaseReels(keeper Keeper) error {
+func (c *client) releaseReels() error {
 	reels, err := c.reels()
 	for _, r := range reels {
-		err = errors.Join(err, keeper.Unschedule(c.reelDir(r), r.name))
-		all, failure := keeper.Snapshots(c.reelDir(r))
-		err = errors.Join(err, failure)
-		for name, entry := range all {
-			if entry.Data == history.IsHeld {
-				err = errors.Join(err, keeper.Release(c.reelDir(r), name))
-			}
+		err = errors.Join(err, c.load.Keeper.Unschedule(c.reelDir(r), r.name), c.releaseAll(c.reelDir(r)))
+	}
+	return err
+}
+
+// releaseAll takes the holds off a directory's snapshots.
+func (c *client) releaseAll(dir string) error {
+	all, err := c.load.Keeper.Snapshots(dir)
+	for name, entry := range all {
+		if entry.Data == history.IsHeld {
+			err = errors.Join(err, c.load.Keeper.Release(dir, name))
 		}
 	}
 	return err

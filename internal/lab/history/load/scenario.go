@@ -134,9 +134,11 @@ func (p place) save(name, data string) error {
 	return p.withFile(p.at(name), unix.O_CREAT|unix.O_TRUNC|unix.O_WRONLY, func(fd int) error { return writeAtStart(fd, data) })
 }
 
-func writeAtStart(fd int, data string) error {
+func writeAtStart(fd int, data string) error { return writeAtOffset(fd, []byte(data), 0) }
+
+func writeAtOffset(fd int, data []byte, offset int64) error {
 	return again(func() error {
-		n, err := unix.Pwrite(fd, []byte(data), 0)
+		n, err := unix.Pwrite(fd, data, offset)
 		if err == nil && n < len(data) {
 			return errors.New(history.ShortWrite)
 		}
