@@ -228,3 +228,44 @@ O5 is broken again too: `status` is silent about a store that under a tenth of t
 
 `mount/begun.go`, `writelog/overtake.go` and `shard/lookup_in_term.go` were read once, with no finding.
 The list of promises lacked S55 to S58, A16, A17, T16, T17, N6 and C1 to C5.
+
+## When each limit came
+
+This table was in docs/promises.md, which now has the limits without their history.
+A **†** marks a limit that was added, or a promise that was weakened, after a run or a test had failed on it. A **‡** marks one that was added
+after the promise was first written, with a change of design.
+
+| On | Limit | Source |
+|---|---|---|
+| B1 B3 | A store through a mapping counts as issued only when the kernel passes it on, so later writes can overtake it. | semantics |
+| B3 | A `write()` of over 32 MiB may be cut. So may one whose next piece is held up for 1 s or 100 ms, a `writev` of small buffers, and ‡ a `pwritev2` with `RWF_SYNC` (d818177). | semantics |
+| B3 | ‡ A snapshot may hold B's write without A's earlier one, if A told B by other means (e5a7224). | semantics |
+| B4 | A forced recovery deletes snapshots of which a part is lost, even held ones. A supervisor can destroy any. | operations, security |
+| B4 | Given-up versions stay in snapshots and give EIO. | operations |
+| B5 | A commit waits for two copies, not three. Losses beyond one replica, torn sectors and changes on the wire are not checked. | architecture, reliability |
+| B5 | Of three metas, one that restarts needs both others, so one loss and one restart stop the cluster until it is forced. | operations |
+| B6 | Snapshots wait while a rollback switches names, those below it for all of it, and a rollback waits for clients (‡ e9d3e34, bbb8870). | semantics |
+| B6 | † Removing a tree broke the 5 s limit beside a cut-off mount, and the final reading its two minutes. Both were left open (6e05303). | README, reliability |
+| B7 | † A client that ignores a recall is not fenced while it may need a store that is down (R14). Only time in which the servers work counts. | semantics, architecture |
+| B7 | A fenced client may open a new session. It loses its nameless open files (the judge was † loosened for that, b401bd0). | security, semantics |
+| B8 B11 | † Trimming a removed deep tree holds up a shard's commits (952cb63). The start of a rollback and changes to files with many links are not bounded either. | security |
+| B8 | † Saves and snapshots stall for seconds when 4,000 mounts start a job, and three runs at scale failed the checker's limits. | scale |
+| B12 | ‡ A mount whose clocks stop while it is paused reads old names for 0.5 s (bbb8870). Such a meta gives old answers for 0.1 s (f52451c). | semantics |
+| B12 | Open descriptors, directories' times and link counts, and the top's attributes lag by 1 s. ‡ Mappings, `sendfile` and `splice` lag until an open or a lock (291190c). | semantics |
+| B12 | ‡ In a directory that another client has moved, `getcwd` and `..` are old, and renames may fail wrongly (bbb8870). | semantics |
+| B12 | † `link` may give ENOENT if its source is replaced during the call (38a6c0c, narrowed in a116f80). | semantics |
+| B12 | † A call under way as its mount dies may get EIO and still take effect (a72e07e). † Callers can hang if the guard dies too (2a55b0e, narrowed in d818177). | semantics |
+| B12 | † A rollback or a clone that reports EIO or is interrupted may have happened. Its id makes it safe to repeat. | semantics |
+| B12 | ‡ In a container any signal ends a stalled `fsync` or lock with EINTR, and a killed caller waits for the servers (bbb8870). | semantics |
+| B12 | A quota is overshot by several mounts, ‡ without limit through holes (5e71a72), and after a change of leader. | semantics |
+| B12 | A node that is cut off goes on serving a revoked credential. A permit never expires. | security |
+| B12 | ‡ With `--kernel-cache`, a call after a pause can see old names, attributes or bytes for about 0.1 s, or zeros beyond a file's old end. | kernel-cache |
+| B13 | Old disks in all members of a crew may go unnoticed: "Do not rely on it" (f21b414). | operations |
+| B14 | A forced recovery loses what only the missing metas held, and files may go back to data that is gone. | operations |
+| B14 | ‡ If a forced recovery forgets a stripe and one of its stores is lost too, so is that store's object, however old. | erasure-coding |
+| B14 | † An `RWF_APPEND` that the mount cannot see can overwrite another mount's bytes, if the file was empty when it was opened. | known-issues |
+| B14 | Mappings on two mounts overwrite each other by whole pages, also bytes that the other had confirmed. | semantics |
+| B14 | † Accepted writes are lost after 90 s if another program fills the disks (e9f0440; the room that is kept was narrowed in 47deaad). | semantics |
+| B14 | † A store through a mapping is lost on a full cluster, and ENOSPC comes late (6eb3625). | semantics |
+| B14 | † A write that comes too late for a rollback is in neither the live tree nor the undo (85355bb, narrowed in e9d3e34). | semantics |
+| all | Without TLS everybody is an administrator. With it, servers are trusted, and a client can fill the disks and slow others down. | README, security |

@@ -42,7 +42,7 @@ func runLoad(ctx context.Context, config load.Config) error {
 }
 
 func newTorturePart() *cobra.Command {
-	config := load.Config{Supervisor: supervisor.Requests{}}
+	config := load.Config{Supervisor: supervisor.Requests{}, Keeper: supervisor.Requests{}}
 	var part load.Part
 	cmd := &cobra.Command{
 		Use: "part", Hidden: true, Args: cobra.MinimumNArgs(1),
