@@ -2,6 +2,7 @@
 # Shows that the tests of the read leases (R17), of the kernel's cache and of pins (R19) can fail. Applies each patch of this directory, or
 # those given, to a copy of the last commit. A patch starts with the package and the test that must
 # then fail. With SEEDS set, the script also tells how many of so many seeds of TestLeases fail.
+# Some tests meet their bug only in some orders of goroutines, so each has up to five tries.
 # JOBS says how many patches are tried side by side.
 set -uo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
@@ -20,7 +21,7 @@ plant() {
     echo "STALE   $name: it no longer applies or builds"
     return 1
   fi
-  (cd "$work/$name" && ./tests -test.timeout 3m -test.run "^$test\$") >"$log" 2>&1
+  (cd "$work/$name" && ./tests -test.timeout 10m -test.count 5 -test.failfast -test.run "^$test\$") >"$log" 2>&1
   if ((${SEEDS:-0})); then
     (cd "$work/$name" && go run ./internal/lab/sim/seeds -test TestLeases -count "$SEEDS" -jobs 2) >"$log.seeds" 2>&1
     seeds=$(sed -n 's/^TestLeases: .* passed and \([0-9]*\) failed.*/; \1 of '"$SEEDS"' seeds fail/p' "$log.seeds")
