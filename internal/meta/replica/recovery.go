@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 	"sync"
@@ -238,6 +239,10 @@ func (h *Host) awaited(p *poll) string {
 	blank := len(p.replies) - whole
 	if p.own.Blank {
 		blank++
+	}
+	if len(p.silent) == 1 && blank == 0 && p.own.Cluster != 0 && len(p.replies) == h.seats-2 { // Unlike force, this remedy ends no session.
+		absent := h.address(member(bits.TrailingZeros64(^p.heard)))
+		override = "and all the others have their latest disks, start an empty meta node at " + absent + "; otherwise " + override
 	}
 	silent := strings.Join(p.silent, "; ")
 	switch trusted := p.trusted; {
