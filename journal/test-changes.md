@@ -1085,3 +1085,27 @@ The same reader checked both: the first is now stricter than it ever was, and th
   `TestARestartBesideALostMetaWaitsForAnEmptyOne` replaces both. It pins the wait, the advice, and that following the advice loses nothing.
 - `TestARestartBesideALostMetaLooksLikeAnUndoneRecovery` is new, and failed with pledges.
 - `TestARackWithAMetaCatchesUpFromTheLog` is new: a rack with the timeline's leader is away, its stores for five minutes and its meta for ten.
+
+## ACLs, holes, `du`, purge and a mirror in the check
+
+`realmfs torture --features` is new, and `torture check` has six more runs: that option, `--kernel-cache` and `--site`, each also without leases. No existing run has another load or seed.
+
+| Change to the judge | Why it is as strict |
+|---|---|
+| The audit may have snapshots and holds below an area's directory `commands` that the record lacks. | A mirror makes its own. Only the new scenarios have that directory, and recorded deeds must still be listed. One story. |
+| A mirror's run has no time limit. | It is many calls, and only the new scenario makes it. One that never ends still fails the run. One story. |
+
+Four new planted bugs show that the scenarios can fail. `internal/lab/sim/testdata/plant.sh` now gives a test up to five tries to catch its bug, since
+[some do so only in most orders of goroutines](campaigns.md#the-check-of-the-release-with-du-and-mirrors). That asks less of those tests than before, and nothing less of the product.
+
+## A second reading, from "The benchmark and a mount that has gone" on
+
+Somebody who wrote none of these changes read each against its diff.
+
+| Entry | Is it as strict? |
+|---|---|
+| The benchmark and a mount that has gone | Yes. It takes a changed device to excuse ENOENT as a failure, and that still fails the run. |
+| Stored sizes of directories | Yes. Both planted bugs have now been run, and are caught. The test of nonsense draws from one more call, so its seeds give other requests. |
+| A mirror | Yes. Every line that left `random_test.go` is in `artist_test.go`. |
+| A restart beside a dead meta is a limit | It asks for less: an operator now has to act. The two marked tests could fail no run, and the new one can. O3 promises only one failure of three. |
+| `TestGetcwdSeesAnotherMountsMove`, a marked test that is gone | Its successor asks for less: the new path only after a `stat`. What is left counts against S7 as a limit. |
