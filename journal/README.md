@@ -95,6 +95,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 - [A save beside a stream](beside-a-stream.md)
 - [Saves take turns](taking-turns.md)
 - [What a create or a rename must wait for](order-of-calls.md)
+- [Fewer steps in a save](fewer-steps-in-a-save.md)
 - [The calls of a small file](kept-leases.md)
 - [Lookups without the followers](lookups-in-a-term.md)
 - [The path of a Raft commit](raft-commit-path.md)
