@@ -60,3 +60,25 @@ func TestR17ALookupBesideAProposedChangeNeedsTheFollowers(t *testing.T) {
 		w.stat(w.a, "new")
 	})
 }
+
+func TestR17ALookupNeedsNoFollowerOnlyInAWalkThatHasHeardFromTheLeader(t *testing.T) {
+	runWithoutTerms(t, 1, func(w *world) {
+		for i := range 10 {
+			w.save(w.b, fmt.Sprint("frame", i), []byte("pixels"))
+		}
+		leader, walk, at := w.leaderOf(1), w.beginWalk(), client.Place{Dir: client.Root, Name: "new"}
+		w.ok(second(w.a.Lookup(walk, client.Place{Dir: client.Root, Name: "frame1"})))
+		w.Net.Partition([]string{leader.Name}, slices.DeleteFunc(sim.Names(w.Metas), func(name string) bool { return name == leader.Name }))
+		lookup := func(ctx context.Context) error {
+			ctx, cancel := context.WithTimeout(ctx, wire.LeaseTerm/10)
+			defer cancel()
+			return second(w.a.Lookup(ctx, at))
+		}
+		before := w.a.Counters().Calls["lookup"]
+		w.fails(lookup(walk), syscall.ENOENT)
+		w.equal("lookups at the shard", w.a.Counters().Calls["lookup"]-before, 1)
+		later := w.beginWalk()
+		w.fails(lookup(walk), syscall.ENOENT) // This answer must not count for the later walk.
+		w.fails(lookup(later), syscall.EINTR)
+	})
+}

@@ -127,7 +127,13 @@ func (t *Tree[I]) Lookup(ctx context.Context, at Name, want Intent[I]) error {
 // lookupAtShard delivers the inode too, or else returns its number because it lives on another shard.
 func (t *Tree[I]) lookupAtShard(ctx context.Context, at Name, want Intent[I]) (elsewhere uint64, err error) {
 	listings := !want.Uncached && t.cache.WantsListing(at.Dir)
+	// A walk that may use the cache of a shard has heard from its leader, which is as good as a term.
+	began := t.beginReading(ctx)
+	hasHeard := began.walk != nil && !want.Uncached && t.mayUse(began, at.Dir.Shard())
 	reply, q, err := t.host.Lookup(ctx, at.Dir, want.Pin, func(h *pb.Header) *pb.LookupRequest {
+		if hasHeard && h.Leases != nil {
+			h.Leases.InTerm = true
+		}
 		place := &pb.Place{Dir: at.Dir.Ino, Name: []byte(at.Name)}
 		return &pb.LookupRequest{Header: h, Snapshot: at.Dir.Snapshot, Place: place, Objects: want.Objects, Listings: listings}
 	})

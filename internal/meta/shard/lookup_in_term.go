@@ -13,6 +13,7 @@ import (
 // A directory that is being rendered into gets no read leases, and a save looks up three names in it. The leader need not
 // ask its followers for those. While the caller's term runs, no later leader changes anything that a lease could cover (R17).
 // So whatever this leader could have leased is true at some moment of the call, even if it has been deposed.
+// The same holds for a caller without terms, if a majority has confirmed this leader since the system call began.
 
 // lookupInTerm returns nil if the lookup needs a barrier.
 func (l *leader) lookupInTerm(ctx context.Context, request *pb.LookupRequest) (reply *pb.LookupReply) {
