@@ -77,6 +77,13 @@ func (c *Client) Pin(ctx context.Context, dir Node, except ...uint64) (pinned No
 	return Node{Snapshot: sequence, Ino: dir.Ino}, release, nil
 }
 
+// expectReads lists a pinned directory while its task starts. It takes Client.mu.
+func (c *Client) expectReads(dir Node) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.tree.ExpectReads(dir.id())
+}
+
 // usePin counts a user of a pin that the choice allows. It takes Client.mu.
 func (c *Client) usePin(ctx context.Context, choice *pb.PinChoice) (sequence uint64, release func(), _ error) {
 	c.mu.Lock()

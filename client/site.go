@@ -40,15 +40,6 @@ func (c *Client) expectWrites(options OpenOptions) {
 	}
 }
 
-// expectReads lets a distant client list a pinned directory while its task starts. It takes Client.mu.
-func (c *Client) expectReads(dir Node) {
-	if dir.Snapshot != 0 && c.router.Node.IsDistant() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.tree.BeginSubtree(dir.id())
-	}
-}
-
 // Warm has the site's caches put WarmBytes of the file's committed data on their disks, from an offset
 // that is a multiple of that. It returns how many bytes the file has there. None of them comes to this client.
 func (f *File) Warm(ctx context.Context, offset uint64) (bytes uint64, err error) {

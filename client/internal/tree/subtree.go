@@ -37,8 +37,8 @@ func newSubtrees() subtrees {
 	return subtrees{pending: map[ID]chan struct{}{}, sizes: map[uint64]int{}}
 }
 
-func (s *subtrees) nextSize(snapshot uint64) int {
-	size := min(max(2*s.sizes[snapshot], firstSubtree), maxSubtree)
+func (s *subtrees) nextSize(snapshot uint64, least int) int {
+	size := min(max(2*s.sizes[snapshot], least), maxSubtree)
 	if len(s.sizes) >= maxSubtreeSizes {
 		clear(s.sizes)
 	}
@@ -48,18 +48,21 @@ func (s *subtrees) nextSize(snapshot uint64) int {
 
 // loadSubtree fetches a directory and what is below it, if it lies in a snapshot and none of it is cached.
 func (t *Tree[I]) loadSubtree(ctx context.Context, dir ID) {
-	if t.BeginSubtree(dir) {
+	if t.beginSubtree(dir, firstSubtree) {
 		t.awaitSubtree(ctx, dir)
 	}
 }
 
-// BeginSubtree is loadSubtree without the wait. It reports whether there is anything to wait for.
-func (t *Tree[I]) BeginSubtree(dir ID) bool {
+// ExpectReads is loadSubtree without the wait, for a directory in which a task is about to read many files.
+func (t *Tree[I]) ExpectReads(dir ID) { t.beginSubtree(dir, maxSubtree) }
+
+// beginSubtree asks for at least so many entries, and reports whether there is anything to wait for.
+func (t *Tree[I]) beginSubtree(dir ID, least int) bool {
 	if dir.Snapshot == 0 || !t.cache.WantsListing(dir) {
 		return false
 	}
 	if t.subtrees.pending[dir] == nil {
-		entries := min(t.subtrees.nextSize(dir.Snapshot), int(t.config.CacheBytes/cacheBytesPerEntry))
+		entries := min(t.subtrees.nextSize(dir.Snapshot, least), int(t.config.CacheBytes/cacheBytesPerEntry))
 		t.fetchSubtrees([]ID{dir}, entries, true)
 	}
 	return true
