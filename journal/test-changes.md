@@ -1049,6 +1049,13 @@ Nine planted bugs, `internal/lab/sim/testdata/kernel-*.patch`, each take out one
 
 ENOENT from a directory that is no longer on its mount's device [counts as a failure](bug-bench-blames-an-unmounted-directory.md), and no longer as a wrong answer. Either fails the run.
 `TestAnIdleClientOfALargeFarmOutlastsASilentLeader` and `TestACrowdLeavesBusyMetasTheirTimeForWork` are new.
+## Stored sizes of directories
+
+The planted bugs `quotas-are-not-loaded` and `quotas-miss-moves` were rewritten for [the new counting](directory-sizes.md). They plant the same mistakes, with the same rounds. They apply, and have not been run since.
+A shard's audit now also compares its sums with its inodes, so every test that audits demands more. The test of roles and that of nonsense include `DirSizes`.
+## A mirror
+
+The tests that kill [a mirror](mirror.md) are new. The random changes of `TestRandomChangesArriveWhole` have moved to `artist_test.go`, unaltered, so that both can use them.
 ## A second reading, from "No mount is reset" to "A mode for the kernel's cache"
 
 Somebody who wrote none of these changes read them against `git diff d7851276 dc3e3e03`. No planted bug was run.

@@ -69,7 +69,7 @@ func (op operation) changes() bool {
 	return !slices.Contains(taskOperations, op) && !slices.Contains([]operation{
 		opList, opCounters, opReset, opFind, opDiff, opOffer, opProgress, opFetch,
 		opNextSchedule, opExclusive, opEntries, opFrameRule, opGivenUp, opQuotas, opQuotasBelow,
-		opWarm,
+		opWarm, opSizes, opOnlyInSnapshots, opExclusiveTogether,
 	}, op)
 }
 
@@ -107,10 +107,11 @@ type message struct {
 	Fingerprint []byte   `json:",omitzero"`
 	Earlier     snapshot `json:",omitzero"` // The one that was restored under the id.
 
-	// For sync.
+	// For sync and mirror.
 	Origin    uint64 `json:",omitzero"`
 	Exact     bool   `json:",omitzero"`
 	Abandoned bool   `json:",omitzero"`
+	Holder    uint32 `json:",omitzero"`
 
 	Numbers  []uint64        // Sequences, or their bytes.
 	Schedule client.Schedule `json:",omitzero"`
@@ -120,6 +121,9 @@ type message struct {
 	Quota    client.Quota `json:",omitzero"` // The limits to set, or in Dir where to go on.
 	Quotas   []quota
 	GivenUp  bool `json:",omitzero"`
+
+	Subdirs int       `json:",omitzero"` // How many of their sizes to give.
+	Sizes   []dirSize `json:",omitzero"` // The directory's own comes first.
 
 	Task taskFields `json:",omitzero"`
 }
@@ -145,6 +149,7 @@ type Directory interface {
 	Reset() (heldUpBy []string, err error)
 	Reviewer
 	Keeper
+	Sizer
 	TaskHost
 }
 
@@ -173,6 +178,8 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		out.Snapshot.Snapshot, err = dir.Hold(name, in.From)
 	case opRelease:
 		out.Snapshot.Snapshot, err = dir.Release(name, in.From)
+	case opHoldFor, opReleaseFor:
+		err = dir.SetHoldOf(in.Holder, name, in.From, in.Operation == opHoldFor)
 	case opList:
 		err = serveList(in, &out, dir)
 	case opCounters:
@@ -199,6 +206,8 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		err = serveSchedules(in, &out, dir)
 	case opSetQuota, opQuotas, opQuotasBelow:
 		err = serveQuotas(in, &out, dir)
+	case opSizes, opOnlyInSnapshots, opExclusiveTogether:
+		err = serveSizes(in, &out, dir)
 	case opDiff, opRollback, opOffer, opClone:
 		err = d.work(folderKey{dir.UID(), in.Token}, in, &out, dir)
 	case opBeginTask, opPin, opNewView, opAddToView, opEndTask:

@@ -40,10 +40,11 @@ func (m *message) schedule() client.Schedule {
 
 // Keeper is the part of a Directory for holds, schedules, quotas, space and frames.
 type Keeper interface {
-	// These three take a sequence as client.OnlySnapshot does.
+	// These four take a sequence as client.OnlySnapshot does.
 	DeleteSnapshot(name string, sequence uint64) error
 	Hold(name string, sequence uint64) (client.Snapshot, error)
 	Release(name string, sequence uint64) (client.Snapshot, error)
+	SetHoldOf(uid uint32, name string, sequence uint64, held bool) error
 	AddSchedule(client.Schedule) (client.Schedule, error)
 	RemoveSchedule(id uint64) error
 	NextSchedule(after uint64) (client.Schedule, error) // Its ID is 0 at the end.
@@ -121,10 +122,7 @@ func Schedules(dir string) (all []client.Schedule, _ error) {
 // Exclusive is client.Client.Exclusive, for snapshots that hold the directory. It tells progress, unless that is nil.
 func Exclusive(dir string, snapshots []client.Snapshot, progress func(snapshots uint64)) (bytes []uint64, _ error) {
 	for page := range slices.Chunk(snapshots, maxSequences) {
-		in := message{Operation: opExclusive}
-		for _, s := range page {
-			in.Numbers = append(in.Numbers, s.Sequence)
-		}
+		in := message{Operation: opExclusive, Numbers: sequencesOf(page)}
 		if progress != nil {
 			progress(uint64(len(bytes)))
 		}
