@@ -142,22 +142,36 @@ func rsync(r *run, _ Config) error {
 	})
 }
 
-// listing has all clients but the reader fill a directory. Most files are empty, to save time.
-func listing(r *run, c Config) error {
-	dir, want := r.root+"/listed", make([]string, c.Count)
-	writers := append([]FS{r.Clients[writer]}, r.Clients[r.reader()+1:]...)
-	if err := r.Clients[writer].Mkdir(dir); err != nil {
-		return err
+// fillDirectory makes a directory of files, most of them empty to save time, and returns each one's size and name.
+// It uses the library if it can, since a kernel lets only one caller at a time make a name in a directory.
+func (r *run) fillDirectory(dir string, count int) (made []string, err error) {
+	writers, width := append([]FS{r.Clients[writer]}, r.Clients[r.reader()+1:]...), setupWidth
+	if r.Extra != nil {
+		var disconnect func() error
+		if writers, disconnect, err = r.Extra(r.ctx, bulkClients); err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, disconnect()) }()
+		width *= len(writers)
 	}
-	err := parallel(c.Count, setupWidth, func(lane, i int) error {
+	if err := r.Clients[writer].Mkdir(dir); err != nil {
+		return nil, err
+	}
+	made = make([]string, count)
+	return made, parallel(count, width, func(lane, i int) error {
 		var data []byte
 		if i%16 == 0 {
 			data = make([]byte, 1+i%blockSize)
 			generate(data, rand.Uint64(), 0)
 		}
-		want[i] = fmt.Sprint(len(data), " ", frameName(i))
+		made[i] = fmt.Sprint(len(data), " ", frameName(i))
 		return errors.Join(r.ctx.Err(), inChunks(mib, false).create(writers[lane%len(writers)], dir+"/"+frameName(i), data))
 	})
+}
+
+func listing(r *run, c Config) error {
+	dir := r.root + "/listed"
+	want, err := r.fillDirectory(dir, c.Count)
 	if err != nil {
 		return err
 	}
