@@ -75,6 +75,26 @@ func TestAColdSnapshotCostsAFewCallsAndTheNextNoData(t *testing.T) {
 	})
 }
 
+// The tree is larger than the first fetch in a snapshot that nobody has pinned.
+func TestAPinnedTreeCostsAFewCalls(t *testing.T) {
+	run(t, func(w *world) {
+		var names []string
+		for i := range 100 {
+			names = append(names, fmt.Sprintf("software/linux/package%d/v1/lib/library.so", i))
+		}
+		w.publish(names...)
+		pinned, release, err := w.a.Pin(w.ctx, w.stat(w.a, "show").Node)
+		w.ok(err)
+		defer release()
+		for _, name := range names {
+			data, err := w.a.FSAt(pinned).ReadFile(w.ctx, name)
+			w.ok(err)
+			w.equal(name, string(data), name)
+		}
+		w.atMost("subtrees", w.a.Counters().Calls["subtree"], 6)
+	})
+}
+
 // With a small cache the replies are small too, and end in the middle of directories.
 func TestSubtreesOfAnySizeShowExactlyTheSnapshot(t *testing.T) {
 	for seed, cacheBytes := range []int64{16 << 10, 64 << 10, 200 << 10, 0} {
