@@ -630,7 +630,7 @@ No limit, timing, workload or seed has changed. A second reader agrees with all 
 | Change | Why | Why it is as strict |
 |---|---|---|
 | A snapshot with the start of an unconfirmed write from the container's mount is reported as `whole writes in a container`. | A report has ten violations for each promise. In seed 950001 [the known bug](bug-mount-write-cut-in-half.md) took all ten, so a torn write on another mount would not have shown. | It is still a violation, and fails the run. Any other mount, a confirmed write, zeros, or old bytes that are gone stay `whole writes` (`TestOnlyTheStartOfAContainersWriteCountsAsTheKnownBug`). |
-| A rollback may get ECANCELED during a forced recovery. | That is [documented](../docs/operations.md#forcing-a-recovery), and failed seed 940032. | Not a clone, and at no other time. Such a rollback must now not have happened though its mount was fenced, which the judge did not demand before. Three stories. |
+| A rollback may get ECANCELED during a forced recovery. | That is [documented](../docs/recovery.md), and failed seed 940032. | Not a clone, and at no other time. Such a rollback must now not have happened though its mount was fenced, which the judge did not demand before. Three stories. |
 | In a solo area, a snapshot whose request failed may be missing. | The load reads and deletes it in case it exists, and the judge took ENOENT for a lost snapshot, four times in seed 950022. Outside those areas it has always allowed that. | The request's own error still needs a fault. Once it has succeeded, or a reading has, ENOENT is a violation as before. Two stories. |
 
 `audit-forgets-at-restart.patch`, `p5-fence-after-55s.patch` and `restore-misses-names.patch` no longer applied. They were made anew, plant the same bugs, and are caught by the same runs.
@@ -1066,7 +1066,7 @@ Somebody who wrote none of these changes read them against `git diff d7851276 dc
 | Erasure coding | Yes. `Tidy` and the shared bodies are the same without coding. The new run is played in both modes, so the plan grows by two. |
 | Rolling upgrades; holes; a distant site; the kernel's cache | Yes. They only add, and draw no random number unless they are on. |
 | Stores that clients cannot call | Stricter. Its one reader is over a tenth of the clients, so it says nothing of fewer. |
-| The crowd: the launch's test | **No.** Its bound is lower, but the test itself labels the reads as background and decides when a processor is idle. It shows that the line works, and not that a launch's calls stay in it. Probes do not, and [they stalled saves](the-crowd.md#what-failed-and-is-not-explained). |
+| The crowd: the launch's test | **No.** Its bound is lower, but the test itself labels the reads as background and decides when a processor is idle. It shows that the line works, and not that a launch's calls stay in it. Probes do not, and [they stalled saves](the-crowd.md#what-failed). |
 | The crowd: the paced lookup | Its text is the same. But its budget has no background line, so it tries only an idle server. `TestStepsBeyondTheBudgetArePacedWhileACrowdNeedsTheTime` shows that a busy one paces as before. |
 | The crowd: doubled limits, the flood and the planted bugs | Yes. |
 | The append beside a copy; the fellow with all leases | Stricter. |
@@ -1078,3 +1078,34 @@ Two small changes had no entry, and weaken nothing. `TestOneViolationBreaksItsPr
 
 After that reading, the 5 s were put back in `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot`, and `TestTheOffsetAfterAnAppendIsTheEnd` returned with its mark.
 The same reader checked both: the first is now stricter than it ever was, and the second is as it was.
+
+## A restart beside a dead meta is a limit
+
+- `TestRestartBesideALostMetaNeedsNoOperator` and `TestPowerCutBesideALostMetaNeedsNoOperator` were expected to fail, and demanded what [cannot be safe](pledges.md#why-no-design-is-safe).
+  `TestARestartBesideALostMetaWaitsForAnEmptyOne` replaces both. It pins the wait, the advice, and that following the advice loses nothing.
+- `TestARestartBesideALostMetaLooksLikeAnUndoneRecovery` is new, and failed with pledges.
+- `TestARackWithAMetaCatchesUpFromTheLog` is new: a rack with the timeline's leader is away, its stores for five minutes and its meta for ten.
+
+## ACLs, holes, `du`, purge and a mirror in the check
+
+`realmfs torture --features` is new, and `torture check` has six more runs: that option, `--kernel-cache` and `--site`, each also without leases. No existing run has another load or seed.
+
+| Change to the judge | Why it is as strict |
+|---|---|
+| The audit may have snapshots and holds below an area's directory `commands` that the record lacks. | A mirror makes its own. Only the new scenarios have that directory, and recorded deeds must still be listed. One story. |
+| A mirror's run has no time limit. | It is many calls, and only the new scenario makes it. One that never ends still fails the run. One story. |
+
+Four new planted bugs show that the scenarios can fail. `internal/lab/sim/testdata/plant.sh` now gives a test up to five tries to catch its bug, since
+[some do so only in most orders of goroutines](campaigns.md#the-check-of-the-release-with-du-and-mirrors). That asks less of those tests than before, and nothing less of the product.
+
+## A second reading, from "The benchmark and a mount that has gone" on
+
+Somebody who wrote none of these changes read each against its diff.
+
+| Entry | Is it as strict? |
+|---|---|
+| The benchmark and a mount that has gone | Yes. It takes a changed device to excuse ENOENT as a failure, and that still fails the run. |
+| Stored sizes of directories | Yes. Both planted bugs have now been run, and are caught. The test of nonsense draws from one more call, so its seeds give other requests. |
+| A mirror | Yes. Every line that left `random_test.go` is in `artist_test.go`. |
+| A restart beside a dead meta is a limit | It asks for less: an operator now has to act. The two marked tests could fail no run, and the new one can. O3 promises only one failure of three. |
+| `TestGetcwdSeesAnotherMountsMove`, a marked test that is gone | Its successor asks for less: the new path only after a `stat`. What is left counts against S7 as a limit. |
