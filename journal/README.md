@@ -47,7 +47,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [cp copied zeros where a mapping on the same mount had stored data](bug-mount-cp-of-mapped-file-gives-zeros.md) | Fixed |
 | [Killing a reader threw away another program's mapped stores, and its fsync then gave EINTR for ever](bug-mount-killed-reader-drops-others-stores.md) | Fixed |
 | [A fenced mapping's store was refused, and later saved through a new mapping](bug-mount-fenced-store-accepted-later.md) | Fixed |
-| [RWF_APPEND overwrote another mount's bytes, RWF_NOAPPEND appended, and O_APPEND gives a false offset](bug-mount-append-goes-to-wrong-place.md) | Partly fixed |
+| [RWF_APPEND overwrote another mount's bytes, RWF_NOAPPEND appended, and O_APPEND gives a false offset](bug-mount-append-goes-to-wrong-place.md) | A limit |
 | [After a fence, a snapshot had the done marker without its frame, and no program saw an error](bug-mount-done-marker-without-frame.md) | Fixed |
 | [A half-written file on a fenced node counted as finished](bug-tools-fenced-half-frame-counts-as-finished.md) | Fixed |
 | [A fenced client went on writing under a lock that it had lost, and replaced the next holder's work](bug-mount-fenced-lock-holder-writes-on.md) | Fixed |

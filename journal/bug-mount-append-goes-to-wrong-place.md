@@ -1,6 +1,6 @@
 # RWF_APPEND overwrote another mount's bytes, RWF_NOAPPEND appended, and O_APPEND gives a false offset
 
-**State** Partly fixed.
+**State** A limit.
 
 **Seen** `first second ` became `first THIRD  `. A write at 0 went to the end. The offset after an append was 12, in a file of 19 bytes.
 
@@ -10,7 +10,7 @@
 It knows the call of a 32-bit program too.
 
 Otherwise such an append is the very request that a `pwrite` at the old end makes. If it would cover another mount's bytes other than zeros, it gets ESTALE, and the kernel is given the true size, so that a second try is right either way.
-Programs that write adjoining ranges cover only zeros. A write at offset 0, or through a descriptor that found the file empty, is never refused: two machines that save the same frame do that, and must not fail.
+Programs that write adjoining ranges cover only zeros. A write at offset 0, or through a descriptor that found the file empty, was at first never refused, since two machines that save the same frame do that.
 The first version spared only `O_TRUNC`. `realmfs torture` (seed 3601) then showed three writers in a container that got ESTALE for the second half of a frame which they had created, after another mount had rendered it again.
 
 The offset cannot be mended. The answer to a write
@@ -21,18 +21,30 @@ but then the kernel takes no size from an answer at all.) `fuse_write_flags` pas
 An answer cannot make the kernel start again: errors from 512 on, such as ERESTARTSYS, are refused, and a count of 0 reaches the program. Pushing sizes on a timer only narrows the gap, since the other append can come just before.
 The flags of an io_uring or `io_submit` request lie in the caller's memory, which it may reuse once they are submitted, and nothing ties a request of FUSE to one of them.
 
-**Test** `TestAWriteAppendsAsItsOwnFlagsSay` in `internal/lab/e2e/mounts/stores_test.go`. It fails without the fix, and so does its case "from a 32-bit program". `TestOnlyTheFirstAppendAfterAnotherMountsHasAnOldOffset` pins what is safe, and `TestTheOffsetAfterAnAppendIsTheEnd` is expected to fail.
+**Test** `TestAWriteAppendsAsItsOwnFlagsSay` in `internal/lab/e2e/mounts/stores_test.go`. It fails without the fix, and so does its case "from a 32-bit program". `TestOnlyTheFirstAppendAfterAnotherMountsHasAnOldOffset` pins what is safe.
 `TestWritesInAContainer` has the refusal. The reproducer still says "WRONG", for the offset alone.
 
 **Cost** Procfs is read only after the size has changed by something other than this mount's writes. A `pwrite` exactly at the old end, over bytes that another mount has just put there, can get ESTALE once if the mount cannot trace its caller.
-
-**Known issue** After another mount has appended, the offset that follows the next `O_APPEND` write is too small. If the mount cannot see a call's flags (in a container, or through io_uring or `io_submit`), `RWF_APPEND` then gives ESTALE once. It can still overwrite the other mount's bytes if the file was empty when it was opened. Use `O_APPEND`, and take a lock if you need the offset.
 
 **Attack** A second reader found that one append by another mount left the offset wrong after every later append too, since the kernel's size never caught up. The mount now pushes the size during an append that lands further on,
 so only that one call's offset is wrong ("a later append has the right offset" in `TestAWriteAppendsAsItsOwnFlagsSay` fails without that). That one cannot be mended: the kernel fixes the position before it sends any request, adds the count
 in the answer, and turns a count above what it sent into EIO. An error instead would fail most appends to a shared log, whose bytes go to the right place. Writes by `io_submit` were tried too, and do not wait on the look in procfs.
 A further reader checked `fuse_write_flags` and the direct write's `generic_write_checks` against the kernel's source. The reproducer says what it did.
 
-**Why it stays open** It was called a limit for a while. But a descriptor that found the file empty is spared the error by choice, and its `RWF_APPEND` then overwrites confirmed bytes. No test shows that part.
-A mount in a container now looks for a plain write in the host's procfs before it refuses one ("a plain write at the old end is taken for no append" in `TestWritesInAContainer`).
-Without that the two requests are the same, and an error is better than overwriting another mount's bytes.
+**The exception has gone** A descriptor that found the file empty was spared the error by choice, and its `RWF_APPEND` then overwrote confirmed bytes. It is now treated like any other.
+A mount in a container looks for a plain write or a `sendfile` in the host's procfs before it refuses one, so two saves of one frame still succeed there. Without that procfs, or on a user's mount that may not trace,
+or through io_uring, one of two saves that overlap can get ESTALE. The two requests are the same, and an error is better than a loss.
+
+A second hole was found by reading. If a `stat`, an open or a lock raised the kernel's size after an append had taken its offset, the append was no longer at the end that the mount knew, and passed.
+With its source stalled by userfaultfd, `first second ` lost five bytes. The former end now stays suspect until a marker, or another request, has had the inode's lock (`internal/mount/append_end.go`).
+That costs one marker each time another mount lengthens a file that is open here for writing without `O_APPEND`. Leaving it suspect until the next write would need no marker, but SQLite writes there after each lock.
+
+| Weighed, and not built | Why not |
+|---|---|
+| Giving the kernel a false size while another mount has the lease, so that appends stand out | Any `stat` puts the true one back, and the rules for pages rest on it. |
+| Taking one byte, and seeing where the program sends the rest | It cuts a write in two, and many programs take a short count for an error. |
+| Sparing only `O_TRUNC` | It is the same loss, only rarer. |
+
+"nor in a file that was empty when it was opened" and "nor beside a stat" in `TestWritesInAContainer` fail without this.
+
+**Why the rest is a limit** The offset is set by the kernel, as shown above. An unseen `RWF_APPEND` that would cover only zeros goes there and not to the end, since programs that write adjoining ranges send that very request all the time.

@@ -156,12 +156,12 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, err error) {
 	if errors.Is(err, errMayAppend) && in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
 		r.catchUp(r.node, client.Recent) // So the call succeeds if it is made again.
 	} else if errors.Is(err, errMayAppend) { // This write may have a page locked.
-		later := request{fileSystem: r.fileSystem, ctx: r.fileSystem.ctx}
-		go later.catchUp(r.node, client.Recent)
+		r.catchUpLater()
 	}
 	if err != nil {
 		return 0, err
 	}
+	r.node.runs.noteWritten(in.Offset+uint64(len(data)), basis)
 	return len(data), r.finishWrite(in, spans.Of(in.Offset, in.Offset+uint64(len(data))), written, outdated, doubtful)
 }
 

@@ -28,8 +28,7 @@ const maxHiddenFlushes = 8
 
 // audience is who might hear of a handle's loss.
 type audience struct {
-	opener     *client.Origin // Nil in a snapshot.
-	foundEmpty bool           // The file was empty when the handle was opened, as after O_CREAT or O_TRUNC.
+	opener *client.Origin // Nil in a snapshot.
 
 	mu sync.Mutex
 	// author is the process whose thread has made the latest accepted write, or else has opened the handle.
@@ -56,14 +55,11 @@ func (r *request) audienceOf(handle uint64) *audience {
 }
 
 // noteOpen makes the opener's process the author, since the thread may end long before the close.
-func (r *request) noteOpen(handle uint64, flags uint32, size uint64) {
-	a := &audience{opener: r.origin, foundEmpty: size == 0}
+func (r *request) noteOpen(handle uint64, flags uint32) {
+	a := &audience{opener: r.origin}
 	if flags&syscall.O_ACCMODE != syscall.O_RDONLY || flags&syscall.O_TRUNC != 0 {
 		a.author = caller.Process(r.caller.Pid)
 		r.files.get(handle).MappedBy(a.author)
-	}
-	if flags&syscall.O_TRUNC != 0 {
-		r.node.runs.noteSize(0)
 	}
 	r.audiences.Store(handle, a)
 }

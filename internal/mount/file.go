@@ -35,7 +35,7 @@ func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) err
 	if flags&syscall.O_ACCMODE != syscall.O_RDONLY && out.OpenFlags&fuse.FOPEN_DIRECT_IO == 0 {
 		r.node.runs.addCachedWriter(handle)
 	}
-	r.noteOpen(out.Fh, flags, attr.Size)
+	r.noteOpen(out.Fh, flags)
 	if flags&syscall.O_ACCMODE == syscall.O_RDWR {
 		r.node.mapped.AddUser(r.caller.Uid)
 		if r.node.mapped.MayHaveWrites() { // The pages may date from a session that has been lost, with its mark.

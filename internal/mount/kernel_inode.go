@@ -29,10 +29,7 @@ func (k kernelInode) DropPages(s spans.Span) {
 
 func (k kernelInode) DroppingAll(drop func()) { k.node.mapped.DropAll(drop) }
 
-func (k kernelInode) Lengthen(size uint64) {
-	k.node.runs.noteSize(size)
-	k.fs.kernel.Lengthen(k.node.Number, size)
-}
+func (k kernelInode) Lengthen(size uint64) { k.fs.grow(k.node, size) }
 
 func (k kernelInode) Shorten(size uint64, stillWanted func() bool) {
 	fd, err := k.fs.self.lookUp(secret{k.node, func() (uint64, bool) { return size, stillWanted() }})

@@ -27,7 +27,10 @@ func (r *request) accessFor(flags uint32, attr client.Attr) pagecache.Access {
 		mode != syscall.O_RDONLY && flags&syscall.O_DSYNC != 0 ||
 		mode != syscall.O_WRONLY && r.mayHaveMappedWrites(r.node.ID)
 	byChoice := !cached && mode == syscall.O_RDONLY && r.prefersPages(attr)
-	return pagecache.Access{Direct: !cached && !byChoice, ByChoice: byChoice, Mappable: mode == syscall.O_RDWR, Reads: mode != syscall.O_WRONLY, Appends: flags&syscall.O_APPEND != 0}
+	return pagecache.Access{
+		Direct: !cached && !byChoice, ByChoice: byChoice, Mappable: mode == syscall.O_RDWR,
+		Reads: mode != syscall.O_WRONLY, Writes: mode != syscall.O_RDONLY, Appends: flags&syscall.O_APPEND != 0,
+	}
 }
 
 // programMagic begins every program and shared library.
@@ -60,7 +63,7 @@ func (r *request) admit(handle uint64, flags uint32, attr client.Attr) (uint32, 
 			other.mapped.ResumeWriteBacks()
 		}
 		n.mapped.Truncated()
-		n.runs.noteSize(0)
+		n.runs.noteResized(0, true)
 		n.pages.Emptied(attr)
 		r.refreshTwins(attr)
 	}
@@ -94,9 +97,12 @@ func (r *request) prepareAnswer(n *node, attr client.Attr, handle uint64) error 
 	}
 	seeks := n.pages.IsDirect(handle)
 	if seeks {
-		n.noteLocked()
+		r.holdsLockOf(n)
 	}
 	err := n.pages.Follow(r.ctx, attr, pagecache.Need{Size: handle != 0, Pages: handle != 0 && !seeks})
+	if handle == 0 {
+		r.awaitGrowth(n)
+	}
 	if r.ctx.Err() != nil {
 		return syscall.EINTR // Given an answer, the killed caller would wait for the same pages in the kernel.
 	}
@@ -107,6 +113,7 @@ func (r *request) prepareAnswer(n *node, attr client.Attr, handle uint64) error 
 func (r *request) refresh(n *node, attr client.Attr) {
 	if !n.ID.ReadOnly() {
 		_ = n.pages.Follow(r.ctx, attr, pagecache.Need{Pages: true}) // It fails only for those who need the size.
+		r.awaitGrowth(n)
 	}
 }
 
@@ -114,6 +121,7 @@ func (r *request) refresh(n *node, attr client.Attr) {
 func (r *request) refreshTwins(attr client.Attr) {
 	for _, n := range r.table.OpenNodes(r.node.ID) {
 		if n != r.node {
+			n.runs.forgetWrites()
 			r.refresh(n, attr)
 		}
 	}
@@ -136,6 +144,7 @@ func (n *node) impose(attr client.Attr, truncates bool, out *fuse.Attr) {
 
 // resized applies rule 3 before the answer to a fallocate or a truncation.
 func (n *node) resized(ctx context.Context, handle, size uint64, truncates bool) {
+	n.runs.noteResized(size, truncates)
 	if truncates && n.pages.Differs(size) {
 		n.mapped.Truncated()
 	}

@@ -36,8 +36,10 @@ type runs struct {
 	cachedWriters []uint64 // The handles whose writes go through the kernel's pages.
 	lockHolders   int      // The unanswered requests, other than writes, for which the kernel keeps the node locked.
 
-	size    uint64 // What the kernel has been told last, or has written up to since.
-	resized bool   // It has been told another size since the last piece came.
+	size    uint64  // What the kernel has been told last, or has written up to since.
+	resized bool    // It has been told another size since the last piece came.
+	growth  *growth // Nil as a rule.
+	own     ownWrites
 }
 
 // run is the pieces of one or more write() calls in a row. It implements client.Run.
@@ -95,6 +97,7 @@ func (c *run) endPiece(isLast bool) {
 	defer all.mu.Unlock()
 	c.inFlight--
 	c.answered = time.Now()
+	all.endGrowthLocked()
 	if isLast && all.current == c {
 		all.current = nil
 	}
@@ -112,6 +115,7 @@ func (all *runs) end() {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	all.current = nil
+	all.endGrowthLocked()
 }
 
 // endBy follows a request that shows that a thread is in no write().
@@ -154,16 +158,6 @@ func (all *runs) noteSize(size uint64) {
 	if c := all.current; c != nil {
 		c.toldSize = max(c.toldSize, size)
 	}
-}
-
-// sizeBefore notes the end of a piece, and returns the kernel's size as far as the mount knows it.
-// resized says that the kernel may have had another when it chose the piece's offset.
-func (all *runs) sizeBefore(end uint64) (size uint64, resized bool) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	size, resized = all.size, all.resized
-	all.size, all.resized = max(size, end), false
-	return size, resized
 }
 
 // expectsPiece reports whether the last piece that has been answered was probably not the last of its call.

@@ -60,10 +60,10 @@ func threadsOf(process string) []string {
 	return dirs
 }
 
-// IsPlainWrite reports whether a thread is waiting in a write that it began at an offset of a file, and none in an append to it.
+// IsPlainWrite reports whether a thread is waiting in a write or a splice to a file, and none in an append to it.
 // The kernel lets a file have one write at a time. Like FlushWaiters, this is slow.
 // The limit is for a caller that has yet to fall asleep.
-func (h Host) IsPlainWrite(inode, offset uint64, limit time.Duration) (found bool) {
+func (h Host) IsPlainWrite(inode uint64, limit time.Duration) (found bool) {
 	threads := h.possibleCallers()
 	for deadline := time.Now().Add(limit); !found && time.Now().Before(deadline); time.Sleep(reviewPause) {
 		for _, t := range threads {
@@ -71,11 +71,12 @@ func (h Host) IsPlainWrite(inode, offset uint64, limit time.Duration) (found boo
 				continue
 			}
 			call := ParseSystemCall(t.systemCall())
-			w, isWrite := call.asWrite(t.read)
-			if flags, _ := call.WriteFlags(); isWrite && w.Inode == inode && flags&unix.RWF_APPEND != 0 {
+			if call.writtenInode(t.read) != inode {
+				continue
+			} else if flags, _ := call.WriteFlags(); flags&unix.RWF_APPEND != 0 {
 				return false
 			}
-			found = found || isWrite && w.Inode == inode && w.Offset == offset
+			found = true
 		}
 	}
 	return found

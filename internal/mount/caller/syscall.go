@@ -213,3 +213,15 @@ func (c SystemCall) asWrite(read func(name string) string) (Write, bool) {
 	w.Inode, found = field(info, "ino:", 10)
 	return w, found
 }
+
+// writtenInode returns the st_ino of the file to which the call writes or splices, or 0. It takes what asWrite does.
+func (c SystemCall) writtenInode(read func(name string) string) uint64 {
+	if c.Splices() {
+		if c.Number != unix.SYS_SENDFILE {
+			c.Descriptor = c.Count // The target is the third argument.
+		}
+		c.Number = unix.SYS_WRITE
+	}
+	w, _ := c.asWrite(read)
+	return w.Inode
+}

@@ -72,6 +72,7 @@ type Access struct {
 	Direct   bool // Its reads and writes go past the cache.
 	Mappable bool // It allows a shared mapping that can be written.
 	Reads    bool
+	Writes   bool
 	Appends  bool
 	ByChoice bool // It is cached, though it could have been direct.
 }
@@ -167,6 +168,11 @@ func (f *File) HasDirectReader() bool {
 
 // HasAppender reports whether any handle was opened with O_APPEND.
 func (f *File) HasAppender() bool { return f.hasHandle(func(how Access) bool { return how.Appends }) }
+
+// HasPlainWriter reports whether any handle was opened for writing, without O_APPEND.
+func (f *File) HasPlainWriter() bool {
+	return f.hasHandle(func(how Access) bool { return how.Writes && !how.Appends })
+}
 
 func (f *File) hasHandle(matches func(Access) bool) bool {
 	f.mu.Lock()

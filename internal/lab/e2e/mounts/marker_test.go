@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -39,6 +40,9 @@ func TestWritesInAContainer(t *testing.T) {
 		scenario{"nor does that of a mapped file", testChangesOfAMappedFile},
 		scenario{"a write-back waits for a write that is being copied", testWriteBackBesideCachedWrite},
 		scenario{"an append that cannot be recognised covers no bytes", testUnseenAppend},
+		scenario{"nor in a file that was empty when it was opened", testUnseenAppendToAnEmptyFile},
+		scenario{"nor beside a stat", testUnseenAppendBesideAStat},
+		scenario{"a frame can be saved beside another mount's save", testSaveBesideAnotherSave},
 		scenario{"a plain write at the old end is taken for no append", testPlainWriteAtOldEnd},
 	)
 }
@@ -170,10 +174,7 @@ func wantQuickChangesAfter(t *testing.T, d dirs, use func(path string)) {
 func testUnseenAppend(t *testing.T, d dirs) {
 	write(t, d.a+"/log", "first ")
 	file := afterAnotherMountsAppend(t, d, 0)
-	third := func() error {
-		_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("third")}, -1, unix.RWF_APPEND)
-		return err
-	}
+	third := func() error { return appendByFlag(file, []byte("third")) }
 	wantErrno(t, third(), syscall.ESTALE)
 	check(t, errors.Join(third(), file.Sync()))
 	wantFile(t, d.b+"/log", "first second third")
@@ -182,6 +183,52 @@ func testUnseenAppend(t *testing.T, d dirs) {
 	writeAt(t, file, 18, " fourth ") // It is at the old end too, but fills a gap.
 	check(t, file.Close())
 	wantFile(t, d.b+"/log", "first second third fourth fifth")
+}
+
+func appendByFlag(file *os.File, data []byte) error {
+	_, err := unix.Pwritev2(int(file.Fd()), [][]byte{data}, -1, unix.RWF_APPEND)
+	return err
+}
+
+func testUnseenAppendToAnEmptyFile(t *testing.T, d dirs) {
+	file, want := open(t, d.a+"/log", os.O_CREATE|os.O_TRUNC|os.O_WRONLY), ""
+	for range 2 { // The first is at offset 0.
+		writeAt(t, open(t, d.b+"/log", os.O_WRONLY|os.O_SYNC), int64(len(want)), "theirs ")
+		wantErrno(t, appendByFlag(file, []byte("ours ")), syscall.ESTALE)
+		check(t, errors.Join(appendByFlag(file, []byte("ours ")), file.Sync()))
+		want += "theirs ours "
+		wantFile(t, d.b+"/log", want)
+	}
+}
+
+// The append has taken its offset, and stalls before its first request. The stat then tells the kernel the true size.
+func testUnseenAppendBesideAStat(t *testing.T, d dirs) {
+	write(t, d.a+"/log", "first ")
+	file := afterAnotherMountsAppend(t, d, 0)
+	source, play := stallingWrite(t)
+	play(func() error {
+		if err := appendByFlag(file, source[len(source)/2:][:5]); !errors.Is(err, syscall.ESTALE) {
+			return err
+		}
+		return nil
+	}, func() error { return syscall.Stat(d.a+"/log", new(syscall.Stat_t)) })
+	check(t, file.Sync())
+	if got := read(t, d.b+"/log"); !strings.HasPrefix(got, "first second ") {
+		t.Fatalf("the log has %q", got)
+	}
+}
+
+func testSaveBesideAnotherSave(t *testing.T, d dirs) {
+	needHostProc(t)
+	write(t, d.a+"/source", "SENT")
+	file := open(t, d.a+"/frame", os.O_CREATE|os.O_TRUNC|os.O_WRONLY)
+	write(t, d.b+"/frame", "....")
+	_, err := file.WriteString("OURS")
+	check(t, errors.Join(err, file.Sync()))
+	writeAt(t, open(t, d.b+"/frame", os.O_WRONLY|os.O_SYNC), 4, "....")
+	_, err = unix.Sendfile(int(file.Fd()), int(open(t, d.a+"/source", os.O_RDONLY).Fd()), nil, 4)
+	check(t, errors.Join(err, file.Close()))
+	wantFile(t, d.b+"/frame", "OURSSENT")
 }
 
 func testPlainWriteAtOldEnd(t *testing.T, d dirs) {

@@ -1,0 +1,138 @@
+package mount
+
+import (
+	"time"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+// This file keeps track of the offsets that the kernel may have given to an append (append.go).
+
+// growthPatience bounds the wait for the end of a growth, since the waiter itself or a stalled write may hold the node's lock.
+const growthPatience = time.Second
+
+// growth lasts from when the mount raises the kernel's size until it has seen the node's lock change hands.
+// An append that was under way at the start has taken its offset from the former size.
+type growth struct {
+	began     time.Time
+	from      uint64
+	told      bool // The kernel has the new size.
+	hasMarker bool // One is on its way (marker.go).
+	over      chan struct{}
+}
+
+// ownWrites is how far this node's writes have reached since its last truncation, and since the file has had a basis.
+// The kernel's size is no less, whatever a stat that has crossed one of them has said.
+type ownWrites struct {
+	end   uint64
+	basis client.Basis
+}
+
+// endEstimate is what the mount knows of the size from which a piece may have taken its offset.
+type endEstimate struct {
+	low, latest uint64 // They differ during a growth.
+	resized     bool   // The kernel has been told another size since the piece before.
+	own         ownWrites
+}
+
+// endBefore also notes where a piece ends.
+func (all *runs) endBefore(pieceEnd uint64) endEstimate {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	end := endEstimate{low: all.size, latest: all.size, resized: all.resized, own: all.own}
+	if all.growth != nil {
+		end.low = min(end.low, all.growth.from)
+	}
+	all.size, all.resized = max(all.size, pieceEnd), false
+	return end
+}
+
+// noteWritten follows a piece that has been accepted.
+func (all *runs) noteWritten(end uint64, basis client.Basis) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if basis != all.own.basis || end > all.own.end {
+		all.own = ownWrites{end, basis}
+	}
+}
+
+// forgetWrites follows a truncation through another node.
+func (all *runs) forgetWrites() { all.noteWritten(0, 0) }
+
+// noteResized precedes the answer to a fallocate or a truncation.
+func (all *runs) noteResized(size uint64, truncates bool) {
+	all.mu.Lock()
+	if truncates {
+		all.own = ownWrites{}
+	} else {
+		size = max(size, all.size)
+	}
+	all.mu.Unlock()
+	all.noteSize(size)
+}
+
+// grow raises the kernel's size of a node. It sends a marker if nothing else will end the growth.
+func (f *fileSystem) grow(n *node, size uint64) {
+	all, hasWriter := &n.runs, n.pages.HasPlainWriter()
+	all.mu.Lock()
+	if hasWriter && size > all.size && all.growth == nil {
+		all.growth = &growth{from: all.size, began: time.Now(), over: make(chan struct{})}
+	}
+	g := all.growth
+	if g != nil {
+		g.told = false
+	}
+	all.mu.Unlock()
+
+	all.noteSize(size)
+	f.kernel.Lengthen(n.Number, size)
+	if g == nil {
+		return
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if g.told = true; all.lockHolders > 0 {
+		all.endGrowthLocked()
+	} else if !all.isWritingLocked() && !g.hasMarker {
+		g.hasMarker = true
+		go f.endGrowth(n, g) // It ends with the connection at the latest.
+	}
+}
+
+// endGrowth sends markers until one has followed the latest rise.
+func (f *fileSystem) endGrowth(n *node, g *growth) {
+	all := &n.runs
+	for again := true; again; {
+		arrived := make(chan struct{}, 1)
+		kernelInode{f, n}.WhileLocked(func() { arrived <- struct{}{} })
+		all.mu.Lock()
+		again = len(arrived) > 0 && all.growth == g && g.told
+		g.hasMarker = again
+		all.mu.Unlock()
+	}
+}
+
+func (all *runs) isWritingLocked() bool { return all.current != nil && all.current.inFlight > 0 }
+
+// endGrowthLocked is for a moment at which a request that the mount has looked at holds the node's lock.
+func (all *runs) endGrowthLocked() {
+	if g := all.growth; g != nil && g.told {
+		close(g.over)
+		all.growth = nil
+	}
+}
+
+// awaitGrowth lets the caller of an open, a lock or a stat go on to write at the former end.
+func (r *request) awaitGrowth(n *node) {
+	n.runs.mu.Lock()
+	g := n.runs.growth
+	waits := g != nil && g.hasMarker && !n.runs.isWritingLocked()
+	n.runs.mu.Unlock()
+	if waits {
+		select {
+		case <-g.over:
+		case <-r.ctx.Done():
+		case <-time.After(time.Until(g.began.Add(growthPatience))):
+		}
+	}
+}
