@@ -41,7 +41,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [After a lock the kernel kept the old size, so confirmed stores were lost and mappings got SIGBUS](bug-mount-lock-leaves-old-size.md) | Fixed |
 | [A reader that mapped a growing file got SIGBUS inside the size that fstat gave it](bug-mount-sigbus-within-fstat-size.md) | Fixed |
 | [A mapping undid another mount's confirmed writes to bytes that it never touched](bug-mount-mapping-overwrites-other-mounts-writes.md) | Fixed |
-| [Bytes that read() put into a shared mapping were lost if somebody ran ls -l](bug-mount-read-into-mapping-lost.md) | Partly fixed |
+| [Bytes that read() put into a shared mapping were lost if somebody ran ls -l](bug-mount-read-into-mapping-lost.md) | A limit |
 | [Two mappings on one mount lost each other's stores, after another mount had renamed the file](bug-mount-two-mappings-after-rename.md) | Fixed |
 | [Old contents came back after an open with O_TRUNC](bug-mount-truncated-file-gets-old-bytes-back.md) | Fixed |
 | [cp copied zeros where a mapping on the same mount had stored data](bug-mount-cp-of-mapped-file-gives-zeros.md) | Fixed |

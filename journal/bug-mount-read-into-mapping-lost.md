@@ -1,6 +1,6 @@
 # Bytes that read() put into a shared mapping were lost if somebody ran ls -l
 
-**State** Partly fixed.
+**State** A limit.
 
 **Seen** 30,000 to 190,000 bytes of a 64 MiB copy were zeros, after `msync` had succeeded.
 
@@ -13,7 +13,7 @@ goes, so the mount can neither prevent that loss nor see it. Cached handles woul
 **Direct reads have widened this**: it took an `O_RDWR` descriptor for the source, and now any will do. They widened it to the `mmap` of any reader too. That is undone for
 descriptors that are opened for reading once the mapping is in use: those are cached.
 
-**No fix is left that ends it.** `fuse_get_user_pages` takes references to the pages before the request is sent, and they are marked dirty after the answer. `invalidate_inode_pages2` does not wait for such references,
+**The drop cannot be prevented.** `fuse_get_user_pages` takes references to the pages before the request is sent, and they are marked dirty after the answer. `invalidate_inode_pages2` does not wait for such references,
 so the bytes go into pages that the file no longer has. `fuse_file_mmap` calls it for every direct handle, with no request. `fuse_do_setattr` calls it at every change of size, for every kind of handle and whatever
 was negotiated. And the source may be a file with `O_DIRECT` on any other file system, so that the mount sees no read at all. It sees only a write-back, which is the same as that of an `msync`, so it cannot give an error either.
 
@@ -21,16 +21,30 @@ Tried: cached handles for writers too, once the mapping is in use. The marked te
 so its next `mmap`, or a resize, still loses the bytes. And the kernel cuts a cached `write` at places that the mount must guess, so ordinary programs that share a mapped file would pay with a weaker promise of whole writes.
 
 **Test** `TestRacesWithTheKernelsCache` ("a read into a mapping stays beside a stat") in `internal/lab/e2e/mounts/races_test.go`. It fails without the fix. The reproducer says "right".
-`TestAReadIntoAMappingStaysBesideAnotherMmap` in `internal/lab/e2e/mounts/known_test.go` is expected to fail.
 
 **Cost** Those cached readers can get [zeros](bug-check-read-beside-overwrite-gives-zeros.md) if the file shrinks, as rarely as `sendfile` does.
-
-**Known issue** Bytes that `read` puts straight into a shared mapping can be lost without an error, if just then the mapped file is resized on that machine, or mapped again through a descriptor that is older than the mapping's first use, or changed by another mount. Read into a buffer, and copy.
 
 **Attack** A second reader read the fix and reran the reproducer, which says "right". A reader's `mmap` lost 4 MB of a 64 MiB copy, and now loses nothing ("and beside a reader's mmap" in `TestRacesWithTheKernelsCache`). A writer's still does.
 Two cures for the rest were rejected untried. A cached source brings the zeros back, since nothing tells at the open where its reads will go. Finding the destination in procfs and writing the bytes there costs two looks for each read, and a wrong guess would damage a file.
 **Judgement:** direct reads stay. The old bug gave wrong bytes to up to 3% of ordinary reads beside an ordinary save. This one needs a `read` straight into a shared mapping, and a change to that file at that moment.
 A further reader checked the drops in `fuse_file_mmap` and `fuse_do_setattr` against the kernel's source, but not the pinning. The reproducer still says "right".
 
-**Since then** A marker finds the end of a cached write too, so writers that open a file whose mapping is in use now get cached handles. Their `mmap` loses nothing ("and beside a later writer's" in `TestRacesWithTheKernelsCache`, which fails without that). The marked test now maps a descriptor that was opened before.
+**Since then** A marker finds the end of a cached write too, so writers that open a file whose mapping is in use now get cached handles. Their `mmap` loses nothing ("and beside a later writer's" in `TestRacesWithTheKernelsCache`, which fails without that). The marked test then mapped a descriptor that was opened before.
 The price is that of any cached write to a mapped file: one that ends within a page that the kernel has read and then dropped unasked waits 250 ms. That cut saves beside a crowd from 93 to 12 in 8 s, until the mount took note of truncations. It remains after an `mmap` or a write of a direct handle.
+
+**The mount now saves such a read itself** (`internal/mount/read_into_mapping.go`). That had been rejected untried, as a guess. It is none: the thread is asleep in the call, procfs gives its buffer and its offset,
+and `PROCMAP_QUERY` says which file that address maps. The mount logs the bytes as a write-back of that file, and drops the pages as after a direct write. It no longer matters who else drops them, or when.
+
+| Weighed, and not built | Why not |
+|---|---|
+| Holding a write-back until reads have ended, and fetching the page with `FUSE_NOTIFY_RETRIEVE` | Most of the window lies before the read's request is sent, while its pages are being pinned. |
+| An error when a page is written back unchanged and then dropped | A store of the same value looks alike. |
+| Raising the size by a notification before the answer to a truncation, so that the kernel sees no change | It covers only growth, which is mostly followed by an `mmap`. |
+| Looking only after a write-back has been seen | One can come between the look and the answer, when the thread has gone. |
+| Parsing `maps` on kernels before 6.11 | Each read would format every mapping of the process. |
+
+Only a user who has a writable mapping in use on the mount pays, and root beside any such user. COST
+`TestAReadIntoAMappingSurvivesTheDropOfItsPages` stalls a read with its pages pinned. Without the fix an `mmap`, a resize and another mount's change each lose the bytes, every time.
+
+**Why the rest is a limit** A read with `O_DIRECT` from another file system, or from another mount, sends this one no request. `readv` and asynchronous reads name their buffers in the caller's memory, which the mount does not read,
+and a caller that it cannot trace shows nothing. By `fuse_direct_io` and `fuse_file_mmap`, all that the mount then sees is a write-back like that of an `msync`, so it cannot give an error either.

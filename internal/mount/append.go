@@ -49,7 +49,7 @@ func (r *request) refuseIfItCovers(in *fuse.WriteIn) error {
 	if slices.Max(covered) == 0 { // Zeros are a gap, as programs leave that write adjoining ranges.
 		return nil
 	}
-	if r.kernel.Relieve(); caller.IsVisible(in.Pid) || !r.host.ShowsAll() || !r.host.IsPlainWrite(inodeNumber(r.node.ID), lookLimit) {
+	if r.kernel.Relieve(); caller.IsVisible(in.Pid) || !r.host.ShowsAll() || !r.host.IsPlainWrite(inodeNumber(r.node.ID), in.Offset, lookLimit) {
 		return errMayAppend
 	}
 	r.catchUpLater() // Or each of the caller's next writes would take such a search.

@@ -44,6 +44,9 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 	if err != nil {
 		return nil, r.status(err)
 	}
+	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 {
+		r.saveIfReadIntoMapping(in.Offset, buffer[:n])
+	}
 	return fuse.ReadResultData(buffer[:n]), fuse.OK
 }
 

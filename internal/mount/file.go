@@ -92,6 +92,7 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	n := f.table.Node(in.NodeId)
 	mappable := n.pages.Release(in.Fh).Mappable
 	if mappable {
+		f.awaitBorrower(n)
 		f.mappings.Release(&n.mapped)
 	}
 	f.table.Release(n, mappable)

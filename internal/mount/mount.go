@@ -16,7 +16,7 @@
 //  2. The kernel's locks of directories, and then of an inode. A request may hold them until its answer.
 //  3. listing.mu, node.floorMu, and the lock of a refresh in pagecache.File, in that order.
 //  4. The kernel's locks of pages. A read holds them until its answer, and a drop waits for them and for write-backs.
-//  5. The locks that hold back write-backs (mapped.File), in the order of their nodes' numbers.
+//  5. node.borrowing, and then the locks that hold back write-backs (mapped.File), in the order of their nodes' numbers.
 //  6. audience.mu or walkers.hiddenMu, and then the client's lock, under which the client asks about runs, and waits for kept names to run out.
 //  7. runs.mu, moves.mu, and the locks of mapped.Set and kernelcache.Cache.
 //  8. The locks of the table, and of the fields of pagecache.File and mapped.File.

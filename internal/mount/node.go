@@ -42,10 +42,11 @@ type node struct {
 	task    atomic.Pointer[task] // Set if only one task can reach the node (origins.go).
 	finders finders
 
-	acl     aclState
-	mapped  mapped.File
-	runs    runs
-	pushing atomic.Bool // Its owner (owner.go).
+	acl       aclState
+	mapped    mapped.File
+	runs      runs
+	borrowing sync.Mutex  // Held while a read uses one of its handles (read_into_mapping.go).
+	pushing   atomic.Bool // Its owner (owner.go).
 
 	isProgram  atomic.Bool // The kernel has read its first page, which was that of a program or a library (pages.go).
 	preloading sync.Once   // See snapshot_pages.go.

@@ -60,28 +60,6 @@ func threadsOf(process string) []string {
 	return dirs
 }
 
-// IsPlainWrite reports whether a thread is waiting in a write or a splice to a file, and none in an append to it.
-// The kernel lets a file have one write at a time. Like FlushWaiters, this is slow.
-// The limit is for a caller that has yet to fall asleep.
-func (h Host) IsPlainWrite(inode uint64, limit time.Duration) (found bool) {
-	threads := h.possibleCallers()
-	for deadline := time.Now().Add(limit); !found && time.Now().Before(deadline); time.Sleep(reviewPause) {
-		for _, t := range threads {
-			if !isFUSE(t.read("wchan")) {
-				continue
-			}
-			call := ParseSystemCall(t.systemCall())
-			if call.writtenInode(t.read) != inode {
-				continue
-			} else if flags, _ := call.WriteFlags(); flags&unix.RWF_APPEND != 0 {
-				return false
-			}
-			found = true
-		}
-	}
-	return found
-}
-
 // Waiter is a thread that may be waiting for the answer to a FLUSH.
 type Waiter struct {
 	thread hostThread

@@ -205,23 +205,16 @@ func (c SystemCall) asWrite(read func(name string) string) (Write, bool) {
 	default:
 		return w, false
 	}
-	info := read(fmt.Sprint("fdinfo/", c.Descriptor))
-	if c.Number == unix.SYS_WRITE || c.Number == unix.SYS_WRITEV || int64(c.Offset) == -1 {
-		w.Offset, _ = field(info, "pos:", 10)
-	}
-	var found bool
-	w.Inode, found = field(info, "ino:", 10)
-	return w, found
+	w.Offset, w.Inode = c.place(read, c.Number == unix.SYS_WRITE || c.Number == unix.SYS_WRITEV || int64(c.Offset) == -1)
+	return w, w.Inode != 0
 }
 
-// writtenInode returns the st_ino of the file to which the call writes or splices, or 0. It takes what asWrite does.
-func (c SystemCall) writtenInode(read func(name string) string) uint64 {
-	if c.Splices() {
-		if c.Number != unix.SYS_SENDFILE {
-			c.Descriptor = c.Count // The target is the third argument.
-		}
-		c.Number = unix.SYS_WRITE
+// place returns the offset at which a read or a write began, and its file's st_ino or 0.
+func (c SystemCall) place(read func(name string) string, usesPosition bool) (offset, inode uint64) {
+	info := read(fmt.Sprint("fdinfo/", c.Descriptor))
+	if offset = c.Offset; usesPosition {
+		offset, _ = field(info, "pos:", 10)
 	}
-	w, _ := c.asWrite(read)
-	return w.Inode
+	inode, _ = field(info, "ino:", 10)
+	return offset, inode
 }

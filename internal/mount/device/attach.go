@@ -88,6 +88,9 @@ func deviceNumber(dir int, path string) (uint64, error) {
 	return unix.Mkdev(stat.Dev_major, stat.Dev_minor), err
 }
 
+// Number returns the st_dev of the mount's files, or 0 if that is unknown.
+func (d *Device) Number() uint64 { return d.number }
+
 // Leave detaches this mount, and no other that has its directory by now.
 func (d *Device) Leave() error {
 	if number, err := deviceNumber(unix.AT_FDCWD, d.dir); err == nil && d.number != 0 && number != d.number {

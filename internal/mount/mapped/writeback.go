@@ -60,6 +60,16 @@ func (f *File) WriteBack(ctx context.Context, h Handle, offset uint64, data []by
 	return nil
 }
 
+// SaveAhead saves bytes that the kernel is about to put into pages. The caller must drop those, as after Overwrite.
+// The handle keeps an error for the program, as it does that of a write-back.
+func (f *File) SaveAhead(ctx context.Context, h Handle, offset uint64, data []byte) {
+	f.order.Lock()
+	defer f.order.Unlock()
+	all := extent{offset, data}
+	_ = save(ctx, h, all, []spans.Span{all.span()}, 0)
+	f.Overwrite(all.span())
+}
+
 func (f *File) writeBackPage(ctx context.Context, h Handle, page extent) error {
 	f.mu.Lock()
 	old, parts := f.originals.byPage[page.offset], f.overwritten.Gaps(page.span())

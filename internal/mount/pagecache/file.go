@@ -169,6 +169,18 @@ func (f *File) HasDirectReader() bool {
 // HasAppender reports whether any handle was opened with O_APPEND.
 func (f *File) HasAppender() bool { return f.hasHandle(func(how Access) bool { return how.Appends }) }
 
+// MappableHandle returns the newest of those that allow a shared mapping to be written.
+func (f *File) MappableHandle() (newest uint64, found bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for handle, how := range f.handles {
+		if how.Mappable {
+			newest = max(newest, handle)
+		}
+	}
+	return newest, newest != 0
+}
+
 // HasPlainWriter reports whether any handle was opened for writing, without O_APPEND.
 func (f *File) HasPlainWriter() bool {
 	return f.hasHandle(func(how Access) bool { return how.Writes && !how.Appends })

@@ -59,11 +59,6 @@ func mapOnce(mode int) func(path string) error {
 	}
 }
 
-func mapBriefly(file *os.File) error {
-	memory, err := unix.Mmap(int(file.Fd()), 0, page, unix.PROT_READ, unix.MAP_SHARED)
-	return errors.Join(err, unix.Munmap(memory))
-}
-
 // testReadIntoMapping copies a file by direct reads, which pin the pages that they fill.
 func testReadIntoMapping(t *testing.T, d dirs, meanwhile func(path string) error) {
 	const size, piece = 64 << 20, 1 << 20

@@ -1,0 +1,63 @@
+package caller
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// hostWrite is a call that writes or splices to a file.
+type hostWrite struct {
+	Write
+	splices, appends bool
+}
+
+// writesTo returns those of some threads' calls that wait in FUSE, for an answer or for the file's lock.
+func writesTo(inode uint64, threads []hostThread) (found []hostWrite) {
+	for _, t := range threads {
+		if !isFUSE(t.read("wchan")) {
+			continue
+		}
+		call := ParseSystemCall(t.systemCall())
+		flags, _ := call.WriteFlags()
+		w := hostWrite{splices: call.Splices(), appends: flags&unix.RWF_APPEND != 0}
+		if w.splices {
+			if call.Number != unix.SYS_SENDFILE {
+				call.Descriptor = call.Count // The target is the third argument.
+			}
+			_, w.Inode = call.place(t.read, false)
+		} else {
+			w.Write, _ = call.asWrite(t.read)
+		}
+		if w.Inode == inode {
+			found = append(found, w)
+		}
+	}
+	return found
+}
+
+// IsPlainWrite reports whether a thread is waiting in a write or a splice that can have a piece at an offset of a file, and none
+// in an append to it. The kernel lets a file have one write at a time. Like FlushWaiters, this is slow.
+// The limit is for a caller that has yet to fall asleep.
+func (h Host) IsPlainWrite(inode, offset uint64, limit time.Duration) bool {
+	threads := h.possibleCallers()
+	fits := func(w hostWrite) bool { return w.splices || w.Offset == offset || w.Offset < offset && w.Buffers > 1 }
+	for deadline := time.Now().Add(limit); time.Now().Before(deadline); time.Sleep(reviewPause) {
+		if all := writesTo(inode, threads); slices.ContainsFunc(all, func(w hostWrite) bool { return w.appends }) {
+			return false
+		} else if slices.ContainsFunc(all, fits) {
+			return true
+		}
+	}
+	return false
+}
+
+// CurrentWrite returns the write that a file has under way, unless several threads could be making it. It is as slow.
+func (h Host) CurrentWrite(inode uint64) (Write, bool) {
+	all := writesTo(inode, h.possibleCallers())
+	if len(all) != 1 || all[0].splices {
+		return Write{}, false
+	}
+	return all[0].Write, true
+}
