@@ -43,7 +43,7 @@ and `PROCMAP_QUERY` says which file that address maps. The mount logs the bytes 
 | Looking only after a write-back has been seen | One can come between the look and the answer, when the thread has gone. |
 | Parsing `maps` on kernels before 6.11 | Each read would format every mapping of the process. |
 
-Only a user who has a writable mapping in use on the mount pays, and root beside any such user. COST
+Only a user who has a writable mapping in use on the mount pays, and root beside any such user. On a busy machine a direct read of 4 KiB from memory then took 149 to 197 µs in place of 77 (three runs of 5,000, alternating).
 `TestAReadIntoAMappingSurvivesTheDropOfItsPages` stalls a read with its pages pinned. Without the fix an `mmap`, a resize and another mount's change each lose the bytes, every time.
 
 **Why the rest is a limit** A read with `O_DIRECT` from another file system, or from another mount, sends this one no request. `readv` and asynchronous reads name their buffers in the caller's memory, which the mount does not read,

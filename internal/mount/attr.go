@@ -212,12 +212,13 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	handle, _ := in.GetFh()
 	r.attribute(handle)
 	_, resizes := in.GetSize()
-	await := r.awaitMappedWrites
 	if resizes {
-		await = r.awaitMappedWritesOfOthers
+		_ = r.awaitMappedWritesOfOthers() // It fails only once ctx has ended.
+	} else if r.waitsUnlocked = r.awaitMappedWritesOrLeave(opSetAttr); r.waitsUnlocked {
+		return r.stale()
 	}
-	if err := await(); err != nil {
-		return r.status(err)
+	if r.ctx.Err() != nil {
+		return r.status(syscall.EINTR)
 	}
 	attr, err := r.setAttr(in)
 	if err != nil {

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"bytes"
 	"errors"
 	"syscall"
 	"time"
@@ -62,9 +61,6 @@ func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (in
 	})
 	if err == nil {
 		clear(buffer[n:]) // As the kernel will.
-		if offset == 0 {
-			r.node.isProgram.Store(bytes.HasPrefix(buffer, []byte(programMagic)))
-		}
 		r.node.mapped.Filled(offset, buffer, basis)
 	}
 	return n, err
@@ -132,10 +128,10 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, err error) {
 	run := r.beginPiece(in, piece.Patience == 0)
 	defer func() { run.endPiece(!piece.More || err != nil) }()
 	appends := r.appendCheck(in, !run.expectsPiece())
-	piece.Call, piece.MayAppend = run, appends != nil
-	if err := r.awaitMappedWritesBefore(in); err != nil {
+	if run, err = r.awaitMappedWritesBefore(in, run); err != nil {
 		return 0, err
 	}
+	piece.Call, piece.MayAppend = run, appends != nil
 	if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 {
 		r.noteMapper()
 	}

@@ -26,20 +26,18 @@ func (r *request) accessFor(flags uint32, attr client.Attr) pagecache.Access {
 		mode != syscall.O_WRONLY && !r.kernel.MapsDirectHandles() ||
 		mode != syscall.O_RDONLY && flags&syscall.O_DSYNC != 0 ||
 		mode != syscall.O_WRONLY && r.mayHaveMappedWrites(r.node.ID)
-	byChoice := !cached && mode == syscall.O_RDONLY && r.prefersPages(attr)
+	byChoice := !cached && mode == syscall.O_RDONLY && r.prefersPages(flags, attr)
 	return pagecache.Access{
 		Direct: !cached && !byChoice, ByChoice: byChoice, Mappable: mode == syscall.O_RDWR,
 		Reads: mode != syscall.O_WRONLY, Writes: mode != syscall.O_RDONLY, Appends: flags&syscall.O_APPEND != 0,
 	}
 }
 
-// programMagic begins every program and shared library.
-const programMagic = "\x7fELF"
-
-// prefersPages is true of a program even without --kernel-cache. The kernel drops all
-// of a file's pages at each mmap of a direct handle, also from under those who are running it.
-func (r *request) prefersPages(attr client.Attr) bool {
-	return r.node.isProgram.Load() && r.client.TrustsClocks() || r.mayKeepPages(attr)
+// prefersPages is true of the open that execve makes, even without --kernel-cache. The kernel drops all of a file's pages
+// at each mmap of a direct handle, also from under those who are running it. No program can read through that handle.
+func (r *request) prefersPages(flags uint32, attr client.Attr) bool {
+	const forExec = 0x20 // FMODE_EXEC in linux/fs.h.
+	return flags&forExec != 0 && r.client.TrustsClocks() || r.mayKeepPages(attr)
 }
 
 // admit sets up the cache for a new handle, and returns the flags for the kernel.

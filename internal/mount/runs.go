@@ -103,11 +103,37 @@ func (c *run) endPiece(isLast bool) {
 	}
 }
 
+// hasEarlierPiece reports whether the piece that awaits its answer follows another.
+func (c *run) hasEarlierPiece() (has bool) {
+	c.locked(func() { has = len(c.pieces) > 1 && !c.unordered })
+	return has
+}
+
+// startOfPresentCall returns the offset at which that piece's call began. It is slow for a hidden caller.
+func (c *run) startOfPresentCall() (start uint64, found bool) {
+	inode := inodeNumber(c.node.ID)
+	call, found := caller.CurrentWrite(c.thread)
+	if !caller.IsVisible(c.thread) && c.fs.host.ShowsAll() {
+		call, found = c.fs.host.CurrentWrite(inode)
+	}
+	c.locked(func() { found = found && call.Inode == inode && c.endsWithLocked(call) })
+	return call.Offset, found
+}
+
+// restartRun makes that piece the first of a new run, since it is known to begin a call.
+func (r *request) restartRun(in *fuse.WriteIn, c *run) *run {
+	var short bool
+	c.locked(func() { short = c.pieces[len(c.pieces)-1].short })
+	c.endPiece(true)
+	r.client.ReviewRun(c)
+	return r.beginPiece(in, short)
+}
+
 // locksItsNode reports whether the kernel sends an operation with the lock that a write() holds too.
 // A marker could not pass such a request, which may be waiting for a commit.
 func locksItsNode(op uint32) bool {
-	const fsync, setXattr, removeXattr, fallocate = 20, 21, 24, 43 // From linux/fuse.h.
-	return op == opSetAttr || op == fsync || op == setXattr || op == removeXattr || op == fallocate
+	const fsync, fallocate = 20, 43 // From linux/fuse.h.
+	return op == opSetAttr || op == fsync || op == opSetXattr || op == opRemoveXattr || op == fallocate
 }
 
 // end follows a request that the kernel has sent with the node locked.

@@ -115,18 +115,6 @@ func (c SystemCall) ShowsNoAttributes() bool {
 	return c.ChecksEveryStep()
 }
 
-// StartsAgain reports whether the call changes a directory, and walks its path a second time after ESTALE. A bind does not.
-func (c SystemCall) StartsAgain() bool {
-	const oldOpen, oldMkdir, oldCreat, oldSymlink, oldMknod = 2, 83, 85, 88, 133
-	switch c.Number {
-	case unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_UNLINKAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2:
-		return true
-	case oldOpen, oldMkdir, oldCreat, oldSymlink, oldMknod, oldRename, oldRmdir, oldUnlink:
-		return runtime.GOARCH == "amd64"
-	}
-	return false
-}
-
 // openFlags reports false if the call is no open, or has its flags in memory.
 func (c SystemCall) openFlags() (flags uint64, isOpen bool) {
 	const oldOpen = 2
