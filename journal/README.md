@@ -440,6 +440,7 @@ The [known issues](../docs/known-issues.md) list those that are open or remain a
 | [A program that ends with too many files open for writing can hang for good](bug-exit-waits-for-its-own-leases.md) | Fixed |
 | [An append and a copy of a shortened file wait for each other](bug-append-and-copy-wait-for-each-other.md) | A limit |
 | [Changes wait for the unreachable writer of a mapped file, with their directory locked](bug-change-waits-for-a-mapped-files-writer.md) | A limit |
+| [A write waited halfway for mapped writes, and a snapshot had part of it](bug-write-waits-for-mapped-writes-halfway.md) | Fixed |
 | [One huge sparse picture holds up the check of a shot's frames](bug-frames-check-walks-every-hole.md) | Fixed |
 | [`fsck` could run a meta out of memory](bug-fsck-fills-a-meta.md) | Fixed |
 | [A farm that fills its share of a server's memory gets almost no answers](bug-full-share-answers-nobody.md) | Fixed |

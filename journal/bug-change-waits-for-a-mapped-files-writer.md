@@ -29,5 +29,7 @@ uses `write`, and would cost SQLite's WAL mode a new lease in each transaction. 
 **Why the rest is a limit** The second row was wrong. The change does come back with the same lock, but its second walk begins with a request that holds none, and the call now waits there (`internal/mount/unlocked_wait.go`).
 Waiting in the first walk would need no ESTALE, but `mkdir .snap/NAME` looks like any other `mkdir` until its last step.
 The change itself must wait: the write has been made, P2 forbids passing it, and the other mount may keep its lease for 30 s (S20). Only a lease for every mapped page would prevent that write, and readers would then wait instead.
-The directory stays locked for a `link`, a `bind`, a change of the directory's own attributes, a call on its second walk, and a caller that the mount cannot trace.
+A `link`, and a `chmod`, `chown`, `touch` or `setxattr` of the directory by path, are now sent back too. So are the changes of names on a user's mount, since each of their calls but `bind` starts again, and procfs need not say which it is.
+The directory stays locked for a `bind` and a change of its attributes by descriptor, which the kernel does not start again, and for a call on its second walk. It also does for an `mknod` or a change of attributes that the mount cannot trace,
+and for every caller outside its pid namespace. All of those are thread 0, so the second walk could not be told from a snapshot's. The only other way to free the lock is to fail the change.
 A create that has waited has used its second walk, so it gives ESTALE if another client takes the name in the next instant and that file cannot be opened at once.

@@ -67,3 +67,7 @@ The tests of a shrunk file pass on Linux 6.1. By the code, a secret name gives n
 **Since then** [Package pagecache](page-cache.md) has replaced the files named above, and the guess of 250 ms. A mount that cannot reach itself gives ESTALE until a `stat` or an open, and then trusts the size. What is left is the reader that is preempted between taking the last page and looking at the size. It has not shown in 158,000 readings.
 
 **Why the rest is a limit** The reader takes the page and reads the size with no request between, and FUSE cannot put bytes into a page before it raises the size. Only a change to the kernel can end that.
+
+**Programs are read directly again** With [the kernel's cache](kernel-cache.md), a file that began like a program got cached handles on any mount with leases, and so had this race without anybody having asked for it.
+Now only the handle that `execve` opens is cached, and no `read` can use that. The loader's open of a library looks like any other, so each start drops a live library's pages again, as in the last release.
+`TestAProgramIsReadPastTheKernelsPages` fails without this.

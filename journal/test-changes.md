@@ -1109,3 +1109,9 @@ Somebody who wrote none of these changes read each against its diff.
 | A mirror | Yes. Every line that left `random_test.go` is in `artist_test.go`. |
 | A restart beside a dead meta is a limit | It asks for less: an operator now has to act. The two marked tests could fail no run, and the new one can. O3 promises only one failure of three. |
 | `TestGetcwdSeesAnotherMountsMove`, a marked test that is gone | Its successor asks for less: the new path only after a `stat`. What is left counts against S7 as a limit. |
+
+## The mount's last marked tests
+
+`TestGetcwdSeesAnotherMountsMove` and `TestTheOffsetAfterAnAppendIsTheEnd` asked for what the kernel decides alone. "getcwd follows after any use of the directory" and `TestOnlyTheFirstAppendAfterAnotherMountsHasAnOldOffset` pin what is safe.
+`TestAReadIntoAMappingStaysBesideAnotherMmap` was a race. `TestAReadIntoAMappingSurvivesTheDropOfItsPages` forces that moment, for two more causes too.
+`TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot` has three more kinds of change, with the same limits. `TestAProgramIsReadPastTheKernelsPages` replaces the test that a library keeps its pages, which [is no longer meant](bug-check-read-beside-overwrite-gives-zeros.md).

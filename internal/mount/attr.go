@@ -204,7 +204,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	if f.moves.hasClimbedAstray(in.Pid, r.node) {
-		return fuse.Status(syscall.ESTALE)
+		return r.stale()
 	}
 	if status := r.checkWay(r.node); !status.Ok() {
 		return status
