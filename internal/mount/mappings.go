@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -18,15 +19,14 @@ import (
 // The mount hears of a mapped write only when the kernel writes the page back. A later change must not
 // get into the log before it (P2), so each change first has the kernel write back what its user has mapped.
 
+// piecePatience is far more than mapped writes take if nothing holds them up.
+const piecePatience = 100 * time.Millisecond
+
 // followsMappedWrites reports whether an operation always waits for them.
 func followsMappedWrites(op uint32) bool {
 	// These are from linux/fuse.h.
-	const link, setXattr, removeXattr, fallocate, tmpfile = 13, 21, 24, 43, 51
-	switch op {
-	case link, setXattr, removeXattr, fallocate, tmpfile:
-		return true
-	}
-	return mayWaitUnlocked(op)
+	const fallocate, tmpfile = 43, 51
+	return op == opSetXattr || op == opRemoveXattr || op == fallocate || op == tmpfile || changesNames(op)
 }
 
 // beginMapping comes before the kernel reads pages. If a program could write to them, the file's
@@ -70,12 +70,28 @@ func (r *request) awaitMappedWritesFor(change mapped.Change) error {
 	return nil
 }
 
-// awaitMappedWritesBefore is for a piece of a write. Any piece may be the first of its call.
-func (r *request) awaitMappedWritesBefore(in *fuse.WriteIn) error {
+// awaitMappedWritesBefore is for the latest piece of a run, and returns the run that the piece then belongs to.
+//
+// Any piece may be the first of its call, and only that one has to wait. If a later one waits for long, the run keeps commits
+// back, for which the write-backs may be waiting in turn. So the mount then finds out where the call began.
+func (r *request) awaitMappedWritesBefore(in *fuse.WriteIn, c *run) (*run, error) {
+	change := mapped.Change{User: r.caller.Uid}
 	if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 {
-		return r.awaitMappedWritesOfOthers()
+		change.Blocks = &r.node.mapped
 	}
-	return r.awaitMappedWrites()
+	for patience := piecePatience; c.hasEarlierPiece() && r.mappings.Concerns(change.User) && r.ctx.Err() == nil; patience *= 2 {
+		ctx, cancel := context.WithTimeout(r.ctx, patience)
+		err := r.mappings.Await(ctx, change)
+		if cancel(); err == nil {
+			return c, nil
+		}
+		if start, found := within(lookLimit, c.startOfPresentCall); found && start < in.Offset {
+			return c, nil
+		} else if found {
+			c = r.restartRun(in, c)
+		}
+	}
+	return c, r.awaitMappedWritesFor(change)
 }
 
 // saveMappedWrites is for a shard's request to flush.

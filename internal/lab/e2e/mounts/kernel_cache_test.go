@@ -205,24 +205,24 @@ func TestKernelCacheRefusesChangesBelowANameThatAPauseMayHaveKept(t *testing.T) 
 	write(t, c.b+path+".old/shot/frame", "by its true path")
 }
 
-func TestMappingAProgramLeavesItsPagesToThoseWhoRunIt(t *testing.T) {
+// A read through the kernel's pages could give their padding if the file grew, whatever the file holds.
+func TestAProgramIsReadPastTheKernelsPages(t *testing.T) {
 	t.Parallel()
-	d := withLeases(t, true)
-	const size = 1 << 20
-	write(t, d.a+"/lib.so", "\x7fELF"+random(size-4))
-	load := func() []byte {
-		pages, err := unix.Mmap(int(open(t, d.b+"/lib.so", os.O_RDONLY).Fd()), 0, size, unix.PROT_READ, unix.MAP_PRIVATE)
-		check(t, err)
-		t.Cleanup(func() { check(t, unix.Munmap(pages)) })
-		return pages
+	if isLinuxBefore(t, 6, 6) {
+		t.Skip("on this kernel all reads use its pages")
 	}
-	running := load()
-	check(t, os.WriteFile(t.TempDir()+"/copy", running, 0o600))
-	load()
+	d := withLeases(t, true)
+	const size = 8 << 20 // That is more than the kernel reads ahead.
+	write(t, d.a+"/lib.so", "\x7fELF"+random(size-4))
+	pages, err := unix.Mmap(int(open(t, d.b+"/lib.so", os.O_RDONLY).Fd()), 0, size, unix.PROT_READ, unix.MAP_PRIVATE)
+	check(t, err)
+	defer unix.Munmap(pages)
+	wantLoad(t, pages, 1, 'E')
+	read(t, d.b+"/lib.so")
 	var present byte
-	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&running[0])), 1, uintptr(unsafe.Pointer(&present)))
-	if errno != 0 || present&1 == 0 {
-		t.Errorf("the first mapping has lost its pages (errno %d)", errno)
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&pages[size-page])), 1, uintptr(unsafe.Pointer(&present)))
+	if errno != 0 || present&1 != 0 {
+		t.Errorf("the read has used the last page (errno %d)", errno)
 	}
 }
 

@@ -43,10 +43,13 @@ func TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot(t *testing.T) {
 	needProcfs(t)
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
 	for name, change := range map[string]func(shot string) error{
-		"mkdir":  func(shot string) error { return os.Mkdir(shot+"/done", 0o755) },
-		"create": func(shot string) error { return os.WriteFile(shot+"/done", nil, 0o644) },
-		"rename": func(shot string) error { return syscall.Rename(shot+"/busy", shot+"/done") },
-		"unlink": func(shot string) error { return syscall.Unlink(shot + "/busy") },
+		"mkdir":    func(shot string) error { return os.Mkdir(shot+"/done", 0o755) },
+		"create":   func(shot string) error { return os.WriteFile(shot+"/done", nil, 0o644) },
+		"rename":   func(shot string) error { return syscall.Rename(shot+"/busy", shot+"/done") },
+		"link":     func(shot string) error { return syscall.Link(shot+"/busy", shot+"/done") },
+		"chmod":    func(shot string) error { return syscall.Chmod(shot, 0o775) },
+		"setxattr": func(shot string) error { return syscall.Setxattr(shot, "user.state", []byte("done"), 0) },
+		"unlink":   func(shot string) error { return syscall.Unlink(shot + "/busy") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			shot := cluster.MountPath(0) + "/" + name
@@ -89,4 +92,35 @@ func TestOnlyTheFirstAppendAfterAnotherMountsHasAnOldOffset(t *testing.T) {
 			t.Errorf("the offset is %d, in a file of %d bytes", offset, len(want))
 		}
 	}})
+}
+
+// The rest of the write would otherwise wait for the paused mount, and after 3 s a commit would cut it in two.
+func TestAWriteThatHasBegunWaitsForNoLaterMappedWrite(t *testing.T) {
+	needProcfs(t)
+	needHostProc(t)
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	for name, top := range map[string]string{"host": cluster.MountPath(0), "container": mountInPidNamespace(t, cluster)} {
+		t.Run(name, func(t *testing.T) {
+			d := dirs{top + "/" + name, cluster.MountPath(1) + "/" + name}
+			check(t, os.Mkdir(d.a, 0o755))
+			write(t, d.a+"/mapped", "..")
+			memory, frame := mapShared(t, open(t, d.a+"/mapped", os.O_RDWR), page), open(t, d.a+"/frame", os.O_CREATE|os.O_WRONLY)
+			wantLoad(t, memory, 0, '.')
+			writeAt(t, open(t, d.b+"/mapped", os.O_WRONLY), 1, ".")
+			source, play := stallingWrite(t)
+			check(t, cluster.Pause(secondMount))
+			defer cluster.Resume(secondMount)
+			began := time.Now()
+			play(func() error {
+				_, err := frame.Write(source)
+				return err
+			}, func() error {
+				memory[0] = 'x'
+				return nil
+			})
+			if took := time.Since(began); took > 20*time.Second {
+				t.Errorf("the write took %v", took)
+			}
+		})
+	}
 }
