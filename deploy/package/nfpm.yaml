@@ -10,7 +10,7 @@ priority: optional
 description: |-
   distributed file system with instant, consistent snapshots
   The servers, the mount and the tools, in one static program. Nothing runs
-  until it is configured: see /usr/share/doc/realmfs/install.md.
+  until it is configured: see /usr/share/doc/realmfs/docs/install.md.
 umask: 0o022
 
 overrides:
@@ -35,7 +35,9 @@ contents:
   - {src: deploy/grafana/*, dst: /usr/share/realmfs/}
   - {src: deploy/kubernetes/*, dst: /usr/share/realmfs/}
   - {src: deploy/samba/*, dst: /usr/share/realmfs/}
-  - {src: docs/*.md, dst: /usr/share/doc/realmfs/}
+  - {src: README.md, dst: /usr/share/doc/realmfs/README.md}
+  - {src: CHANGELOG.md, dst: /usr/share/doc/realmfs/CHANGELOG.md}
+  - {src: docs, dst: /usr/share/doc/realmfs/docs, type: tree}
   - {src: deploy/restic/*, dst: /usr/share/realmfs/}
   - {src: LICENSE, dst: /usr/share/doc/realmfs/LICENSE}
   - {src: "${BUILT}/bash", dst: /usr/share/bash-completion/completions/realmfs, expand: true}
