@@ -29,7 +29,7 @@ func newAudit() *cobra.Command {
 
 Clones and changes to schedules are listed too. The credential is proven; the user
 and the client are what its holder reported. The cluster keeps the last 20,000
-creations, as many deeds of schedules, and as many of all the rest.`,
+creations, as many actions of schedules, and as many of all the rest.`,
 		Example: `  realmfs audit --since 24h
   realmfs audit --json | jq '.[] | select(.action == "rollback")'`,
 		Args: cobra.NoArgs,

@@ -64,7 +64,7 @@ func (f *erasureFlags) newDisable() *cobra.Command {
 	return &cobra.Command{
 		Use:     "disable",
 		Short:   "Code no more data",
-		Long:    `Code no more data. What is coded stays so: it is still repaired, and its room is still freed when it is deleted.`,
+		Long:    `Code no more data. What is coded stays so: it is still repaired, and its space is still freed when it is deleted.`,
 		Example: `  realmfs erasure disable`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -45,7 +45,7 @@ The exit code is 0 only if it is safe to review: it has frames, the range of eve
 sequence is known, no frame in that range has a fault, nor has any other picture, no
 sequence is mixed, no pass has been emptied, and nothing had to be left unchecked.
 The range is the one that 'realmfs snapshot range' declared, or --range. Without either,
-the sequences of each directory are held against each other, and none is called safe.
+the sequences of each directory are compared with each other, and none is called safe.
 
 A sequence is mixed if it was complete, and only some of its frames have since been
 written again. Give --mixed if that was on purpose. A second take that has not begun

@@ -55,8 +55,8 @@ func newMetas() *cobra.Command {
 		Long: `Drain and remove meta nodes. 'realmfs meta --join' adds one, as a spare, and
 'realmfs status' lists them.
 
-A spare takes over by copying from the rest of the crew. Until it has done so, the
-crew has one failure less to spare.`,
+A spare copies a running node's data before it takes over. It replaces a dead one by
+copying from the rest of the crew, which until then survives one failure fewer.`,
 		Example: `  realmfs meta --join --metas meta1:7100 --data /var/lib/realmfs/meta --listen meta4:7100
   realmfs metas remove meta2:7100 --metas meta1:7100`,
 	}

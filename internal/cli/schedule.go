@@ -75,8 +75,8 @@ func newScheduleAdd(asJSON *bool) *cobra.Command {
 Put a pattern in quotes: it is matched anew each time, so it also finds directories
 that are made later.
 
-Of each directory's snapshots the schedule keeps the last few, behind those the first
-of each hour, and behind those the first of each day (UTC). It deletes the others
+Of each directory's snapshots the schedule keeps the last few, before those the first
+of each hour, and before those the first of each day (UTC). It deletes the others
 that it took, unless they are held. They are called NAME-DATE-TIME, in UTC.`,
 		Example: `  realmfs snapshot schedule add '/mnt/shows/*/sq*' --every 10m --skip-unchanged
   realmfs snapshot schedule add assets --name nightly --every 24h --keep-last 30 --keep-hourly 0 --keep-daily 0`,

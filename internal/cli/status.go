@@ -29,8 +29,8 @@ func newStatus() *cobra.Command {
 		Long: `Ask every server how it is doing.
 
 A cluster is healthy when every server is up and caught up, and everything has three
-copies. One that is not healthy usually still works. The exit code is 0 either way,
-and 1 only if no meta node answers.
+copies or all its coded pieces. One that is not healthy usually still works. The exit
+code is 0 either way, and 1 only if no meta node answers.
 
 With --wait it returns as soon as the cluster is healthy, and exits with 1 if it is
 not by then. Run that between the steps of a rolling restart.

@@ -5,7 +5,7 @@
 //
 // It acts with all the rights of its credential, so every call needs the token, reads too.
 // The page takes that from the fragment of its address, which browsers send to no
-// server, and puts it in a header. There is no cookie that another site could ride on.
+// server, and puts it in a header. There is no cookie, so another site cannot forge a request.
 package console
 
 import (

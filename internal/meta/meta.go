@@ -1,8 +1,8 @@
 // Package meta is the process that hosts replicas of the timeline and of the
 // shards: those of its crew, or none while it is a spare. It puts the parts
-// together, and keeps the timeline told of how it is doing.
+// together, and reports its health to the timeline.
 //
-// It stores nothing itself. What survives a crash is package replica's.
+// It stores nothing itself. Package replica keeps all that survives a crash.
 package meta
 
 import (

@@ -4,16 +4,17 @@
 // Invariants:
 //   - A write is acknowledged only once it is durable, under an incarnation that
 //     this run got by joining.
-//   - A version is given up only on its shard's word (R8): it is released, or it is
+//   - A version is dropped only if its shard says (R8) that it is released, or it is
 //     committed, the store has left its group, two members have it, and the group spans
 //     enough failure domains without this store. So an acknowledgement stays true for as
 //     long as a commit can rely on it.
-//   - After a recovery of the metadata, nothing is given up until an operator agrees.
-//     Nor is it on the word of metas that lack what the store has heard from them.
+//   - After a recovery of the metadata, nothing is dropped until an operator agrees.
+//     Nothing is dropped for metas whose logs are behind what the store has heard from them.
 //   - The store calls itself caught up with a group only while it has listed what the
 //     shards name of it, and lacks none of that, nor any that it was told to keep.
 //
-// Only the stamp, the versions, the witness and the note survive a crash. What is staged and what is
+// Four things survive a crash: the versions, the store's identity (its stamp), the metas' latest log
+// points (its witness), and the backups, revocations and format level (its note). What is staged and what is
 // missing is learnt again from the shards at each start, since the store cannot
 // know that its disk is current (R11).
 package store

@@ -1,8 +1,8 @@
 // Package metacache is a client's cache of names, absent names, listings, inodes and object maps.
 // It does no I/O and takes no locks.
 //
-// What lies in a snapshot never changes, and stays until the room is needed. Everything else is
-// held under a read lease (R17), and these invariants make it true:
+// What lies in a snapshot never changes, and stays until it is evicted. Everything else is
+// held under a read lease (R17), and these invariants keep it current:
 //
 //  1. A record is kept only if the answer that brought it also granted its lease.
 //  2. A recall drops all that its lease covers. An answer from before a recall that has been

@@ -1,7 +1,7 @@
 // Package kv is how the replicated state machines read and write Pebble: ordered
 // keys, protobuf values, and no error returns. A machine that skipped a command
-// because its disk failed would part from its peers, so any error here stops the
-// process. After rot it begins anew, and recovers from the others.
+// because its disk failed would diverge from its peers, so any error here stops the
+// process. If its files are corrupt, it restarts empty and copies from the others.
 //
 // Changes go to a State, and survive a crash once it has written them back and Pebble
 // has flushed them.

@@ -1,5 +1,5 @@
 // Package replica hosts a meta node's Raft groups: their log, their state, and
-// the traffic between members. What a command means is a Machine's business.
+// the traffic between members. A Machine gives the commands their meaning.
 //
 // The loop owns every group's Raft node and never waits for the disk or the
 // network. It runs on one goroutine at a time, usually the one that brought it
@@ -14,10 +14,10 @@
 //     in Pebble yet: see writeback.go.
 //   - No member trusts the disk that it starts on (R15): see recovery.go. Nobody
 //     counts what an earlier run of a member promised: see link.go.
-//   - A node that has lost its seat counts no more, even unawares: see seat.go.
+//   - A node that has lost its seat has no vote, even before it hears of that: see seat.go.
 //   - A seat's data outlasts its occupant, and a drain passes it on whole: see drain_target.go.
-//   - Rot is not taken for a torn write (stamp.go), and is looked for (repair.go).
-//   - A member whose disk hangs leads nothing that another can, and a bad block is rot: see disk_watchdog.go.
+//   - Corruption is not mistaken for a torn write (stamp.go), and a scrub looks for it (repair.go).
+//   - A member whose disk hangs hands over its leadership, and an unreadable block counts as corruption: see disk_watchdog.go.
 //
 // A command for which Propose has returned survives any crashes, and the loss
 // or rollback of one member's disk at a time.

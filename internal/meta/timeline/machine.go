@@ -2,7 +2,7 @@
 // the shape of the directory tree, the outcomes of operations across shards,
 // rollbacks, the limits of quotas, sessions, and the cluster map. Each command that
 // changes one of these yields an event at the next position, and every shard applies
-// the events in order. It also keeps what is no event: schedules, the audit, the
+// the events in order. It also keeps state that yields no event: schedules, the audit, the
 // roster and the cluster's secret.
 //
 // The Machine's state survives a crash, through Raft. What the leader has heard

@@ -1,4 +1,4 @@
-// Package caller tells what the kernel's requests do not about the threads that make them. It is the only part of the
+// Package caller looks up the thread behind a FUSE request, of which the kernel says little. It is the only part of the
 // mount that reads other processes' files in procfs. It reads no process's memory.
 //
 // A thread outside the mount's pid namespace is hidden: its requests have the thread id 0, and nothing is known of it but what a Host shows.

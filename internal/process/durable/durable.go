@@ -1,4 +1,4 @@
-// Package durable has what meta nodes and stores share on the way to their disks.
+// Package durable has the crash-safe file operations that meta nodes and stores share.
 // It keeps no state. What one of its functions has confirmed survives a crash.
 package durable
 

@@ -1,6 +1,6 @@
 // Package compare finds what differs between a snapshot of a tree and a later one,
 // or the live tree. It reads what has changed and the directories above that, and
-// of the rest nothing. It asks the shards, and stores nothing.
+// nothing else. It asks the shards, and stores nothing.
 //
 // A directory that both sides hold is the same directory, wherever it has moved,
 // so nothing below it differs for that reason. Between two snapshots, everything

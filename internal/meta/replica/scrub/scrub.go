@@ -1,4 +1,4 @@
-// Package scrub finds rot in the files of a running Pebble, without reading through
+// Package scrub finds corruption in the files of a running Pebble, without reading through
 // its caches. Tables have checksums of their own. Every other file is written anew
 // at each start, so FS remembers the checksum of what went into it.
 //

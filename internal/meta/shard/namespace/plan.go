@@ -2,7 +2,7 @@
 // shard that it touches, and what the timeline must know. It holds the rules of
 // POSIX for names, and keeps no state. The same plan serves a step on one shard,
 // which reads its own records, and a step across shards, whose driver reads them
-// from afar and has each shard check what its part took for granted.
+// from the other shards and has each check the preconditions of its part.
 package namespace
 
 import (
