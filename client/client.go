@@ -154,6 +154,11 @@ type Client struct {
 
 // Connect finds the cluster and opens a session. The context bounds only that.
 func Connect(ctx context.Context, config Config) (*Client, error) {
+	return connect(ctx, config, func(c *Client) error { return c.openFirstSession(ctx) })
+}
+
+// connect calls a function that gives the client its session, once it has found the cluster.
+func connect(ctx context.Context, config Config, getSession func(*Client) error) (*Client, error) {
 	if config.CacheBytes < 0 || config.DirtyBytes < 0 {
 		return nil, fmt.Errorf("a client's memory limits cannot be negative: %w", syscall.EINVAL)
 	}
@@ -185,13 +190,13 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	c.stores.GivenUp = c.isGivenUp
 	c.site, c.warming = site.New(node, config.SiteCaches, config.Log), semaphore.NewWeighted(maxWarming)
 	c.stores.Unreachable = c.tellUnreachable
-	if err := c.start(ctx, node); err != nil {
+	if err := c.start(ctx, node, getSession); err != nil {
 		return nil, errors.Join(err, c.stop())
 	}
 	return c, nil
 }
 
-func (c *Client) start(ctx context.Context, node *wire.Node) (err error) {
+func (c *Client) start(ctx context.Context, node *wire.Node, getSession func(*Client) error) (err error) {
 	reading := reader.Config{
 		Count: c.countRead, Fetch: c.fetch, MemoryBytes: c.config.CacheBytes, Cluster: node.Cluster, Era: c.era.Load}
 	if c.config.CacheDir != "" {
@@ -211,6 +216,10 @@ func (c *Client) start(ctx context.Context, node *wire.Node) (err error) {
 	if _, err := c.heartbeat(ctx, &pb.HeartbeatRequest{}); err != nil {
 		return fmt.Errorf("fetching the cluster map: %w", err)
 	}
+	return getSession(c)
+}
+
+func (c *Client) openFirstSession(ctx context.Context) error {
 	if err := c.openSession(ctx, newNonce()); err != nil && ctx.Err() != nil {
 		return fmt.Errorf("opening a session: %w; 'realmfs status' says what the cluster waits for", err)
 	} else if err != nil {

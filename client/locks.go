@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/realmfs/realmfs/client/internal/writelog"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -180,10 +181,9 @@ func (f *File) AwaitLock(ctx context.Context, lock Lock, giveUp <-chan struct{})
 		select {
 		case <-giveUp:
 			return syscall.EINTR
-		default:
-		}
-		if backoff.Wait(ctx) != nil {
+		case <-ctx.Done():
 			return interrupted(ctx)
+		case <-time.After(backoff.Next()):
 		}
 	}
 }

@@ -94,13 +94,7 @@ func (c *Client) usePin(ctx context.Context, choice *pb.PinChoice) (sequence uin
 			return 0, nil, err
 		}
 		if sequence := c.pins.chosen(choice); sequence != 0 && c.pins.holder == s {
-			pin := c.pins.bySequence[sequence]
-			pin.users++
-			return sequence, sync.OnceFunc(func() {
-				c.mu.Lock()
-				defer c.mu.Unlock()
-				pin.users, pin.lastUsed = pin.users-1, time.Now()
-			}), nil
+			return sequence, c.addPinUserLocked(c.pins.bySequence[sequence]), nil
 		}
 		if c.pins.sending {
 			err = c.await(ctx, c.pins.sent.next())
@@ -111,6 +105,15 @@ func (c *Client) usePin(ctx context.Context, choice *pb.PinChoice) (sequence uin
 			return 0, nil, err
 		}
 	}
+}
+
+func (c *Client) addPinUserLocked(pin *heldPin) (release func()) {
+	pin.users++
+	return sync.OnceFunc(func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		pin.users, pin.lastUsed = pin.users-1, time.Now()
+	})
 }
 
 // chosen returns the newest that a choice allows, or 0.

@@ -27,6 +27,7 @@ const (
 // session is one run of the log. Once it has ended, nothing more is committed.
 type session struct {
 	id       realm.Session
+	nonce    uint64          // With which it was opened.
 	pass     []byte          // Proves to servers that the session is this client's.
 	readOnly bool            // Its credential is limited to reading.
 	ctx      context.Context // Ends with the session.
@@ -67,7 +68,7 @@ func newNonce() uint64 {
 
 func (c *Client) openSession(ctx context.Context, nonce uint64) error {
 	started := time.Now()
-	reply, err := ask(ctx, c, wire.OpenSession, realm.Timeline, &pb.OpenSessionRequest{Client: c.config.Name, Nonce: nonce, Program: wire.ThisProgram()})
+	reply, err := c.askForSession(ctx, nonce)
 	if err != nil {
 		return err
 	}
@@ -85,8 +86,25 @@ func (c *Client) openSession(ctx context.Context, nonce uint64) error {
 	if c.closed {
 		return errClosed
 	}
+	s := c.newSessionLocked(reply, nonce, started)
+	for shard, interest := range c.interests {
+		if len(interest.inodes) > 0 {
+			c.attend(shard)
+		}
+	}
+	c.changed.raise()
+	c.config.Log.Info("opened a session", "session", s.id)
+	return nil
+}
+
+func (c *Client) askForSession(ctx context.Context, nonce uint64) (*pb.OpenSessionReply, error) {
+	return ask(ctx, c, wire.OpenSession, realm.Timeline, &pb.OpenSessionRequest{Client: c.config.Name, Nonce: nonce, Program: wire.ThisProgram()})
+}
+
+// newSessionLocked gives the client a session that was alive at some time.
+func (c *Client) newSessionLocked(reply *pb.OpenSessionReply, nonce uint64, started time.Time) *session {
 	s := &session{
-		id: realm.Session(reply.Session), pass: reply.Pass, readOnly: reply.ReadOnly,
+		id: realm.Session(reply.Session), nonce: nonce, pass: reply.Pass, readOnly: reply.ReadOnly,
 		room: map[uint64]*quotaRoom{}, moved: map[uint64]int64{},
 		claiming: make(chan struct{}, wire.MaxClaims), aliveAt: started,
 		attending: map[realm.Shard]bool{}, tickets: map[uint64]bool{}, finished: map[realm.Shard][]*pb.Mark{},
@@ -96,14 +114,7 @@ func (c *Client) openSession(ctx context.Context, nonce uint64) error {
 	s.credit = credit{allowed: limitAt(0, int64(c.allowance)), reservation: stores.Reservation{Numbers: &s.versions}}
 	s.ctx, s.cancel = context.WithCancel(c.ctx)
 	c.session, c.beatAt = s, started
-	for shard, interest := range c.interests {
-		if len(interest.inodes) > 0 {
-			c.attend(shard)
-		}
-	}
-	c.changed.raise()
-	c.config.Log.Info("opened a session", "session", s.id)
-	return nil
+	return s
 }
 
 func (c *Client) beatSoon() {

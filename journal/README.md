@@ -161,6 +161,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 - [A mirror](mirror.md)
 - [One level for all formats](format-levels.md)
 - [Rolling upgrades](rolling-upgrades.md)
+- [Replacing a mount's program](remount.md)
 - [Opening the disks of 0.1 and 34e1abb](old-disks.md)
 
 ### Testing

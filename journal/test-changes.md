@@ -1110,6 +1110,11 @@ Somebody who wrote none of these changes read each against its diff.
 | A restart beside a dead meta is a limit | It asks for less: an operator now has to act. The two marked tests could fail no run, and the new one can. O3 promises only one failure of three. |
 | `TestGetcwdSeesAnotherMountsMove`, a marked test that is gone | Its successor asks for less: the new path only after a `stat`. What is left counts against S7 as a limit. |
 
+## The upgrade round remounts
+
+The round `upgrade` used to stop each mount and start it again, as a fault that excused errors and lost writes there. It now runs `realmfs remount`, as a fault that
+names no node. That is stricter: nothing is excused, the first try must succeed, the session must stay, and calls may be held for a second at most.
+`upgrade-kills` still restarts mounts with the other release. The rounds `remount` and `remount-faults` are new, and are played only when named, so no seed changes.
 ## The mount's last marked tests
 
 `TestGetcwdSeesAnotherMountsMove` and `TestTheOffsetAfterAnAppendIsTheEnd` asked for what the kernel decides alone. "getcwd follows after any use of the directory" and `TestOnlyTheFirstAppendAfterAnotherMountsHasAnOldOffset` pin what is safe.

@@ -14,7 +14,8 @@ import (
 // daemonFlags are shared by the nodes of a cluster.
 type daemonFlags struct {
 	logFlags
-	http string
+	http           string
+	httpIsOptional bool // The node starts even if it cannot have that address.
 }
 
 func (f *daemonFlags) register(cmd *cobra.Command) {
@@ -31,11 +32,14 @@ func (f *daemonFlags) run(cmd *cobra.Command, node monitor.Source, serve func(*s
 	slog.SetDefault(log)
 	log.Info("starting", "node", cmd.Name(), "version", level.Release())
 	if f.http != "" {
-		stop, err := monitor.Serve(f.http, level.Release(), node, log)
-		if err != nil {
+		switch stop, err := monitor.Serve(f.http, level.Release(), node, log); {
+		case err == nil:
+			defer stop()
+		case f.httpIsOptional:
+			log.Error("going on without --http", "error", err)
+		default:
 			return fmt.Errorf("--http: %w", err)
 		}
-		defer stop()
 	}
 	return serve(log)
 }

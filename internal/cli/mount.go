@@ -20,6 +20,7 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/cli/monitor"
 	"github.com/realmfs/realmfs/internal/mount"
+	"github.com/realmfs/realmfs/internal/mount/handover"
 	"github.com/realmfs/realmfs/internal/mount/sessionfile"
 	"github.com/realmfs/realmfs/internal/process/tuning"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -46,6 +47,11 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 		Example: "  realmfs mount /mnt/shows --metas meta1:7100,meta2:7100,meta3:7100 --cache 4G",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if part, err := handover.TakePart(); err != nil {
+				return err
+			} else if part != nil {
+				return part.GiveBack(m.takeOver(cmd, daemon, part))
+			}
 			if len(connect.Metas) == 0 {
 				return errors.New("say where the cluster is, with --metas HOST:PORT,HOST:PORT")
 			}
@@ -129,6 +135,8 @@ type mounter struct {
 	keepTrying bool
 	background bool
 
+	cacheMayGrow bool // No --cache was given.
+
 	snapshotDir, snapshotName string // Empty for the live tree.
 
 	sessions  *sessionfile.File // Nil if it could not be made.
@@ -154,21 +162,10 @@ func (m *mounter) serve(ctx context.Context) error {
 		return fmt.Errorf("--cache-dir must be on a local disk, and %s is inside the mount", m.connect.CacheDir)
 	}
 	defer tuning.SteerProcessors(ctx, tuning.MountProcessors)()
-	host, _ := os.Hostname()
-	m.connect.Name = fmt.Sprintf("%s pid %d %s", host, os.Getpid(), m.config.Dir)
-	m.connect.ReadLeases = m.connect.ReadLeases || m.config.KernelCache
-	cacheMayGrow := m.connect.CacheBytes == 0
-	m.connect.CacheBytes, m.config.TableBytes = divideCache(cmp.Or(m.connect.CacheBytes, client.DefaultCacheBytes))
+	m.configure()
 	clients := make(chan mount.Connection, 1)
 	m.config.Client = clients
-	if m.snapshotName != "" {
-		m.config.Options = append(m.config.Options, "ro")
-	}
-
 	m.recordSessions()
-	var tending sync.WaitGroup
-	mounted, unmounted := context.WithCancel(ctx)
-	defer unmounted()
 	// A refusal comes before the time is up, and waiting will not cure it.
 	first, cancel := context.WithTimeout(ctx, m.patience)
 	defer cancel()
@@ -178,6 +175,26 @@ func (m *mounter) serve(ctx context.Context) error {
 		}
 		m.config.Log.Warn("the cluster does not answer yet; calls will wait until it does", "error", err)
 	}
+	return errors.Join(m.run(ctx, clients), m.disconnect(ctx))
+}
+
+// configure works out what follows from the flags.
+func (m *mounter) configure() {
+	host, _ := os.Hostname()
+	m.connect.Name = fmt.Sprintf("%s pid %d %s", host, os.Getpid(), m.config.Dir)
+	m.connect.ReadLeases = m.connect.ReadLeases || m.config.KernelCache
+	m.cacheMayGrow = m.connect.CacheBytes == 0
+	m.connect.CacheBytes, m.config.TableBytes = divideCache(cmp.Or(m.connect.CacheBytes, client.DefaultCacheBytes))
+	if m.snapshotName != "" {
+		m.config.Options = append(m.config.Options, "ro")
+	}
+	m.config.Launch = mount.Launch{Dir: m.config.Dir, Credential: m.connect.Credential, CacheDir: m.connect.CacheDir, HostProc: m.config.HostProc}
+}
+
+// run serves until the mount ends. If it has no client yet, it keeps trying for one.
+func (m *mounter) run(ctx context.Context, clients chan<- mount.Connection) error {
+	var tending sync.WaitGroup
+	mounted, unmounted := context.WithCancel(ctx)
 	tending.Go(func() {
 		if m.connected.Load() == nil {
 			m.persist(mounted, clients)
@@ -186,7 +203,7 @@ func (m *mounter) serve(ctx context.Context) error {
 		if c != nil {
 			tending.Go(func() { m.endDeadSessions(mounted, c) })
 		}
-		if c != nil && cacheMayGrow {
+		if c != nil && m.cacheMayGrow {
 			tuning.SteerCache(mounted, c, m.connect.CacheBytes)
 		}
 	})
@@ -195,7 +212,7 @@ func (m *mounter) serve(ctx context.Context) error {
 	stopSteering()
 	unmounted()
 	tending.Wait()
-	return errors.Join(err, m.disconnect(ctx))
+	return err
 }
 
 // isWithin reports whether a path, which need not exist, leads through a directory.

@@ -10,14 +10,20 @@ import (
 
 // recordSessions must precede the connection. A mount works without the record.
 func (m *mounter) recordSessions() {
-	warn := func(err error) {
-		if err != nil {
-			m.config.Log.Warn("cannot record the session, so if this mount is killed, its files stay busy for 30 s", "error", err)
-		}
-	}
 	file, err := sessionfile.Create(m.config.Dir)
-	if warn(err); err == nil {
-		m.sessions, m.connect.OnSession = file, func(key client.SessionKey) { warn(file.Save(key)) }
+	if m.warnIfUnrecorded(err); err == nil {
+		m.recordSessionsIn(file)
+	}
+}
+
+func (m *mounter) recordSessionsIn(file *sessionfile.File) {
+	m.sessions, m.connect.OnSession = file, func(key client.SessionKey) { m.warnIfUnrecorded(file.Save(key)) }
+	m.config.Launch.SessionFile, m.config.Launch.SessionDescriptor = file.Place()
+}
+
+func (m *mounter) warnIfUnrecorded(err error) {
+	if err != nil {
+		m.config.Log.Warn("cannot record the session, so if this mount is killed, its files stay busy for 30 s", "error", err)
 	}
 }
 

@@ -89,7 +89,7 @@ func newRoot() *cobra.Command {
 	add("A cluster on this machine:", newUp(), newDown())
 	add("Snapshots:", newSnapshot(), newPin(), newConsole())
 	add("Moving data in and out:", newSync(), newMirror())
-	add("The processes of a cluster:", newInit(), newMeta(), newStore(), newMount())
+	add("The processes of a cluster:", newInit(), newMeta(), newStore(), newMount(), newRemount())
 	add("At a distant site:", newCache(), newWarm())
 	add("Looking after a cluster:", newStatus(), newFsck(), newDu(), newQuota(), newClients(), newPins(), newTop(), newAudit(), newCredential(),
 		newShards(), newMetas(), newStores(), newErasure(), newUpgrade(), newBackup(), newForceRecovery(), newAcceptRecovery())

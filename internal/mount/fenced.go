@@ -49,8 +49,8 @@ type piece struct {
 	full bool // The kernel could have put no more into it.
 }
 
-func (r *request) audienceOf(handle uint64) *audience {
-	a, _ := r.audiences.Load(handle)
+func (f *fileSystem) audienceOf(handle uint64) *audience {
+	a, _ := f.audiences.Load(handle)
 	return a.(*audience)
 }
 

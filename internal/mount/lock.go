@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/device"
 	"github.com/realmfs/realmfs/internal/mount/mapped"
 )
 
@@ -75,7 +76,24 @@ func (f *fileSystem) SetLk(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status
 func (f *fileSystem) SetLkw(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	return r.status(r.lock(in, interrupt))
+	giveUp, ended := make(chan struct{}), r.ctx.Done()
+	go func() {
+		defer close(giveUp)
+		select {
+		case <-interrupt:
+		case <-f.kernel.HoldBegun():
+		case <-ended:
+		}
+	}()
+	err := r.lock(in, giveUp)
+	select {
+	case <-interrupt:
+	default:
+		if client.Errno(err) == syscall.EINTR && r.ctx.Err() == nil {
+			return device.Restart // It waits again after the hold, perhaps in another program.
+		}
+	}
+	return r.status(err)
 }
 
 // lock waits for a conflicting lock if it is given a channel, until that is closed.

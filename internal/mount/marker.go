@@ -57,6 +57,8 @@ func (c *run) locked(do func()) {
 
 func (c *run) sendMarker() {
 	f := c.fs
+	c.node.ownCalls.Add(1)
+	defer c.node.ownCalls.Add(-1)
 	f.markers <- struct{}{}
 	defer func() { <-f.markers }()
 	if fd, err := f.self.open(c.node); err == nil {

@@ -75,6 +75,9 @@ type Config struct {
 	HostProc string
 	Trace    bool // Log every request of the kernel.
 	Log      *slog.Logger
+
+	Launch   Launch    // It is passed on at a remount.
+	Takeover *Takeover // If it is set, it takes the place of Client, and nothing is mounted.
 }
 
 // fileSystem answers the kernel. What it leaves out gets ENOSYS, and the kernel
@@ -121,6 +124,7 @@ type fileSystem struct {
 	pushingOwner sync.Mutex // Each push takes a thread, and Go ends a process that has 10,000 (owner.go).
 
 	audiences sync.Map // Has an *audience for the number of each open file (fenced.go).
+	remounts  remounts
 }
 
 // Run mounts the file system and serves it, until ctx ends or somebody unmounts
@@ -135,30 +139,14 @@ func Run(ctx context.Context, config Config) error {
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 
-	f := &fileSystem{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(),
-		ctx:           serving,
-		dir:           dir,
-		host:          caller.Host(cmp.Or(config.HostProc, "/proc")),
-		noACLs:        config.NoACLs,
-		log:           config.Log,
-		tasks:         newTasks(),
-		moves:         newMoves(),
-		markers:       make(chan struct{}, maxMarkers),
-
-		wantsKernelCache: config.KernelCache,
+	entrance := newLobby(serving, dir, config)
+	f, begin := entrance.fileSystem, entrance.mount
+	if config.Takeover != nil {
+		begin = entrance.takeOver
 	}
-	f.table = inodes.NewTable(f.newNode)
-	f.self = f.newSelf()
-	entrance := &lobby{f, make(chan struct{})}
-	if len(config.Client) > 0 {
-		entrance.admit(<-config.Client)
+	if err := begin(config, &owned); err != nil {
+		return err
 	}
-	if f.kernel, err = device.Mount(dir, entrance, options(config), config.Log); err != nil {
-		return fmt.Errorf("cannot mount %s (that takes /dev/fuse, and root or fusermount3): %w", dir, err)
-	}
-	f.self.kernel = f.kernel
-	f.self.keepCopy(serving, &owned, config.Log)
 	owned.Go(func() { inodes.Prune(serving, f.table, f.kernel, f.exists, config.TableBytes) })
 	owned.Go(f.pollOpenNodes)
 	unmounted := make(chan error, 1)
@@ -176,12 +164,46 @@ func Run(ctx context.Context, config Config) error {
 		select {
 		case c := <-config.Client:
 			entrance.admit(c)
+		case program := <-f.remounts.wanted:
+			f.remount(ctx, program, config.Launch)
 		case err := <-unmounted:
 			return err
 		case <-ctx.Done():
 			return f.kernel.Leave()
 		}
 	}
+}
+
+func newLobby(ctx context.Context, dir string, config Config) *lobby {
+	f := &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(),
+		ctx:           ctx,
+		dir:           dir,
+		host:          caller.Host(cmp.Or(config.HostProc, "/proc")),
+		noACLs:        config.NoACLs,
+		log:           config.Log,
+		tasks:         newTasks(),
+		moves:         newMoves(),
+		markers:       make(chan struct{}, maxMarkers),
+		remounts:      remounts{wanted: make(chan *os.File, 1)},
+
+		wantsKernelCache: config.KernelCache,
+	}
+	f.table = inodes.NewTable(f.newNode)
+	f.self = f.newSelf()
+	return &lobby{f, make(chan struct{})}
+}
+
+func (l *lobby) mount(config Config, owner *sync.WaitGroup) (err error) {
+	if len(config.Client) > 0 {
+		l.admit(<-config.Client)
+	}
+	if l.kernel, err = device.Mount(l.dir, l, options(config), config.Log); err != nil {
+		return fmt.Errorf("cannot mount %s (that takes /dev/fuse, and root or fusermount3): %w", l.dir, err)
+	}
+	l.self.kernel = l.kernel
+	l.self.keepCopy(l.ctx, owner, config.Log)
+	return nil
 }
 
 const subtype = "realmfs"

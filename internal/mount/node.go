@@ -48,6 +48,8 @@ type node struct {
 	borrowing sync.Mutex  // Held while a read uses one of its handles (read_into_mapping.go).
 	pushing   atomic.Bool // Its owner (owner.go).
 
+	ownCalls atomic.Int32 // The mount's own system calls on it that are under way (remount.go).
+
 	preloading sync.Once // See snapshot_pages.go.
 
 	// The kernel holds no attributes that are older than floor, and will accept none.

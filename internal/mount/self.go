@@ -73,6 +73,11 @@ func (s *self) keepCopy(ctx context.Context, owner *sync.WaitGroup, log *slog.Lo
 		log.Warn("this mount has no private copy, so a file that is closed just before its unmount may count as unfinished", "cause", err)
 		return
 	}
+	s.keep(ctx, owner, top)
+}
+
+// keep is keepCopy for a copy that has been made already.
+func (s *self) keep(ctx context.Context, owner *sync.WaitGroup, top int) {
 	s.top.set(top)
 	var giveUp context.CancelFunc
 	s.copyWanted, giveUp = context.WithCancel(ctx)
@@ -131,6 +136,8 @@ func (s *self) open(n *node) (fd int, err error) { return s.lookUp(secret{node: 
 
 // call gives a path of a node to a function, which may make system calls that wait for this mount. See device.Apart.
 func (s *self) call(n *node, do func(path string) error) error {
+	n.ownCalls.Add(1)
+	defer n.ownCalls.Add(-1)
 	fd, err := s.open(n)
 	if err != nil {
 		return err

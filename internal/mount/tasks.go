@@ -35,7 +35,7 @@ type tasks struct {
 }
 
 type task struct {
-	client.Task
+	*client.Task
 
 	uid    uint32
 	token  uint64

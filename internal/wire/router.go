@@ -307,9 +307,12 @@ func (r *Router) replace(from *route, address, via string) {
 type Backoff struct{ next time.Duration }
 
 // Wait sleeps before the next try. It fails if the context ends first.
-func (b *Backoff) Wait(ctx context.Context) error {
+func (b *Backoff) Wait(ctx context.Context) error { return Sleep(ctx, b.Next()) }
+
+// Next returns how long Wait would sleep, for a caller that waits by itself.
+func (b *Backoff) Next() time.Duration {
 	b.next = min(max(2*b.next, minBackoff), maxBackoff)
-	return Sleep(ctx, b.next/2+rand.N(b.next/2))
+	return b.next/2 + rand.N(b.next/2)
 }
 
 // Sleep waits for a while. It fails if the context ends first.

@@ -40,7 +40,7 @@ func rounds() []round {
 
 // Rounds names the kinds of round.
 func Rounds() (names []string) {
-	for _, r := range slices.Concat(rounds(), operatorRounds(), harshRounds(), namedRounds(), recoveryRounds(), repairRounds(), wideRounds(), upgradeRounds()) {
+	for _, r := range slices.Concat(rounds(), operatorRounds(), harshRounds(), namedRounds(), recoveryRounds(), repairRounds(), wideRounds(), upgradeRounds(), remountRounds()) {
 		names = append(names, r.name)
 	}
 	return names
@@ -59,7 +59,7 @@ func deck(config Config) (cards []round, err error) {
 		all = append(all, recoveryRounds()...)
 		all = append(all, repairRounds()...)
 		all = append(all, wideRounds()...)
-		all = append(all, upgradeRounds()...)
+		all = slices.Concat(all, upgradeRounds(), remountRounds())
 	}
 	for _, name := range names {
 		if !slices.Contains(Rounds(), name) {

@@ -46,7 +46,7 @@ func (p *play) upgrade(replace func(node local.Node, upgraded bool) bool, finish
 		finish() && p.hasLevels(next, old) && roll(forward, local.Mount) && finish("--mounts") && p.hasLevels(next, next)
 }
 
-// calmUpgrade follows the runbook. The servers' faults name no node, so the judge excuses no error and no delay for them.
+// calmUpgrade follows the runbook. Its faults name no node, so the judge excuses no error and no delay for them.
 func (p *play) calmUpgrade() {
 	operate := func(args ...string) bool {
 		return p.await(p.ctx, upgrading, 0, func(ctx context.Context) error { return p.command(ctx, args...) })
@@ -60,11 +60,8 @@ func (p *play) calmUpgrade() {
 	}
 	p.upgrade(func(node local.Node, upgraded bool) bool {
 		p.install(node, upgraded)
-		if node.Kind == local.Mount { // The load does not stop for that, so it gets errors on this mount.
-			defer p.begin(history.KillMount, "for another release", node)()
-			p.must(p.stopMount(node))
-			p.revive(p.ctx, node)
-			return true
+		if node.Kind == local.Mount {
+			return p.disturbsNothing(func() bool { return p.remountCalmly(node, upgraded) })
 		}
 		defer p.begin(history.RollingPrefix+string(node.Kind), node.String())()
 		return p.disturbsNothing(func() bool {
@@ -116,14 +113,6 @@ func (p *play) crash(node local.Node) {
 	}
 }
 
-// stopMount is like Kill in what it records.
-func (r *rig) stopMount(node local.Node) error {
-	start := r.recorder.Now()
-	err := r.Stop(node)
-	r.recorder.Add(&history.Event{Kind: history.Death, Mount: node.String(), Start: start, End: r.recorder.Now()})
-	return err
-}
-
 // install chooses the release of a node's next start.
 func (r *rig) install(node local.Node, upgraded bool) {
 	r.mu.Lock()
@@ -148,10 +137,8 @@ func (p *play) disturbsNothing(step func() bool) bool {
 	describe := func() (state string) {
 		p.await(p.ctx, upgrading, 0, func(ctx context.Context) error {
 			status, err := askTimeline(ctx, p.rig, wire.TimelineStatus)
-			list, unlisted := askTimeline(ctx, p.rig, wire.Sessions)
-			if sessions := list.GetSessions(); len(sessions) > 0 {
-				state = fmt.Sprintf("the newest session is %d, and the groups are ", sessions[len(sessions)-1].Session.Id)
-			}
+			session, unlisted := p.newestSession(ctx)
+			state = fmt.Sprintf("the newest session is %d, and the groups are ", session)
 			for _, group := range status.GetMap().GetGroups() {
 				state += fmt.Sprint(group.Members, group.Since)
 			}
@@ -164,6 +151,14 @@ func (p *play) disturbsNothing(step func() bool) bool {
 		p.alarm(upgrading, "before a step, %s; and after it, %s", before, after)
 	}
 	return done
+}
+
+func (p *play) newestSession(ctx context.Context) (id uint64, _ error) {
+	list, err := askTimeline(ctx, p.rig, wire.Sessions)
+	if sessions := list.GetSessions(); len(sessions) > 0 {
+		id = sessions[len(sessions)-1].Session.Id
+	}
+	return id, err
 }
 
 func askTimeline[Q, R any](ctx context.Context, r *rig, method wire.Method[Q, R]) (*R, error) {

@@ -69,7 +69,7 @@ func (op operation) changes() bool {
 	return !slices.Contains(taskOperations, op) && !slices.Contains([]operation{
 		opList, opCounters, opReset, opFind, opDiff, opOffer, opProgress, opFetch,
 		opNextSchedule, opExclusive, opEntries, opFrameRule, opGivenUp, opQuotas, opQuotasBelow,
-		opWarm, opSizes, opOnlyInSnapshots, opExclusiveTogether,
+		opWarm, opRemount, opSizes, opOnlyInSnapshots, opExclusiveTogether,
 	}, op)
 }
 
@@ -125,7 +125,8 @@ type message struct {
 	Subdirs int       `json:",omitzero"` // How many of their sizes to give.
 	Sizes   []dirSize `json:",omitzero"` // The directory's own comes first.
 
-	Task taskFields `json:",omitzero"`
+	Task      taskFields `json:",omitzero"`
+	Remounted *Remounted `json:",omitzero"`
 }
 
 type snapshot struct {
@@ -147,6 +148,7 @@ type Directory interface {
 	Snapshots(after uint64, limit int) (page []client.Snapshot, more bool, err error)
 	Counters() client.Counters
 	Reset() (heldUpBy []string, err error)
+	Remount(token uint64, process uint32) Remounted
 	Reviewer
 	Keeper
 	Sizer
@@ -186,6 +188,8 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		out.Counters = new(dir.Counters())
 	case opReset:
 		err = serveReset(&out, dir)
+	case opRemount:
+		out.Remounted = new(dir.Remount(in.Token|1, uint32(in.From)))
 	case opExclusive:
 		out.Numbers, err = dir.Exclusive(in.Numbers)
 	case opEntries:
@@ -294,19 +298,30 @@ func openAt(base int, path string, flags int) (*os.File, error) {
 	}
 }
 
-func exchange(base int, dir string, in message, out *message) error {
+// openMounted opens a directory for send.
+func openMounted(base int, dir string) (*os.File, error) {
 	file, err := openAt(base, dir, os.O_RDONLY|syscall.O_DIRECTORY)
+	if err != nil {
+		return nil, err
+	}
+	// Another file system might give the ioctl's number a meaning of its own.
+	var fs unix.Statfs_t
+	if err = unix.Fstatfs(int(file.Fd()), &fs); err == nil && fs.Type != unix.FUSE_SUPER_MAGIC {
+		err = ErrNotMounted
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
+}
+
+func exchange(base int, dir string, in message, out *message) error {
+	file, err := openMounted(base, dir)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	// Another file system might give the ioctl's number a meaning of its own.
-	var fs unix.Statfs_t
-	if err := unix.Fstatfs(int(file.Fd()), &fs); err != nil {
-		return err
-	} else if fs.Type != unix.FUSE_SUPER_MAGIC {
-		return ErrNotMounted
-	}
 	if err := checkIdentity(file, in.dir); err != nil {
 		return err
 	}

@@ -101,3 +101,5 @@ func TestWhatALaterCommandAsksIsRefusedAndNotIgnored(t *testing.T) {
 		}
 	}
 }
+
+func (visitor) Remount(uint64, uint32) Remounted { return Remounted{} }

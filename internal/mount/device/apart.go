@@ -45,6 +45,8 @@ func OpenApart(open func() (int, error)) (fd int, err error) {
 
 // apart gives the call the directory of its thread's descriptors, or "" if the thread could not have its own.
 func apart(call func(table string)) {
+	kernelCalls.RLock()
+	defer kernelCalls.RUnlock()
 	done := make(chan struct{})
 	job := func(table string) {
 		defer close(done)

@@ -39,7 +39,11 @@ func ClearDead(dir, subtype string, patience time.Duration) error {
 }
 
 func abort(dir string) error {
-	file, err := openAbort(dir)
+	number, err := deviceNumber(unix.AT_FDCWD, dir)
+	if err != nil {
+		return err
+	}
+	file, err := openAbort(number)
 	if err != nil {
 		return err
 	}

@@ -72,11 +72,13 @@ type Device struct {
 	conn     syscall.RawConn
 	protocol *fuse.ProtocolServer
 	log      *slog.Logger
-	dismiss  func() // It ends the guard.
+	endGuard func()
 
 	mapsDirect atomic.Bool
 	copies     atomic.Bool // See CopiesWriteBacks.
 	writeBacks writeBacks
+	negotiated atomic.Pointer[negotiation]
+	holds      holds
 
 	workers sync.WaitGroup
 	spare   atomic.Int32
@@ -89,34 +91,44 @@ type Device struct {
 // Mount mounts a file system, whose requests wait until Serve is called. Of the
 // options for mounting, it heeds FsName, Name and Options.
 func Mount(dir string, fs FileSystem, options fuse.MountOptions, log *slog.Logger) (*Device, error) {
-	options.MaxWrite = MaxWrite
 	fd, err := attach(dir, options)
 	if err != nil {
 		return nil, err
 	}
-	d := &Device{
-		file:     os.NewFile(uintptr(fd), "/dev/fuse"), // It still blocks, which keeps it out of Go's poller.
+	d := newDevice(dir, fs, options, log)
+	if err := d.open(fd); err != nil {
+		return nil, errors.Join(err, unix.Close(fd), Detach(dir))
+	}
+	d.number, _ = deviceNumber(unix.AT_FDCWD, dir)
+	d.StartGuard()
+	return d, nil
+}
+
+func newDevice(dir string, fs FileSystem, options fuse.MountOptions, log *slog.Logger) *Device {
+	options.MaxWrite = MaxWrite
+	return &Device{
 		protocol: fuse.NewProtocolServer(fs, &options), fs: fs, log: log,
 		dir: dir, start: make(chan *buffer), ended: make(chan error), reader: reader{mayPoll: runtime.GOMAXPROCS(0) > 1},
 	}
-	if err := errors.Join(unix.SetNonblock(fd, true), d.turn.waker.open(fd), d.reader.waker.open(fd)); err != nil {
+}
+
+// open takes a connection's descriptor, unless it fails.
+func (d *Device) open(fd int) error {
+	if err := errors.Join(unix.SetNonblock(fd, false), d.turn.waker.open(fd), d.reader.waker.open(fd)); err != nil {
 		d.turn.waker.close()
 		d.reader.waker.close()
-		return nil, errors.Join(err, d.file.Close(), Detach(dir))
+		return err
 	}
-	d.number, _ = deviceNumber(unix.AT_FDCWD, dir)
-	d.conn, _ = d.file.SyscallConn() // Fails only on nil.
-	if d.dismiss, err = guard(dir); err != nil {
-		log.Warn("this mount has no guard, so if it is killed its callers may need umount -f", "cause", err)
-		d.dismiss = func() {}
-	}
-	return d, nil
+	d.file = os.NewFile(uintptr(fd), "/dev/fuse") // It still blocks, which keeps it out of Go's poller.
+	d.conn, _ = d.file.SyscallConn()              // Fails only on nil.
+	return unix.SetNonblock(fd, true)
 }
 
 // Serve answers requests until the kernel ends the connection, calls abandon, and waits
 // for those under way. The kernel bounds them: one for each thread, and MaxBackground more.
 func (d *Device) Serve(abandon func()) error {
 	var dispatcher sync.WaitGroup
+	d.ReviewHeld() // Those of an earlier program.
 	d.startWorker(take(MaxRequest))
 	dispatcher.Go(func() { d.turn.dispatch(d.startWorker) })
 	err := <-d.ended
@@ -126,7 +138,7 @@ func (d *Device) Serve(abandon func()) error {
 	dispatcher.Wait()
 	close(d.start)
 	d.workers.Wait()
-	d.dismiss()
+	d.endGuard()
 	if !errors.Is(err, unix.ENODEV) {
 		return errors.Join(fmt.Errorf("reading /dev/fuse: %w", err), d.file.Close())
 	}
@@ -160,8 +172,11 @@ func (d *Device) work(inbox *buffer) {
 		if d.turn.leave(next); !isBrief(request.bytes[:size]) {
 			d.turn.offer()
 		}
-		d.answer(request.bytes[:size])
+		if !d.holds.keeps(request.bytes[:size], false) {
+			d.answer(request.bytes[:size])
+		}
 		over()
+		d.holds.underWay.Add(-1)
 		request.free()
 	}
 }
@@ -197,11 +212,12 @@ func (d *Device) awaitTurn() *buffer {
 // readRequest deals with FORGETs itself. They have no answer and no bound, so they could pile up.
 func (d *Device) readRequest(p []byte) (size int, errno syscall.Errno) {
 	for {
-		size, errno = d.reader.read(d.conn, p)
+		size, errno = d.reader.read(d.conn, &d.holds, p)
 		if op := as[fuse.InHeader](p).Opcode; errno != 0 || op != opForget && op != opBatchForget {
 			return size, errno
 		}
 		d.protocol.HandleRequest([][]byte{p[:size]}, nil)
+		d.holds.underWay.Add(-1)
 	}
 }
 
@@ -212,7 +228,10 @@ func (d *Device) answer(request []byte) {
 	if !usesOwnHandle(request) {
 		size, status = d.protocol.HandleRequest([][]byte{request}, [][]byte{answer.bytes})
 	}
-	if !status.Ok() { // Or the caller would wait for ever.
+	if size > 0 && as[fuse.OutHeader](answer.bytes).Status == -int32(Restart) {
+		d.restart(request)
+		return
+	} else if !status.Ok() { // Or the caller would wait for ever.
 		size = copy(answer.bytes, bytesOf(&fuse.OutHeader{Length: uint32(outHeaderSize), Status: -int32(status), Unique: header.Unique}))
 	} else if size == 0 {
 		return

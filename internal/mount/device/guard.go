@@ -18,9 +18,18 @@ import (
 //
 // The kernel sends it SIGHUP when the thread that started it ends. child.go has its code.
 
-// guard starts the guard of a new mount, and returns a function that ends it.
-func guard(dir string) (dismiss func(), err error) {
-	abortFile, err := openAbort(dir)
+// StartGuard follows Resume. Mount calls it by itself.
+func (d *Device) StartGuard() {
+	var err error
+	if d.endGuard, err = guard(d.number); err != nil {
+		d.log.Warn("this mount has no guard, so if it is killed its callers may need umount -f", "cause", err)
+		d.endGuard = func() {}
+	}
+}
+
+// guard starts the guard of a file system, and returns a function that ends it and leaves the connection alone.
+func guard(number uint64) (dismiss func(), err error) {
+	abortFile, err := openAbort(number)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +55,7 @@ func guard(dir string) (dismiss func(), err error) {
 		_ = command.Wait() // Its status says nothing.
 	}()
 	dismiss = func() {
-		_ = input.Close() // Wait may have closed it.
+		_ = command.Process.Kill() // It may have ended already.
 		<-ended
 	}
 	if err := <-started; err != nil {
@@ -61,13 +70,8 @@ func guard(dir string) (dismiss func(), err error) {
 
 // openAbort opens the file in fusectl that aborts a mount's connection. Where fusectl is
 // not mounted, root makes an instance of it that appears in no directory.
-func openAbort(dir string) (*os.File, error) {
-	var stat unix.Statx_t
-	// With these arguments the kernel does not ask the mount, which is not serving yet.
-	if err := unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, 0, &stat); err != nil {
-		return nil, fmt.Errorf("statx: %w", err)
-	}
-	name := fmt.Sprint(stat.Dev_minor, "/abort")
+func openAbort(number uint64) (*os.File, error) {
+	name := fmt.Sprint(unix.Minor(number), "/abort")
 	file, err := os.OpenFile("/sys/fs/fuse/connections/"+name, os.O_WRONLY, 0)
 	if err == nil || os.Geteuid() != 0 {
 		return file, err

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"bytes"
 	"os"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -22,7 +23,9 @@ const minorOfLinux616 = 44 // Of the protocol's version.
 func (d *Device) negotiate(request, answer []byte) {
 	d.mapsDirect.Store(as[fuse.InitIn](request).Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0)
 	d.copies.Store(as[fuse.InitIn](request).Minor < minorOfLinux616)
-	as[fuse.InitOut](answer[outHeaderSize:]).MaxPages = uint16(MaxRequest / os.Getpagesize())
+	out := as[fuse.InitOut](answer[outHeaderSize:])
+	out.MaxPages = uint16(MaxRequest / os.Getpagesize())
+	d.negotiated.Store(&negotiation{bytes.Clone(request), Agreement{out.Flags64(), out.MaxWrite, out.MaxPages}})
 }
 
 // MapsDirectHandles reports whether the kernel allows a shared mapping of a file that

@@ -19,6 +19,8 @@ func (d *Device) ForgetAttr(node uint64) {
 // has no end if its length is 0. It waits for the requests that have those pages locked,
 // and for the writeback of those that are dirty.
 func (d *Device) ForgetPages(node uint64, offset, length int64) {
+	kernelCalls.RLock()
+	defer kernelCalls.RUnlock()
 	d.notify(fuse.NOTIFY_INVAL_INODE, bytesOf(&fuse.NotifyInvalInodeOut{Ino: node, Off: offset, Length: length}))
 }
 
@@ -29,6 +31,8 @@ func (d *Device) ForgetPages(node uint64, offset, length int64) {
 // that byte. Here the byte lies at an address that cannot be read, so nothing is stored. A true
 // byte would take a store's answer, and could replace one that a mapping has just changed.
 func (d *Device) Lengthen(node, size uint64) {
+	kernelCalls.RLock()
+	defer kernelCalls.RUnlock()
 	d.Relieve()
 	body := bytesOf(&fuse.NotifyStoreOut{Nodeid: node, Offset: size - 1, Size: 1})
 	header := fuse.OutHeader{Length: uint32(outHeaderSize + len(body) + 1), Status: -fuse.NOTIFY_STORE_CACHE}
@@ -56,12 +60,16 @@ func (d *Device) StorePages(node uint64, size int, fill func([]byte) bool) {
 
 // EntryNotify takes a name away. It waits for the directory's lock.
 func (d *Device) EntryNotify(parent uint64, name string) fuse.Status {
+	kernelCalls.RLock()
+	defer kernelCalls.RUnlock()
 	entry := fuse.NotifyInvalEntryOut{Parent: parent, NameLen: uint32(len(name))}
 	return d.notify(fuse.NOTIFY_INVAL_ENTRY, slices.Concat(bytesOf(&entry), []byte(name+"\x00")))
 }
 
 // PruneNotify asks the kernel to forget those nodes that nobody uses. Before Linux 6.18 it fails.
 func (d *Device) PruneNotify(nodes []uint64) fuse.Status {
+	kernelCalls.RLock()
+	defer kernelCalls.RUnlock()
 	body := slices.Clone(bytesOf(&fuse.NotifyPruneOut{Count: uint32(len(nodes))}))
 	for i := range nodes {
 		body = append(body, bytesOf(&nodes[i])...)

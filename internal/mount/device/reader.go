@@ -27,11 +27,11 @@ type reader struct {
 	misses, paused int
 }
 
-func (r *reader) read(device syscall.RawConn, p []byte) (size int, errno syscall.Errno) {
+func (r *reader) read(device syscall.RawConn, holds *holds, p []byte) (size int, errno syscall.Errno) {
 	once := func(fd uintptr) {
 		// ENOENT is a request that was interrupted while it was being read.
 		for errno = unix.EINTR; errno == unix.EINTR || errno == unix.ENOENT; {
-			size, errno = briefCall(unix.SYS_READ, fd, p)
+			size, errno = holds.read(fd, p)
 		}
 	}
 	// Control also shows the race detector that a request follows the earlier answers.

@@ -18,10 +18,14 @@ type writeBack struct {
 	answered chan struct{}
 }
 
+func isWriteBack(request []byte) bool {
+	return as[fuse.InHeader](request).Opcode == opWrite && as[fuse.WriteIn](request).WriteFlags&fuse.WRITE_CACHE != 0
+}
+
 // noteWriteBack must come before the next request is read. The result follows the answer.
 func (d *Device) noteWriteBack(request []byte) (over func()) {
 	in := as[fuse.InHeader](request)
-	if in.Opcode != opWrite || !d.CopiesWriteBacks() || as[fuse.WriteIn](request).WriteFlags&fuse.WRITE_CACHE == 0 {
+	if !isWriteBack(request) || !d.CopiesWriteBacks() {
 		return func() {}
 	}
 	all, this := &d.writeBacks, writeBack{in.NodeId, make(chan struct{})}

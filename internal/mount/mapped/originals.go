@@ -1,8 +1,9 @@
 package mapped
 
 import (
-	"hash/maphash"
 	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/spans"
@@ -11,10 +12,7 @@ import (
 // maxOriginals is a mount's memory for the bytes of originals. Beyond it, they have only a checksum.
 const maxOriginals = 256 << 20
 
-var (
-	sumSeed  = maphash.MakeSeed()
-	zeroPage = string(make([]byte, spans.PageSize))
-)
+var zeroPage = string(make([]byte, spans.PageSize))
 
 // original is a page as it was when the kernel last read it or wrote it back.
 type original struct {
@@ -24,7 +22,7 @@ type original struct {
 }
 
 func (o original) is(page []byte) bool {
-	return o.bytes == string(page) || o.bytes == "" && o.sum == maphash.Bytes(sumSeed, page)
+	return o.bytes == string(page) || o.bytes == "" && o.sum == xxhash.Sum64(page)
 }
 
 func (o original) cost() int64 {
@@ -49,7 +47,7 @@ func (all *originals) put(part extent, basis client.Basis) {
 		copy(page, old.bytes)
 		copy(page[part.offset-start:], part.data)
 	}
-	fresh := original{basis: basis, sum: maphash.Bytes(sumSeed, page)}
+	fresh := original{basis: basis, sum: xxhash.Sum64(page)}
 	switch {
 	case old.bytes == "" && partial: // The rest is not known.
 	case string(page) == zeroPage:

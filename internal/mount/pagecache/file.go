@@ -84,6 +84,7 @@ type File struct {
 	ctx     context.Context // Ends with the mount.
 	inode   Inode
 	changes atomic.Int32 // Those between BeginChange and EndChange.
+	drops   atomic.Int32 // Those from BeginDrop that are under way.
 
 	refreshing sync.Mutex // Held during a refresh, which waits for the kernel. It is locked before mu.
 

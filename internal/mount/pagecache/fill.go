@@ -99,7 +99,9 @@ func (f *File) Drop(ctx context.Context, all ...spans.Span) { await(ctx, f.Begin
 
 // BeginDrop is Drop in the background. It returns a channel that is closed at the end.
 func (f *File) BeginDrop(all ...spans.Span) <-chan struct{} {
+	f.drops.Add(1)
 	return begin(func() {
+		defer f.drops.Add(-1)
 		for _, s := range all {
 			f.drop(s)
 		}

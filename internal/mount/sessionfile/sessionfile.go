@@ -55,6 +55,12 @@ func Create(mountPoint string) (*File, error) {
 	return &File{file, earlier}, nil
 }
 
+// Inherit returns the file that an earlier program of this process has left open, with its lock.
+func Inherit(path string, fd int) *File { return &File{file: os.NewFile(uintptr(fd), path)} }
+
+// Place returns the arguments for Inherit.
+func (f *File) Place() (path string, fd int) { return f.file.Name(), int(f.file.Fd()) }
+
 // Save replaces the key. It takes one write, so a kill leaves the old key or the new.
 func (f *File) Save(key client.SessionKey) error {
 	text, err := json.Marshal(key)

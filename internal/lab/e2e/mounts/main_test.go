@@ -29,11 +29,16 @@ import (
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
+	"github.com/realmfs/realmfs/internal/mount/handover"
 )
 
 func TestMain(m *testing.M) {
 	if os.Getenv(writerVariable) != "" {
 		runWriter()
+		return
+	}
+	if part, _ := handover.TakePart(); part != nil {
+		runBrokenRelease(part)
 		return
 	}
 	labtest.Main(m)

@@ -1,0 +1,134 @@
+package mount
+
+import (
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
+)
+
+// This file saves and restores the tasks of 'realmfs pin', and their views. Nodes may still refer to a task that has been released.
+
+type taskState struct {
+	Task               int // The client's number for it.
+	Origin             client.OriginState
+	UID, Leader        uint32
+	Token, Losses      uint64
+	Live               []uint64
+	Sources            map[string]sourceState
+	Entries            int
+	Refused            []string
+	Shown              []placeState
+	RolledBack, Bereft bool
+}
+
+type sourceState struct {
+	Attr client.Attr
+	View int
+}
+
+type placeState struct {
+	Dir  uint64
+	Name string
+}
+
+type viewState struct {
+	Task     int
+	Path     string
+	Attr     client.Attr
+	Target   []byte
+	Children map[string]int
+	IsBacked bool
+}
+
+func (s saver) saveTasks() {
+	s.state.GatePrefix, s.state.Secret, s.state.TaskByHandle = s.tasks.gatePrefix, s.tasks.secret, map[uint64]int{}
+	for handle, t := range s.tasks.byHandle {
+		number := s.saveTask(t)
+		if s.state.TaskByHandle[handle] = number; t.leader != nil && t.leader.Exists() {
+			s.state.Tasks[number-1].Leader = t.leader.ID
+		}
+	}
+}
+
+// saveTask adds a task to the state, unless it is there, and returns its number.
+func (s saver) saveTask(t *task) int {
+	if number, found := s.taskNumbers[t]; found {
+		return number
+	}
+	s.state.Tasks = append(s.state.Tasks, taskState{})
+	s.taskNumbers[t] = len(s.state.Tasks) // Its views refer back to it.
+	saved := taskState{
+		Task: s.frozen.SaveTask(t.Task), Origin: s.frozen.SaveOrigin(t.origin), UID: t.uid, Token: t.token, Losses: t.losses, Live: t.live,
+		Sources: map[string]sourceState{}, Entries: t.entries, Refused: t.refused, RolledBack: t.rolledBack, Bereft: t.bereft,
+	}
+	for name, source := range t.sources {
+		saved.Sources[name] = sourceState{source.attr, s.saveView(source.view)}
+	}
+	for _, at := range t.shown {
+		saved.Shown = append(saved.Shown, placeState{at.Dir.Number, at.Name})
+	}
+	s.state.Tasks[s.taskNumbers[t]-1] = saved
+	return s.taskNumbers[t]
+}
+
+// saveView is like saveTask.
+func (s saver) saveView(v *view) int {
+	if number, found := s.viewNumbers[v]; found {
+		return number
+	}
+	s.state.Views = append(s.state.Views, viewState{})
+	s.viewNumbers[v] = len(s.state.Views)
+	saved := viewState{Task: s.saveTask(v.task), Path: v.path, Attr: v.attr, Target: v.target, Children: map[string]int{}, IsBacked: v.isBacked}
+	for name, child := range v.children {
+		saved.Children[name] = s.saveView(child)
+	}
+	s.state.Views[s.viewNumbers[v]-1] = saved
+	return s.viewNumbers[v]
+}
+
+// numbered returns nil, followed by so many new values.
+func numbered[T any](count int) []*T {
+	all := make([]*T, 1, 1+count)
+	for range count {
+		all = append(all, new(T))
+	}
+	return all
+}
+
+func (r restorer) restoreTasks() {
+	r.tasks.gatePrefix, r.tasks.secret = r.state.GatePrefix, r.state.Secret
+	for i, saved := range r.state.Views {
+		v := r.viewByNumber[i+1]
+		*v = view{task: r.taskByNumber[saved.Task], path: saved.Path, attr: saved.Attr, target: saved.Target, children: map[string]*view{}, isBacked: saved.IsBacked}
+		for name, child := range saved.Children {
+			v.children[name] = r.viewByNumber[child]
+		}
+	}
+	for i, saved := range r.state.Tasks {
+		r.restoreTask(r.taskByNumber[i+1], saved)
+	}
+	for handle, number := range r.state.TaskByHandle {
+		t := r.taskByNumber[number]
+		r.tasks.add(handle, t)
+		if t.leader = caller.Open(r.state.Tasks[number-1].Leader); t.leader != nil {
+			r.tasks.ancestry.add(t)
+		}
+		for _, source := range t.sources {
+			t.releases = append(t.releases, r.restored.KeepPin(source.attr.Node.Snapshot))
+		}
+	}
+}
+
+func (r restorer) restoreTask(t *task, saved taskState) {
+	*t = task{
+		Task: r.restored.Tasks[saved.Task], origin: r.restored.Origin(saved.Origin), uid: saved.UID, token: saved.Token, losses: saved.Losses, live: saved.Live,
+		sources: map[string]source{}, entries: saved.Entries, refused: saved.Refused, rolledBack: saved.RolledBack, bereft: saved.Bereft,
+	}
+	for name, s := range saved.Sources {
+		t.sources[name] = source{s.Attr, r.viewByNumber[s.View]}
+	}
+	for _, at := range saved.Shown {
+		if dir := r.table.Find(at.Dir); dir != nil {
+			t.shown = append(t.shown, place{Dir: dir, Name: at.Name})
+		}
+	}
+}

@@ -1,0 +1,80 @@
+package mapped
+
+import (
+	"sync/atomic"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/spans"
+)
+
+// State is what the next program needs of a mappable File. The kernel keeps its dirty pages meanwhile.
+type State struct {
+	Handles                   int
+	Users                     map[uint32]bool
+	FirstOriginal, Originals  int // Its part of the list of all originals.
+	Overwritten, Due, Covered spans.Set
+	RecentlyRead              map[uint64]bool
+	IsMember                  bool // Of the Set.
+}
+
+// OriginalState is that of a page's original.
+type OriginalState struct {
+	Offset, Sum uint64
+	Basis       client.Basis
+	Bytes       string
+	IsZero      bool // Bytes is left out.
+}
+
+// Save adds a file's originals to a list. It returns nil for a file that is not mappable. No request may be answered while the state is in use.
+func (s *Set) Save(f *File, all *[]OriginalState) *State {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.handles == 0 {
+		return nil
+	}
+	state := &State{
+		Handles: f.handles, Users: f.users, Overwritten: f.overwritten, Due: f.due, Covered: f.covered,
+		RecentlyRead: f.recentlyRead, IsMember: s.members[f] != nil, FirstOriginal: len(*all), Originals: len(f.originals.byPage),
+	}
+	for offset, o := range f.originals.byPage {
+		*all = append(*all, OriginalState{offset, o.sum, o.basis, o.bytes[:o.cost()], o.bytes == zeroPage})
+	}
+	return state
+}
+
+// Restore undoes Save, before the Set and the File are in use. The memory is that of File.Open.
+func (s *Set) Restore(f *File, state *State, all []OriginalState, inode Inode, memory *atomic.Int64) {
+	if state == nil {
+		return
+	}
+	f.handles, f.users, f.recentlyRead = state.Handles, state.Users, state.RecentlyRead
+	f.overwritten, f.due, f.covered = state.Overwritten, state.Due, state.Covered
+	f.originals = originals{memory, make(map[uint64]original, state.Originals)}
+	for _, saved := range all[state.FirstOriginal:][:state.Originals] {
+		o := original{saved.Basis, saved.Sum, saved.Bytes}
+		if saved.IsZero {
+			o.bytes = zeroPage
+		}
+		f.originals.byPage[saved.Offset] = o
+		memory.Add(o.cost())
+	}
+	for user := range state.Users {
+		if state.IsMember {
+			s.Add(f, inode, user)
+		}
+	}
+}
+
+// SavedBytes returns about how much the originals of all files add to a state.
+func (s *Set) SavedBytes(memory *atomic.Int64) int64 {
+	const perPage = 256 // Its record takes as long to save as so many bytes do.
+	bytes := memory.Load()
+	for _, m := range s.membersOf(0) {
+		m.file.mu.Lock()
+		bytes += perPage * int64(len(m.file.originals.byPage))
+		m.file.mu.Unlock()
+	}
+	return bytes
+}

@@ -1,0 +1,191 @@
+package mount
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/mount/device"
+	"github.com/realmfs/realmfs/internal/mount/handover"
+	"github.com/realmfs/realmfs/internal/mount/inodes"
+	"github.com/realmfs/realmfs/internal/mount/kernelcache"
+)
+
+// Takeover is a mount that an earlier program has handed over (remount.go).
+type Takeover struct {
+	Part   *handover.Part
+	State  *State
+	Client *client.Successor // From State.Client.
+}
+
+// Rehearse does all of taking over that can fail, and touches neither the kernel's connection nor the session.
+func Rehearse(ctx context.Context, config Config) error {
+	if err := newLobby(ctx, config.Dir, config).restore(config); err != nil {
+		return err
+	}
+	return config.Takeover.Client.Check(ctx)
+}
+
+// takeOver takes the place of mounting.
+func (l *lobby) takeOver(config Config, owner *sync.WaitGroup) error {
+	if err := l.restore(config); err != nil {
+		return err
+	}
+	from, state := *config.Takeover, config.Takeover.State
+	*config.Takeover = Takeover{} // The state may be large.
+	if err := l.kernel.Resume(state.Device); err != nil {
+		return err
+	}
+	from.Part.Commit()
+	state.Descriptors.Own()
+	listed := from.Client.Resume()
+	l.kernel.StartGuard()
+	if state.Self.Pinned != 0 {
+		l.self.pinned.set(state.Self.Pinned)
+	}
+	if state.Self.Top != 0 {
+		l.self.keep(l.ctx, owner, state.Self.Top)
+	} else if !l.mappings.IsEmpty() {
+		go l.self.pin() // It ends with the connection at the latest.
+	}
+	outcome := control.Remounted{From: state.Release, Paused: max(time.Since(state.HeldSince), 0)}
+	if from.Part.Failure == "" {
+		l.log.Info("took the mount over", "from", outcome.From, "paused", outcome.Paused, "inodes", len(state.Nodes), "files", len(state.Files))
+	} else {
+		outcome.Failure = fmt.Sprintf("%s: %s", cannotTakeOver, from.Part.Failure)
+		l.log.Warn("a remount has failed, and this program has taken the mount back", "error", outcome.Failure)
+	}
+	owner.Go(func() {
+		select {
+		case <-listed:
+			l.remounts.finish(outcome)
+		case <-l.ctx.Done():
+		}
+	})
+	return nil
+}
+
+// restorer fills in a file system that is not in use yet.
+type restorer struct {
+	*fileSystem
+	state        *State
+	restored     *client.Successor
+	taskByNumber []*task
+	viewByNumber []*view
+}
+
+func (l *lobby) restore(config Config) (err error) {
+	state, restored := config.Takeover.State, config.Takeover.Client
+	if l.kernel, err = device.Restore(state.Device, l.dir, l, options(config), config.Log); err != nil {
+		return err
+	}
+	l.admit(Connection{Client: restored.Client, Top: client.Root})
+	var nodes []*node
+	l.table, nodes = inodes.Restore(state.Table, l.newNode)
+	l.top, l.remounts.token = l.table.Node(fuse.FUSE_ROOT_ID).ID, state.Token
+	l.self.kernel, l.self.dir, l.self.name = l.kernel, l.table.Node(state.Self.Dir), state.Self.Name
+	r := restorer{l.fileSystem, state, restored, numbered[task](len(state.Tasks)), numbered[view](len(state.Views))}
+	r.restoreTasks()
+	for i, n := range nodes {
+		r.restoreNode(n, &state.Nodes[i])
+	}
+	for handle, saved := range state.Dirs {
+		l.dirs.restore(handle, saved.restore())
+	}
+	r.restoreCalls(state.Calls)
+	l.files.last, l.dirs.last = state.LastFile, state.LastDir
+	l.ownOpens.count.Store(state.OwnOpens)
+	return nil
+}
+
+func (h *handles[T]) restore(number uint64, value *T) {
+	if h.open == nil {
+		h.open = map[uint64]*T{}
+	}
+	h.open[number] = value
+}
+
+func (r restorer) restoreNode(n *node, saved *nodeState) {
+	n.claim, n.view = saved.Claim, r.viewByNumber[saved.View]
+	n.task.Store(r.taskByNumber[saved.Task])
+	n.preloading.Do(func() {}) // The file may be open.
+	if saved.StandIn != nil {
+		n.standIn = &standIn{r.table.Find(saved.StandIn.Usual), saved.StandIn.FormerNames}
+	}
+	if saved.OverdueAt != nil && r.kept != nil {
+		n.keptName = kernelcache.OverdueName(*saved.OverdueAt)
+	}
+	if n.acl.lastAsked.Store(saved.ACLAsked); saved.ACL != nil {
+		n.acl.told.Store(&toldACL{latest: saved.ACL.Latest, checked: saved.ACL.Checked, removed: saved.ACL.Removed})
+	}
+	n.finders.outside.Store(saved.FoundOutside)
+	for _, number := range saved.Finders {
+		n.finders.tasks = append(n.finders.tasks, r.taskByNumber[number])
+	}
+	if saved.Pages == nil {
+		return
+	}
+	n.runs.restore(saved.Runs)
+	n.pages.Restore(*saved.Pages)
+	r.mappings.Restore(&n.mapped, saved.Mapped, r.state.Originals, mappedNode{r.fileSystem, n}, &r.copies)
+	for handle := range saved.Pages.Handles {
+		r.restoreHandle(n, handle)
+	}
+}
+
+func (all *runs) restore(saved runsState) {
+	all.cachedWriters, all.size, all.own, all.resized = saved.CachedWriters, saved.Size, ownWrites{saved.OwnEnd, saved.OwnBasis}, saved.Resized
+	if saved.IsGrowing {
+		all.growth = &growth{from: saved.GrowthFrom, told: true, over: make(chan struct{})}
+	}
+}
+
+func (r restorer) restoreHandle(n *node, handle uint64) {
+	file, saved := r.restored.Files[handle], r.state.Files[handle]
+	r.files.restore(handle, file)
+	n.pages.Mirror.Follow(file)
+	a := &audience{
+		opener: new(r.restored.Origin(saved.Opener)),
+		author: saved.Author, thread: saved.Thread, closed: saved.Closed, hiddenAuthor: saved.HiddenAuthor,
+	}
+	if saved.PieceEnd != 0 {
+		a.latest = &piece{saved.PieceEnd, saved.PieceIsFull}
+	}
+	if r.audiences.Store(handle, a); saved.HasLock {
+		r.lockers.Store(handle, saved.Locker)
+	}
+}
+
+func (saved listingState) restore() *listing {
+	l := &listing{names: saved.Names, more: saved.More, rolledBack: saved.RolledBack, entries: make([]listed, len(saved.Entries))}
+	for i, e := range saved.Entries {
+		l.entries[i] = listed{e.Ino, e.NameEnd, e.Kind}
+	}
+	return l
+}
+
+func (r restorer) restoreCalls(saved callsState) {
+	for _, thread := range saved.Reopens {
+		r.reopens.add(thread)
+	}
+	for _, file := range saved.Renewals {
+		r.renewals.add(file)
+	}
+	for _, call := range saved.Relinks {
+		r.relinks.add(linkCall{call.Thread, call.Name})
+	}
+	r.secondWalks.mustWait, r.walkers.hidden = saved.SecondWalks, r.client.BeginWalk(client.Root)
+	for thread, s := range saved.Strays {
+		r.moves.lastStray = time.Now()
+		r.moves.strays[thread] = stray{r.table.Find(s.Dir), r.table.Find(s.Parent), s.Climbed, r.moves.lastStray}
+	}
+	r.proofs.byUser = map[uint32][]*proof{}
+	for _, p := range saved.Proofs {
+		r.proofs.byUser[p.UID] = append(r.proofs.byUser[p.UID], &proof{p.Token, p.Groups, p.Writable})
+	}
+}
