@@ -143,6 +143,8 @@ func texture(r *run, c Config) error {
 	if err := f.write(r.Clients[writer]); err != nil {
 		return err
 	}
+	// A mount gets no lease in the first second after a change, and real textures are older than that.
+	sleep(r.ctx, c.Duration)
 	chosen := rand.New(rand.NewPCG(c.Seed, 0)).Perm(len(f.data) / tileSize)[:count]
 	var want []byte
 	for _, tile := range chosen {

@@ -40,7 +40,7 @@ func scenarios() []scenario {
 		{"tasks", "three render tasks on one client, each after a rest of --duration", opTask, sequential, taskDefaults(3, 1500*time.Millisecond), tasks},
 		{"saves", "--count lone saves: 24 MiB as OpenEXR, 16 MiB in 4 KiB writes; ten times as many of 1 MiB by rename", save, sequential, quiet(10), loneSaves},
 		{"stream", "a file of --count MiB is written, and read on another client", opRun, sequential, quiet(600), oneStream},
-		{"texture", "--count tiles of a texture, cold and again; then all of it in small reads, and mapped", opRun, sequential, quiet(usualTiles), texture},
+		{"texture", "--count tiles of a texture that is --duration old, cold and again; then all of it in small reads, and mapped", opRun, sequential, textureDefaults, texture},
 		{"tar", "--count small files are unpacked, walked and read on another client, and removed", opRun, sequential, quiet(1500), untar},
 		{"rsync", "rsync -a of --count small files", opRun, sequential, quiet(1500), rsync},
 		{"listing", "ls -l of a directory of --count files, on another client", opRun, sequential, quiet(10_000), listing},
@@ -166,6 +166,11 @@ func quiet(count int) func(*Config) {
 		newFilesOnly(c)
 		c.Count = count
 	}
+}
+
+func textureDefaults(c *Config) {
+	quiet(usualTiles)(c)
+	c.Duration = 1500 * time.Millisecond
 }
 
 func counted(count int) func(*Config) { return func(c *Config) { c.Count = count } }
