@@ -204,7 +204,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	if f.moves.hasClimbedAstray(in.Pid, r.node) {
-		return fuse.Status(syscall.ESTALE)
+		return r.stale()
 	}
 	if status := r.checkWay(r.node); !status.Ok() {
 		return status
@@ -212,12 +212,13 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	handle, _ := in.GetFh()
 	r.attribute(handle)
 	_, resizes := in.GetSize()
-	await := r.awaitMappedWrites
 	if resizes {
-		await = r.awaitMappedWritesOfOthers
+		_ = r.awaitMappedWritesOfOthers() // It fails only once ctx has ended.
+	} else if r.waitsUnlocked = r.awaitMappedWritesOrLeave(opSetAttr); r.waitsUnlocked {
+		return r.stale()
 	}
-	if err := await(); err != nil {
-		return r.status(err)
+	if r.ctx.Err() != nil {
+		return r.status(syscall.EINTR)
 	}
 	attr, err := r.setAttr(in)
 	if err != nil {
