@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"bytes"
 	"errors"
 	"syscall"
 	"time"
@@ -44,6 +43,9 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 	if err != nil {
 		return nil, r.status(err)
 	}
+	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 {
+		r.saveIfReadIntoMapping(in.Offset, buffer[:n])
+	}
 	return fuse.ReadResultData(buffer[:n]), fuse.OK
 }
 
@@ -59,9 +61,6 @@ func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (in
 	})
 	if err == nil {
 		clear(buffer[n:]) // As the kernel will.
-		if offset == 0 {
-			r.node.isProgram.Store(bytes.HasPrefix(buffer, []byte(programMagic)))
-		}
 		r.node.mapped.Filled(offset, buffer, basis)
 	}
 	return n, err
@@ -129,10 +128,10 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, err error) {
 	run := r.beginPiece(in, piece.Patience == 0)
 	defer func() { run.endPiece(!piece.More || err != nil) }()
 	appends := r.appendCheck(in, !run.expectsPiece())
-	piece.Call, piece.MayAppend = run, appends != nil
-	if err := r.awaitMappedWritesBefore(in); err != nil {
+	if run, err = r.awaitMappedWritesBefore(in, run); err != nil {
 		return 0, err
 	}
+	piece.Call, piece.MayAppend = run, appends != nil
 	if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 {
 		r.noteMapper()
 	}
@@ -156,12 +155,12 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, err error) {
 	if errors.Is(err, errMayAppend) && in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
 		r.catchUp(r.node, client.Recent) // So the call succeeds if it is made again.
 	} else if errors.Is(err, errMayAppend) { // This write may have a page locked.
-		later := request{fileSystem: r.fileSystem, ctx: r.fileSystem.ctx}
-		go later.catchUp(r.node, client.Recent)
+		r.catchUpLater()
 	}
 	if err != nil {
 		return 0, err
 	}
+	r.node.runs.noteWritten(in.Offset+uint64(len(data)), basis)
 	return len(data), r.finishWrite(in, spans.Of(in.Offset, in.Offset+uint64(len(data))), written, outdated, doubtful)
 }
 

@@ -39,6 +39,10 @@ func (f *fileSystem) make(interrupt <-chan struct{}, in *fuse.InHeader, name str
 func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	if r.waitsUnlocked {
+		f.relinks.add(linkCall{in.Pid, name})
+		return r.stale()
+	}
 	at := place{Dir: r.node, Name: name}
 	r.node = f.table.Node(in.Oldnodeid)
 	r.holdsLockOf(r.node)
@@ -47,7 +51,7 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 	// does that once, and a caller who has named the file by a descriptor then comes back with it.
 	switch walkAgain := f.endLink(linkCall{in.Pid, name}, isGone(err)); {
 	case walkAgain:
-		return fuse.Status(syscall.ESTALE)
+		return r.stale()
 	case isGone(err):
 		return fuse.ENOENT
 	case err == nil:

@@ -12,7 +12,7 @@ import (
 )
 
 // These are from linux/fuse.h.
-const opLookup, opSetAttr, opRmdir, opFsyncDir = 1, 4, 11, 30
+const opLookup, opSetAttr, opMknod, opRmdir, opSetXattr, opRemoveXattr, opFsyncDir = 1, 4, 8, 11, 21, 24, 30
 
 // request is one request of the kernel, while it is being answered.
 type request struct {
@@ -40,11 +40,7 @@ func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
 	}
 	if followsMappedWrites(header.Opcode) {
 		r.attribute(0)
-		if mayWaitUnlocked(header.Opcode) {
-			r.waitsUnlocked = r.awaitMappedWritesOrLeave()
-		} else {
-			_ = r.awaitMappedWrites() // It fails only once ctx has ended, and then so does the operation.
-		}
+		r.waitsUnlocked = r.awaitMappedWritesOrLeave(header.Opcode)
 	}
 	return r
 }

@@ -36,8 +36,10 @@ type runs struct {
 	cachedWriters []uint64 // The handles whose writes go through the kernel's pages.
 	lockHolders   int      // The unanswered requests, other than writes, for which the kernel keeps the node locked.
 
-	size    uint64 // What the kernel has been told last, or has written up to since.
-	resized bool   // It has been told another size since the last piece came.
+	size    uint64  // What the kernel has been told last, or has written up to since.
+	resized bool    // It has been told another size since the last piece came.
+	growth  *growth // Nil as a rule.
+	own     ownWrites
 }
 
 // run is the pieces of one or more write() calls in a row. It implements client.Run.
@@ -95,16 +97,43 @@ func (c *run) endPiece(isLast bool) {
 	defer all.mu.Unlock()
 	c.inFlight--
 	c.answered = time.Now()
+	all.endGrowthLocked()
 	if isLast && all.current == c {
 		all.current = nil
 	}
 }
 
+// hasEarlierPiece reports whether the piece that awaits its answer follows another.
+func (c *run) hasEarlierPiece() (has bool) {
+	c.locked(func() { has = len(c.pieces) > 1 && !c.unordered })
+	return has
+}
+
+// startOfPresentCall returns the offset at which that piece's call began. It is slow for a hidden caller.
+func (c *run) startOfPresentCall() (start uint64, found bool) {
+	inode := inodeNumber(c.node.ID)
+	call, found := caller.CurrentWrite(c.thread)
+	if !caller.IsVisible(c.thread) && c.fs.host.ShowsAll() {
+		call, found = c.fs.host.CurrentWrite(inode)
+	}
+	c.locked(func() { found = found && call.Inode == inode && c.endsWithLocked(call) })
+	return call.Offset, found
+}
+
+// restartRun makes that piece the first of a new run, since it is known to begin a call.
+func (r *request) restartRun(in *fuse.WriteIn, c *run) *run {
+	var short bool
+	c.locked(func() { short = c.pieces[len(c.pieces)-1].short })
+	c.endPiece(true)
+	r.client.ReviewRun(c)
+	return r.beginPiece(in, short)
+}
+
 // locksItsNode reports whether the kernel sends an operation with the lock that a write() holds too.
 // A marker could not pass such a request, which may be waiting for a commit.
 func locksItsNode(op uint32) bool {
-	const fsync, setXattr, removeXattr, fallocate = 20, 21, 24, 43 // From linux/fuse.h.
-	return op == opSetAttr || op == fsync || op == setXattr || op == removeXattr || op == fallocate
+	const fsync, fallocate = 20, 43 // From linux/fuse.h.
+	return op == opSetAttr || op == fsync || op == opSetXattr || op == opRemoveXattr || op == fallocate
 }
 
 // end follows a request that the kernel has sent with the node locked.
@@ -112,6 +141,7 @@ func (all *runs) end() {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	all.current = nil
+	all.endGrowthLocked()
 }
 
 // endBy follows a request that shows that a thread is in no write().
@@ -154,16 +184,6 @@ func (all *runs) noteSize(size uint64) {
 	if c := all.current; c != nil {
 		c.toldSize = max(c.toldSize, size)
 	}
-}
-
-// sizeBefore notes the end of a piece, and returns the kernel's size as far as the mount knows it.
-// resized says that the kernel may have had another when it chose the piece's offset.
-func (all *runs) sizeBefore(end uint64) (size uint64, resized bool) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	size, resized = all.size, all.resized
-	all.size, all.resized = max(size, end), false
-	return size, resized
 }
 
 // expectsPiece reports whether the last piece that has been answered was probably not the last of its call.
