@@ -1098,6 +1098,9 @@ The same reader checked both: the first is now stricter than it ever was, and th
 Four new planted bugs show that the scenarios can fail. `internal/lab/sim/testdata/plant.sh` now gives a test up to five tries to catch its bug, since
 [some do so only in most orders of goroutines](campaigns.md#the-check-of-the-release-with-du-and-mirrors). That asks less of those tests than before, and nothing less of the product.
 
+A second reader checked the two changes to the judge, and found that they excuse nothing old. The round `remount-kills` came later, with two more runs of the check for the three rounds of remounts.
+`new-owner-is-not-shown.patch` has another run, since its old one judged no answer about an owner.
+
 ## A second reading, from "The benchmark and a mount that has gone" on
 
 Somebody who wrote none of these changes read each against its diff.
@@ -1109,6 +1112,8 @@ Somebody who wrote none of these changes read each against its diff.
 | A mirror | Yes. Every line that left `random_test.go` is in `artist_test.go`. |
 | A restart beside a dead meta is a limit | It asks for less: an operator now has to act. The two marked tests could fail no run, and the new one can. O3 promises only one failure of three. |
 | `TestGetcwdSeesAnotherMountsMove`, a marked test that is gone | Its successor asks for less: the new path only after a `stat`. What is left counts against S7 as a limit. |
+| The upgrade round remounts | Stricter. The second for which calls may be held is the command's own figure. The judge's limit is 5 s. |
+| The mount's last marked tests | The three that are gone could fail no run. **Their successors ask for less:** a wrong first offset passes, and reads into mappings are tested only where the mount can see them, so not before Linux 6.11. That loss is silent, and counts against B1 and B14. The test of a library's pages was about speed. |
 
 ## The upgrade round remounts
 

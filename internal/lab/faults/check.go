@@ -20,6 +20,7 @@ func Plan(dir string, seed uint64, progress io.Writer) (runs []Config) {
 	spare.Metas, twoCrews.Metas, cached.DiskCache, coded.Erasure = 4, 6, true, true
 	narrow.Wide = false // These rounds leave too little room, or too slow a link, for its large writes.
 	features := Config{Features: true, Light: true, Metas: 3}
+	everyScenario := Config{Scenarios: true, Tasks: true, Features: true, Light: true, Metas: 3}
 	kernelCache := Config{KernelCache: true, Scenarios: true, Tasks: true, Features: true, Metas: 3}
 	for _, run := range []struct {
 		Config
@@ -40,6 +41,7 @@ func Plan(dir string, seed uint64, progress io.Writer) (runs []Config) {
 		{light, "leaders wake storm leaders fences"},
 		{coded, "storm blackout drain hard-case"},
 		{features, "leaders storm blackout wake full hard-case fences"},
+		{everyScenario, "remount remount-faults remount-kills"},
 		{kernelCache, "leaders storm wake"},
 		{Config{Site: true, Metas: 3}, "leaders storm wake"},
 	} {

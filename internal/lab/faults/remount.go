@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/lab/history"
@@ -21,6 +22,7 @@ func remountRounds() []round {
 	return []round{
 		{"remount", 1, 25 * time.Second, (*play).calmRemounts},
 		{"remount-faults", 1, 25 * time.Second, (*play).remountsBesideFaults},
+		{"remount-kills", 1, 25 * time.Second, (*play).interruptedRemounts},
 	}
 }
 
@@ -84,4 +86,21 @@ func (p *play) remountsBesideFaults() {
 		})
 	}
 	p.lanes.Wait()
+}
+
+// interruptedRemounts kills, pauses and cuts off mounts while they are being remounted.
+func (p *play) interruptedRemounts() {
+	during := func(hurt fault) fault {
+		return func(b blow) {
+			var command sync.WaitGroup
+			command.Go(func() { _, _ = p.remount(b.ctx, b.node, true) }) // It may fail. The judge excuses only what the fault alone would.
+			sleep(b.ctx, time.Duration(b.random.Int64N(int64(400*time.Millisecond))))
+			b.length /= 4
+			hurt(b)
+			command.Wait()
+		}
+	}
+	for range 2 {
+		p.barrage(remountsLength, 500*time.Millisecond, p.Nodes(local.Mount), []fault{during(kill), during(pause), during(pause), during(cutOff)})
+	}
 }

@@ -36,7 +36,7 @@ func promisesOfRules() map[string]string {
 		Paths:           "B12 S7 S8 A1 A11",
 		Parents:         "S7",
 		Names:           "B12 S7 Y7",
-		Errors:          "S18 O18 T5",
+		Errors:          "S18 O18 O33 T5",
 		Progress:        "Y2",
 		OpenDescriptors: "S10",
 		WholeWrites:     "B3 S5 S46 S53",
@@ -55,7 +55,7 @@ func promisesOfRules() map[string]string {
 		Drain:           "O12 O16 O20",
 		EarlyMount:      "O2",
 		Backups:         "O27",
-		Upgrade:         "O19",
+		Upgrade:         "O19 O33",
 	}
 }
 
@@ -99,6 +99,7 @@ func evidence() map[string]string {
 		CheckedRounds("meta-drain"):      "O16 O20",
 		CheckedRounds("rolling"):         "O18",
 		CheckedRounds("upgrade"):         "O18 O19",
+		CheckedRounds("remount"):         "O33",
 		CheckedRounds("upgrade-kills"):   "O19",
 		CheckedRounds("forced-recovery"): "O21 O22",
 		CheckedSpoiledCache:              "O9",
