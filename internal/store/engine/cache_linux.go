@@ -30,6 +30,11 @@ func shorten(file vfs.File, size int64) bool {
 	return fd != vfs.InvalidFd && unix.Ftruncate(int(fd), size) == nil
 }
 
+// punchHole does nothing on a file system that has no holes.
+func punchHole(file vfs.File, hole span) {
+	_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, hole.start, hole.end-hole.start)
+}
+
 // allocated returns what a file takes on the disk, past its end too, or 0.
 func allocated(info fs.FileInfo) int64 {
 	if stat, ok := info.Sys().(*syscall.Stat_t); ok {

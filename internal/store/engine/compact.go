@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,8 +66,9 @@ type keeper struct {
 }
 
 type spare struct {
-	id   segmentID
-	size int64
+	id       segmentID
+	size     int64
+	hasHoles bool
 }
 
 func (k *keeper) addSpare(s spare) {
@@ -75,13 +77,23 @@ func (k *keeper) addSpare(s spare) {
 	k.spares = append(k.spares, s)
 }
 
-func (k *keeper) takeSpare() (spare, bool) { return k.takeSpareBeyond(0) }
+// takeSpare returns one that can be written over. One with holes could run out of room in a write.
+func (k *keeper) takeSpare() (spare, bool) {
+	return k.takeFirst(func(s spare) bool { return !s.hasHoles })
+}
 
-func (k *keeper) takeSpareBeyond(count int) (s spare, ok bool) {
+// takeSpareBeyond returns one to remove, if so many are wanted.
+func (k *keeper) takeSpareBeyond(count int) (spare, bool) {
+	return k.takeFirst(func(s spare) bool { return s.hasHoles || len(k.spares) > count })
+}
+
+func (k *keeper) takeFirst(fits func(spare) bool) (s spare, ok bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if ok = len(k.spares) > count; ok {
-		s, k.spares = k.spares[0], k.spares[1:]
+	i := slices.IndexFunc(k.spares, fits)
+	if ok = i >= 0; ok {
+		s = k.spares[i]
+		k.spares = slices.Delete(k.spares, i, i+1)
 	}
 	return s, ok
 }
@@ -147,7 +159,7 @@ func (e *Engine) tend(ctx context.Context) (compacted bool, err error) {
 	if plan.victim == 0 {
 		return false, nil
 	}
-	return true, e.compact(ctx, plan.victim, full)
+	return true, e.reclaim(ctx, plan.victim, full)
 }
 
 // reclaimable returns the garbage in a segment that a full store would compact. A small
@@ -227,8 +239,9 @@ func (e *Engine) remove(ctx context.Context, dead []segmentID) error {
 	defer e.keeper.removing.Store(false)
 	e.mu.Lock()
 	for _, id := range dead {
-		e.keeper.addSpare(spare{id, e.segments[id].size})
-		e.catalog.remove(id, e.segments[id])
+		s := e.segments[id]
+		e.keeper.addSpare(spare{id, s.size, s.size < s.end})
+		e.catalog.remove(id, s)
 		delete(e.segments, id)
 	}
 	e.mu.Unlock()

@@ -8,7 +8,7 @@
 //
 // Invariants:
 //   - A record enters the index only once it is durable, and a write in the order of the log.
-//   - A segment is removed only once an index that does not need it is durable.
+//   - A segment is removed, or gets a hole, only once an index that does not need those bytes is durable.
 //   - After a start that may have missed records, no segment that it found is removed until Reassure.
 //   - The segments alone describe every version that has any bytes.
 //   - No byte is returned unless its checksum held.

@@ -472,7 +472,7 @@ func TestASpareThatWasPartlyGivenBackHarmsNoRestart(t *testing.T) {
 		}
 		r.create(10)
 		must(t, r.checkpoint(t.Context()))
-		whole, before := spare{1, r.segments[1].size}, r.space.segments
+		whole, before := spare{id: 1, size: r.segments[1].size}, r.space.segments
 		left := r.whittle(t.Context(), whole)
 		info, err := r.config.FS.Stat(r.segmentPath(1))
 		must(t, err)

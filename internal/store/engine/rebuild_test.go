@@ -30,7 +30,7 @@ func (r *rig) churn() {
 
 func (r *rig) rebuildIndex() {
 	r.close()
-	must(r.t, r.config.FS.RemoveAll(indexDir))
+	must(r.t, r.config.FS.RemoveAll(r.config.FS.PathJoin(r.config.Dir, indexDir)))
 	r.open()
 }
 

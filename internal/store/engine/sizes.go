@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
+	"io/fs"
 	"maps"
 	"math"
 	"slices"
@@ -28,7 +30,7 @@ func (e *Engine) findSegments() error {
 	for i, id := range present {
 		s := e.segments[id]
 		old := i < len(present)-alwaysMeasured && id < e.head.next.segment()
-		if old && !someGone && s.footprint() > 0 && s.indexedSize >= s.needed {
+		if old && !someGone && s.footprint() > 0 && s.indexedSize >= s.footprint() {
 			s.size, s.end = s.indexedSize, s.needed
 			continue
 		}
@@ -37,12 +39,18 @@ func (e *Engine) findSegments() error {
 			return err
 		}
 		s.end = min(info.Size(), math.MaxInt32)
-		s.size = max(s.end, allocated(info))
+		s.size = s.taken(info)
 	}
 	for id, s := range e.segments {
 		e.catalog.update(id, s)
 	}
 	return nil
+}
+
+// taken returns what a segment's file takes on the disk. That is less than its length if it has holes.
+func (s *segment) taken(info fs.FileInfo) int64 {
+	length := min(info.Size(), math.MaxInt32)
+	return max(cmp.Or(allocated(info), length), min(s.footprint(), length))
 }
 
 // listSegments enters the segments that have a file, and returns them in order.
