@@ -614,3 +614,5 @@ The rules of `--wide` and the newest rounds were run against releases that had t
 
 That loss, a descriptor that lags, a size that never was and the four rules for roaming writers have been seen to fail only on hand-made histories, in the judge's tests.
 `slow-links` and `one-crew` bring no rule of their own.
+
+## The check of the release with du and mirrors
