@@ -278,6 +278,7 @@ The [known issues](../docs/known-issues.md) list those that are open or remain a
 | [After a fence, a script that closed its own redirection left a done marker without its frame](bug-mount-shells-close-counts-as-a-report.md) | Fixed |
 | [A disk that gave wrong bytes for a moment spoilt a sound copy for good](bug-store-compaction-copies-a-wrong-read.md) | Fixed |
 | [A store whose index fell back to an older state lost the versions that had been compacted since](bug-store-index-older-than-a-compaction.md) | Fixed |
+| [Holes in a segment lost a version to an old index](bug-holes-and-an-old-index.md) | Fixed |
 | [A client could be fenced while it waited for the only store that had its data](bug-placement-restart-is-missed.md) | Fixed |
 | [Beside a dead store, one that kept pausing left their groups without writes in each pause](bug-placement-pausing-beside-a-dead-store.md) | Fixed |
 | [A store that rebuilt its index while its disk gave wrong bytes deleted what it had not recognised](bug-store-rebuild-deletes-what-it-misread.md) | Fixed |

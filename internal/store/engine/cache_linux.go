@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"io/fs"
 	"syscall"
 	"unsafe"
@@ -33,6 +34,23 @@ func shorten(file vfs.File, size int64) bool {
 // punchHole does nothing on a file system that has no holes.
 func punchHole(file vfs.File, hole span) {
 	_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, hole.start, hole.end-hole.start)
+}
+
+// bytesInHoles counts them in the first so many bytes of a file. It stops at an error.
+func bytesInHoles(file vfs.File, length int64) (total int64) {
+	for at := int64(0); at < length; {
+		start, err := unix.Seek(int(file.Fd()), at, unix.SEEK_HOLE)
+		if err != nil || start >= length {
+			break
+		}
+		if at, err = unix.Seek(int(file.Fd()), start, unix.SEEK_DATA); errors.Is(err, unix.ENXIO) {
+			at = length
+		} else if err != nil || at <= start {
+			break
+		}
+		total += min(at, length) - start
+	}
+	return total
 }
 
 // allocated returns what a file takes on the disk, past its end too, or 0.

@@ -62,6 +62,8 @@ const (
 	closedFile = "closed"
 	// pairedFile ties an index on another disk to the segments.
 	pairedFile = "paired"
+	// punchesFile says how often segments have got holes.
+	punchesFile = "punches"
 	// movingSuffix makes the name of a copy of the index that is not yet whole.
 	movingSuffix = ".moving"
 	// unreadSuffix makes the name of a file which says that a segment is unread.
@@ -74,7 +76,7 @@ const IndexDir = indexDir
 // Files lists what an engine keeps in its directory.
 func Files() []string {
 	return append(DataFiles(), ballastFile, slackFile, reservedFile, reservedFile+".new", rebuildingFile, waryFile, closedFile,
-		pairedFile, pairedFile+".new", indexDir+movingSuffix)
+		pairedFile, pairedFile+".new", punchesFile, punchesFile+".new", indexDir+movingSuffix)
 }
 
 // DataFiles lists those of the Files that hold anything.

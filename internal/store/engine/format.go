@@ -37,6 +37,7 @@ import (
 //	'l' id (40)               empty: no segment has a sound copy of this version
 //	'm' segment (4) blob (8)  empty: compaction moved this blob into this segment
 //	'g' group (4)             what the group's live blobs take of the disk
+//	'o'                       how often segments have got holes: see holes.go
 //	'p'                       position of a cluster map that is older than any record the index lacks
 //	'r'                       | token | the token before |, if the index has been on another disk: see pairing.go
 //	's' segment (4)           | live data bytes | live header bytes | end of the last blob |
@@ -212,7 +213,13 @@ func decodeUsage(b []byte) (usage, error) {
 	return u, d.finish()
 }
 
-const headKey, tokensKey = "h", "r"
+func decodeNumber(b []byte) (uint64, error) {
+	d := decoder{rest: b}
+	number := d.uint64()
+	return number, d.finish()
+}
+
+const headKey, punchesKey, tokensKey = "h", "o", "r"
 
 func versionKey(id ID) []byte  { return appendID(append(make([]byte, 0, 2+idLength), 'v'), id) }
 func blobKey(id blobID) []byte { return bigEndian.AppendUint64([]byte{'b'}, uint64(id)) }

@@ -126,9 +126,5 @@ func (e *Engine) ForgetMap() error {
 
 // NotedMap returns the position of a map that the owner had before any record that was missed, or 0.
 func (e *Engine) NotedMap() (uint64, error) {
-	return get(e, e.db, []byte(mapKey), func(value []byte) (uint64, error) {
-		d := decoder{rest: value}
-		position := d.uint64()
-		return position, d.finish()
-	})
+	return get(e, e.db, []byte(mapKey), decodeNumber)
 }

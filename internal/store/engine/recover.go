@@ -22,6 +22,9 @@ func (e *Engine) recover(rebuild bool) (err error) {
 	if err := e.findSegments(); err != nil {
 		return err
 	}
+	if err := e.checkPunches(rebuild); err != nil {
+		return err
+	}
 	if e.paired != nil && !rebuild {
 		if err := e.checkPairing(); err != nil {
 			return err

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
 	"maps"
@@ -39,7 +38,7 @@ func (e *Engine) findSegments() error {
 			return err
 		}
 		s.end = min(info.Size(), math.MaxInt32)
-		s.size = s.taken(info)
+		s.size = max(e.uncompressedSize(id, info), min(s.footprint(), s.end))
 	}
 	for id, s := range e.segments {
 		e.catalog.update(id, s)
@@ -47,10 +46,17 @@ func (e *Engine) findSegments() error {
 	return nil
 }
 
-// taken returns what a segment's file takes on the disk. That is less than its length if it has holes.
-func (s *segment) taken(info fs.FileInfo) int64 {
-	length := min(info.Size(), math.MaxInt32)
-	return max(cmp.Or(allocated(info), length), min(s.footprint(), length))
+// uncompressedSize returns what a segment's file takes on the disk, which is less than its length if it has holes.
+// What a file system saves by compression is not taken off, since that would hide the segment's garbage.
+func (e *Engine) uncompressedSize(id segmentID, info fs.FileInfo) int64 {
+	length, blocks := min(info.Size(), math.MaxInt32), allocated(info)
+	if blocks > 0 && blocks < length {
+		if file, err := e.config.FS.Open(e.segmentPath(id)); err == nil {
+			defer file.Close()
+			length -= bytesInHoles(file, length)
+		}
+	}
+	return max(length, blocks)
 }
 
 // listSegments enters the segments that have a file, and returns them in order.
