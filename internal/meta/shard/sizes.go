@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/shard/records"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -24,6 +25,10 @@ func (u *update) inodeChanged(was, now *pb.Inode) {
 
 func (u *update) moveDir(move *pb.Decision_Move) {
 	dir, to := realm.Ino(move.Dir), realm.Ino(move.Parent)
+	// A shard that has skipped a mend has another tree than the timeline until the recovery mends it again.
+	if (u.totals.Lost || u.totals.Mending) && u.Level >= level.Two && u.Under(to, dir) {
+		return // The move would make a loop, which no climb would leave.
+	}
 	if laden := u.summer.Moving(dir, to); laden {
 		u.meter.Moved()
 	}
