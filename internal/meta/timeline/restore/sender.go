@@ -1,9 +1,12 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"os"
 	"slices"
+	"strconv"
 
 	"golang.org/x/sync/errgroup"
 
@@ -159,7 +162,7 @@ func (s *sender) drain(ctx context.Context, shard realm.Shard, l *list) error {
 		}
 		count := batchEdits
 		if s.switching {
-			count = wire.SwitchEdits
+			count, _ = strconv.Atoi(cmp.Or(os.Getenv("X_SWITCH"), "256"))
 		}
 		reply, err := wire.Edits.Ask(ctx, s.router, shard, &pb.EditsRequest{
 			Header: s.header(shard), Restore: s.restore, First: l.first, Edits: l.edits[:min(len(l.edits), count)], Switching: s.switching,
