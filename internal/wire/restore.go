@@ -18,4 +18,4 @@ const (
 )
 
 // SwitchEdits is how many edits of a restore's switch go into one command. It is part of the format (see package level).
-const SwitchEdits = 1024
+const SwitchEdits = 256

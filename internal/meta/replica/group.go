@@ -256,18 +256,3 @@ func (g *Group) leaderAddress() string {
 // and has applied all of earlier terms. The context ends as it stops leading,
 // before it can take a proposal in another term. Calls never overlap.
 func (g *Group) OnLead(lead func(ctx context.Context, term uint64)) { g.onLead = lead }
-
-// Submit is the first half of Propose. Commands enter the log in the order of the calls.
-func (g *Group) Submit(ctx context.Context, command []byte) (await func() (any, error)) {
-	r := &request{ctx: ctx, command: command, done: make(chan struct{})}
-	err := g.host.post(ctx, func() { g.enqueue(&g.proposals, r) })
-	return func() (any, error) {
-		if err == nil {
-			err = g.outcome(ctx, r)
-		}
-		if err != nil {
-			return nil, err
-		}
-		return r.result, nil
-	}
-}

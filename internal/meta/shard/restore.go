@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"maps"
-	"os"
 	"slices"
 	"syscall"
 	"time"
@@ -150,15 +149,9 @@ func (l *leader) edits(ctx context.Context, request *pb.EditsRequest) (*pb.Edits
 	if slices.ContainsFunc(request.Edits, func(edit *pb.Edit) bool { return !soundEdit(edit, l.machine.id) }) {
 		return nil, wire.Malformed("an edit makes no sense at shard %d", l.machine.id)
 	}
-	if len(request.Edits) > wire.SwitchEdits {
-		return l.pipeline(ctx, request)
-	}
 	start := time.Now()
 	command := &pb.ShardCommand{What: &pb.ShardCommand_Edits{Edits: request}}
 	reply, err := proposeChange[pb.EditsReply](ctx, l, readlease.Changer{}, command, func(r records.Reader) []wire.ReadLease {
-		if os.Getenv("X_GUESS") != "" {
-			return guessBrokenByEdits(nextEdits(l.machine.restores[request.Restore], request))
-		}
 		return brokenByEdits(r, nextEdits(l.machine.restores[request.Restore], request))
 	})
 	if err != nil || request.Switching {
@@ -321,57 +314,4 @@ func (u *update) restoreAttributes(job *pb.Restore, ino realm.Ino) {
 	dir.AccessAcl, dir.DefaultAcl = was.AccessAcl, was.DefaultAcl
 	dir.Atime, dir.Mtime, dir.Ctime = was.Atime, was.Mtime, job.Time
 	u.Put(dir)
-}
-
-// guessBrokenByEdits reads no inode. It misses a file whose first link is in another directory.
-func guessBrokenByEdits(edits []*pb.Edit) (broken []wire.ReadLease) {
-	for _, edit := range edits {
-		ino := edit.GetLink().GetIno() | edit.GetAttributes()
-		if realm.Ino(ino).IsDir() {
-			broken = append(broken, wire.ContentsLease(ino), wire.PlaceLease(ino))
-		} else if dir := edit.GetName().GetDir() | edit.GetLink().GetFrom(); dir != 0 {
-			broken = append(broken, wire.ContentsLease(dir))
-		}
-	}
-	return broken
-}
-
-// pipeline keeps three commands of a switch under way.
-func (l *leader) pipeline(ctx context.Context, request *pb.EditsRequest) (reply *pb.EditsReply, err error) {
-	var index uint64
-	l.group.View(func(pebble.Reader) { index = l.machine.totals.Index })
-	sorted := func(edits []*pb.Edit) []wire.ReadLease {
-		return slices.Compact(slices.Sorted(slices.Values(slices.Compact(guessBrokenByEdits(edits)))))
-	}
-	end, err := l.recallReadLeases(ctx, readlease.Changer{}, sorted(request.Edits), index)
-	defer end()
-	if err != nil {
-		return nil, err
-	}
-	var pending []func() (any, error)
-	collect := func() {
-		if result, _ := pending[0](); result != nil {
-			if applied, ok := result.(*pb.EditsReply); ok {
-				reply = applied
-			}
-		}
-		pending = pending[1:]
-	}
-	first := request.First
-	for edits := range slices.Chunk(request.Edits, 256) {
-		if len(pending) == 3 {
-			collect()
-		}
-		part := &pb.EditsRequest{Header: request.Header, Restore: request.Restore, First: first, Edits: edits, Switching: true}
-		first += uint64(len(edits))
-		pending = append(pending, l.group.Submit(l.ctx, kv.Encode(nil, &pb.ShardCommand{What: &pb.ShardCommand_Edits{Edits: part}, Recalled: wire.EncodeLeases(sorted(edits))})))
-	}
-	for len(pending) > 0 {
-		collect()
-	}
-	if reply.GetApplied() > request.First {
-		return reply, nil
-	}
-	request.Edits = request.Edits[:256]
-	return l.edits(ctx, request)
 }

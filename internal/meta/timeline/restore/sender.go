@@ -1,12 +1,9 @@
 package restore
 
 import (
-	"cmp"
 	"context"
 	"maps"
-	"os"
 	"slices"
-	"strconv"
 
 	"golang.org/x/sync/errgroup"
 
@@ -162,7 +159,7 @@ func (s *sender) drain(ctx context.Context, shard realm.Shard, l *list) error {
 		}
 		count := batchEdits
 		if s.switching {
-			count, _ = strconv.Atoi(cmp.Or(os.Getenv("X_SWITCH"), "256"))
+			count = wire.SwitchEdits
 		}
 		reply, err := wire.Edits.Ask(ctx, s.router, shard, &pb.EditsRequest{
 			Header: s.header(shard), Restore: s.restore, First: l.first, Edits: l.edits[:min(len(l.edits), count)], Switching: s.switching,
