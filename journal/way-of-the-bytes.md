@@ -53,6 +53,7 @@ A store waits for such a commit (`stagedSettleIn`) because it may overwrite or t
 
 A shard counts on a writer unless its poll has been broken for 0.5 s, or it has not found a new leader within 5 s (`shard/releasing.go`).
 In the simulation, five runs each, the refused save took 10.04 to 10.07 s before and takes 0.46 to 0.60 s now. If the metas were killed too, it takes 0.22 to 0.33 s.
+With real processes, and a mount that was killed just after it had staged 1 MiB, it took 10.07, 1.68 and 10.04 s before, and 0.32, 0.12 and 0.37 s after.
 
 Two waits remain. A paused mount, or one whose machine has lost power, closes nothing and still costs the 10 s, since it may yet commit.
 And room that a dead mount had reserved is on its way: a write waits for the fence, and then succeeds.
