@@ -102,8 +102,21 @@ It ran twice on a quiet machine: 14 stores on one disk, and 8 s of 70 saves a se
 Freeing costs the saves nothing, though it doubles what coding writes. The cause is coding's own traffic: eight workers each sent 13 MiB at once, and a save that met such a burst queued behind it.
 A longer rest makes bursts rarer but no shorter. One piece at a time is also a third as fast, and this run does not tell those two effects apart.
 
-Pieces now move one at a time while clients write, and the rest was doubled to 23 times. **Whether that meets 1.2 is not known.** In the one run of `scripts/measure-erasure` at 4b40f730, the machine's processors waited 914 s for their host.
+Pieces now move one at a time while clients write, and the rest was doubled to 23 times. In the first run of `scripts/measure-erasure` at 4b40f730, the machine's processors waited 914 s for their host.
 Its first pair was 38 and 55 ms (1.47), and the others 3,595 and 8,036, and 1,599 and 1,526. Its repair (787 ms) and its deletions (520 ms) say nothing either. It stored 1.302 bytes for each, and 1.374 after half were deleted.
+
+Three more runs were made at d2720945, with FRAMES=250 and SECS=6, so a p99 rests on four saves. Only the third had an undisturbed host, and the first was cut short.
+
+| p99 of a save, in ms | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Alone | 109, 68, 34 | 56, 78, 61 | 37, 31, 33 |
+| While coding | 216, 38, 42 | 57, 73, 163 | 40, 36, 46 |
+| While repairing; while deleting half | 47; 49 | 124; 64 | 35; 41 |
+| A cold read of copies, and of pieces, in MB/s | 124, 168 | 218, 216 | 270, 266 |
+| Stored bytes for each, and after the deletions | 1.303 | 1.303, 1.360 | 1.303, 1.368 |
+
+In the third, coding costs 1.07, 1.16 and 1.39 times, repair 1.06 and deleting 1.23. That is about the aim, with too few saves to say on which side.
+
 Not tried: reusing the encoder's buffers, of which it allocates about 30 MiB for each stripe.
 
 ## What went wrong

@@ -43,7 +43,7 @@ The scrubber only names suspects, and `Verify` marks them as before. So it need 
 A busy store compacted only segments that were half garbage, until it was full. Files that die at random leave none such, so it always became full, and saves then waited.
 It now compacts all that has 5% of garbage once less than one more margin is left. In `TestAStoreThatDeletesAsFastAsItWritesNeverBecomesFull` it was full after 87 writes, and is not in 400.
 
-**The aim of 1.2 times the p99 is still missed by far.** These are single runs of `scripts/measure-full-stores` on a busy machine, with three stores that are 90% full.
+That alone missed the aim of 1.2 times the p99 by far. These are single runs of `scripts/measure-full-stores` on a busy machine, with three stores that are 90% full.
 
 | Stores, and saves of 1 MiB | p50 and p99 when empty, in ms | At 90% | Bytes written for each saved |
 |---|---|---|---|
@@ -51,5 +51,27 @@ It now compacts all that has 5% of garbage once less than one more margin is lef
 | Before: 1 GiB, 5 a second | 17, 28 | 26, 1,722 | 9.6 |
 | After: 1 GiB, 5 a second | 17, 28 | 26, 823 | 9.1 |
 
-The last tenth of such a store takes only 9 or 17 s of saves, and a deleted file needs several seconds to become garbage, so we expect large disks to stall less. That was not measured.
-The copying stays at any size: a segment that is nine tenths alive costs nine bytes for each that it frees. Punching holes where large versions have died would copy nothing, and is the next thing to try.
+The last tenth of such a store takes only 9 or 17 s of saves, and a deleted file needs several seconds to become garbage, so larger stores stall less: see below.
+The copying stays at any size: a segment that is nine tenths alive costs nine bytes for each that it frees.
+
+## Holes
+
+A nearly full store now punches holes where records have died, and copies only if that would free less than half of a segment's garbage.
+These are from `scripts/measure-full-stores` on a quiet machine. The last two rows ran alternately, and each p99 rests on three saves.
+
+| Stores, and saves of 1 MiB | p99 when empty, in ms | At 90% | Ratio | Bytes written for each saved |
+|---|---|---|---|---|
+| Copying: 6 GiB, 10 a second for 25 s | 26, 27, 17 | 36, 55, 28 | 1.38, 2.04, 1.64 | 11.7, 8.9, 10.8 |
+| Copying (7d0d5490): 4 GiB, 20 a second for 15 s | 27, 20, 25 | 20, 21, 25 | 0.76, 1.06, 0.98 | 8.1, 6.9, 6.8 |
+| **Holes** (88091d6f): the same | 32, 19, 24 | 28, 20, 21 | 0.87, 1.02, 0.88 | 1.2, 1.2, 1.2 |
+
+So the gain is in the bytes written, which fall to a sixth. The p99s do not differ, because that disk has bandwidth to spare. We had blamed the earlier stalls on the copying, but they needed tiny stores and a busy machine.
+
+- A hole is at least 256 KiB, so stores of small files still copy. New segments are laid into those holes, in pieces of about a MiB. What that costs a spinning disk was not measured.
+- A file is copied after all once half of its length is dead. Otherwise files would shrink and multiply.
+- A gap stays if the record after it starts within a page, since a rebuild finds that record only by way of the one before it.
+- A segment with holes is never reused, because a write into it could run out of room.
+
+A second reader found three faults, each with a test. An index that had fallen back to an older state lost a patch, whose replay needed a punched base, so the index and a file now count the punches.
+Sizes from `st_blocks` hid the garbage on a file system that compresses. And a record that a damaged index had forgotten was destroyed, so the live records must now add up to the segment's footprint.
+The simulated disk has no holes, so only the engine's tests and `realmfs torture` reach this code, on ext4 and tmpfs.
