@@ -72,6 +72,7 @@ func (f *File) awaitTurnLocked(ctx context.Context, caller uint64, beginsSave bo
 	c := f.client
 	for began := time.Now(); c.session.log.MustAwaitTurn(f.inode, caller, beginsSave && time.Since(began) < maxTurnWait); {
 		if c.await(ctx, c.changed.next()) != nil {
+			c.session.log.LeaveLine(f.inode)
 			return // Admission notices that too, if it has to wait.
 		}
 	}
@@ -94,6 +95,7 @@ func (f *File) truncateInTurn(ctx context.Context, caller uint64) error {
 		f.awaitTurnLocked(ctx, caller, true)
 		n.lease.waiters--
 	}
+	c.session.log.EndSplitWritesTo(n)
 	err := f.resizeLocked(ctx, 0, true)
 	if err == nil {
 		c.session.log.BeginTurn(n, f, caller)

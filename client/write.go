@@ -140,13 +140,12 @@ func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 	}
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
+	f.client.session.log.EndSplitWritesTo(f.inode)
+	f.awaitTurnLocked(ctx, 0, size == 0)
 	return f.resizeLocked(ctx, size, mayShorten)
 }
 
 func (f *File) resizeLocked(ctx context.Context, size uint64, mayShorten bool) error {
-	c := f.client
-	c.session.log.EndSplitWritesTo(f.inode)
-	f.awaitTurnLocked(ctx, 0, size == 0)
 	change := admission{file: f, write: &Write{}, sizeAfter: func(uint64) uint64 { return size }}
 	err := change.await(ctx, toResize)
 	if err == nil && (mayShorten || size > f.inode.size()) {

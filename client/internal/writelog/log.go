@@ -74,6 +74,7 @@ type Log struct {
 	splitWrites map[Handle]*splitWrite
 	// turn is nil unless a file has it (turn.go). No file has while a cut is wanted.
 	turn *turn
+	line []Inode // The files that wait for it, in order. Each has a caller.
 	// wroteBack is when the latest write-back of a mapping was logged.
 	wroteBack time.Time
 

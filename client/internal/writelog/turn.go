@@ -1,6 +1,9 @@
 package writelog
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Saves that overlap on one mount are much dearer than saves in a row. Interleaved writes must be committed in
 // one step, often across shards (P2), and each create or rename cuts the other frames in two.
@@ -56,18 +59,30 @@ func (l *Log) turnPutsOffCut() bool {
 	return l.turn != nil && l.InSplitWrite(l.turn.handle) && l.splitWrites[l.turn.handle].progress() != Returned
 }
 
-// MustAwaitTurn reports whether a change that begins a save should wait for Host.Progressed.
-// Any other change to another file ends the turn, and so does one by the turn's own thread.
+// MustAwaitTurn reports whether a change that begins a save should wait for Host.Progressed. If so, its file is in line,
+// and the caller must ask again or call LeaveLine. Any other change to another file ends the turn, and so does one by the turn's own thread.
 func (l *Log) MustAwaitTurn(inode Inode, caller uint64, beginsSave bool) bool {
 	t := l.turn
-	if t == nil || t.inode == inode {
-		return false
-	}
-	if beginsSave && (caller == 0 || caller != t.caller) {
+	isAnothers := t != nil && t.inode != inode
+	isBehind := t == nil && len(l.line) > 0 && l.line[0] != inode
+	if beginsSave && (isBehind || isAnothers && (caller == 0 || caller != t.caller)) {
+		if !slices.Contains(l.line, inode) {
+			l.line = append(l.line, inode)
+		}
 		return true
 	}
-	l.EndTurn(t.inode)
+	if l.LeaveLine(inode); isAnothers {
+		l.EndTurn(t.inode)
+	}
 	return false
+}
+
+// LeaveLine says that a file no longer waits for a turn, if it did.
+func (l *Log) LeaveLine(inode Inode) {
+	if i := slices.Index(l.line, inode); i >= 0 {
+		l.line = slices.Delete(l.line, i, i+1)
+		l.host.Progressed()
+	}
 }
 
 // EndTurn ends a file's turn, if it has it, and makes the cut that has been put off.

@@ -67,3 +67,19 @@ func TestATurnAlwaysEndsSoon(t *testing.T) {
 		})
 	}
 }
+
+func TestFramesGetTheirTurnsInOrder(t *testing.T) {
+	run(t, func(h *host) {
+		frame, second, third, fourth := newFile(1), newFile(2), newFile(3), newFile(4)
+		h.extend(frame, new(promptRun))
+		for _, f := range []*file{second, third, fourth} {
+			h.MustAwaitTurn(f, 0, true)
+		}
+		h.EndTurn(frame)
+		h.equal("the third waits for the second", h.MustAwaitTurn(third, 0, true), true)
+		h.LeaveLine(second)
+		h.equal("the fourth waits for the third", h.MustAwaitTurn(fourth, 0, true), true)
+		h.equal("the third waits for one that has left", h.MustAwaitTurn(third, 0, true), false)
+		h.equal("the fourth waits for one that took no turn", h.MustAwaitTurn(fourth, 0, true), false)
+	})
+}
