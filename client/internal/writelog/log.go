@@ -72,7 +72,7 @@ type Log struct {
 	queue []*Entry
 	// splitWrites has the write() calls that may continue. Their pieces are all in the open stretch.
 	splitWrites map[Handle]*splitWrite
-	// turn is nil unless a file has it (turn.go). No file has while a cut is wanted.
+	// turn is nil unless a file has it (turn.go).
 	turn *turn
 	line []Inode // The files that wait for it, in order. Each has a caller.
 	// wroteBack is when the latest write-back of a mapping was logged.
@@ -136,6 +136,7 @@ func (l *Log) Append(entries ...*Entry) {
 func (l *Log) Release(inode Inode) {
 	l.open.releases = append(l.open.releases, inode)
 	l.Cut()
+	l.EndTurn(inode)
 }
 
 // QueueBarrier returns a barrier for the writes that have been cut off already. It leaves the
@@ -159,7 +160,6 @@ func (l *Log) isCutDue() bool { return l.open.long() || l.open.cost >= l.backlog
 
 // Cut moves the open stretch to the queue, as soon as that would divide no split write.
 func (l *Log) Cut() {
-	l.forgetTurn()
 	l.open.cutWanted = true
 	if l.ended {
 		return

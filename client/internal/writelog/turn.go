@@ -15,8 +15,10 @@ import (
 const (
 	// A turn ends once its file has had no write for turnSilence, and after maxTurn or maxTurnBytes at the latest.
 	turnSilence  = 2 * time.Millisecond
-	maxTurn      = 15 * time.Millisecond
+	maxTurn      = 30 * time.Millisecond
 	maxTurnBytes = 2 << 20
+	// Operations wait for its close only until it is this old. They then cut the frame in two, which keeps its turn.
+	cutTurnAfter = 2 * turnSilence
 )
 
 type turn struct {
@@ -24,6 +26,7 @@ type turn struct {
 	handle Handle
 	caller uint64 // 0 if it is not known.
 	began  time.Time
+	latest time.Time // Of its file's last piece.
 	timer  *time.Timer
 }
 
@@ -31,6 +34,9 @@ type turn struct {
 func (l *Log) offerTurn(p Piece) {
 	if _, isRun := p.Call.(Run); isRun && p.More {
 		l.BeginTurn(p.Inode, p.Handle, p.Caller)
+	}
+	if l.turn != nil && l.turn.inode == p.Inode {
+		l.turn.latest = time.Now()
 	}
 }
 
@@ -47,16 +53,19 @@ func (l *Log) BeginTurn(inode Inode, handle Handle, caller uint64) {
 func (l *Log) reviewTurn(t *turn) {
 	switch {
 	case l.turn != t:
-	case time.Since(l.open.latest) >= turnSilence || time.Since(t.began) >= maxTurn || Size(t.inode) > maxTurnBytes:
+	case time.Since(t.latest) >= turnSilence || time.Since(t.began) >= maxTurn || Size(t.inode) > maxTurnBytes:
 		l.EndTurn(t.inode)
 	default:
-		t.timer.Reset(turnSilence)
+		if t.timer.Reset(turnSilence); len(l.open.followers) > 0 && !l.turnPutsOffCut() {
+			l.Cut()
+		}
 	}
 }
 
 // turnPutsOffCut is false if the file's run has ended, as it has when an operation is on that very file.
 func (l *Log) turnPutsOffCut() bool {
-	return l.turn != nil && l.InSplitWrite(l.turn.handle) && l.splitWrites[l.turn.handle].progress() != Returned
+	t := l.turn
+	return t != nil && time.Since(t.began) < cutTurnAfter && !l.open.cutWanted && l.InSplitWrite(t.handle) && l.splitWrites[t.handle].progress() != Returned
 }
 
 // MustAwaitTurn reports whether a change that begins a save should wait for Host.Progressed. If so, its file is in line,

@@ -49,7 +49,7 @@ func TestATurnAlwaysEndsSoon(t *testing.T) {
 		"its writer begins a file": func(h *host, _ *file, _ *promptRun) { h.MustAwaitTurn(newFile(2), 1, true) },
 		"an older file is written": func(h *host, _ *file, _ *promptRun) { h.MustAwaitTurn(newFile(2), 2, false) },
 		"its writer never stops": func(h *host, f *file, r *promptRun) {
-			for range 25 {
+			for range 50 {
 				h.pass(700 * time.Microsecond)
 				h.extend(f, r)
 			}
