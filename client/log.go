@@ -90,7 +90,7 @@ func (c *Client) followLocked(ctx context.Context, s *session, e *writelog.Entry
 		c.waiters.enter()
 		defer c.waiters.leave()
 		if err := c.await(ctx, e.Done()); !e.Over() {
-			s.log.Orphan(e)
+			e.Orphan()
 			return err
 		}
 	}

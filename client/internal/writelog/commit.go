@@ -37,9 +37,6 @@ func (l *Log) TakeNumber() uint64 {
 
 // Dispatch starts the commits that can start.
 func (l *Log) Dispatch() {
-	if l.open.awaitsQueue {
-		l.requestCut()
-	}
 	l.joinWrites()
 	for !l.ended {
 		batch := oplog.Pick(l.queue)

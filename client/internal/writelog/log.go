@@ -105,11 +105,9 @@ type stretch struct {
 	releases []Inode
 	// followers enter the queue behind the changes and releases.
 	followers []*Entry
-	// cutWanted says that a split write has put off a cut. The other two lists are empty without it or awaitsQueue, but for followers during a turn.
+	// cutWanted says that a split write has put off a cut. The other two lists are empty without it, but for followers during a turn.
 	cutWanted bool
 	obstacle  *splitWrite // One that has, and whose timer tries again.
-	// awaitsQueue says that a cut has been put off until an entry is committed (group.go).
-	awaitsQueue bool
 
 	writes        uint64    // How many it has taken, which numbers them.
 	cost          int64     // Its share of backlog.dirty.
@@ -129,7 +127,7 @@ func (l *Log) Append(entries ...*Entry) {
 	if l.turnPutsOffCut() {
 		return
 	}
-	if l.requestCut(); l.open.obstacle != nil {
+	if l.Cut(); l.open.obstacle != nil {
 		l.stageAhead()
 	}
 }
@@ -137,7 +135,7 @@ func (l *Log) Append(entries ...*Entry) {
 // Release gives up a file's write lease after all that is in the log, and cuts it.
 func (l *Log) Release(inode Inode) {
 	l.open.releases = append(l.open.releases, inode)
-	l.requestCut()
+	l.Cut()
 	l.EndTurn(inode)
 }
 

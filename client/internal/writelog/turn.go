@@ -57,7 +57,7 @@ func (l *Log) reviewTurn(t *turn) {
 		l.EndTurn(t.inode)
 	default:
 		if t.timer.Reset(turnSilence); len(l.open.followers) > 0 && !l.turnPutsOffCut() {
-			l.requestCut()
+			l.Cut()
 		}
 	}
 }
@@ -100,7 +100,7 @@ func (l *Log) EndTurn(inode Inode) {
 		return
 	}
 	if l.forgetTurn(); len(l.open.followers) > 0 {
-		l.requestCut()
+		l.Cut()
 	}
 }
 
