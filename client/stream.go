@@ -64,13 +64,10 @@ func (f *File) yieldLocked(ctx context.Context, bytes int) error {
 	return interrupted(ctx)
 }
 
-// maxTurnWait bounds the wait of a file that others keep overtaking.
-const maxTurnWait = 50 * time.Millisecond
-
 // awaitTurnLocked holds back the beginning of a save while a small frame is being written (writelog/turn.go). It gives up Client.mu meanwhile.
 func (f *File) awaitTurnLocked(ctx context.Context, caller uint64, beginsSave bool) {
 	c := f.client
-	for began := time.Now(); c.session.log.MustAwaitTurn(f.inode, caller, beginsSave && time.Since(began) < maxTurnWait); {
+	for began := time.Now(); c.session.log.MustAwaitTurn(f.inode, caller, beginsSave && time.Since(began) < c.session.log.MaxTurnWait()); {
 		if c.await(ctx, c.changed.next()) != nil {
 			c.session.log.LeaveLine(f.inode)
 			return // Admission notices that too, if it has to wait.

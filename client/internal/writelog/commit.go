@@ -23,6 +23,7 @@ type Commit struct {
 	Entries []*Entry   // In the order of the log. Never empty.
 	Steps   []*pb.Step // One for each entry.
 
+	sent   time.Time
 	unheld *Entry // The one that the shard refused for want of holders, if any.
 }
 
@@ -51,7 +52,7 @@ func (l *Log) Dispatch() {
 			e.offered, e.lane = true, lane
 		}
 		l.commits++
-		l.host.Send(&Commit{Shard: first.shard, Number: l.commits, Local: !first.crosses, Lane: lane, Entries: batch, Steps: l.encode(batch)})
+		l.host.Send(&Commit{Shard: first.shard, Number: l.commits, Local: !first.crosses, Lane: lane, Entries: batch, Steps: l.encode(batch), sent: time.Now()})
 	}
 }
 
@@ -126,6 +127,7 @@ func (l *Log) Answered(commit *Commit, outcomes []*pb.Outcome, apply Apply) (err
 	case count == 0:
 		commit.Entries[0].crosses = true
 	}
+	l.noteCommitTime(time.Since(commit.sent))
 	for i, outcome := range outcomes {
 		switch e, step, errno := commit.Entries[i], commit.Steps[i], syscall.Errno(outcome.Errno); {
 		case e.Operation != nil:

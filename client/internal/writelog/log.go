@@ -80,6 +80,8 @@ type Log struct {
 
 	// commits is the number of the latest commit.
 	commits uint64
+	// commitTime is about how long the latest have taken.
+	commitTime time.Duration
 	// abandoned gives, by shard, a bound on the numbers of versions that were staged and will
 	// never be committed. A shard keeps its key until it has been told of a floor above the bound.
 	abandoned map[realm.Shard]uint64

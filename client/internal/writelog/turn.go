@@ -15,10 +15,14 @@ import (
 const (
 	// A turn ends once its file has had no write for turnSilence, and after maxTurn or maxTurnBytes at the latest.
 	turnSilence  = 2 * time.Millisecond
-	maxTurn      = 30 * time.Millisecond
+	maxTurn      = 15 * time.Millisecond
 	maxTurnBytes = 2 << 20
-	// Operations wait for its close only until it is this old. They then cut the frame in two, which keeps its turn.
-	cutTurnAfter = 2 * turnSilence
+	// maxTurnWait bounds a file's wait in line.
+	maxTurnWait = 50 * time.Millisecond
+	// A turn that ends too soon costs several commits. So where a commit takes longer than quickCommit,
+	// as on a busy machine, those three times grow in proportion, by a factor of up to maxSlowness.
+	quickCommit = 750 * time.Microsecond
+	maxSlowness = 4
 )
 
 type turn struct {
@@ -29,6 +33,18 @@ type turn struct {
 	latest time.Time // Of its file's last piece.
 	timer  *time.Timer
 }
+
+// noteCommitTime keeps a moving average, which soon forgets an outage.
+func (l *Log) noteCommitTime(took time.Duration) {
+	l.commitTime += (min(took, maxSlowness*quickCommit) - l.commitTime) / 4
+}
+
+func (l *Log) scaled(limit time.Duration) time.Duration {
+	return time.Duration(float64(limit) * max(float64(l.commitTime)/float64(quickCommit), 1))
+}
+
+// MaxTurnWait returns for how long a change should heed MustAwaitTurn.
+func (l *Log) MaxTurnWait() time.Duration { return l.scaled(maxTurnWait) }
 
 // offerTurn precedes the logging of a piece. Only the kernel's writes get turns, since the library's follow each other in microseconds.
 func (l *Log) offerTurn(p Piece) {
@@ -46,26 +62,24 @@ func (l *Log) BeginTurn(inode Inode, handle Handle, caller uint64) {
 		return
 	}
 	t := &turn{inode: inode, handle: handle, caller: caller, began: time.Now()}
-	t.timer = l.host.After(turnSilence, func() { l.reviewTurn(t) })
+	t.timer = l.host.After(l.scaled(turnSilence), func() { l.reviewTurn(t) })
 	l.turn = t
 }
 
 func (l *Log) reviewTurn(t *turn) {
 	switch {
 	case l.turn != t:
-	case time.Since(t.latest) >= turnSilence || time.Since(t.began) >= maxTurn || Size(t.inode) > maxTurnBytes:
+	case time.Since(t.latest) >= l.scaled(turnSilence) || time.Since(t.began) >= l.scaled(maxTurn) || Size(t.inode) > maxTurnBytes:
 		l.EndTurn(t.inode)
 	default:
-		if t.timer.Reset(turnSilence); len(l.open.followers) > 0 && !l.turnPutsOffCut() {
-			l.Cut()
-		}
+		t.timer.Reset(l.scaled(turnSilence))
 	}
 }
 
 // turnPutsOffCut is false if the file's run has ended, as it has when an operation is on that very file.
 func (l *Log) turnPutsOffCut() bool {
 	t := l.turn
-	return t != nil && time.Since(t.began) < cutTurnAfter && !l.open.cutWanted && l.InSplitWrite(t.handle) && l.splitWrites[t.handle].progress() != Returned
+	return t != nil && !l.open.cutWanted && l.InSplitWrite(t.handle) && l.splitWrites[t.handle].progress() != Returned
 }
 
 // MustAwaitTurn reports whether a change that begins a save should wait for Host.Progressed. If so, its file is in line,

@@ -49,7 +49,7 @@ func TestATurnAlwaysEndsSoon(t *testing.T) {
 		"its writer begins a file": func(h *host, _ *file, _ *promptRun) { h.MustAwaitTurn(newFile(2), 1, true) },
 		"an older file is written": func(h *host, _ *file, _ *promptRun) { h.MustAwaitTurn(newFile(2), 2, false) },
 		"its writer never stops": func(h *host, f *file, r *promptRun) {
-			for range 50 {
+			for range 25 {
 				h.pass(700 * time.Microsecond)
 				h.extend(f, r)
 			}
@@ -81,5 +81,21 @@ func TestFramesGetTheirTurnsInOrder(t *testing.T) {
 		h.equal("the fourth waits for the third", h.MustAwaitTurn(fourth, 0, true), true)
 		h.equal("the third waits for one that has left", h.MustAwaitTurn(third, 0, true), false)
 		h.equal("the fourth waits for one that took no turn", h.MustAwaitTurn(fourth, 0, true), false)
+	})
+}
+
+func TestATurnLastsLongerWhereCommitsAreSlow(t *testing.T) {
+	run(t, func(h *host) {
+		for i := range 20 {
+			h.chmod(1)
+			h.pass(time.Second)
+			h.equal("error", h.answer(i, 0), nil)
+		}
+		next := newFile(2)
+		h.extend(newFile(1), new(promptRun))
+		h.pass(7 * time.Millisecond)
+		h.equal("the next frame waits after 7 ms of silence", h.MustAwaitTurn(next, 2, true), true)
+		h.pass(2 * time.Millisecond)
+		h.equal("and after 9", h.MustAwaitTurn(next, 2, true), false)
 	})
 }
