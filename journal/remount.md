@@ -69,4 +69,17 @@ The longest `stat` of another process during a remount, in seconds, on five core
 
 I had guessed that 100,000 inodes and 96 MiB would take a fraction of a second. Most of the time went into saving, where gob's one buffer grows by a quarter at a time.
 An inode still costs 12 µs. So the state is limited to 40 MiB, with 1 KiB for an inode. Beyond that the mount has the kernel forget unused inodes, or refuses.
-Under the load of `realmfs torture`, 111 remounts held calls for 0.08 to 0.52 s.
+
+## What was run
+
+| Check | Result |
+|---|---|
+| The round `upgrade` under `--light --scenarios --tasks`: with leases, without, and with `--kernel-cache` | No violation. Calls were held for 0.08 to 0.22 s. |
+| The rounds `remount` and `remount-faults`, under the usual load and under most others | No violation. 0.07 to 0.78 s |
+| The usual load with TLS and no leases, or with four more loads, on five cores | Readings of whole trees took over 5 s. Without remounts both runs failed too. |
+| The round `remount` with `--site`, 70 ms away | 0.40 to 0.61 s. One removal of a tree took 6.4 s beside two remounts in a row, where others took up to 4 s. The rest between tries was then 0.3 s, and is now 1 s. |
+| 95 tests of mappings, appends, locks and moves, while their mounts were remounted 762 times | All passed. One more, which compares counters, failed since those begin again. |
+| SIGTERM, SIGKILL and `umount` at random moments of a remount, ten times each | No hang, and no session was left behind. |
+| The runbook, with two packages and a line in fstab | A pinned task that ran a program from the mount went on, there and back. |
+
+A user's own mount, made by fusermount3, has not been remounted. A SIGTERM in the few milliseconds between the exec and the new program's handler acts as a kill.

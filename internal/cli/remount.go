@@ -31,10 +31,10 @@ func newRemount() *cobra.Command {
 		Long: `Have this program take over a running mount, as after installing a new release.
 
 Programs that use the mount go on, with their open files, working directories, mappings,
-locks and pins. Their calls wait for less than a second. The mount keeps its process id,
+locks and pins. Their calls wait for a moment. The mount keeps its process id,
 its options and its session.
 
-If this program cannot take over, or the mount stays too busy for 10 s, the old program
+If this program cannot take over, or the mount stays too busy for 20 s, the old program
 serves on and the exit code is 1. It takes root, or the user who made the mount.`,
 		Example: "  realmfs remount /mnt/shows",
 		Args:    cobra.ExactArgs(1),

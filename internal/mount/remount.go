@@ -30,8 +30,8 @@ import (
 const (
 	// holdLimit is the longest that one try holds requests back. The rest of a second is for the new program's start.
 	holdLimit = 400 * time.Millisecond
-	// holdRest is the time between two tries, and remountPatience ends them.
-	holdRest, remountPatience = 300 * time.Millisecond, 10 * time.Second
+	// holdRest lies between two tries, so that programs keep most of their speed meanwhile. remountPatience ends the tries.
+	holdRest, remountPatience = time.Second, 20 * time.Second
 	// holdPoll is how often a try looks at what is left.
 	holdPoll = time.Millisecond
 	// ownCallTime is ample for one of the mount's own calls to end, unless a held request is in its way.
