@@ -164,31 +164,23 @@ func testRemountKeepsTasks(t *testing.T, d dirs) {
 	wantFile(t, d.b+"/shot/out/frame", "halfv1")
 }
 
-// The other mount sees whatever is committed, and each write() comes in several pieces.
+// A remount must wait for a write() that has stalled halfway. The other mount sees whatever is committed.
 func testRemountDividesNoWrite(t *testing.T, d dirs) {
-	const size = 1<<20 + 1000
-	file, data := open(t, d.a+"/frame", os.O_WRONLY|os.O_CREATE), make([]byte, size)
-	var written int64
-	beside(t, func() error { return errors.Join(remount(t, d.a), remount(t, d.a)) }, func() error {
-		if written == 100*size { // On a slow machine, a remount may have to wait for the writer's end.
-			time.Sleep(time.Millisecond)
-			return nil
-		}
-		_, err := file.Write(data)
-		written += size
+	source, play := stallingWrite(t)
+	file, remounted := open(t, d.a+"/frame", os.O_WRONLY|os.O_CREATE), make(chan error, 1)
+	play(func() error {
+		_, err := file.Write(source)
 		return err
 	}, func() error {
-		time.Sleep(time.Millisecond)
-		info, err := os.Stat(d.b + "/frame")
-		if err == nil && info.Size()%size != 0 {
-			err = fmt.Errorf("a part of a write is committed: the size is %d", info.Size())
+		go func() { remounted <- remount(t, d.a) }()
+		time.Sleep(time.Second) // The remount gets its chance to go wrong.
+		if size := len(read(t, d.b+"/frame")); size > 0 || len(remounted) > 0 {
+			return fmt.Errorf("the remount has not waited, and %d bytes are committed", size)
 		}
-		return err
+		return nil
 	})
-	check(t, file.Close())
-	if info, err := os.Stat(d.b + "/frame"); err != nil || info.Size() != written {
-		t.Fatalf("after writes of %d bytes: %v, %v", written, info, err)
-	}
+	check(t, errors.Join(<-remounted, file.Close()))
+	wantFile(t, d.b+"/frame", string(source))
 }
 
 func testRemountBesideFences(t *testing.T, cluster *local.Cluster) {
