@@ -75,11 +75,13 @@ An inode still costs 12 µs. So the state is limited to 40 MiB, with 1 KiB for a
 | Check | Result |
 |---|---|
 | The round `upgrade` under `--light --scenarios --tasks`: with leases, without, and with `--kernel-cache` | No violation. Calls were held for 0.08 to 0.22 s. |
-| The rounds `remount` and `remount-faults`, under the usual load and under most others | No violation. 0.07 to 0.78 s |
+| The rounds `remount` and `remount-faults`, under the usual load and under most others | No violation. 0.06 to 0.78 s, and once 1.5 s beside faults of servers. |
 | The usual load with TLS and no leases, or with four more loads, on five cores | Readings of whole trees took over 5 s. Without remounts both runs failed too. |
 | The round `remount` with `--site`, 70 ms away | 0.40 to 0.61 s. One removal of a tree took 6.4 s beside two remounts in a row, where others took up to 4 s. The rest between tries was then 0.3 s, and is now 1 s. |
 | 95 tests of mappings, appends, locks and moves, while their mounts were remounted 762 times | All passed. One more, which compares counters, failed since those begin again. |
 | SIGTERM, SIGKILL and `umount` at random moments of a remount, ten times each | No hang, and no session was left behind. |
+| The tests of `remount` on Linux 6.1 | They pass. |
+| Four planted omissions: originals, locks, the users of pins, and the wait for a write | Each fails its test. The last at first did not, so its test now stalls a write halfway. |
 | The runbook, with two packages and a line in fstab | A pinned task that ran a program from the mount went on, there and back. |
 
 A user's own mount, made by fusermount3, has not been remounted. A SIGTERM in the few milliseconds between the exec and the new program's handler acts as a kill.
