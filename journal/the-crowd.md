@@ -80,11 +80,4 @@ On the quiet machine 300 idle mounts added about 0.1% of a core each, and up to 
 - That an idle processor means an idle core. A server is given twice the processors that it keeps busy.
 - That the savers beside pinned mounts had run out of credit.
 
-## Questions for many machines
-
-1. Do savers on a machine of their own stay within 1.5 times, when each meta has its own cores? Include savers that rest for minutes.
-2. Is anybody fenced among 10,000 mounts with their own connections? Keep the timeline's log, which gives the reason.
-3. Does a leader's link fill with subtrees of a real job's size? Only then would followers pay.
-4. Do heartbeats, polls and probes, which are all urgent, fill the timeline's leader or its packet rate?
-5. Do 10,000 saves at the end of a launch, with 30,000 handshakes, hold up the others?
-6. If the timeline's leader is paused, do 10,000 mounts all get through their handshakes with its successor before they are fenced?
+The questions that one machine could not answer are in [many-machines.md](many-machines.md).

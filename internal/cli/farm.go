@@ -26,8 +26,9 @@ var defaultPhases = []string{
 
 // planFlags say what a farm's clients do.
 type planFlags struct {
-	plan   farm.Plan
-	phases []string
+	plan       farm.Plan
+	phases     []string
+	mountFlags []string
 }
 
 func (f *planFlags) register(cmd *cobra.Command) {
@@ -35,6 +36,7 @@ func (f *planFlags) register(cmd *cobra.Command) {
 	flags.SortFlags = false
 	flags.IntVar(&f.plan.Clients, "clients", 200, "how many client processes the whole farm has")
 	flags.IntVar(&f.plan.MountEvery, "mount-every", 20, "make one client in `N` a FUSE mount; 0 for none")
+	flags.StringArrayVar(&f.mountFlags, "mount-flag", []string{"--read-leases"}, "give the mounts this `FLAG`; may be repeated")
 	flags.Uint64Var(&f.plan.Seed, "seed", 1, "of the schedule")
 	flags.StringArrayVar(&f.phases, "phase", defaultPhases, "the next `PHASE` of the schedule")
 	flags.StringVar(&f.plan.Root, "root", "", "a new `DIR` in the file system to work in (default: /farm/START)")
@@ -97,7 +99,7 @@ were fenced. The subcommands are the parts, for a farm on many machines (docs/sc
 				return err
 			}
 			machine := farm.Machine{Dir: filepath.Join(cluster.Dir, "load"+plan.Start.Format("-20060102-150405")), Metas: cluster.MetaAddresses()}
-			machine.Credential = cluster.Credential()
+			machine.Credential, machine.MountFlags = cluster.Credential(), flags.mountFlags
 			plan.Start = time.Time{} // When the clients are ready.
 			cmd.PrintErrf("%d stores are up. The records will be in %s\n", len(cluster.Layout.Stores), machine.Dir)
 			if machine.Binary, err = os.Executable(); err == nil {
@@ -178,6 +180,7 @@ is a directory, the clients take its files in turn, and so do not share one budg
 			} else if time.Until(plan.Start) < 0 {
 				return errors.New("--start must be in the future, in seconds since 1970")
 			}
+			machine.MountFlags = flags.mountFlags
 			return machine.Load(cmd.Context(), plan, first, count)
 		},
 	}

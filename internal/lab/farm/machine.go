@@ -43,6 +43,7 @@ type Machine struct {
 	Credential string
 	Insecure   bool   // Lets stores do without.
 	Binary     string // The realmfs program.
+	MountFlags []string
 }
 
 // start runs a process until ctx ends. All write to one log.
@@ -166,7 +167,7 @@ func (m Machine) runClient(ctx context.Context, plan *Plan, index int, log *os.F
 		if err := os.MkdirAll(dir, 0o755); err != nil {
 			return err
 		}
-		mount, err := m.start(ctx, log, "mount", dir, "--read-leases", "--log-level", "warn")
+		mount, err := m.start(ctx, log, append([]string{"mount", dir, "--log-level", "warn"}, m.MountFlags...)...)
 		if err != nil {
 			return err
 		}
