@@ -1,0 +1,12 @@
+# Many machines
+
+## The questions
+
+On one machine of 32 cores, [the crowd](the-crowd.md) shares its processors and its kernel with the servers, about 300 real mounts fit, and a process may have 20,000 open files.
+That left these open. They were written down before any machine was borrowed.
+
+1. **Do the servers limit a launch** of real pinned mounts, with TLS and on a virtual machine's defaults, and do savers on a machine of their own notice?
+   Include savers that rest. Is anybody fenced, also when the timeline's leader is paused? Begin with one client machine, then 2,000 mounts, and grow towards 10,000 only while the answer is open.
+2. **Does a stream of real frames fill a link,** when the writer and the stores have their own processors and disks?
+3. **With half the mounts 70 ms away** behind a cache, a third of those vanish in mid-frame, and then the link fails for five minutes. Does anybody at home notice, and do all come back with no operator?
+4. **Does the history checker pass** when machines really lose their unsynced writes, and are cut off, under load?
