@@ -19,6 +19,7 @@ func (r controlled) BeginTask(live []uint64) (token uint64, gate string, _ error
 	var random [8]byte
 	rand.Read(random[:])
 	t := &task{uid: r.caller.Uid, token: binary.BigEndian.Uint64(random[:]), losses: r.client.Losses(), live: live, sources: map[string]source{}}
+	t.anchor = r.node
 	t.origin.Tasks = append([]*client.Task{&t.Task}, r.origin.Tasks...)
 	if t.leader = caller.Open(r.caller.Pid); !r.tasks.add(r.handle, t) {
 		return 0, "", syscall.EBUSY

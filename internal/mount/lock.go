@@ -113,7 +113,7 @@ func (r *request) lock(in *fuse.LkIn, signalled <-chan struct{}) error {
 func (r *request) refreshOtherFiles() {
 	var all errgroup.Group
 	all.SetLimit(refreshesAtOnce)
-	for _, n := range r.table.AllOpen() {
+	for n := range r.table.AllOpen() {
 		if n == r.node || n.ID.IsDir() || n.ID.ReadOnly() || !n.pages.MayHavePages() {
 			continue
 		}

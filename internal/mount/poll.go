@@ -18,12 +18,14 @@ const openPoll = client.MaxAge / 2
 
 // pollOpenNodes ends with the mount.
 func (f *fileSystem) pollOpenNodes() {
-	var wasOpen map[*node]bool
+	var wasOpen map[*node]int
 	for wire.AwaitTick(f.ctx, openPoll) == nil {
-		isOpen, polled := map[*node]bool{}, map[client.Node][]*node{}
-		for _, n := range f.table.AllOpen() {
-			isOpen[n] = true
-			if !n.ID.ReadOnly() && (wasOpen[n] || n.hasDirectReader()) { // A brief listing or save costs no call.
+		isOpen, polled := f.table.AllOpen(), map[client.Node][]*node{}
+		for _, n := range f.tasks.anchors() { // 'realmfs pin' neither reads nor changes anything through this handle.
+			isOpen[n]--
+		}
+		for n, handles := range isOpen {
+			if handles > 0 && !n.ID.ReadOnly() && (wasOpen[n] > 0 || n.hasDirectReader()) { // A brief listing or save costs no call.
 				polled[n.ID] = append(polled[n.ID], n)
 			}
 		}

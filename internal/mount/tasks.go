@@ -40,6 +40,7 @@ type task struct {
 	uid    uint32
 	token  uint64
 	losses uint64 // The client's count when the task began.
+	anchor *node  // The directory whose handle it lasts for.
 
 	origin client.Origin  // It has the task, and those that it runs in.
 	leader *caller.Handle // Its 'realmfs pin', or nil if that is hidden.
@@ -113,6 +114,16 @@ func (all *tasks) take(handle uint64) *task {
 	t := all.byHandle[handle]
 	delete(all.byHandle, handle)
 	return t
+}
+
+// anchors returns a directory for each task's handle.
+func (all *tasks) anchors() (dirs []*node) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, t := range all.byHandle {
+		dirs = append(dirs, t.anchor)
+	}
+	return dirs
 }
 
 // source returns what a name in a user's gate stands for.

@@ -41,9 +41,10 @@ type item struct {
 
 // mount is a realmfs mount in which some directory is named.
 type mount struct {
-	point string
-	top   *item
-	task  *control.Task
+	point  string
+	top    *item
+	task   *control.Task
+	anchor *os.File // The task lasts while this is open.
 }
 
 // layout is what a task is to see, and the binds that show it.
@@ -83,6 +84,17 @@ func newLayout(t Task) (*layout, error) {
 		}
 	}
 	return l, err
+}
+
+// keepOnlyAnchors closes the other directories, since a mount asks the servers about all that is open, twice a second.
+func (l *layout) keepOnlyAnchors() {
+	var anchors []*os.File
+	for _, m := range l.mounts {
+		anchors = append(anchors, m.anchor)
+	}
+	l.opened = slices.DeleteFunc(l.opened, func(dir *os.File) bool { return slices.Contains(anchors, dir) })
+	l.close()
+	l.opened = anchors
 }
 
 func (l *layout) close() {
@@ -125,7 +137,7 @@ func (l *layout) arrange(items []*item, table []*mountinfo.Info) error {
 		if err != nil {
 			return err
 		}
-		l.mounts = append(l.mounts, &mount{info.Mountpoint, top, task})
+		l.mounts = append(l.mounts, &mount{info.Mountpoint, top, task, own[first].dir})
 	}
 	return nil
 }

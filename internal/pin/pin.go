@@ -63,6 +63,7 @@ func (s *supervisor) run(l *layout, plan namespace.Plan) (syscall.WaitStatus, er
 	} else if mounts == nil {
 		return s.await(pid), errors.New("the command was not started")
 	}
+	l.keepOnlyAnchors()
 	w := &bindWatch{mounts: mounts, wanted: l.madeUp}
 	go func() { // It ends with the process.
 		if w.awaitLoss() {

@@ -252,12 +252,15 @@ func (t *Table[N]) OpenNodes(id client.Node) []N {
 	return nodes
 }
 
-// AllOpen returns every node that has handles.
-func (t *Table[N]) AllOpen() (all []N) {
+// AllOpen returns every node that has handles, and how many.
+func (t *Table[N]) AllOpen() map[N]int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	all := map[N]int{}
 	for _, nodes := range t.open {
-		all = append(all, nodes...)
+		for _, n := range nodes {
+			all[n] = n.inode().opens
+		}
 	}
 	return all
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
@@ -81,6 +82,26 @@ func TestPinnedTasks(t *testing.T) {
 		if after, err := control.Counters(assets + "/.."); err != nil || after.Calls["read"] != before.Calls["read"] || after.Calls["hold_pins"] != 1 {
 			t.Errorf("the calls have gone from %v to %v, %v", before.Calls, after.Calls, err)
 		}
+	})
+
+	t.Run("the mount polls nothing for a running task", func(t *testing.T) {
+		task := startPinned(t, assets, "--live", out)
+		task.do(":", "")
+		calls := func() map[string]uint64 {
+			counters, err := control.Counters(cluster.MountPath(0) + "/.snap")
+			check(t, err)
+			return counters.Calls
+		}
+		// Heartbeats are the mount's own clock. Polls would come twice as often.
+		for first, since := calls(), calls(); calls()["heartbeat"] < since["heartbeat"]+3; time.Sleep(100 * time.Millisecond) {
+			if now := calls(); now["glance"] > first["glance"]+40 {
+				t.Errorf("the calls have gone from %v to %v", first, now)
+				break
+			} else if now["glance"] != since["glance"] {
+				since = now
+			}
+		}
+		task.finish(0, "")
 	})
 
 	t.Run("a rollback fails only the tasks that write there", func(t *testing.T) {
