@@ -123,6 +123,7 @@ type Client struct {
 	session  *session  // Never nil. It may have ended.
 	barred   error     // Why no session can follow it: the credential has lapsed.
 	beatAt   time.Time // When the last heartbeat that is over, answered or not, began.
+	beatDue  time.Time // When the heartbeat after the last answered one was due.
 	space    Space
 	saves    []byte // For the next heartbeat.
 	meter    *activity.Meter

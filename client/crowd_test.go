@@ -3,9 +3,11 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/client"
@@ -58,4 +60,67 @@ func TestAnIdleClientOfALargeFarmOutlastsASilentLeader(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestALargeFarmSendsFewerHeartbeatsAndStillOutlastsACut(t *testing.T) {
+	runWith(t, sim.Options{Metas: 1, Shards: 1}, func(w *world) {
+		var opening errgroup.Group
+		opening.SetLimit(200)
+		for nonce := range uint64(6000) {
+			opening.Go(func() error {
+				return second(wire.OpenSession.Ask(w.ctx, w.Router, realm.Timeline, &pb.OpenSessionRequest{Nonce: nonce + 1, Program: wire.ThisProgram()}))
+			})
+		}
+		w.ok(opening.Wait())
+		awaitBeat := func() time.Time {
+			for sent := w.a.Counters().Calls["heartbeat"]; w.a.Counters().Calls["heartbeat"] == sent; {
+				time.Sleep(50 * time.Millisecond)
+			}
+			return time.Now()
+		}
+		const period = wire.HeartbeatEvery + wire.MaxHeartbeatRest
+		first := awaitBeat()
+		w.equal("the time between heartbeats", awaitBeat().Sub(first).Round(time.Second), period)
+
+		time.Sleep(period - 200*time.Millisecond)
+		w.Net.Pause("a")
+		w.Net.Pause("b")
+		time.Sleep(wire.FenceAfter)
+		w.Net.Resume("a")
+		time.Sleep(5 * time.Second)
+		w.Net.Resume("b")
+		time.Sleep(2 * period)
+		w.equal("sessions lost after 30 s", w.a.Counters().SessionsLost, 0)
+		w.equal("sessions lost after 35 s", w.b.Counters().SessionsLost, 1)
+	})
+}
+
+// overdueCounter counts the heartbeats that may not wait behind other calls.
+type overdueCounter struct {
+	wire.Network
+	count *atomic.Int64
+}
+
+func (n overdueCounter) Call(ctx context.Context, address string, request wire.Request) (wire.Reply, error) {
+	if request.Method == wire.Heartbeat.ID && !wire.IsOnTime(ctx) {
+		n.count.Add(1)
+	}
+	return n.Network.Call(ctx, address, request)
+}
+
+func TestHeartbeatsAreOverdueOnlyAfterOneIsLost(t *testing.T) {
+	var overdue atomic.Int64
+	options := sim.Options{Shards: 1, Configure: func(c *client.Config) { c.Network = overdueCounter{c.Network, &overdue} }}
+	runWith(t, options, func(w *world) {
+		anyWithin := func(span time.Duration) bool {
+			time.Sleep(span)
+			return overdue.Swap(0) > 0
+		}
+		w.equal("overdue at first", anyWithin(5*time.Second), false)
+		w.Net.Pause("a")
+		w.equal("overdue without answers", anyWithin(3500*time.Millisecond), true)
+		w.Net.Resume("a")
+		anyWithin(3 * time.Second)
+		w.equal("overdue afterwards", anyWithin(5*time.Second), false)
+	})
 }

@@ -127,8 +127,9 @@ func (c *Client) keepSession() {
 			return
 		}
 		last = time.Now()
-		timer.Reset(wire.HeartbeatEvery)
-		if c.beat() {
+		rest, reopen := c.beat()
+		timer.Reset(wire.HeartbeatEvery + rest - time.Since(last))
+		if reopen {
 			ctx, cancel := context.WithTimeout(c.ctx, 2*beatLimit+c.router.SuspicionDelay())
 			if c.openSession(ctx, nonce) == nil {
 				nonce = newNonce()
@@ -138,8 +139,8 @@ func (c *Client) keepSession() {
 	}
 }
 
-// beat sends one heartbeat, and reports whether it is time for a new session.
-func (c *Client) beat() (reopen bool) {
+// beat sends one heartbeat. It returns how much later than usual the next is due, and whether it is time for a new session.
+func (c *Client) beat() (rest time.Duration, reopen bool) {
 	ctx, cancel := context.WithTimeout(c.ctx, beatLimit+c.router.SuspicionDelay())
 	defer cancel()
 	started := time.Now()
@@ -158,7 +159,7 @@ func (c *Client) beat() (reopen bool) {
 		// Its leases must end, and a commit that is still on its way be refused.
 		_, err := ask(ctx, c, wire.EndSession, realm.Timeline, &pb.EndSessionRequest{Session: uint64(s.id), Pass: s.pass, Reason: reason})
 		if err != nil && !wire.Is(err, pb.Failure_FENCED) {
-			return false
+			return 0, false
 		}
 	}
 	reply, err := c.heartbeat(ctx, request)
@@ -189,12 +190,28 @@ func (c *Client) beat() (reopen bool) {
 	for _, shard := range reply.GetRollCall() {
 		c.attend(realm.Shard(shard))
 	}
-	return s.ended && s.reason == "" && !c.stuckLocked() && !c.closed
+	return restAfter(reply), s.ended && s.reason == "" && !c.stuckLocked() && !c.closed
+}
+
+func restAfter(reply *pb.HeartbeatReply) time.Duration {
+	return min(time.Duration(reply.GetRestMilliseconds())*time.Millisecond, wire.MaxHeartbeatRest)
+}
+
+// heartbeatIsOverdue reports whether one has been lost. A crowd allows for a few more, since all its clients would dial at once.
+func (c *Client) heartbeatIsOverdue() bool {
+	patience := beatLimit/2 + 3*c.router.SuspicionDelay()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.beatDue.IsZero() && time.Since(c.beatDue) > patience
 }
 
 // heartbeat also brings in the cluster map.
 func (c *Client) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatReply, error) {
 	request.MapPosition, request.RosterVersion = uint64(c.stores.Map().Position), c.router.Cluster().Version
+	if !c.heartbeatIsOverdue() {
+		ctx = wire.OnTime(ctx)
+	}
+	sent := time.Now()
 	reply, err := ask(ctx, c, wire.Heartbeat, realm.Timeline, request)
 	if err != nil {
 		return nil, err
@@ -214,6 +231,9 @@ func (c *Client) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if request.Session != 0 || c.beatDue.IsZero() { // The others keep no session alive.
+		c.beatDue = sent.Add(wire.HeartbeatEvery + restAfter(reply))
+	}
 	c.enterEra(reply.Era)
 	if reply.CapacityBytes > 0 {
 		c.space = Space{FreeBytes: reply.FreeBytes, CapacityBytes: reply.CapacityBytes}

@@ -10,3 +10,6 @@ That left these open. They were written down before any machine was borrowed.
 2. **Does a stream of real frames fill a link,** when the writer and the stores have their own processors and disks?
 3. **With half the mounts 70 ms away** behind a cache, a third of those vanish in mid-frame, and then the link fails for five minutes. Does anybody at home notice, and do all come back with no operator?
 4. **Does the history checker pass** when machines really lose their unsynced writes, and are cut off, under load?
+
+After the first run, question 1 was still open. With 2,000 mounts the client machines were full and the servers under 55%. But a task cost the metas about 50 ms and the stores 110 ms,
+so 10,000 would fill both for some 20 s. The next run has 5,000, and 10,000 if the servers still keep up.

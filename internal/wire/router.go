@@ -158,16 +158,6 @@ func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shar
 	}
 }
 
-type heartbeatKey struct{}
-
-// ForHeartbeat returns a context whose calls look for the leader on behalf of a heartbeat.
-func ForHeartbeat(ctx context.Context) context.Context {
-	return context.WithValue(ctx, heartbeatKey{}, true)
-}
-
-// ServesHeartbeat reports whether a context comes from ForHeartbeat.
-func ServesHeartbeat(ctx context.Context) bool { return ctx.Value(heartbeatKey{}) != nil }
-
 // Passing reports whether a failed call is worth another try.
 func Passing(err error) bool {
 	return Is(err, pb.Failure_UNAVAILABLE) || Is(err, pb.Failure_NOT_LEADER)

@@ -46,8 +46,8 @@ type leader struct {
 
 	mu        sync.Mutex // May be taken inside a View, never around one.
 	applied   map[uint32]uint64
-	advanced  chan struct{} // Closed and replaced when applied changes.
-	silent    map[realm.Session]time.Duration
+	advanced  chan struct{}                   // Closed and replaced when applied changes.
+	silent    map[realm.Session]time.Duration // Negative during a wire.HeartbeatRest.
 	stuck     map[realm.Session]*stuckClient
 	rollCalls map[uint32][]uint64     // By shard, sorted.
 	flushes   map[[2]uint64]flushWait // By session and ticket.

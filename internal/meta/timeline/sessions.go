@@ -213,7 +213,8 @@ func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (r
 		case l.machine.sessions[id] == nil:
 			err = wire.Ended(id)
 		default:
-			l.silent[id] = 0
+			rest := wire.HeartbeatRest(len(l.machine.sessions))
+			l.silent[id], reply.RestMilliseconds = -rest, uint32(rest.Milliseconds())
 			l.activity.Post(time.Now(), request.Session, request.Activity)
 			reply.RollCall = l.callersLocked(id)
 		}
@@ -290,6 +291,9 @@ func (l *leader) fenceSilent() {
 		defer l.mu.Unlock()
 		maps.DeleteFunc(l.silent, func(id realm.Session, _ time.Duration) bool { return l.machine.sessions[id] == nil })
 		for id, session := range l.machine.sessions {
+			if _, heard := l.silent[id]; !heard { // The leader before may have told it to rest.
+				l.silent[id] = -wire.HeartbeatRest(len(l.machine.sessions))
+			}
 			if l.silent[id] += tick; l.silent[id] > silenceLimit {
 				reasons[id] = "silent for " + wire.FenceAfter.String()
 			} else if roster.Revoked(l.machine.roster, session.Session.Holder.GetSerial()) {
@@ -330,7 +334,7 @@ func (l *leader) sessionsAfter(after realm.Session, caller credential.Holder) (a
 		defer l.mu.Unlock()
 		for id, session := range l.machine.sessions {
 			if id > after {
-				all = append(all, &pb.SessionsReply_State{Session: session.Session, SilentSeconds: uint32(l.silent[id] / time.Second)})
+				all = append(all, &pb.SessionsReply_State{Session: session.Session, SilentSeconds: uint32(max(l.silent[id], 0) / time.Second)})
 			}
 		}
 		for id, client := range l.stuck {

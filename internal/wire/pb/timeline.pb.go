@@ -452,8 +452,10 @@ type HeartbeatReply struct {
 	Era           uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`                                  // A map from before it is void, and `map` is then the whole map.
 	// The room that a session may count on, for all that it has yet to stage, without a reservation.
 	AllowanceBytes uint64 `protobuf:"varint,280,opt,name=allowance_bytes,json=allowanceBytes,proto3" json:"allowance_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The next heartbeat may come so much later than wire.HeartbeatEvery. The session's time runs from then.
+	RestMilliseconds uint32 `protobuf:"varint,240,opt,name=rest_milliseconds,json=restMilliseconds,proto3" json:"rest_milliseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HeartbeatReply) Reset() {
@@ -552,6 +554,13 @@ func (x *HeartbeatReply) GetEra() uint64 {
 func (x *HeartbeatReply) GetAllowanceBytes() uint64 {
 	if x != nil {
 		return x.AllowanceBytes
+	}
+	return 0
+}
+
+func (x *HeartbeatReply) GetRestMilliseconds() uint32 {
+	if x != nil {
+		return x.RestMilliseconds
 	}
 	return 0
 }
@@ -2466,7 +2475,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\x05saves\x182 \x01(\fR\x05saves\x12.\n" +
 	"\bactivity\x18\xac\x02 \x01(\v2\x11.realmfs.ActivityR\bactivity\x12%\n" +
 	"\x0eroster_version\x18\n" +
-	" \x01(\x04R\rrosterVersion\"\xcd\x02\n" +
+	" \x01(\x04R\rrosterVersion\"\xfb\x02\n" +
 	"\x0eHeartbeatReply\x12$\n" +
 	"\x03map\x18\x01 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x1d\n" +
 	"\n" +
@@ -2479,7 +2488,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\bsessions\x18\v \x01(\rR\bsessions\x12\x18\n" +
 	"\alimited\x18P \x01(\bR\alimited\x12\x11\n" +
 	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12(\n" +
-	"\x0fallowance_bytes\x18\x98\x02 \x01(\x04R\x0eallowanceBytes\"'\n" +
+	"\x0fallowance_bytes\x18\x98\x02 \x01(\x04R\x0eallowanceBytes\x12,\n" +
+	"\x11rest_milliseconds\x18\xf0\x01 \x01(\rR\x10restMilliseconds\"'\n" +
 	"\x0fSessionsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"\x89\x02\n" +
 	"\rSessionsReply\x128\n" +

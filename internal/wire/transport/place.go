@@ -15,10 +15,11 @@ const overtakenAfter = time.Second
 
 // pending is a call that waits for its reply.
 type pending struct {
-	priority wire.Priority
-	link     *link
-	began    time.Time
-	answer   chan wire.Reply // It has room for one.
+	priority  wire.Priority
+	heartbeat bool
+	link      *link
+	began     time.Time
+	answer    chan wire.Reply // It has room for one.
 
 	order   atomic.Uint64 // Among the link's requests, as they are sent. It is 0 until its turn.
 	written atomic.Bool   // The socket has taken the whole request.

@@ -6,6 +6,8 @@ import (
 	"net"
 	"runtime"
 	"slices"
+
+	"github.com/realmfs/realmfs/internal/wire/lobby"
 )
 
 // Until its handshake is over a caller has no account. Its descriptor is counted by the
@@ -22,8 +24,9 @@ var errLongHandshake = errors.New("its handshake is too long")
 // shareDescriptors leaves a third of them for the disk and for other servers. It precedes the first connection.
 func (s *server) shareDescriptors(limit int) {
 	s.lobby.Size = min(maxStrangers, limit/8)
+	clients := limit*2/3 - s.lobby.Size - lobby.HTTPSize(limit)
 	// The part of the clients' pool for which there are no descriptors counts as taken.
-	s.budget.used[clientConnections] = max(0, poolSizes[clientConnections].total-limit/2*connectionMemory)
+	s.budget.used[clientConnections] = max(0, poolSizes[clientConnections].total-clients*connectionMemory)
 }
 
 // desks has a place for each handshake that is computing. They get half of the processors,

@@ -89,13 +89,11 @@ var _ interface {
 } = (*Network)(nil)
 
 type peer struct {
-	address string
-	lane    wire.Lane
-	memos   bool
-	direct  bool // See direct.go.
-	// A client's heartbeats have a connection of their own, since a server may pace its other calls.
-	// Their probes have another: those are paced too, but must not stand behind all the rest.
-	heartbeats, probes bool
+	address            string
+	lane               wire.Lane
+	memos              bool
+	direct             bool // See direct.go.
+	heartbeats, probes bool // See heartbeats.go.
 	cache              bool // The peer is to be a site cache, and not a server.
 }
 
@@ -119,14 +117,15 @@ type link struct {
 	welcomed    atomic.Bool // Set once a direct link is ready.
 	used        uint64      // Network.begun as of its latest call. Network.mu guards it.
 
-	mu       sync.Mutex
-	last     uint64 // The number of the newest call.
-	waiting  map[uint64]*pending
-	arrivals arrivals
-	cancels  []uint64      // Of calls that were sent, so the socket's buffer bounds them.
-	memos    net.Buffers   // What the socket has not taken yet. Sealed once dialled.
-	backlog  int           // The bytes of those, and of the ones being written.
-	ring     chan struct{} // Tells of cancels or memos.
+	mu        sync.Mutex
+	last      uint64 // The number of the newest call.
+	clearedBy uint64 // See isClear.
+	waiting   map[uint64]*pending
+	arrivals  arrivals
+	cancels   []header      // Of calls that were sent, so the socket's buffer bounds them.
+	memos     net.Buffers   // What the socket has not taken yet. Sealed once dialled.
+	backlog   int           // The bytes of those, and of the ones being written.
+	ring      chan struct{} // Tells of cancels or memos.
 }
 
 // New returns a network without TLS.
@@ -203,11 +202,10 @@ func (n *Network) Call(ctx context.Context, address string, request wire.Request
 		}
 		return s.handler(wire.WithCaller(ctx, n.holder()), request), nil
 	}
-	p := &pending{began: time.Now(), answer: make(chan wire.Reply, 1), priority: request.Priority}
+	p := &pending{began: time.Now(), answer: make(chan wire.Reply, 1), priority: request.Priority, heartbeat: request.Method == wire.Heartbeat.ID}
 	to := peer{address: address, lane: request.Lane, cache: request.Method == wire.ReadCached.ID}
-	if callsPool(n.holder()) == clientCalls {
-		to.heartbeats = request.Method == wire.Heartbeat.ID
-		to.probes = !to.heartbeats && wire.ServesHeartbeat(ctx)
+	if (p.heartbeat || wire.ServesHeartbeat(ctx)) && n.needsOwnLink(ctx, to) {
+		to.heartbeats, to.probes = p.heartbeat, !p.heartbeat
 	}
 	l, call := n.begin(to, p)
 	if l == nil {
@@ -323,6 +321,9 @@ func (n *Network) begin(to peer, p *pending) (l *link, call uint64) {
 	l.last++
 	if p != nil {
 		p.link, l.waiting[l.last] = l, p
+		if !p.heartbeat {
+			l.clearedBy = l.last
+		}
 	}
 	return l, l.last
 }
@@ -383,7 +384,7 @@ func (n *Network) run(to peer, l *link) {
 	for seen, used := uint64(0), time.Now(); ; {
 		select {
 		case <-l.ring:
-			l.sendCancels(to)
+			l.sendCancels()
 			l.sendBacklog()
 		case <-idle.C:
 			if last := n.endIfIdle(l, seen, time.Since(used)); last != seen {
@@ -471,6 +472,9 @@ func (l *link) deliver(call uint64, reply wire.Reply) {
 	l.mu.Lock()
 	p := l.waiting[call]
 	delete(l.waiting, call)
+	if call >= l.clearedBy {
+		l.clearedBy = 0
+	}
 	l.arrivals.receiving, l.arrivals.answeredAt = false, time.Now()
 	if p != nil {
 		l.arrivals.answered = max(l.arrivals.answered, p.order.Load())
@@ -485,8 +489,14 @@ func (l *link) deliver(call uint64, reply wire.Reply) {
 func (l *link) abandon(call uint64, sent bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if sent && l.waiting[call] != nil {
-		l.cancels = append(l.cancels, call)
+	if p := l.waiting[call]; sent && p != nil {
+		cancel := header{kind: kindCancel, call: call}
+		if p.heartbeat {
+			cancel.method = wire.Heartbeat.ID // Or it would be paced like the other calls, and the next heartbeat behind it.
+		} else {
+			l.clearedBy = l.last + 1
+		}
+		l.cancels = append(l.cancels, cancel)
 		l.wake()
 	}
 	delete(l.waiting, call)
@@ -499,17 +509,13 @@ func (l *link) wake() {
 	}
 }
 
-func (l *link) sendCancels(to peer) {
-	h := header{kind: kindCancel}
-	if to.heartbeats {
-		h.method = wire.Heartbeat.ID // Or it would be paced like the other calls, and the next heartbeat behind it.
-	}
+func (l *link) sendCancels() {
 	l.mu.Lock()
-	calls := l.cancels
+	cancels := l.cancels
 	l.cancels = nil
 	l.mu.Unlock()
-	for _, call := range calls {
-		if h.call = call; l.conn.takeTurn(l.ctx) {
+	for _, h := range cancels {
+		if l.conn.takeTurn(l.ctx) {
 			l.conn.send(l.ctx, h, nil)
 		}
 	}
