@@ -58,7 +58,10 @@ func (c *readCredit) priorityOf(method uint16, lane Lane) Priority {
 		return Urgent
 	}
 	switch method {
-	case FindPin.ID, HoldPins.ID: // Only the start of a task waits for these.
+	case FindPin.ID: // Only the start of a task waits for this and the next.
+		c.forfeit()
+		return Background
+	case HoldPins.ID:
 		return Background
 	case Renew.ID:
 		if c.hasTerms {
@@ -91,6 +94,15 @@ func (c *readCredit) spend(lane Lane) Priority {
 		return Soon
 	}
 	return Background
+}
+
+// forfeit follows the start of a task. The credit is from the last task's save, and every node of a farm has some.
+func (c *readCredit) forfeit() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := range c.lanes {
+		c.lanes[i].urgent, c.lanes[i].soon, c.lanes[i].lastRead = 0, 0, time.Now()
+	}
 }
 
 func (c *readCredit) earn() {

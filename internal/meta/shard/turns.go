@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"sync"
@@ -9,7 +10,8 @@ import (
 )
 
 // turns lets callers act a few at a time for each key. The credentials take turns, and the callers of
-// each go in the order of their coming, so none can take a whole line. The zero value is ready, and lets in one.
+// each go in the order of their coming, urgent ones first, so none can take a whole line.
+// The zero value is ready, and lets in one.
 type turns[K comparable] struct {
 	width int // How many callers of one credential may act at once.
 	spare int // How many more there is room for, if they have other credentials.
@@ -25,9 +27,10 @@ type line struct {
 
 // party is the callers in one line that have the same credential.
 type party struct {
-	acting  int
-	waiting list.List     // For each, a channel that is closed when its turn has come.
-	place   *list.Element // In the rota, or nil.
+	acting int
+	// Each who waits has a channel in one of these, which is closed when its turn has come.
+	urgent, others list.List
+	place          *list.Element // In the rota, or nil.
 }
 
 func (t *turns[K]) enter(ctx context.Context, key K) (leave func(), err error) {
@@ -49,7 +52,11 @@ func (t *turns[K]) enter(ctx context.Context, key K) (leave func(), err error) {
 		return leave, nil
 	}
 	called := make(chan struct{})
-	ticket := p.waiting.PushBack(called)
+	queue := &p.others
+	if wire.PriorityOf(ctx) == wire.Urgent {
+		queue = &p.urgent
+	}
+	ticket := queue.PushBack(called)
 	if l.waiting++; p.place == nil {
 		p.place = l.rota.PushBack(p)
 	}
@@ -110,7 +117,7 @@ func (t *turns[K]) callNext(l *line) {
 			l.acting++
 			p.acting++
 			l.rota.MoveToBack(place)
-			close(l.remove(p, p.waiting.Front()))
+			close(l.remove(p, cmp.Or(p.urgent.Front(), p.others.Front())))
 			return
 		}
 	}
@@ -118,8 +125,9 @@ func (t *turns[K]) callNext(l *line) {
 
 // remove takes a caller off those who wait, and returns its channel.
 func (l *line) remove(p *party, ticket *list.Element) chan struct{} {
-	called := p.waiting.Remove(ticket).(chan struct{})
-	if l.waiting--; p.waiting.Len() == 0 {
+	p.others.Remove(ticket) // A list ignores a ticket of the other.
+	called := p.urgent.Remove(ticket).(chan struct{})
+	if l.waiting--; p.urgent.Len()+p.others.Len() == 0 {
 		l.rota.Remove(p.place)
 		p.place = nil
 	}
