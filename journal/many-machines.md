@@ -13,6 +13,3 @@ That left these open. They were written down before any machine was borrowed.
 
 After the first run, question 1 was still open. With 2,000 mounts the client machines were full and the servers under 55%. But a task cost the metas about 50 ms and the stores 110 ms,
 so 10,000 would fill both for some 20 s. The next run has 5,000, and 10,000 if the servers still keep up.
-
-With 5,000, savers waited up to 2 s during the first six seconds, though no meta was over 70% busy. The third run asks where they wait: in the metas, or in the network before them?
-It times a refused TCP connection to each meta beside the saves, and compares two fixes. The better one then gets 10,000 mounts.

@@ -49,11 +49,6 @@ type backgroundLine struct {
 	readers     headcount
 	called      int          // Only run uses it.
 	unused      atomic.Int64 // Of the last batch. So many more may pass without waiting.
-
-	// See congestion.go.
-	timeCrew func(context.Context) time.Duration
-	steering atomic.Bool
-	spacing  atomic.Int64
 }
 
 func newBackgroundLine() *backgroundLine {
@@ -86,8 +81,6 @@ func (l *backgroundLine) isCrowded() bool { return l != nil && l.length.Load() >
 
 // run lets the calls in until the context ends.
 func (l *backgroundLine) run(ctx context.Context, awaitIdle func()) {
-	var steering sync.WaitGroup
-	defer steering.Wait()
 	for busy := time.Duration(0); ; {
 		select {
 		case <-l.soon:
@@ -96,24 +89,16 @@ func (l *backgroundLine) run(ctx context.Context, awaitIdle func()) {
 			return
 		}
 		left := batchPerProcessor*runtime.GOMAXPROCS(0) + int(time.Duration(l.length.Load())*min(busy, longestRound)/longestRound) - 1
-		spacing := time.Duration(l.spacing.Load())
-		if spacing == 0 {
-			left += int(min(l.steps.Load(), int64(busy/stepPace)))
-		}
+		left += int(min(l.steps.Load(), int64(busy/stepPace)))
 		for left > 0 && l.callNext() {
 			left--
 		}
 		l.unused.Store(int64(left))
 		began := time.Now()
 		awaitIdle()
-		readers := l.readers.lately()
-		if readers >= crowdLine {
+		if l.readers.lately() >= crowdLine {
 			giveWay()
 		}
-		if readers >= launchReaders && !l.steering.Swap(true) {
-			steering.Go(func() { l.steerSpacing(ctx); l.steering.Store(false) })
-		}
-		time.Sleep(spacing*time.Duration(batchPerProcessor*runtime.GOMAXPROCS(0)) - time.Since(began))
 		busy = time.Since(began)
 	}
 }
@@ -176,9 +161,6 @@ func (h *headcount) add(counted *int64) {
 func (h *headcount) lately() int {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if time.Now().Unix() > h.second+1 {
-		return 0
-	}
 	return max(h.present, h.previous)
 }
 

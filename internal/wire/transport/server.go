@@ -72,7 +72,6 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 		return handler(ctx, request)
 	}}
 	s.desks, s.budget.background = newDesks(), newBackgroundLine()
-	s.budget.background.timeCrew = n.timeCrew
 	s.running.Go(func() {
 		defer idle.Close()
 		s.budget.background.run(ctx, idle.await)
