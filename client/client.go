@@ -42,6 +42,7 @@ import (
 	"github.com/realmfs/realmfs/client/internal/site"
 	"github.com/realmfs/realmfs/client/internal/stores"
 	"github.com/realmfs/realmfs/client/internal/tree"
+	"github.com/realmfs/realmfs/internal/process/workers"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/activity"
@@ -96,7 +97,7 @@ type Client struct {
 	config  Config
 	ctx     context.Context // Ends when the client stops.
 	cancel  context.CancelFunc
-	tasks   sync.WaitGroup
+	tasks   workers.Pool
 	sockets *transport.Network // Set if the client made its own network.
 	router  *wire.Router
 	stores  *stores.Pool
@@ -118,19 +119,20 @@ type Client struct {
 	// A method whose name ends in Locked expects it held. Such a method keeps it throughout,
 	// unless it takes a context: that one may wait, and gives mu up meanwhile. Outside the
 	// write path, unexported methods that take no context expect it held too.
-	mu       sync.Mutex
-	closed   bool
-	session  *session  // Never nil. It may have ended.
-	barred   error     // Why no session can follow it: the credential has lapsed.
-	beatAt   time.Time // When the last heartbeat that is over, answered or not, began.
-	beatDue  time.Time // When the heartbeat after the last answered one was due.
-	space    Space
-	saves    []byte // For the next heartbeat.
-	meter    *activity.Meter
-	counters Counters
-	changed  signal             // The session, or the room in its log, has changed.
-	answered [wire.Lanes]uint64 // The tick of the latest answer to a commit in each lane.
-	waiters  waiters
+	mu        sync.Mutex
+	closed    bool
+	session   *session  // Never nil. It may have ended.
+	barred    error     // Why no session can follow it: the credential has lapsed.
+	beatAt    time.Time // When the last heartbeat that is over, answered or not, began.
+	beatDue   time.Time // When the heartbeat after the last answered one was due.
+	amongMany bool      // The cluster has so many sessions that they space out their heartbeats.
+	space     Space
+	saves     []byte // For the next heartbeat.
+	meter     *activity.Meter
+	counters  Counters
+	changed   signal             // The session, or the room in its log, has changed.
+	answered  [wire.Lanes]uint64 // The tick of the latest answer to a commit in each lane.
+	waiters   waiters
 
 	allowance uint64 // From the last heartbeat, for the next session.
 
@@ -154,6 +156,11 @@ type Client struct {
 
 // Connect finds the cluster and opens a session. The context bounds only that.
 func Connect(ctx context.Context, config Config) (*Client, error) {
+	return connect(ctx, config, func(c *Client) error { return c.openFirstSession(ctx) })
+}
+
+// connect calls a function that gives the client its session, once it has found the cluster.
+func connect(ctx context.Context, config Config, getSession func(*Client) error) (*Client, error) {
 	if config.CacheBytes < 0 || config.DirtyBytes < 0 {
 		return nil, fmt.Errorf("a client's memory limits cannot be negative: %w", syscall.EINVAL)
 	}
@@ -185,13 +192,13 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	c.stores.GivenUp = c.isGivenUp
 	c.site, c.warming = site.New(node, config.SiteCaches, config.Log), semaphore.NewWeighted(maxWarming)
 	c.stores.Unreachable = c.tellUnreachable
-	if err := c.start(ctx, node); err != nil {
+	if err := c.start(ctx, node, getSession); err != nil {
 		return nil, errors.Join(err, c.stop())
 	}
 	return c, nil
 }
 
-func (c *Client) start(ctx context.Context, node *wire.Node) (err error) {
+func (c *Client) start(ctx context.Context, node *wire.Node, getSession func(*Client) error) (err error) {
 	reading := reader.Config{
 		Count: c.countRead, Fetch: c.fetch, MemoryBytes: c.config.CacheBytes, Cluster: node.Cluster, Era: c.era.Load}
 	if c.config.CacheDir != "" {
@@ -211,6 +218,10 @@ func (c *Client) start(ctx context.Context, node *wire.Node) (err error) {
 	if _, err := c.heartbeat(ctx, &pb.HeartbeatRequest{}); err != nil {
 		return fmt.Errorf("fetching the cluster map: %w", err)
 	}
+	return getSession(c)
+}
+
+func (c *Client) openFirstSession(ctx context.Context) error {
 	if err := c.openSession(ctx, newNonce()); err != nil && ctx.Err() != nil {
 		return fmt.Errorf("opening a session: %w; 'realmfs status' says what the cluster waits for", err)
 	} else if err != nil {

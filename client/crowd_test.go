@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -122,5 +123,26 @@ func TestHeartbeatsAreOverdueOnlyAfterOneIsLost(t *testing.T) {
 		w.Net.Resume("a")
 		anyWithin(3 * time.Second)
 		w.equal("overdue afterwards", anyWithin(5*time.Second), false)
+	})
+}
+
+func TestAReaderInALargeFarmPollsOnlyWhenItHasAFileOpen(t *testing.T) {
+	options := sim.Options{Shards: 1, Configure: func(c *client.Config) { c.Network, c.NoReadLeases = amongMany{c.Network}, true }}
+	runWith(t, options, func(w *world) {
+		w.save(w.a, "seen", []byte("old"))
+		w.save(w.a, "held", []byte("kept"))
+		time.Sleep(wire.FenceAfter)
+		before := w.b.Counters().Calls["attend"]
+		w.stat(w.b, "seen")
+		time.Sleep(3 * wire.LongPoll)
+		w.equal("polls for a stat", w.b.Counters().Calls["attend"]-before, 0)
+		w.ok(w.a.FS().Unlink(w.ctx, "seen"))
+		w.tidy()
+
+		f := w.open(w.b, "held", os.O_RDONLY)
+		w.ok(w.a.FS().Unlink(w.ctx, "held"))
+		time.Sleep(2 * wire.FenceAfter)
+		w.shows(f, []byte("kept"))
+		w.equal("sessions lost", w.b.Counters().SessionsLost, 0)
 	})
 }

@@ -95,6 +95,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 - [A save beside a stream](beside-a-stream.md)
 - [Saves take turns](taking-turns.md)
 - [What a create or a rename must wait for](order-of-calls.md)
+- [Fewer steps in a save](fewer-steps-in-a-save.md)
 - [The calls of a small file](kept-leases.md)
 - [Lookups without the followers](lookups-in-a-term.md)
 - [The path of a Raft commit](raft-commit-path.md)
@@ -160,6 +161,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 - [A mirror](mirror.md)
 - [One level for all formats](format-levels.md)
 - [Rolling upgrades](rolling-upgrades.md)
+- [Replacing a mount's program](remount.md)
 - [Opening the disks of 0.1 and 34e1abb](old-disks.md)
 
 ### Testing
@@ -222,13 +224,13 @@ The [known issues](../docs/known-issues.md) list those that are open or remain a
 | [After a lock the kernel kept the old size, so confirmed stores were lost and mappings got SIGBUS](bug-mount-lock-leaves-old-size.md) | Fixed |
 | [A reader that mapped a growing file got SIGBUS inside the size that fstat gave it](bug-mount-sigbus-within-fstat-size.md) | Fixed |
 | [A mapping undid another mount's confirmed writes to bytes that it never touched](bug-mount-mapping-overwrites-other-mounts-writes.md) | Fixed |
-| [Bytes that read() put into a shared mapping were lost if somebody ran ls -l](bug-mount-read-into-mapping-lost.md) | Partly fixed |
+| [Bytes that read() put into a shared mapping were lost if somebody ran ls -l](bug-mount-read-into-mapping-lost.md) | A limit |
 | [Two mappings on one mount lost each other's stores, after another mount had renamed the file](bug-mount-two-mappings-after-rename.md) | Fixed |
 | [Old contents came back after an open with O_TRUNC](bug-mount-truncated-file-gets-old-bytes-back.md) | Fixed |
 | [cp copied zeros where a mapping on the same mount had stored data](bug-mount-cp-of-mapped-file-gives-zeros.md) | Fixed |
 | [Killing a reader threw away another program's mapped stores, and its fsync then gave EINTR for ever](bug-mount-killed-reader-drops-others-stores.md) | Fixed |
 | [A fenced mapping's store was refused, and later saved through a new mapping](bug-mount-fenced-store-accepted-later.md) | Fixed |
-| [RWF_APPEND overwrote another mount's bytes, RWF_NOAPPEND appended, and O_APPEND gives a false offset](bug-mount-append-goes-to-wrong-place.md) | Partly fixed |
+| [RWF_APPEND overwrote another mount's bytes, RWF_NOAPPEND appended, and O_APPEND gives a false offset](bug-mount-append-goes-to-wrong-place.md) | A limit |
 | [After a fence, a snapshot had the done marker without its frame, and no program saw an error](bug-mount-done-marker-without-frame.md) | Fixed |
 | [A half-written file on a fenced node counted as finished](bug-tools-fenced-half-frame-counts-as-finished.md) | Fixed |
 | [A fenced client went on writing under a lock that it had lost, and replaced the next holder's work](bug-mount-fenced-lock-holder-writes-on.md) | Fixed |
@@ -440,6 +442,7 @@ The [known issues](../docs/known-issues.md) list those that are open or remain a
 | [A program that ends with too many files open for writing can hang for good](bug-exit-waits-for-its-own-leases.md) | Fixed |
 | [An append and a copy of a shortened file wait for each other](bug-append-and-copy-wait-for-each-other.md) | A limit |
 | [Changes wait for the unreachable writer of a mapped file, with their directory locked](bug-change-waits-for-a-mapped-files-writer.md) | A limit |
+| [A write waited halfway for mapped writes, and a snapshot had part of it](bug-write-waits-for-mapped-writes-halfway.md) | Fixed |
 | [One huge sparse picture holds up the check of a shot's frames](bug-frames-check-walks-every-hole.md) | Fixed |
 | [`fsck` could run a meta out of memory](bug-fsck-fills-a-meta.md) | Fixed |
 | [A farm that fills its share of a server's memory gets almost no answers](bug-full-share-answers-nobody.md) | Fixed |

@@ -20,10 +20,7 @@ const openPoll = client.MaxAge / 2
 func (f *fileSystem) pollOpenNodes() {
 	var wasOpen map[*node]int
 	for wire.AwaitTick(f.ctx, openPoll) == nil {
-		isOpen, polled := f.table.AllOpen(), map[client.Node][]*node{}
-		for _, n := range f.tasks.anchors() { // 'realmfs pin' neither reads nor changes anything through this handle.
-			isOpen[n]--
-		}
+		isOpen, polled := f.tasks.withoutUnwatched(f.table.AllOpen()), map[client.Node][]*node{}
 		for n, handles := range isOpen {
 			if handles > 0 && !n.ID.ReadOnly() && (wasOpen[n] > 0 || n.hasDirectReader()) { // A brief listing or save costs no call.
 				polled[n.ID] = append(polled[n.ID], n)

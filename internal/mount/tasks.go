@@ -32,15 +32,16 @@ type tasks struct {
 
 	mu       sync.Mutex // It also guards every task and every view.
 	byHandle map[uint64]*task
+	// unwatched has the directory of each handle through which 'realmfs pin' only sends commands.
+	unwatched map[uint64]*node
 }
 
 type task struct {
-	client.Task
+	*client.Task
 
 	uid    uint32
 	token  uint64
 	losses uint64 // The client's count when the task began.
-	anchor *node  // The directory whose handle it lasts for.
 
 	origin client.Origin  // It has the task, and those that it runs in.
 	leader *caller.Handle // Its 'realmfs pin', or nil if that is hidden.
@@ -63,7 +64,7 @@ type source struct {
 }
 
 func newTasks() *tasks {
-	return &tasks{gatePrefix: ".realmfs-tasks-" + rand.Text()[:8] + "-", secret: rand.Text(), byHandle: map[uint64]*task{}}
+	return &tasks{gatePrefix: ".realmfs-tasks-" + rand.Text()[:8] + "-", secret: rand.Text(), byHandle: map[uint64]*task{}, unwatched: map[uint64]*node{}}
 }
 
 func (all *tasks) gateName(uid uint32) string { return fmt.Sprint(all.gatePrefix, uid) }
@@ -113,17 +114,18 @@ func (all *tasks) take(handle uint64) *task {
 	defer all.mu.Unlock()
 	t := all.byHandle[handle]
 	delete(all.byHandle, handle)
+	delete(all.unwatched, handle)
 	return t
 }
 
-// anchors returns a directory for each task's handle.
-func (all *tasks) anchors() (dirs []*node) {
+// withoutUnwatched takes those handles off a count for each node.
+func (all *tasks) withoutUnwatched(handles map[*node]int) map[*node]int {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	for _, t := range all.byHandle {
-		dirs = append(dirs, t.anchor)
+	for _, dir := range all.unwatched {
+		handles[dir]--
 	}
-	return dirs
+	return handles
 }
 
 // source returns what a name in a user's gate stands for.

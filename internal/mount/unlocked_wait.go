@@ -64,24 +64,30 @@ func (r *request) stale() fuse.Status {
 	return fuse.Status(syscall.ESTALE)
 }
 
-// mayWaitUnlocked reports whether an operation heeds request.waitsUnlocked. A link needs its second try for itself.
-func mayWaitUnlocked(op uint32) bool {
+// changesNames reports whether an operation adds or removes a name.
+func changesNames(op uint32) bool {
 	// These are from linux/fuse.h.
-	const symlink, mknod, mkdir, unlink, rename, create, rename2 = 6, 8, 9, 10, 12, 35, 45
+	const symlink, mkdir, unlink, rename, link, create, rename2 = 6, 9, 10, 12, 13, 35, 45
 	switch op {
-	case symlink, mknod, mkdir, unlink, opRmdir, rename, rename2, create:
+	case symlink, opMknod, mkdir, unlink, opRmdir, rename, rename2, link, create:
 		return true
 	}
 	return false
 }
 
-// awaitMappedWritesOrLeave is awaitMappedWrites for those operations. It reports true if the answer must be ESTALE instead.
-func (r *request) awaitMappedWritesOrLeave() (leave bool) {
-	if isSecond := r.secondWalks.take(r.caller.Pid); !isSecond && !r.node.ID.SnapDir {
+// startsAgain reports whether the caller will walk its path a second time after ESTALE. A bind does not, nor does a call by descriptor.
+func (r *request) startsAgain(op uint32) bool {
+	return changesNames(op) && op != opMknod && r.caller.Pid != 0 || r.systemCall().ChangesByPath()
+}
+
+// awaitMappedWritesOrLeave is awaitMappedWrites for a change. It reports true if the answer must be ESTALE instead.
+func (r *request) awaitMappedWritesOrLeave(op uint32) (leave bool) {
+	locksDir := r.node.ID.IsDir() && (changesNames(op) || locksItsNode(op))
+	if locksDir && !r.secondWalks.take(r.caller.Pid) && !r.node.ID.SnapDir {
 		err := r.mappings.Await(r.ctx, mapped.Change{User: r.caller.Uid, FailsAtOtherWriter: true})
 		if !errors.Is(err, mapped.ErrOtherWriter) {
 			return false
-		} else if r.systemCall().StartsAgain() {
+		} else if r.startsAgain(op) {
 			r.forgetAttr(r.node) // So that the second walk asks about it.
 			return true
 		}

@@ -87,6 +87,9 @@ func fill(dest, value []byte) (uint32, fuse.Status) {
 func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	if r.waitsUnlocked {
+		return r.stale()
+	}
 	if status := r.checkWay(r.node); !status.Ok() {
 		return status
 	}
@@ -112,6 +115,9 @@ func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, in *fuse.InHeader, n
 	}
 	r := f.begin(interrupt, in)
 	defer r.end()
+	if r.waitsUnlocked {
+		return r.stale()
+	}
 	if status := r.checkWay(r.node); !status.Ok() {
 		return status
 	}

@@ -41,10 +41,9 @@ type item struct {
 
 // mount is a realmfs mount in which some directory is named.
 type mount struct {
-	point  string
-	top    *item
-	task   *control.Task
-	anchor *os.File // The task lasts while this is open.
+	point string
+	top   *item
+	task  *control.Task
 }
 
 // layout is what a task is to see, and the binds that show it.
@@ -65,6 +64,7 @@ func newLayout(t Task) (*layout, error) {
 		if err != nil {
 			return l, fmt.Errorf("%q: %w", tree.Path, err)
 		}
+		_ = control.Unwatch(dir) // arrange reports a directory that is not in realmfs.
 		named := &item{kind: pinned, path: resolved, detail: tree.Snapshot, dir: dir}
 		if tree.Live {
 			named.kind = live
@@ -84,17 +84,6 @@ func newLayout(t Task) (*layout, error) {
 		}
 	}
 	return l, err
-}
-
-// keepOnlyAnchors closes the other directories, since a mount asks the servers about all that is open, twice a second.
-func (l *layout) keepOnlyAnchors() {
-	var anchors []*os.File
-	for _, m := range l.mounts {
-		anchors = append(anchors, m.anchor)
-	}
-	l.opened = slices.DeleteFunc(l.opened, func(dir *os.File) bool { return slices.Contains(anchors, dir) })
-	l.close()
-	l.opened = anchors
 }
 
 func (l *layout) close() {
@@ -137,7 +126,7 @@ func (l *layout) arrange(items []*item, table []*mountinfo.Info) error {
 		if err != nil {
 			return err
 		}
-		l.mounts = append(l.mounts, &mount{info.Mountpoint, top, task, own[first].dir})
+		l.mounts = append(l.mounts, &mount{info.Mountpoint, top, task})
 	}
 	return nil
 }

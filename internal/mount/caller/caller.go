@@ -1,4 +1,4 @@
-// Package caller tells what the kernel's requests do not about the threads that make them. It is the only part of the
+// Package caller looks up the thread behind a FUSE request, of which the kernel says little. It is the only part of the
 // mount that reads other processes' files in procfs. It reads no process's memory.
 //
 // A thread outside the mount's pid namespace is hidden: its requests have the thread id 0, and nothing is known of it but what a Host shows.
@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -47,12 +48,18 @@ func field(text, label string, base int) (uint64, bool) {
 	return number, err == nil
 }
 
+// lastProcess is a guess for Process. Checking a guess is far cheaper than reading procfs.
+var lastProcess atomic.Uint32
+
 // Process returns the id of a thread's process, or 0.
 func Process(thread uint32) uint32 {
-	if InProcess(thread, thread) {
-		return thread
+	for _, guess := range []uint32{thread, lastProcess.Load()} {
+		if InProcess(thread, guess) {
+			return guess
+		}
 	}
 	process, _ := field(read(thread, "status"), "Tgid:", 10)
+	lastProcess.Store(uint32(process))
 	return uint32(process)
 }
 

@@ -115,18 +115,6 @@ func (c SystemCall) ShowsNoAttributes() bool {
 	return c.ChecksEveryStep()
 }
 
-// StartsAgain reports whether the call changes a directory, and walks its path a second time after ESTALE. A bind does not.
-func (c SystemCall) StartsAgain() bool {
-	const oldOpen, oldMkdir, oldCreat, oldSymlink, oldMknod = 2, 83, 85, 88, 133
-	switch c.Number {
-	case unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_UNLINKAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2:
-		return true
-	case oldOpen, oldMkdir, oldCreat, oldSymlink, oldMknod, oldRename, oldRmdir, oldUnlink:
-		return runtime.GOARCH == "amd64"
-	}
-	return false
-}
-
 // openFlags reports false if the call is no open, or has its flags in memory.
 func (c SystemCall) openFlags() (flags uint64, isOpen bool) {
 	const oldOpen = 2
@@ -205,11 +193,16 @@ func (c SystemCall) asWrite(read func(name string) string) (Write, bool) {
 	default:
 		return w, false
 	}
+	w.Offset, w.Inode = c.place(read, c.Number == unix.SYS_WRITE || c.Number == unix.SYS_WRITEV || int64(c.Offset) == -1)
+	return w, w.Inode != 0
+}
+
+// place returns the offset at which a read or a write began, and its file's st_ino or 0.
+func (c SystemCall) place(read func(name string) string, usesPosition bool) (offset, inode uint64) {
 	info := read(fmt.Sprint("fdinfo/", c.Descriptor))
-	if c.Number == unix.SYS_WRITE || c.Number == unix.SYS_WRITEV || int64(c.Offset) == -1 {
-		w.Offset, _ = field(info, "pos:", 10)
+	if offset = c.Offset; usesPosition {
+		offset, _ = field(info, "pos:", 10)
 	}
-	var found bool
-	w.Inode, found = field(info, "ino:", 10)
-	return w, found
+	inode, _ = field(info, "ino:", 10)
+	return offset, inode
 }

@@ -72,6 +72,7 @@ type Access struct {
 	Direct   bool // Its reads and writes go past the cache.
 	Mappable bool // It allows a shared mapping that can be written.
 	Reads    bool
+	Writes   bool
 	Appends  bool
 	ByChoice bool // It is cached, though it could have been direct.
 }
@@ -83,6 +84,7 @@ type File struct {
 	ctx     context.Context // Ends with the mount.
 	inode   Inode
 	changes atomic.Int32 // Those between BeginChange and EndChange.
+	drops   atomic.Int32 // Those from BeginDrop that are under way.
 
 	refreshing sync.Mutex // Held during a refresh, which waits for the kernel. It is locked before mu.
 
@@ -167,6 +169,23 @@ func (f *File) HasDirectReader() bool {
 
 // HasAppender reports whether any handle was opened with O_APPEND.
 func (f *File) HasAppender() bool { return f.hasHandle(func(how Access) bool { return how.Appends }) }
+
+// MappableHandle returns the newest of those that allow a shared mapping to be written.
+func (f *File) MappableHandle() (newest uint64, found bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for handle, how := range f.handles {
+		if how.Mappable {
+			newest = max(newest, handle)
+		}
+	}
+	return newest, newest != 0
+}
+
+// HasPlainWriter reports whether any handle was opened for writing, without O_APPEND.
+func (f *File) HasPlainWriter() bool {
+	return f.hasHandle(func(how Access) bool { return how.Writes && !how.Appends })
+}
 
 func (f *File) hasHandle(matches func(Access) bool) bool {
 	f.mu.Lock()
