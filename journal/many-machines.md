@@ -13,3 +13,6 @@ That left these open. They were written down before any machine was borrowed.
 
 After the first run, question 1 was still open. With 2,000 mounts the client machines were full and the servers under 55%. But a task cost the metas about 50 ms and the stores 110 ms,
 so 10,000 would fill both for some 20 s. The next run has 5,000, and 10,000 if the servers still keep up.
+
+At 10,000 the metas' network overflowed, and polls were over half of the calls. The fourth run asks whether it still does without those. It then asks question 3 on the same
+machines, since 3,375 fenced mounts that return at one instant are what a smaller cluster cannot show.
