@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"io/fs"
 	"maps"
 	"math"
 	"slices"
@@ -28,7 +29,7 @@ func (e *Engine) findSegments() error {
 	for i, id := range present {
 		s := e.segments[id]
 		old := i < len(present)-alwaysMeasured && id < e.head.next.segment()
-		if old && !someGone && s.footprint() > 0 && s.indexedSize >= s.needed {
+		if old && !someGone && s.footprint() > 0 && s.indexedSize >= s.footprint() {
 			s.size, s.end = s.indexedSize, s.needed
 			continue
 		}
@@ -37,12 +38,25 @@ func (e *Engine) findSegments() error {
 			return err
 		}
 		s.end = min(info.Size(), math.MaxInt32)
-		s.size = max(s.end, allocated(info))
+		s.size = max(e.uncompressedSize(id, info), min(s.footprint(), s.end))
 	}
 	for id, s := range e.segments {
 		e.catalog.update(id, s)
 	}
 	return nil
+}
+
+// uncompressedSize returns what a segment's file takes on the disk, which is less than its length if it has holes.
+// What a file system saves by compression is not taken off, since that would hide the segment's garbage.
+func (e *Engine) uncompressedSize(id segmentID, info fs.FileInfo) int64 {
+	length, blocks := min(info.Size(), math.MaxInt32), allocated(info)
+	if blocks > 0 && blocks < length {
+		if file, err := e.config.FS.Open(e.segmentPath(id)); err == nil {
+			defer file.Close()
+			length -= bytesInHoles(file, length)
+		}
+	}
+	return max(length, blocks)
 }
 
 // listSegments enters the segments that have a file, and returns them in order.
