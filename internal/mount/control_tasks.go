@@ -15,6 +15,12 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
+func (r controlled) Unwatch() {
+	r.tasks.mu.Lock()
+	defer r.tasks.mu.Unlock()
+	r.tasks.unwatched[r.handle] = r.node
+}
+
 func (r controlled) BeginTask(live []uint64) (token uint64, gate string, _ error) {
 	var random [8]byte
 	rand.Read(random[:])

@@ -225,7 +225,7 @@ type holdFilter struct {
 
 // review asks for the end of each run of writes, and reports whether any open node is busy.
 func (h *holdFilter) review() (hasBusyNodes bool) {
-	for _, n := range h.fs.table.AllOpen() {
+	for n := range h.fs.table.AllOpen() {
 		run := n.runs.unfinished()
 		if run != nil {
 			run.FindEnd()

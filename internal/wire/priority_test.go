@@ -34,3 +34,14 @@ func TestReadsGetTheirPriorityFromChangesAndRests(t *testing.T) {
 		}
 	})
 }
+
+func TestATaskDoesNotStartOnTheCreditOfTheLastSave(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var credit readCredit
+		credit.priorityOf(Commit.ID, Control)
+		credit.priorityOf(FindPin.ID, Control)
+		if names, data := credit.priorityOf(Subtree.ID, Control), credit.priorityOf(Read.ID, Bulk); names != Background || data != Background {
+			t.Errorf("its reads have the priorities %d and %d", names, data)
+		}
+	})
+}
