@@ -214,7 +214,7 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		err = serveSizes(in, &out, dir)
 	case opDiff, opRollback, opOffer, opClone:
 		err = d.work(folderKey{dir.UID(), in.Token}, in, &out, dir)
-	case opBeginTask, opPin, opNewView, opAddToView, opEndTask:
+	case opUnwatch, opBeginTask, opPin, opNewView, opAddToView, opEndTask:
 		err = serveTask(in, &out, dir)
 	case opProgress, opFetch:
 		err = d.read(folderKey{dir.UID(), in.Token}, in, &out)

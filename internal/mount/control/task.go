@@ -6,8 +6,9 @@ import (
 	"path"
 )
 
-// These operations serve 'realmfs pin'. Each but the first names its task by the message's token.
+// These operations serve 'realmfs pin'. Each but the first two names its task by the message's token.
 const (
+	opUnwatch   operation = "unwatch"
 	opBeginTask operation = "begin-task"
 	opPin       operation = "pin"
 	opNewView   operation = "new-view"
@@ -15,7 +16,7 @@ const (
 	opEndTask   operation = "end-task"
 )
 
-var taskOperations = []operation{opBeginTask, opPin, opNewView, opAddToView, opEndTask}
+var taskOperations = []operation{opUnwatch, opBeginTask, opPin, opNewView, opAddToView, opEndTask}
 
 // Backing says what a view shows under the names that have not been added to it. The zero value refuses them.
 type Backing struct {
@@ -48,6 +49,7 @@ type taskFields struct {
 
 // TaskHost is the part of a Directory that serves tasks. The methods of Task describe it.
 type TaskHost interface {
+	Unwatch()
 	BeginTask(live []uint64) (token uint64, gate string, err error)
 	Pin(token, sequence uint64, covered []uint64) (source string, err error)
 	NewView(token uint64, at string, backing Backing) (source string, err error)
@@ -57,6 +59,8 @@ type TaskHost interface {
 
 func serveTask(in message, out *message, host TaskHost) (err error) {
 	switch in.Operation {
+	case opUnwatch:
+		host.Unwatch()
 	case opBeginTask:
 		out.Token, out.Task.Source, err = host.BeginTask(in.Task.Live)
 	case opPin:
@@ -70,6 +74,10 @@ func serveTask(in message, out *message, host TaskHost) (err error) {
 	}
 	return err
 }
+
+// Unwatch says that a directory is open only to send commands. Its mount would otherwise
+// ask the servers for the directory's owner twice a second, for the sake of fchmod.
+func Unwatch(dir *os.File) error { return send(dir, message{Operation: opUnwatch}, &message{}) }
 
 // Task is one run of 'realmfs pin' at one mount. The mount makes directories for it to bind, which are called sources.
 type Task struct {
