@@ -47,4 +47,10 @@ That costs one marker each time another mount lengthens a file that is open here
 
 "nor in a file that was empty when it was opened" and "nor beside a stat" in `TestWritesInAContainer` fail without this.
 
+**A second reader found a third hole.** The mount took the kernel's size to have risen with every piece, also one that it refused. Under `O_SYNC` the kernel learns the true size only after the refusal,
+so an append that was repeated at once had the old offset, was no longer at the end that the mount knew, and turned `theirs ` into `ours s `. A piece that fails for any reason, or is cut short, now leaves that size as it was.
+
+The refusal is now EINTR, and not ESTALE. It means "nothing was done, call again", and most languages' libraries do so. A requeued task that saves a frame beside its first run therefore succeeds on any mount, unless it writes with C's `stdio`.
+Both cases of `TestWritesInAContainerWithoutTheHostsProcfs` are for this.
+
 **Why the rest is a limit** The offset is set by the kernel, as shown above. An unseen `RWF_APPEND` that would cover only zeros goes there and not to the end, since programs that write adjoining ranges send that very request all the time.

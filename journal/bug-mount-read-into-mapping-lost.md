@@ -44,6 +44,8 @@ and `PROCMAP_QUERY` says which file that address maps. The mount logs the bytes 
 | Parsing `maps` on kernels before 6.11 | Each read would format every mapping of the process. |
 
 Only a user who has a writable mapping in use on the mount pays, and root beside any such user. On a busy machine a direct read of 4 KiB from memory then took 149 to 197 µs in place of 77 (three runs of 5,000, alternating).
+A mapping counts only if its file is open for reading and writing on the mount, as with SQLite's WAL. So a job that maps its inputs from read-only descriptors pays nothing. Nor does anybody before Linux 6.11, where the look could find nothing.
+Looking only at the process that opened the file would miss its children.
 `TestAReadIntoAMappingSurvivesTheDropOfItsPages` stalls a read with its pages pinned. Without the fix an `mmap`, a resize and another mount's change each lose the bytes, every time.
 
 **Why the rest is a limit** A read with `O_DIRECT` from another file system, or from another mount, sends this one no request. `readv` and asynchronous reads name their buffers in the caller's memory, which the mount does not read,

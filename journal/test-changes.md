@@ -1120,3 +1120,7 @@ names no node. That is stricter: nothing is excused, the first try must succeed,
 `TestGetcwdSeesAnotherMountsMove` and `TestTheOffsetAfterAnAppendIsTheEnd` asked for what the kernel decides alone. "getcwd follows after any use of the directory" and `TestOnlyTheFirstAppendAfterAnotherMountsHasAnOldOffset` pin what is safe.
 `TestAReadIntoAMappingStaysBesideAnotherMmap` was a race. `TestAReadIntoAMappingSurvivesTheDropOfItsPages` forces that moment, for two more causes too.
 `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot` has three more kinds of change, with the same limits. `TestAProgramIsReadPastTheKernelsPages` replaces the test that a library keeps its pages, which [is no longer meant](bug-check-read-beside-overwrite-gives-zeros.md).
+
+## A write that may be an append gets EINTR
+
+Three cases of `TestWritesInAContainer` expected ESTALE for it, and now expect EINTR, since [the product's answer has changed](bug-mount-append-goes-to-wrong-place.md). What they ask of the file's bytes is as it was.

@@ -1,7 +1,8 @@
 package mount
 
 import (
-	"fmt"
+	"context"
+	"errors"
 	"slices"
 	"syscall"
 
@@ -16,13 +17,13 @@ import (
 // a write at its own idea of the file's end. That matters only if another client has moved the end.
 //
 // If the mount cannot see a call's flags, it refuses a write that may be such an append and would cover another client's bytes.
+// It tells the kernel the true end, and answers EINTR. Most programs then repeat the call by themselves, and either kind goes to its right place.
 
-var errMayAppend = fmt.Errorf("a write that may be an append would cover another mount's bytes: %w", syscall.ESTALE)
+var errMayAppend = errors.New("a write that may be an append would cover another mount's bytes")
 
 // appendCheck returns what decides whether a piece that has just come is an append, or nil if it is surely none.
-func (r *request) appendCheck(in *fuse.WriteIn, mayBeginCall bool) func() (bool, error) {
+func (r *request) appendCheck(in *fuse.WriteIn, end endEstimate, mayBeginCall bool) func() (bool, error) {
 	const opWrite = 16 // From linux/fuse.h. A copy's pieces have another, and never append.
-	end := r.node.runs.endBefore(in.Offset + uint64(in.Size))
 	byDescriptor := in.Flags&syscall.O_APPEND != 0
 	atEnd := in.Offset >= end.low && (in.Offset <= end.latest || r.node.pages.MayExceed(in.Offset-1))
 	if !atEnd && !end.resized && !byDescriptor || in.Opcode != opWrite {
@@ -52,12 +53,32 @@ func (r *request) refuseIfItCovers(in *fuse.WriteIn) error {
 	if r.kernel.Relieve(); caller.IsVisible(in.Pid) || !r.host.ShowsAll() || !r.host.IsPlainWrite(inodeNumber(r.node.ID), in.Offset, lookLimit) {
 		return errMayAppend
 	}
-	r.catchUpLater() // Or each of the caller's next writes would take such a search.
+	go r.fileSystem.catchUpPast(r.fileSystem.ctx, r.node, in.Offset) // Or each of the caller's next writes would take such a search.
 	return nil
 }
 
-// catchUpLater is for a write that holds up what catchUp may wait for.
-func (r *request) catchUpLater() {
-	later := request{fileSystem: r.fileSystem, ctx: r.fileSystem.ctx}
-	go later.catchUp(r.node, client.Recent)
+// settleEnd precedes the answer to a piece, of which so many bytes were taken. It returns the error for that answer.
+func (r *request) settleEnd(in *fuse.WriteIn, before endEstimate, taken int, err error) error {
+	if pieceEnd := in.Offset + uint64(in.Size); err != nil {
+		r.node.runs.noteShortOf(pieceEnd, before.latest)
+	} else if taken < int(in.Size) {
+		r.node.runs.noteShortOf(pieceEnd, max(before.latest, in.Offset+uint64(taken)))
+	}
+	switch {
+	case !errors.Is(err, errMayAppend):
+		return err
+	case in.WriteFlags&fuse.WRITE_LOCKOWNER != 0:
+		r.catchUpPast(r.ctx, r.node, in.Offset)
+	default: // A cached write may have a page locked.
+		go r.fileSystem.catchUpPast(r.fileSystem.ctx, r.node, in.Offset)
+	}
+	return syscall.EINTR
+}
+
+// catchUpPast tells the kernel the true end, so that a later write at a former one is taken for no append.
+func (f *fileSystem) catchUpPast(ctx context.Context, n *node, offset uint64) {
+	r := request{fileSystem: f, ctx: ctx}
+	if r.catchUp(n, client.Recent); n.pages.Reaches(offset + 1) {
+		n.runs.noteAtLeast(offset + 1) // The kernel may have ignored the last size that it was told.
+	}
 }

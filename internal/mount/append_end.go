@@ -47,6 +47,26 @@ func (all *runs) endBefore(pieceEnd uint64) endEstimate {
 	return end
 }
 
+// noteShortOf takes back what endBefore has noted, for a piece that fails or is cut short. The kernel's size stays
+// lower, and the next append takes its offset from that.
+func (all *runs) noteShortOf(pieceEnd, size uint64) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.size == pieceEnd {
+		all.size = size
+	}
+	if all.growth != nil {
+		all.growth.from = min(all.growth.from, size)
+	}
+}
+
+// noteAtLeast is for a size that the kernel is sure to have reached.
+func (all *runs) noteAtLeast(size uint64) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.size = max(all.size, size)
+}
+
 // noteWritten follows a piece that has been accepted.
 func (all *runs) noteWritten(end uint64, basis client.Basis) {
 	all.mu.Lock()
@@ -75,7 +95,7 @@ func (all *runs) noteResized(size uint64, truncates bool) {
 func (f *fileSystem) grow(n *node, size uint64) {
 	all, hasWriter := &n.runs, n.pages.HasPlainWriter()
 	all.mu.Lock()
-	if hasWriter && size > all.size && all.growth == nil {
+	if hasWriter && (size > all.size || all.isWritingLocked()) && all.growth == nil { // A piece that has no answer yet may fail.
 		all.growth = &growth{from: all.size, began: time.Now(), over: make(chan struct{})}
 	}
 	g := all.growth

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"errors"
 	"syscall"
 	"time"
 
@@ -127,7 +126,9 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, err error) {
 	piece := r.pieceOf(in, data)
 	run := r.beginPiece(in, piece.Patience == 0)
 	defer func() { run.endPiece(!piece.More || err != nil) }()
-	appends := r.appendCheck(in, !run.expectsPiece())
+	end := r.node.runs.endBefore(in.Offset + uint64(in.Size))
+	defer func() { err = r.settleEnd(in, end, taken, err) }()
+	appends := r.appendCheck(in, end, !run.expectsPiece())
 	if run, err = r.awaitMappedWritesBefore(in, run); err != nil {
 		return 0, err
 	}
@@ -151,11 +152,6 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, err error) {
 			outdated = append(outdated, n)
 		}
 		n.mapped.ResumeWriteBacks()
-	}
-	if errors.Is(err, errMayAppend) && in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
-		r.catchUp(r.node, client.Recent) // So the call succeeds if it is made again.
-	} else if errors.Is(err, errMayAppend) { // This write may have a page locked.
-		r.catchUpLater()
 	}
 	if err != nil {
 		return 0, err

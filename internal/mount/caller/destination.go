@@ -1,6 +1,7 @@
 package caller
 
 import (
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -39,6 +40,17 @@ func (c SystemCall) Destinations(thread uint32, piece Piece) (found []Destinatio
 	return found
 }
 
+// KernelNamesMappings is false before Linux 6.11, where a search for Destinations would be wasted.
+var KernelNamesMappings = sync.OnceValue(func() bool {
+	fd, err := unix.Open("/proc/self/maps", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return true // The trouble may pass.
+	}
+	defer unix.Close(fd)
+	_, errno := queryMapping(fd, 0)
+	return errno != unix.ENOTTY
+})
+
 // mapQuery is the argument of PROCMAP_QUERY in linux/fs.h.
 type mapQuery struct {
 	size, wanted, address uint64
@@ -49,18 +61,25 @@ type mapQuery struct {
 	_                     [3]uint64
 }
 
+func queryMapping(maps int, address uint64) (mapQuery, unix.Errno) {
+	const size = unsafe.Sizeof(mapQuery{})
+	const ioctl = 3<<30 | size<<16 | 'f'<<8 | 17
+	m := mapQuery{size: uint64(size), address: address}
+	_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(maps), ioctl, uintptr(unsafe.Pointer(&m)))
+	return m, errno
+}
+
 // sharedMappings returns the writable ones among those that cover some addresses.
 func sharedMappings(thread uint32, from, to uint64) (found []mapQuery) {
-	const size = unsafe.Sizeof(mapQuery{})
-	const ioctl, writableAndShared = 3<<30 | size<<16 | 'f'<<8 | 17, 0x2 | 0x8
+	const writableAndShared = 0x2 | 0x8
 	fd, err := unix.Open(pathOf(thread, "maps"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil
 	}
 	defer unix.Close(fd)
 	for from < to {
-		m := mapQuery{size: uint64(size), address: from}
-		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), ioctl, uintptr(unsafe.Pointer(&m))); errno != 0 {
+		m, errno := queryMapping(fd, from)
+		if errno != 0 {
 			break
 		}
 		if from = m.end; m.flags&writableAndShared == writableAndShared {

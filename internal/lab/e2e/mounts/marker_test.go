@@ -175,7 +175,7 @@ func testUnseenAppend(t *testing.T, d dirs) {
 	write(t, d.a+"/log", "first ")
 	file := afterAnotherMountsAppend(t, d, 0)
 	third := func() error { return appendByFlag(file, []byte("third")) }
-	wantErrno(t, third(), syscall.ESTALE)
+	wantErrno(t, third(), syscall.EINTR)
 	check(t, errors.Join(third(), file.Sync()))
 	wantFile(t, d.b+"/log", "first second third")
 
@@ -194,7 +194,7 @@ func testUnseenAppendToAnEmptyFile(t *testing.T, d dirs) {
 	file, want := open(t, d.a+"/log", os.O_CREATE|os.O_TRUNC|os.O_WRONLY), ""
 	for range 2 { // The first is at offset 0.
 		writeAt(t, open(t, d.b+"/log", os.O_WRONLY|os.O_SYNC), int64(len(want)), "theirs ")
-		wantErrno(t, appendByFlag(file, []byte("ours ")), syscall.ESTALE)
+		wantErrno(t, appendByFlag(file, []byte("ours ")), syscall.EINTR)
 		check(t, errors.Join(appendByFlag(file, []byte("ours ")), file.Sync()))
 		want += "theirs ours "
 		wantFile(t, d.b+"/log", want)
@@ -207,7 +207,7 @@ func testUnseenAppendBesideAStat(t *testing.T, d dirs) {
 	file := afterAnotherMountsAppend(t, d, 0)
 	source, play := stallingWrite(t)
 	play(func() error {
-		if err := appendByFlag(file, source[len(source)/2:][:5]); !errors.Is(err, syscall.ESTALE) {
+		if err := appendByFlag(file, source[len(source)/2:][:5]); !errors.Is(err, syscall.EINTR) {
 			return err
 		}
 		return nil
@@ -215,6 +215,21 @@ func testUnseenAppendBesideAStat(t *testing.T, d dirs) {
 	check(t, file.Sync())
 	if got := read(t, d.b+"/log"); !strings.HasPrefix(got, "first second ") {
 		t.Fatalf("the log has %q", got)
+	}
+}
+
+// Under O_SYNC the kernel learns the true size only after the refusal, so the next try can have the old offset too.
+func testUnseenAppendThatIsRepeated(t *testing.T, d dirs) {
+	file, want := open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY|os.O_SYNC), ""
+	for range 5 {
+		writeAt(t, open(t, d.b+"/log", os.O_WRONLY|os.O_SYNC), int64(len(want)), "theirs ")
+		err := appendByFlag(file, []byte("ours "))
+		for errors.Is(err, syscall.EINTR) {
+			err = appendByFlag(file, []byte("ours "))
+		}
+		check(t, err)
+		want += "theirs ours "
+		wantFile(t, d.b+"/log", want)
 	}
 }
 
@@ -229,6 +244,31 @@ func testSaveBesideAnotherSave(t *testing.T, d dirs) {
 	_, err = unix.Sendfile(int(file.Fd()), int(open(t, d.a+"/source", os.O_RDONLY).Fd()), nil, 4)
 	check(t, errors.Join(err, file.Close()))
 	wantFile(t, d.b+"/frame", "OURSSENT")
+}
+
+func TestWritesInAContainerWithoutTheHostsProcfs(t *testing.T) {
+	t.Parallel()
+	needHostProc(t)
+	cluster, d := startAsRoot(t, 2)
+	proc := t.TempDir() + "/proc"
+	check(t, os.Symlink("/proc", proc))
+	d.a = mountInPidNamespace(t, cluster, "--host-proc", proc)
+	check(t, os.Remove(proc))
+	t.Run("an append that is repeated at once covers no bytes", func(t *testing.T) { testUnseenAppendThatIsRepeated(t, d) })
+	t.Run("a frame can be saved beside another mount's save", func(t *testing.T) { testUnseenSaveBesideAnotherSave(t, d) })
+}
+
+// The mount cannot tell these writes from appends. Go repeats a write after EINTR, as most languages' libraries do.
+func testUnseenSaveBesideAnotherSave(t *testing.T, d dirs) {
+	for name, flags := range map[string]int{"/direct": 0, "/cached": os.O_SYNC} {
+		file := open(t, d.a+name, os.O_CREATE|os.O_TRUNC|os.O_WRONLY|flags)
+		for offset := range int64(3) {
+			writeAt(t, open(t, d.b+name, os.O_WRONLY|os.O_SYNC), 4*offset, "....")
+			_, err := file.WriteString("OURS")
+			check(t, errors.Join(err, file.Sync()))
+		}
+		wantFile(t, d.b+name, "OURSOURSOURS")
+	}
 }
 
 func testPlainWriteAtOldEnd(t *testing.T, d dirs) {

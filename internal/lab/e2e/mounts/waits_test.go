@@ -136,9 +136,9 @@ func syncAmidSignals(file *os.File) error {
 }
 
 // mountInPidNamespace makes a mount that cannot see its callers, as in a container.
-func mountInPidNamespace(t *testing.T, cluster *local.Cluster) string {
+func mountInPidNamespace(t *testing.T, cluster *local.Cluster, flags ...string) string {
 	dir := labtest.Dir(t)
-	mount := exec.Command(labtest.Binary(t), "mount", dir, "--metas", cluster.MetaAddresses()[0])
+	mount := exec.Command(labtest.Binary(t), append([]string{"mount", dir, "--metas", cluster.MetaAddresses()[0]}, flags...)...)
 	mount.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID}
 	check(t, mount.Start())
 	t.Cleanup(func() {
