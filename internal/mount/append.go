@@ -53,7 +53,7 @@ func (r *request) refuseIfItCovers(in *fuse.WriteIn) error {
 	if r.kernel.Relieve(); caller.IsVisible(in.Pid) || !r.host.ShowsAll() || !r.host.IsPlainWrite(inodeNumber(r.node.ID), in.Offset, lookLimit) {
 		return errMayAppend
 	}
-	go r.fileSystem.catchUpPast(r.fileSystem.ctx, r.node, in.Offset) // Or each of the caller's next writes would take such a search.
+	go r.catchUpPast(r.fileSystem.ctx, r.node, in.Offset) // Or each of the caller's next writes would take such a search.
 	return nil
 }
 
@@ -70,7 +70,7 @@ func (r *request) settleEnd(in *fuse.WriteIn, before endEstimate, taken int, err
 	case in.WriteFlags&fuse.WRITE_LOCKOWNER != 0:
 		r.catchUpPast(r.ctx, r.node, in.Offset)
 	default: // A cached write may have a page locked.
-		go r.fileSystem.catchUpPast(r.fileSystem.ctx, r.node, in.Offset)
+		go r.catchUpPast(r.fileSystem.ctx, r.node, in.Offset)
 	}
 	return syscall.EINTR
 }
