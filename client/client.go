@@ -119,18 +119,20 @@ type Client struct {
 	// A method whose name ends in Locked expects it held. Such a method keeps it throughout,
 	// unless it takes a context: that one may wait, and gives mu up meanwhile. Outside the
 	// write path, unexported methods that take no context expect it held too.
-	mu       sync.Mutex
-	closed   bool
-	session  *session  // Never nil. It may have ended.
-	barred   error     // Why no session can follow it: the credential has lapsed.
-	beatAt   time.Time // When the last heartbeat that is over, answered or not, began.
-	space    Space
-	saves    []byte // For the next heartbeat.
-	meter    *activity.Meter
-	counters Counters
-	changed  signal             // The session, or the room in its log, has changed.
-	answered [wire.Lanes]uint64 // The tick of the latest answer to a commit in each lane.
-	waiters  waiters
+	mu        sync.Mutex
+	closed    bool
+	session   *session  // Never nil. It may have ended.
+	barred    error     // Why no session can follow it: the credential has lapsed.
+	beatAt    time.Time // When the last heartbeat that is over, answered or not, began.
+	beatDue   time.Time // When the heartbeat after the last answered one was due.
+	amongMany bool      // The cluster has so many sessions that they space out their heartbeats.
+	space     Space
+	saves     []byte // For the next heartbeat.
+	meter     *activity.Meter
+	counters  Counters
+	changed   signal             // The session, or the room in its log, has changed.
+	answered  [wire.Lanes]uint64 // The tick of the latest answer to a commit in each lane.
+	waiters   waiters
 
 	allowance uint64 // From the last heartbeat, for the next session.
 

@@ -14,7 +14,7 @@ import (
 // interest is what ties the client to a shard.
 type interest struct {
 	inodes map[uint64]*inode // Live, and open or leased.
-	pins   map[uint64]bool   // Of requests whose replies are not yet dealt with.
+	pins   map[uint64]bool   // Of requests whose replies are not yet dealt with. False if one pins nothing.
 	// active is set by each use. The poll goes on until one passes without any, so
 	// that saving file after file does not start and stop it each time.
 	active bool
@@ -45,9 +45,15 @@ func (c *Client) track(n *inode) {
 }
 
 // unpin lets the pins of one request end, other than those of open files.
+//
+// In a large farm, a mere read starts no poll unless its lease has a term. No change waits
+// for this client then, and a shard that wants to free a removed file has it called (shard.rollCall).
 func (c *Client) unpin(shard realm.Shard, pin uint64) {
-	delete(c.interest(shard).pins, pin)
-	c.attend(shard)
+	pins := c.interest(shard).pins
+	if pins[pin] || c.TrustsClocks() || !c.amongMany {
+		c.attend(shard)
+	}
+	delete(pins, pin)
 }
 
 // attend sees to it that a shard is being polled.

@@ -32,6 +32,8 @@ type tasks struct {
 
 	mu       sync.Mutex // It also guards every task and every view.
 	byHandle map[uint64]*task
+	// unwatched has the directory of each handle through which 'realmfs pin' only sends commands.
+	unwatched map[uint64]*node
 }
 
 type task struct {
@@ -62,7 +64,7 @@ type source struct {
 }
 
 func newTasks() *tasks {
-	return &tasks{gatePrefix: ".realmfs-tasks-" + rand.Text()[:8] + "-", secret: rand.Text(), byHandle: map[uint64]*task{}}
+	return &tasks{gatePrefix: ".realmfs-tasks-" + rand.Text()[:8] + "-", secret: rand.Text(), byHandle: map[uint64]*task{}, unwatched: map[uint64]*node{}}
 }
 
 func (all *tasks) gateName(uid uint32) string { return fmt.Sprint(all.gatePrefix, uid) }
@@ -112,7 +114,18 @@ func (all *tasks) take(handle uint64) *task {
 	defer all.mu.Unlock()
 	t := all.byHandle[handle]
 	delete(all.byHandle, handle)
+	delete(all.unwatched, handle)
 	return t
+}
+
+// withoutUnwatched takes those handles off a count for each node.
+func (all *tasks) withoutUnwatched(handles map[*node]int) map[*node]int {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, dir := range all.unwatched {
+		handles[dir]--
+	}
+	return handles
 }
 
 // source returns what a name in a user's gate stands for.
