@@ -64,6 +64,7 @@ func newLayout(t Task) (*layout, error) {
 		if err != nil {
 			return l, fmt.Errorf("%q: %w", tree.Path, err)
 		}
+		_ = control.Unwatch(dir) // arrange reports a directory that is not in realmfs.
 		named := &item{kind: pinned, path: resolved, detail: tree.Snapshot, dir: dir}
 		if tree.Live {
 			named.kind = live
