@@ -47,3 +47,31 @@ We repeated that at `24352abf`, whose commits are cheaper and whose reader [yiel
 | Turns, and under contention a first write waits up to 5 ms for queued operations | 42, 38, 39 |
 
 The last was meant to let the creates behind a directory's lock go first. It gained nothing, and was not kept.
+
+## On a slow machine
+
+A run on an overloaded host showed a cliff. When commits took 3 to 8 ms in place of 1.5, the mean save in `burst` rose from 18 ms to between 70 and 230.
+Frames outlasted their turns, so writes interleaved. Commits across shards rose from 25 to as many as 400, and made everything slower still.
+
+We overloaded five cores of a noisy machine in the same way, with two mounts and `burst --burst 1 --duration 3s --reads 50`. The variants took turns. All serve waiters in order (`f103fd3c`):
+before, they raced for a free turn, and one had waited 38 ms. We did not time that change alone, and a queue model gives it no gain at the p99.
+
+| | 90 saves a second: p97, ms | 160 a second: p97 | Commits across shards | Markers |
+|---|---|---|---|---|
+| Turns of 15 ms, and 2 ms of silence | 45, 44, 36 | 122, 725, 103 | 33, 177, 39 | 66, 445, 62 |
+| Calls share one cut while a piece of a frame is queued (`739f149e`) | 65, 48, 121 | 152, 414, 386 | 39, 86, 114 | 67, 160, 208 |
+| That, and operations cut a frame after 4 ms of a 30 ms turn (`8e7e41ad`) | 46, 54, 154 | 468, 532, 205 | 76, 117, 83 | 254, 375, 312 |
+| The shared cut, and turns of 40 ms with 5 ms of silence | 39, 37, 34 | 88, 369, 98 | 11, 33, 25 | 6, 46, 10 |
+
+**Two wrong guesses.** The model had promised 8% for cutting a slow frame, but each cut takes a marker and a second staging. The shared cut had looked like a threefold gain in a first pair of runs,
+in which the machine happened to be faster. Both were taken out.
+
+**Decision** A turn's limits grow with the time of a commit, from 0.75 ms on, by a factor of up to four. Another file's cut no longer ends a turn.
+Fixed limits of 40 ms would make saves on a fast cluster wait behind every slow writer. That is the cost where commits are slow: a create can now wait 60 ms for a frame that is written steadily, where it waited 15.
+
+| 130 saves a second, four runs in turn | p97, ms | Commits across shards | Markers |
+|---|---|---|---|
+| Fixed limits | 221, 49, 43, 183 | 69, 16, 19, 33 | 125, 14, 6, 62 |
+| **Limits that grow** (`e0903a31`) | 246, 46, 40, 92 | 14, 12, 18, 9 | 7, 2, 1, 0 |
+
+The counts show that the cliff is gone. The times are too noisy to give the gain.
