@@ -447,7 +447,7 @@ func (l *link) receive() error {
 		if h.method == wire.Forward.ID {
 			reply.Bulk = wire.TakeBuffer(h.bulk) // The store gives it back after the write.
 		} else if h.bulk > 0 {
-			reply.Bulk = make([]byte, h.bulk)
+			reply.Bulk = newPopulated(h.bulk)
 		}
 		if l.conn.reader.Buffered() < h.message+h.bulk {
 			l.noteReceiving(h.call)
