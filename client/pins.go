@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"syscall"
@@ -79,6 +80,9 @@ func (c *Client) Pin(ctx context.Context, dir Node, except ...uint64) (pinned No
 
 // expectReads lists a pinned directory while its task starts. It takes Client.mu.
 func (c *Client) expectReads(dir Node) {
+	if os.Getenv("TRY_NO_LISTING") != "" {
+		return
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.tree.ExpectReads(dir.id())

@@ -153,7 +153,8 @@ func (m *mounter) serve(ctx context.Context) error {
 	if m.connect.CacheDir != "" && isWithin(m.connect.CacheDir, m.config.Dir) {
 		return fmt.Errorf("--cache-dir must be on a local disk, and %s is inside the mount", m.connect.CacheDir)
 	}
-	defer tuning.SteerProcessors(ctx, tuning.MountProcessors)()
+	least, _ := strconv.Atoi(os.Getenv("TRY_PROCESSORS"))
+	defer tuning.SteerProcessors(ctx, cmp.Or(least, tuning.MountProcessors))()
 	host, _ := os.Hostname()
 	m.connect.Name = fmt.Sprintf("%s pid %d %s", host, os.Getpid(), m.config.Dir)
 	m.connect.ReadLeases = m.connect.ReadLeases || m.config.KernelCache

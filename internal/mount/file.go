@@ -51,6 +51,9 @@ func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) err
 
 // Flush is close(2), which does not wait for Release.
 func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	if tryNoOpen && in.Fh == 0 { // The task then does not wait for its save either.
+		return fuse.ENOSYS
+	}
 	if isOwn(in.Fh) { // Before Linux 5.16 the kernel sends it anyway.
 		return fuse.OK
 	}

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"os"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -54,6 +55,13 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	}
 	if err == nil {
 		r.noteFound(name, out)
+		if n := r.table.Node(out.NodeId); tryLookupAttr && r.kept != nil && out.IsRegular() {
+			r.client.LendAttr(attr, func(loan client.Loan) {
+				if n.pages.IsCurrent(attr) {
+					out.SetAttrTimeout(r.kept.KeepAttr(n.Number, loan))
+				}
+			})
+		}
 		r.keepName(in, at, out)
 	}
 	if !isGone(err) || r.lostPin(err) {
@@ -169,3 +177,5 @@ func isGone(err error) bool {
 	errno := client.Errno(err)
 	return errno == syscall.ENOENT || errno == syscall.ESTALE
 }
+
+var tryLookupAttr = os.Getenv("TRY_LOOKUP_ATTR") != ""

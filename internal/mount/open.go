@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -30,6 +31,9 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 	}
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	if tryNoOpen && r.node.ID.Snapshot != 0 && snapshotOpens.Add(1) > 260 { // Only a bound: it breaks all later opens of live files.
+		return fuse.ENOSYS
+	}
 	if r.node.claim != nil {
 		if in.Flags&syscall.O_ACCMODE == syscall.O_WRONLY {
 			f.proofs.add(in.Uid, r.node.ID, *r.node.claim)
@@ -181,3 +185,6 @@ func (r *request) mayOpenInstead(in *fuse.CreateIn, file *client.File, attr clie
 	}
 	return err
 }
+
+var tryNoOpen = os.Getenv("TRY_NO_OPEN") != ""
+var snapshotOpens atomic.Int64

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"maps"
+	"os"
 	"sync"
 	"time"
 
@@ -122,6 +123,9 @@ func (w *walker) continuesAt(r *request) bool {
 	if w.found != r.node || time.Since(w.used) > client.MaxAge {
 		return false
 	}
+	if isDir := r.node.ID.IsDir(); isDir && tryTrustDirs || !isDir && tryTrustFiles { // Only bounds: both give wrong answers.
+		return true
+	}
 	if isDir := r.node.ID.IsDir(); isDir && !w.mounts.Lacks(w.name) || !isDir && r.table.MayBeHeld(r.node) {
 		return false
 	}
@@ -165,3 +169,5 @@ func (r *request) noteFound(name string, answer *fuse.EntryOut) {
 		w.mounts = r.walkers.mounts.Of(r.caller.Pid)
 	}
 }
+
+var tryTrustDirs, tryTrustFiles = os.Getenv("TRY_TRUST_DIRS") != "", os.Getenv("TRY_TRUST_FILES") != ""

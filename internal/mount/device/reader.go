@@ -1,6 +1,7 @@
 package device
 
 import (
+	"os"
 	"runtime"
 	"syscall"
 	"time"
@@ -56,8 +57,10 @@ func (r *reader) poll(try func() bool) (found bool) {
 		runtime.Gosched() // This thread may have come out of Go's poller. Another must go there, to serve the sockets.
 	}
 	began := time.Now()
-	for !found && time.Since(began) < pollFor {
-		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // The caller may have been woken on this core, which is fastest.
+	for i := 0; !found && time.Since(began) < pollFor; i++ {
+		if !tryFewYields || i%16 == 0 {
+			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // The caller may have been woken on this core, which is fastest.
+		}
 		found = try()
 	}
 	if found && time.Since(began) < 2*pollFor { // Any later, and the reader has lost its core meanwhile.
@@ -67,3 +70,5 @@ func (r *reader) poll(try func() bool) (found bool) {
 	}
 	return found
 }
+
+var tryFewYields = os.Getenv("TRY_FEW_YIELDS") != ""

@@ -87,7 +87,7 @@ func (d *directCaller) poll(links []*link) {
 	for began := time.Now(); len(links) > 0; {
 		if links[0].conn.socket.isReadable() {
 			links = links[1:]
-		} else if time.Since(began) > pollFor {
+		} else if time.Since(began) > pollFor && (!tryLongPoll || time.Since(began) > 2*time.Millisecond) {
 			d.paused, d.pause = d.pause, min(2*d.pause+1, maxPause)
 			return
 		}
@@ -129,3 +129,5 @@ func (c *conn) readReply(call uint64, deadline time.Time) (*wire.Reply, error) {
 		}
 	}
 }
+
+var tryLongPoll = os.Getenv("TRY_LONG_POLL") != ""

@@ -23,6 +23,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -31,6 +32,7 @@ import (
 	"syscall"
 	"time"
 	"unicode"
+	"unsafe"
 
 	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -447,6 +449,12 @@ func (l *link) receive() error {
 			reply.Bulk = wire.TakeBuffer(h.bulk) // The store gives it back after the write.
 		} else if h.bulk > 0 {
 			reply.Bulk = make([]byte, h.bulk)
+			if at := uintptr(unsafe.Pointer(&reply.Bulk[0])); tryHuge && h.bulk >= 1<<20 {
+				syscall.RawSyscall(syscall.SYS_MADVISE, at&^(4<<20-1), 4<<20, 14)
+			}
+			if tryPopulate && h.bulk >= 64<<10 {
+				syscall.RawSyscall(syscall.SYS_MADVISE, uintptr(unsafe.Pointer(&reply.Bulk[0])), uintptr(h.bulk), 23)
+			}
 		}
 		if l.conn.reader.Buffered() < h.message+h.bulk {
 			l.noteReceiving(h.call)
@@ -532,3 +540,5 @@ func (l *link) sendBacklog() {
 	defer l.mu.Unlock()
 	l.backlog -= int(n)
 }
+
+var tryPopulate, tryHuge = os.Getenv("TRY_POPULATE") != "", os.Getenv("TRY_HUGE") != ""
