@@ -105,6 +105,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 ### Fast reads
 
 - [Pinned tasks](pinned-tasks.md)
+- [The roofline of reads](roofline-of-reads.md)
 - [Hidden snapshots for tasks](hidden-snapshots.md)
 - [Answering from the cache](cached-requests.md)
 - [The round trips of a path, without leases](paths-without-leases.md)

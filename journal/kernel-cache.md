@@ -98,4 +98,4 @@ On a quiet machine with 32 cores, `SYSTEMS="disk moosefs new new-kc" MOUNTS=2 SC
 | Third | 9.5, 8.0, 7.1 | 341, 343, 306 | 416, 484, 407 | 121, 151, 109 | 0.35 |
 
 The aim of 0.33 is just missed. At 28 µs each, the 2,600 requests explain 73 ms of the 121. Leases alone take 1.2 times as long as MooseFS, where the aim is 0.6.
-Making 200,000 files and listing them did not end in the 83 s that they were given, so `ls -l` of so many has still not been timed.
+Making 200,000 files and listing them did not end in the 83 s that they were given, so `ls -l` of so many [was timed later](roofline-of-reads.md).

@@ -45,6 +45,7 @@ Four planted bugs, `subtree-*.patch`, cover that, the snapshot's position and th
 Each reply's unused entries are shared among the shards that it points to, and those calls run in the background.
 
 **The first fetch is small.** A supervisor who opens one frame must not cost 4,096 reads. A `stat` of a snapshot fetches no subtree at all, or `ls -l .snap` would fetch thousands.
+A pin shows that a task follows, so [its first fetch is large](roofline-of-reads.md).
 
 **The frozen state knows one snapshot.** The searches that were there load all of a shard's snapshots first, which for 20,000 would cost more than the walk.
 

@@ -71,4 +71,4 @@ The small files' data now comes ahead of their reads. What is left of that row i
 
 The last column is commit 3e7d2b0a, where a mount starts with four processors and not two. It flatters the change: the host kept the machine's CPUs
 waiting for 12 s in its runs, and for 79 s in the others. The cleaner pair under "Streams" gained a fifth. But [four once cost a save 12% more CPU](mount-costs.md),
-and we did not measure saves again, so it was not taken. It is the next thing to try.
+and we did not measure saves again, so it was not taken. [A later trial](roofline-of-reads.md) showed less gain, and took the buffers that are faulted in by one call.
