@@ -13,7 +13,7 @@ That took 0.26 ms of a lookup's 0.62, and four messages between metas.
 
 **Decision** While a client's term runs, no later leader applies a change that would break a lease (R17). That holds whether or not the client has the lease.
 So a client says in each lookup whether it is in the first half of a term, and the leader then answers alone if a lease *could* cover the whole answer (`shard/lookup_in_term.go`).
-The answer grants nothing and starts no term. It rests on the client's clocks exactly as its cache does, and mounts that rely on no clock never use it.
+The answer grants nothing and starts no term. It rests on the client's clocks exactly as its cache does. Mounts that rely on no clock [got it later](fewer-steps-in-a-save.md), within one system call.
 
 The leader still asks its followers if the file is being written, or if it has proposed a change in that directory, since a successor could apply either without waiting.
 

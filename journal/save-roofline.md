@@ -1,6 +1,7 @@
 # The roofline of the slowest saves
 
 **The target** is a p99 of a third of the better peer's: about 6 ms in `plain-burst` and 9 in `burst`. **It is missed.** A quarter of the saves are by rename, so the p99 is that of a slow save by rename.
+[A later entry](fewer-steps-in-a-save.md) has counts, and what was removed since.
 
 ## One save by rename
 
