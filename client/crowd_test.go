@@ -132,11 +132,14 @@ func TestAReaderInALargeFarmPollsOnlyWhenItHasAFileOpen(t *testing.T) {
 	runWith(t, options, func(w *world) {
 		w.save(w.a, "seen", []byte("old"))
 		w.save(w.a, "held", []byte("kept"))
-		time.Sleep(wire.FenceAfter)
+		time.Sleep(time.Minute)
 		before := w.b.Counters().Calls["attend"]
 		w.stat(w.b, "seen")
 		time.Sleep(3 * wire.LongPoll)
 		w.equal("polls for a stat", w.b.Counters().Calls["attend"]-before, 0)
+		time.Sleep(40 * time.Second)
+		w.equal("late reports of it", w.b.Counters().Calls["attend"]-before, 1)
+		w.stat(w.b, "seen")
 		w.ok(w.a.FS().Unlink(w.ctx, "seen"))
 		w.tidy()
 

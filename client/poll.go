@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
+// lateReport is half of the longest time for which a client of a large farm puts off a poll.
+const lateReport = 20 * time.Second
+
 // interest is what ties the client to a shard.
 type interest struct {
 	inodes map[uint64]*inode // Live, and open or leased.
@@ -18,7 +22,9 @@ type interest struct {
 	// active is set by each use. The poll goes on until one passes without any, so
 	// that saving file after file does not start and stop it each time.
 	active bool
-	voided uint64 // The latest that the shard has told of.
+	// reportAt is when reads that started no poll must be reported. It is zero if there are none.
+	reportAt time.Time
+	voided   uint64 // The latest that the shard has told of.
 }
 
 func (c *Client) interest(shard realm.Shard) *interest {
@@ -46,19 +52,34 @@ func (c *Client) track(n *inode) {
 
 // unpin lets the pins of one request end, other than those of open files.
 //
-// In a large farm, a mere read starts no poll unless its lease has a term. No change waits
-// for this client then, and a shard that wants to free a removed file has it called (shard.rollCall).
+// In a large farm, a mere read is reported only later, unless its lease has a term. No change waits
+// for this client meanwhile, and a shard that wants to free a removed file has it called (shard.rollCall).
 func (c *Client) unpin(shard realm.Shard, pin uint64) {
-	pins := c.interest(shard).pins
-	if pins[pin] || c.TrustsClocks() || !c.amongMany {
+	interest := c.interest(shard)
+	if interest.pins[pin] || c.TrustsClocks() || !c.amongMany {
 		c.attend(shard)
+	} else if interest.reportAt.IsZero() {
+		interest.reportAt = time.Now().Add(lateReport + rand.N(lateReport))
 	}
-	delete(pins, pin)
+	delete(interest.pins, pin)
+}
+
+// reportReadsLocked sends the reports that unpin has put off, once they are due. A shard keeps each recall until then.
+func (c *Client) reportReadsLocked() {
+	for shard, interest := range c.interests {
+		if !interest.reportAt.IsZero() && time.Now().After(interest.reportAt) {
+			c.startPoll(shard)
+		}
+	}
 }
 
 // attend sees to it that a shard is being polled.
 func (c *Client) attend(shard realm.Shard) {
 	c.interest(shard).active = true
+	c.startPoll(shard)
+}
+
+func (c *Client) startPoll(shard realm.Shard) {
 	if s := c.session; !s.ended && !s.attending[shard] {
 		s.attending[shard] = true
 		c.spawn(func() { c.poll(s, shard) })
@@ -133,7 +154,7 @@ func (c *Client) report(s *session, shard realm.Shard, flushed uint64) *pb.Atten
 	for pin := range interest.pins {
 		request.UnpinBelow = min(request.UnpinBelow, pin)
 	}
-	interest.active = false
+	interest.active, interest.reportAt = false, time.Time{}
 	return request
 }
 

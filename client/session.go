@@ -198,6 +198,7 @@ func (c *Client) beat() (rest time.Duration, reopen bool) {
 		c.loseLocked(s, err)
 		s.reason = ""
 	}
+	c.reportReadsLocked()
 	for _, shard := range reply.GetRollCall() {
 		c.attend(realm.Shard(shard))
 	}

@@ -16,3 +16,6 @@ so 10,000 would fill both for some 20 s. The next run has 5,000, and 10,000 if t
 
 At 10,000 the metas' network overflowed, and polls were over half of the calls. The fourth run asks whether it still does without those. It then asks question 3 on the same
 machines, since 3,375 fenced mounts that return at one instant are what a smaller cluster cannot show.
+
+That moved the overflow to the stores, and its site caches turned out not to have started. The fifth run asks whether patience with proxies mends the first, and how 5,000 mounts launch behind
+caches that run. The five-minute cut is then repeated with caches and 750 mounts, since the crowd's return is known.

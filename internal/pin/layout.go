@@ -64,7 +64,6 @@ func newLayout(t Task) (*layout, error) {
 		if err != nil {
 			return l, fmt.Errorf("%q: %w", tree.Path, err)
 		}
-		_ = control.Unwatch(dir) // arrange reports a directory that is not in realmfs.
 		named := &item{kind: pinned, path: resolved, detail: tree.Snapshot, dir: dir}
 		if tree.Live {
 			named.kind = live
@@ -107,6 +106,8 @@ func (l *layout) arrange(items []*item, table []*mountinfo.Info) error {
 	for _, it := range items {
 		if assign(it, table) != fileSystemType && it.dir != nil {
 			return fmt.Errorf("%q: %w", it.path, control.ErrNotMounted)
+		} else if it.dir != nil {
+			_ = control.Unwatch(it.dir) // The next command meets the same error.
 		}
 	}
 	for i, m := range table {
