@@ -188,7 +188,7 @@ func connect(ctx context.Context, config Config, getSession func(*Client) error)
 	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	node := wire.NewNode(config.Network)
 	node.ReadInBackground(c.TrustsClocks())
-	c.stores = stores.NewPool(c.ctx, node, c.beatSoon, func(hot bool) time.Duration { return c.router.Launching(hot) }, config.ForwardAbove)
+	c.stores = stores.NewPool(c.ctx, node, c.beatSoon, func() time.Duration { return c.router.Launching() }, config.ForwardAbove)
 	c.stores.GivenUp = c.isGivenUp
 	c.site, c.warming = site.New(node, config.SiteCaches, config.Log), semaphore.NewWeighted(maxWarming)
 	c.stores.Unreachable = c.tellUnreachable

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -148,39 +147,5 @@ func TestAReaderInALargeFarmPollsOnlyWhenItHasAFileOpen(t *testing.T) {
 		time.Sleep(2 * wire.FenceAfter)
 		w.shows(f, []byte("kept"))
 		w.equal("sessions lost", w.b.Counters().SessionsLost, 0)
-	})
-}
-
-// allHot tells a client that whatever it reads is hot.
-type allHot struct{ wire.Network }
-
-func (n allHot) Call(ctx context.Context, address string, request wire.Request) (wire.Reply, error) {
-	reply, err := n.Network.Call(ctx, address, request)
-	if err == nil && !reply.Failed && request.Method == wire.Read.ID {
-		reply.Message, err = proto.MarshalOptions{}.MarshalAppend(reply.Message, &pb.ReadReply{Hot: true})
-	}
-	return reply, err
-}
-
-func TestAReaderInALargeFarmStaysWithABusyProxy(t *testing.T) {
-	options := sim.Options{Shards: 1, Stores: 10, Configure: func(c *client.Config) { c.Network = allHot{amongMany{c.Network}} }}
-	runWith(t, options, func(w *world) {
-		w.save(w.a, "first", []byte("one"))
-		w.save(w.a, "second", []byte("two"))
-		w.holds(w.b, "first", []byte("one"))
-		var asked sync.Map
-		w.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
-			if call.From == "b" && call.Request.Method == wire.Read.ID {
-				asked.Store(call.To, true)
-				fate.HoldReply = after(1500 * time.Millisecond)
-			}
-			return fate
-		})
-		w.holds(w.b, "second", []byte("two"))
-		stores := 0
-		for range asked.Range {
-			stores++
-		}
-		w.equal("stores asked", stores, 1)
 	})
 }

@@ -81,7 +81,7 @@ func Start(ctx context.Context, config Config) (*Cache, error) {
 
 func (c *Cache) start(ctx context.Context, config Config) (err error) {
 	node := wire.NewNode(config.Network)
-	c.stores = stores.NewPool(c.ctx, node, c.beatSoon, func(bool) time.Duration { return 0 }, 0)
+	c.stores = stores.NewPool(c.ctx, node, c.beatSoon, func() time.Duration { return 0 }, 0)
 	c.setWindow(firstWindow)
 	if c.router, err = wire.Discover(ctx, node, config.Metas); err != nil {
 		return err

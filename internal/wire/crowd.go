@@ -15,11 +15,11 @@ func (r *Router) noteCrowd(reply any) {
 }
 
 // Launching returns how long a healthy server may now take because all clients want
-// the same. That is 0 unless a leader has lately been crowded, or the caller is reading hot data.
-func (r *Router) Launching(hot bool) time.Duration {
+// the same, or 0 if no leader has lately been crowded.
+func (r *Router) Launching() time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if hot || time.Now().Before(r.crowdedUntil) {
+	if time.Now().Before(r.crowdedUntil) {
 		return r.rush()
 	}
 	return 0

@@ -57,7 +57,7 @@ type Pool struct {
 	ctx       context.Context
 	node      *wire.Node
 	refresh   func()
-	launching func(hot bool) time.Duration
+	launching func() time.Duration
 	calls     workers.Pool
 	seed      uint64
 	// forwardAbove is the size of the largest write that goes to every member of its group.
@@ -107,7 +107,7 @@ type view struct {
 // NewPool returns a pool whose calls end with the context. It calls refresh,
 // which must not wait, when it would like a newer map. For launching, see wire.Router.
 // Writes of more than forwardAbove bytes are sent only once; 0 stands for the default.
-func NewPool(ctx context.Context, node *wire.Node, refresh func(), launching func(hot bool) time.Duration, forwardAbove int) *Pool {
+func NewPool(ctx context.Context, node *wire.Node, refresh func(), launching func() time.Duration, forwardAbove int) *Pool {
 	p := &Pool{
 		ctx: ctx, node: node, launching: launching, refresh: refresh, seed: rand.Uint64(),
 		suspects: map[uint32]time.Time{}, behind: map[uint32]int{}, failing: map[uint32]failing{},

@@ -124,7 +124,7 @@ func (p *Pool) proxyLimit() time.Duration {
 
 // expectsHot also goes by the shards, which see a launch before a client's first read.
 func (p *Pool) expectsHot() bool {
-	launching := p.launching(false) > 0
+	launching := p.launching() > 0
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.hotFor > 0 || launching
@@ -154,8 +154,7 @@ func (p *Pool) readFromProxy(ctx context.Context, v *view, request *pb.ReadReque
 	if proxy == nil {
 		return nil, false
 	}
-	// A crowd that gave up on busy proxies would dial all the stores, and make them busier still.
-	ctx, cancel := context.WithTimeout(ctx, p.proxyLimit()+p.launching(true))
+	ctx, cancel := context.WithTimeout(ctx, max(p.proxyLimit(), p.launching()))
 	defer cancel()
 	request.MapPosition = uint64(v.Position)
 	data, err := p.ask(ctx, proxy, request, least)

@@ -119,8 +119,8 @@ func (p *Pool) readFromGroup(ctx context.Context, transfer *wire.Transfer, reque
 	defer transfer.AfterSilence(readLimit, cancel)()
 	r := &round{Pool: p, view: v, request: request, least: least, sources: sources, answers: make(chan readAnswer, len(sources))}
 	// In a launch all three are busy, and asking them all would triple their work.
-	if r.delay = minHedge + 4*p.typical(&p.readTime); p.expectsHot() {
-		r.delay = max(r.delay, proxyPatience, p.launching(true))
+	if r.delay = max(minHedge+4*p.typical(&p.readTime), p.launching()); p.expectsHot() {
+		r.delay = max(r.delay, proxyPatience)
 	}
 	r.delay += p.node.FirstCall()
 	r.hedge = time.NewTimer(r.delay)
