@@ -72,13 +72,16 @@ type Log struct {
 	queue []*Entry
 	// splitWrites has the write() calls that may continue. Their pieces are all in the open stretch.
 	splitWrites map[Handle]*splitWrite
-	// turn is nil unless a file has it (turn.go). No file has while a cut is wanted.
+	// turn is nil unless a file has it (turn.go).
 	turn *turn
+	line []Inode // The files that wait for it, in order. Each has a caller.
 	// wroteBack is when the latest write-back of a mapping was logged.
 	wroteBack time.Time
 
 	// commits is the number of the latest commit.
 	commits uint64
+	// commitTime is about how long the latest have taken.
+	commitTime time.Duration
 	// abandoned gives, by shard, a bound on the numbers of versions that were staged and will
 	// never be committed. A shard keeps its key until it has been told of a floor above the bound.
 	abandoned map[realm.Shard]uint64
@@ -135,6 +138,7 @@ func (l *Log) Append(entries ...*Entry) {
 func (l *Log) Release(inode Inode) {
 	l.open.releases = append(l.open.releases, inode)
 	l.Cut()
+	l.EndTurn(inode)
 }
 
 // QueueBarrier returns a barrier for the writes that have been cut off already. It leaves the
@@ -158,7 +162,6 @@ func (l *Log) isCutDue() bool { return l.open.long() || l.open.cost >= l.backlog
 
 // Cut moves the open stretch to the queue, as soon as that would divide no split write.
 func (l *Log) Cut() {
-	l.forgetTurn()
 	l.open.cutWanted = true
 	if l.ended {
 		return
