@@ -10,7 +10,7 @@ At `d2720945`, from time stamps on every request, call and sync. Each commit is 
 | | The kernel's requests | Commits | Reads at a shard, with leases | Without clocks | Now |
 |---|--:|--:|--:|--:|---|
 | A save by rename, beside other mounts | 26 | 3 | 3 | 16, of which 4 ask the followers | 15 without clocks, and none asks the followers |
-| A file of `tar -x` | 20 | 4 | 0.1 | 5 | 3 commits; 4 reads and a renewal without clocks |
+| A file of `tar -x` | 20 | 4 | 0.1 | about 5 | 3 commits |
 | A file of `rsync -a` | 38 | 6 | 0.4 | not counted | 5 commits, and one more read |
 | A file of `rm -r` | 5 | 1 | 0.1 | not counted | The same |
 
