@@ -60,6 +60,8 @@ type link struct {
 	received                    uint64
 	heard                       uint64 // The tick of the last batch that counted.
 	early                       []*pb.RaftBatch
+
+	goneUntil uint64 // Before this tick, a batch may have been sent before the peer hung up, and shows no life.
 }
 
 // urgency says how soon a message must go.
@@ -273,7 +275,7 @@ func (h *Host) skipGaps() {
 
 func (h *Host) takeBatch(l *link, batch *pb.RaftBatch) {
 	if batch.Run != l.run {
-		l.flow = flow{}
+		l.flow, l.goneUntil = flow{}, 0
 	}
 	if batch.Run != l.run || batch.Number > l.received {
 		l.flow.note(time.Since(h.born), batch)
@@ -288,6 +290,9 @@ func (h *Host) takeBatch(l *link, batch *pb.RaftBatch) {
 		if g := h.Group(realm.Shard(m.Group)); g != nil { // A new one may not be known yet.
 			g.receive(l.peer, m)
 		}
+	}
+	if h.ticks < l.goneUntil {
+		h.replaceLeader(l.peer)
 	}
 }
 

@@ -19,6 +19,7 @@ func (h *Host) noteHangup(address string) {
 	h.report(func() {
 		for _, l := range h.links {
 			if l.address == address && h.started {
+				l.goneUntil = h.ticks + 2
 				h.replaceLeader(l.peer)
 			}
 		}
@@ -73,9 +74,9 @@ func (h *Host) replaceLeader(peer member) {
 
 // meetRival reports whether this member goes on, in place of another that asks for pre-votes too. Each
 // would otherwise encourage the other, and they would split the vote. The newer log goes first, and then
-// the earlier seat. That holds only within the tick, since the one that goes first may be unable to win.
+// the earlier seat. That holds only for a tick or two, since the one that goes first may be unable to win.
 func (g *Group) meetRival(rival member, last entryID) (outranks bool) {
-	if g.role != raft.StatePreCandidate || g.stood != g.host.ticks || g.behind() {
+	if g.role != raft.StatePreCandidate || g.host.ticks > g.stood+1 || g.behind() {
 		return false
 	}
 	outranks = last.before(g.log.last()) || last == g.log.last() && g.host.self < rival

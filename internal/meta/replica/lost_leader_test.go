@@ -82,3 +82,60 @@ func TestAProbeWaitsForAnElectionThatIsAboutToEnd(t *testing.T) {
 		}
 	})
 }
+
+// awaitHeir fails unless the followers of a dead leader of group 0 elect another within two ticks.
+func (c *cluster) awaitHeir(dead int) {
+	c.t.Helper()
+	time.Sleep(2 * tickEvery)
+	if c.node((dead + 1) % 3).groups[0].Leading() != nil && c.node((dead + 2) % 3).groups[0].Leading() != nil {
+		c.t.Error("the followers wait for their timers")
+	}
+	c.crash(dead)
+	c.start(dead)
+	c.awaitHealthy(c.all()...)
+	c.verify(c.all()...)
+}
+
+// The batches come on another connection than the one whose end is reported.
+func TestALeadersLastBatchMayFollowTheNewsOfItsDeath(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		c.up()
+		time.Sleep(20 * time.Second) // The preferred member leads by then.
+		leader, late := c.commit(0, "before"), make(chan struct{})
+		c.net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
+			if call.From == c.names[leader] {
+				fate.HoldRequest = late
+			}
+			return fate
+		})
+		_ = c.try(leader, 0, "in doubt", time.Millisecond)
+		c.net.Kill(c.names[leader], simnet.Refusing)
+		// The followers' requests for pre-votes are then still on their way.
+		c.net.SetConditions(simnet.Conditions{Delay: time.Millisecond})
+		time.Sleep(time.Millisecond / 2)
+		close(late)
+		c.awaitHeir(leader)
+	})
+}
+
+func TestATickMayFallBetweenTheFollowersNewsOfADeath(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		c.up()
+		time.Sleep(20 * time.Second)
+		leader := c.commit(0, "before")
+		ahead, behind := c.node((leader+1)%3), c.node((leader+2)%3)
+		c.net.Cut(c.names[leader], c.names[(leader+2)%3])
+		c.commit(0, "missed")
+		c.net.Kill(c.names[leader], simnet.Silent)
+		c.net.Heal()
+		ahead.noteHangup(c.names[leader])
+		time.Sleep(time.Millisecond)
+		ahead.report(func() {
+			if ahead.ticks == ahead.groups[0].stood {
+				ahead.tick()
+			}
+		})
+		behind.noteHangup(c.names[leader])
+		c.awaitHeir(leader)
+	})
+}

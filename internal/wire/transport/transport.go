@@ -371,9 +371,10 @@ func (n *Network) run(to peer, l *link) {
 			l.awaitWelcome()
 			return
 		}
-		err := l.receive()
-		l.end(err)
-		if report := n.onHangup.Load(); report != nil && to.memos && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)) {
+		l.end(l.receive())
+		err := context.Cause(l.ctx) // A send may have seen the end first.
+		hungUp := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+		if report := n.onHangup.Load(); report != nil && to.memos && hungUp {
 			(*report)(to.address)
 		}
 	})

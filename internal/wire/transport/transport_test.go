@@ -471,3 +471,21 @@ func TestABriefCallThatMustWaitHoldsUpNoOther(t *testing.T) {
 		t.Errorf("the reply is %+v, and the error %v", reply, err)
 	}
 }
+
+func TestAPeerIsReportedIfASendFindsItGoneFirst(t *testing.T) {
+	bothWays(t, func(t *testing.T, n *Network) {
+		address, arrived, gone := freeAddress(t), make(chan struct{}), make(chan string, 1)
+		n.OnHangup(func(address string) { gone <- address })
+		stop, err := n.Listen(address, func(context.Context, wire.Request) wire.Reply { close(arrived); return wire.Reply{} })
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer stop()
+		n.Send(address, wire.Request{})
+		<-arrived
+		l, _ := n.begin(peer{address: address, memos: true}, nil)
+		<-l.dialled
+		l.end(syscall.EPIPE) // As sendBacklog does.
+		<-gone
+	})
+}
