@@ -67,3 +67,35 @@ func TestATurnAlwaysEndsSoon(t *testing.T) {
 		})
 	}
 }
+
+func TestFramesGetTheirTurnsInOrder(t *testing.T) {
+	run(t, func(h *host) {
+		frame, second, third, fourth := newFile(1), newFile(2), newFile(3), newFile(4)
+		h.extend(frame, new(promptRun))
+		for _, f := range []*file{second, third, fourth} {
+			h.MustAwaitTurn(f, 0, true)
+		}
+		h.EndTurn(frame)
+		h.equal("the third waits for the second", h.MustAwaitTurn(third, 0, true), true)
+		h.LeaveLine(second)
+		h.equal("the fourth waits for the third", h.MustAwaitTurn(fourth, 0, true), true)
+		h.equal("the third waits for one that has left", h.MustAwaitTurn(third, 0, true), false)
+		h.equal("the fourth waits for one that took no turn", h.MustAwaitTurn(fourth, 0, true), false)
+	})
+}
+
+func TestATurnLastsLongerWhereCommitsAreSlow(t *testing.T) {
+	run(t, func(h *host) {
+		for i := range 20 {
+			h.chmod(1)
+			h.pass(time.Second)
+			h.equal("error", h.answer(i, 0), nil)
+		}
+		next := newFile(2)
+		h.extend(newFile(1), new(promptRun))
+		h.pass(7 * time.Millisecond)
+		h.equal("the next frame waits after 7 ms of silence", h.MustAwaitTurn(next, 2, true), true)
+		h.pass(2 * time.Millisecond)
+		h.equal("and after 9", h.MustAwaitTurn(next, 2, true), false)
+	})
+}
