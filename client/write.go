@@ -35,6 +35,7 @@ const (
 
 // Write is one request to write.
 type Write struct {
+	Owned  bool
 	Data   []byte
 	Offset int64
 	// Append puts the data at the file's true end, whoever else writes it.

@@ -52,8 +52,7 @@ const maxSpare = 32
 
 // Other requests can be left to wait while so many bytes are copied. Longer copies run side by side.
 const (
-	briefRead  = 32 << 10
-	briefWrite = 257 << 10
+	briefRead = 32 << 10
 )
 
 // FileSystem answers the requests.
@@ -177,7 +176,9 @@ func (d *Device) work(inbox *buffer) {
 		}
 		over()
 		d.holds.underWay.Add(-1)
-		request.free()
+		if !Keep || size < MaxWrite && len(request.bytes) != MaxWrite+4096 {
+			request.free()
+		}
 	}
 }
 
