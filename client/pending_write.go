@@ -38,9 +38,7 @@ func (f *File) BeginWrite(w Write) *PendingWrite {
 		Append: w.Append, More: w.More, Call: w.Call, Patience: w.Patience,
 	}}
 	p.admission = admission{file: f, write: &p.write, sizeAfter: p.write.sizeAfter}
-	if w.Owned {
-		p.copies = [][]byte{slices.Clip(w.Data)}
-	} else if len(w.Data) >= smallWrite {
+	if len(w.Data) >= smallWrite {
 		// Outside the lock, and in chunks, so that a late third copy pins little.
 		for chunk := range slices.Chunk(w.Data, realm.ObjectSize) {
 			p.copies = append(p.copies, bytes.Clone(chunk))

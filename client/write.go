@@ -35,7 +35,6 @@ const (
 
 // Write is one request to write.
 type Write struct {
-	Owned  bool
 	Data   []byte
 	Offset int64
 	// Append puts the data at the file's true end, whoever else writes it.

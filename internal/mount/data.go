@@ -95,7 +95,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 // pieceOf describes a piece of a write() to the client.
 func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
 	piece := client.Write{
-		Data: data, Owned: device.Keep && len(data) == device.MaxWrite,
+		Data:   data,
 		Offset: int64(in.Offset),
 		Append: in.Flags&syscall.O_APPEND != 0, // The kernel's idea of the end may be old.
 		Caller: uint64(in.Pid), Relayed: true,

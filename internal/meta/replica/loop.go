@@ -17,7 +17,7 @@ const (
 	// its ticks, and so does not blame the others for the silence.
 	tickEvery = 100 * time.Millisecond
 	// A follower campaigns after electionTicks to twice that without a leader.
-	electionTicks = 4
+	electionTicks = 5
 
 	maxEvents = 1024
 	// maxTurns is how many turns in a row a caller takes for the sake of others.

@@ -38,9 +38,6 @@ func (b *buffer) free() { pools[b.class].Put(b) }
 // split returns the request that has been read into b, and a buffer for the next. The
 // kernel demands the largest for each read, and a short request that waits must not keep one.
 func (b *buffer) split(size int) (request, next *buffer) {
-	if Keep && size >= MaxWrite {
-		return b, <-fresh
-	}
 	if size > maxCopied {
 		return b, take(MaxRequest)
 	}

@@ -52,7 +52,8 @@ const maxSpare = 32
 
 // Other requests can be left to wait while so many bytes are copied. Longer copies run side by side.
 const (
-	briefRead = 32 << 10
+	briefRead  = 32 << 10
+	briefWrite = 257 << 10
 )
 
 // FileSystem answers the requests.
@@ -176,9 +177,7 @@ func (d *Device) work(inbox *buffer) {
 		}
 		over()
 		d.holds.underWay.Add(-1)
-		if !Keep || size < MaxWrite && len(request.bytes) != MaxWrite+4096 {
-			request.free()
-		}
+		request.free()
 	}
 }
 

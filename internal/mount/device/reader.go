@@ -10,6 +10,7 @@ import (
 
 const (
 	// pollFor covers the time in which a caller wakes up and makes its next call.
+	pollFor = 100 * time.Microsecond
 	// maxMisses limits a pause in polling to 2^maxMisses - 1 requests.
 	maxMisses = 7
 )
