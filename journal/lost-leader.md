@@ -21,7 +21,7 @@ Without the random wait all followers stand together, and two things went wrong 
   So a member that meets a worse rival asks again.
 - Of five members, two could each win the pre-vote and split the vote, which cost 420 ms. So a member that meets a better rival counts no pre-votes.
 
-Both rules last for one tick. Otherwise a member with the best log and too few links could keep the others from electing anybody.
+Both rules last for a tick or two. Otherwise a member with the best log and too few links could keep the others from electing anybody.
 
 Clients probe for a new leader every 100 ms. A follower that expects an election keeps such a probe for up to a tick, and answers as the election ends.
 
@@ -60,3 +60,37 @@ The p99 before the fault was 20 to 31 ms. The longest save during it, in ms:
 The stopped meta shows the list's own gain, since it needs no election. The election alone had given about 540 for a killed one, in a trial on a busy machine.
 Probes did not yet wait for an election in these runs. With that, and on another machine of the kind, a pause cost 795, 670 and 713, so its target is still missed.
 Up to 500 of that is the silence. We take most of the rest for the 350 saves that have queued up by then.
+
+## Measured again
+
+The same scenarios and kind of machine, with a p99 of 20 to 25 ms before the fault:
+
+| The meta is | The longest save, ms | Target |
+|---|--:|--:|
+| stopped | 70, 158, 73 | about 62: missed |
+| killed | 105, **692**, 68 | about 110: met in two runs |
+| paused | 606, 879, 823, 695, 686 | 700: met in three runs |
+| paused, and followers campaign after four silent ticks (`a4859d04`) | 698, 521, 686, 584, 624 | met |
+
+At 100 saves a second a pause cost 488 ms in one run, so the silence is the floor, and the rest is the queue.
+**We kept five ticks.** With four, a leader is deposed after 300 to 400 ms of silence, and an idle crew's heartbeat with one lost packet takes 400. Each false election also sends thousands of mounts to a new leader.
+We did not measure how often that would happen. The stopped meta's figures were not traced.
+
+### One kill in 35 still cost half a second
+
+The 692 ms were an election that waited for the silence. Both followers must act on the news of the death, or the one that does not ignores the other. We found three ways to miss it, and each has a test:
+
+- A send saw the broken connection first, and closed it. The reader then reported nothing.
+- The leader's last batches come on another connection, and could follow the news. The follower then trusted it again. It now campaigns again after each batch, for a tick or two.
+- A tick could fall between the two followers' news, which ended the rule by which the first asks again.
+
+Our first fix of the send was at a place that Raft's batches do not pass, and its test passed all the same. Only killing real processes again and again showed that.
+So the last two ways are shown by their tests alone, and the first is the one that we saw.
+
+| Kills of a leader under saturating load, on six cores | Kills | Elections over 300 ms |
+|---|--:|--:|
+| Before | 99 | 2 |
+| With the last two fixes | 108 | 4 |
+| With all three | 179 | 0 |
+
+The median election took 23 and 29 ms before, and 32 and 38 ms after, in turn on a busy machine. The saves were not timed again after this fix.

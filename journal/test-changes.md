@@ -1086,10 +1086,11 @@ The same reader checked both: the first is now stricter than it ever was, and th
 - `TestARestartBesideALostMetaLooksLikeAnUndoneRecovery` is new, and failed with pledges.
 - `TestARackWithAMetaCatchesUpFromTheLog` is new: a rack with the timeline's leader is away, its stores for five minutes and its meta for ten.
 
-## A full cluster after a kill, and a loop in a lost shard
+## ENOSPC and elections after a kill, and a loop in a lost shard
 
 - `TestAFullClusterDoesNotWaitForTheCommitOfAKilledClient` and `TestAFullClusterWaitsForTheCommitOfASlowClient` are new in the simulation.
 - The planted bug `quotas-miss-moves` has another line of context, and makes the same change.
+- `TestALeadersLastBatchMayFollowTheNewsOfItsDeath`, `TestATickMayFallBetweenTheFollowersNewsOfADeath` and `TestAPeerIsReportedIfASendFindsItGoneFirst` are new.
 
 ## ACLs, holes, `du`, purge and a mirror in the check
 

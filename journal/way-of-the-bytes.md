@@ -72,3 +72,6 @@ At `24352abf` on a quiet machine with 32 cores, 700 saves a second and phases of
 | `store-paused` | 0.95, 0.60, 1.02 | 1.18, 0.29, 0.85 | 1.12, 0.40, 0.92 |
 
 Two runs have a control that is off by more than a tenth, and show nothing. The cause of the 1.71 was not traced.
+
+A later measurement had phases of 2 s. `store-paused` gave 0.94, 1.06 and 0.96 during the pause, and 0.93, 1.03 and 0.99 after it, with controls of 1.03, 0.99 and 1.04.
+`store-wiped --count 4000` gave 0.93 while the store was dead and 0.91 during its repair, with a control of 0.92. That is one run: the limit on the whole batch's time cut two others short.
