@@ -19,3 +19,5 @@ machines, since 3,375 fenced mounts that return at one instant are what a smalle
 
 That moved the overflow to the stores, and its site caches turned out not to have started. The fifth run asks whether patience with proxies mends the first, and how 5,000 mounts launch behind
 caches that run. The five-minute cut is then repeated with caches and 750 mounts, since the crowd's return is known.
+
+It did not: the six store machines' links were simply full. So the run goes on with 24 of them, and nine caches.
