@@ -134,6 +134,8 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 - [The whole farm](the-whole-farm.md)
 - [A job launch](job-launch.md)
 - [The crowd](the-crowd.md)
+- [10,000 mounts on many machines](many-machines.md)
+- [Past runs at scale](past-runs-at-scale.md)
 - [Hot data](hot-data.md)
 
 ### Security

@@ -42,4 +42,4 @@ The new order also [keeps waiting reads from holding turns](bug-security-reader-
 
 **The second fix** The leader cannot tell a save's lookups from a launch's, but the client can. Calls now have [priorities](the-crowd.md), and the transport lets reads in
 only as processors fall idle, whatever they are about. The marked test moved to `internal/wire/transport/background_test.go`, where that line is. Saves no longer wait behind a launch's reads,
-but [they are still slower](../docs/scale.md#a-crowd-on-one-machine) than the target allows, and far slower if the metas' cores are full.
+but [they are still slower](past-runs-at-scale.md#a-crowd-on-one-machine) than the target allows, and far slower if the metas' cores are full.

@@ -626,7 +626,7 @@ the tick itself, missed an idle member that was held up 99% of the time.
 `TestASmallWriteToSlowStoresIsNotStartedAfreshAgainAndAgain`. The first form of that lost three sessions in 10,000 starts:
 an attempt that won between two lines of the loop ended the write with an error. The winner is now looked for once, after
 any error. No test can place a goroutine there; the farm found it.
-**Still open.** If the stores themselves are too few and small for such a start, closes [still pass 5 s](../docs/scale.md#on-553-small-machines).
+**Still open.** If the stores themselves are too few and small for such a start, closes [still pass 5 s](past-runs-at-scale.md#on-553-small-machines).
 
 ## A great deletion held back all other space
 

@@ -51,7 +51,7 @@ We read the following from the code and the counts of calls, and changed all thr
 
 ## Four runs
 
-All had [the same kinds of machine](../docs/scale.md#a-job-on-4000-mounts). The first two shared one set and the last two another, on which an idle save took 25 to 30 ms and not 15.
+All had [the same kinds of machine](past-runs-at-scale.md#a-job-on-4000-mounts). The first two shared one set and the last two another, on which an idle save took 25 to 30 ms and not 15.
 Times are in seconds. The saves are those of 20 other mounts, in the launch's first 25 s.
 
 | Code | First task: median, slowest | Second task | p99 save: usual, meanwhile | Busiest meta, store | Republish, 400 paused | Readings over 5 s |

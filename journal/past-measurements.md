@@ -144,7 +144,7 @@ The saves of whole frames lost about 1 ms, and patches lost nothing. [Forwarding
 about that much, for a ping and a second hop, and on loopback it has nothing to gain. On eighteen noisier machines of 4 cores, the ratio of the p99 saves at `66a034b`
 and `d6cd3c2` ran from 0.46 to 1.97, with a median of 0.99. An earlier set of seven pairs, in which the newer code always ran first, had a median of 1.36.
 
-[scale.md](../docs/scale.md#a-job-on-4000-mounts) has the same task on 4,000 mounts at once, and [the journal](job-launch.md) has what we changed.
+[A past run](past-runs-at-scale.md#a-job-on-4000-mounts) has the same task on 4,000 mounts at once, and [the journal](job-launch.md) has what we changed.
 
 ## Against CephFS and the baseline
 

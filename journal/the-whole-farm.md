@@ -1,6 +1,6 @@
 # The whole farm
 
-Figures and machines are in [docs/scale.md](../docs/scale.md). This is how they came about. The tables of the first two
+Figures and machines are in [past-runs-at-scale.md](past-runs-at-scale.md). This is how they came about. The tables of the first two
 rounds are in that file at commit a982c7f.
 
 ## A load for thousands of processes
@@ -119,7 +119,7 @@ So most of the doubling is the machines'. The tail may have grown with other cha
 
 ## The third round
 
-**553 small machines.** We asked for 128 and then for more. The run [did not pass](../docs/scale.md#on-553-small-machines),
+**553 small machines.** We asked for 128 and then for more. The run [did not pass](past-runs-at-scale.md#on-553-small-machines),
 it seems for two reasons. Some machines lacked links to others. And a launch took 11.6 s, while the three one-core stores
 that held its assets were at 100%. We blamed the hedges: a client that finds its store slow asks the other two as well.
 
