@@ -3,8 +3,6 @@ package transport
 import (
 	"math"
 	"time"
-
-	"github.com/realmfs/realmfs/internal/wire"
 )
 
 const (
@@ -15,8 +13,6 @@ const (
 	maxHalvings  = 6
 	// slowWriteHalvings are undone by each slow write. So the price settles where about one MiB in five is slow.
 	slowWriteHalvings = 0.125
-	// leastReadByteWork stands for what the kernel does for a byte after the reply has been handed to it.
-	leastReadByteWork = time.Nanosecond
 )
 
 // writePrice makes written data cheap while a store's disk keeps up, so that pacing holds back a stream only
@@ -55,17 +51,5 @@ func (b *bill) Writing(bytes int) (done func(written bool)) {
 		if budget.price.queued -= bytes; written { // A refusal is quick on any disk.
 			budget.price.written(bytes, time.Since(began))
 		}
-	}
-}
-
-// discountRead follows the sending of a reply with file data, which has been charged in full. If the call took
-// less time than that, it pays only for its time. So a slow disk, a full link or a busy server keeps the full price.
-func (b *bill) discountRead(bytes int, began time.Time) {
-	if bytes == 0 {
-		return
-	}
-	charged, least := time.Duration(bytes)*bulkByteWork, time.Duration(bytes)*leastReadByteWork
-	if price := max(time.Since(began), least); price < charged {
-		_, _ = b.add(wire.Cost{Work: price - charged}) // Only memory can be refused.
 	}
 }

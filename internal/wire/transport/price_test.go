@@ -48,25 +48,3 @@ func TestAStreamIsPacedOnlyWhileTheDiskIsBehind(t *testing.T) {
 		}
 	})
 }
-
-func TestReadsPayForTheTimeThatTheyTake(t *testing.T) {
-	for took, want := range map[time.Duration]float64{time.Millisecond / 10: 238, 2 * time.Millisecond: 125, 8 * time.Millisecond: 60} {
-		synctest.Test(t, func(t *testing.T) {
-			const mebibytes = 2000
-			var b budget
-			saver, node, began := b.open(render(1), machine(0)), b.open(render(1), machine(1)), time.Now()
-			h, reply := header{method: wire.Read.ID, lane: wire.Bulk}, wire.Reply{Bulk: make([]byte, 1<<20)}
-			for range mebibytes {
-				_ = saver.pace(t.Context(), header{method: wire.Commit.ID})
-				_ = node.pace(t.Context(), h)
-				bill, called := node.admit(h, stay), time.Now()
-				time.Sleep(took)
-				bill.discountRead(len(bill.chargeReply(reply).Bulk), called)
-				bill.release()
-			}
-			if speed := mebibytes / time.Since(began).Seconds(); speed < 0.9*want || speed > 1.1*want {
-				t.Errorf("reads that take %v got %.0f MiB/s; want about %.0f", took, speed, want)
-			}
-		})
-	}
-}

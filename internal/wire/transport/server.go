@@ -215,12 +215,10 @@ func (s *server) receiveCall(c *caller, h header, bill *bill) error {
 		bill.release()
 		return err
 	}
-	began := time.Now()
 	answer := func(reply wire.Reply) {
 		// A caller that has given up pays too. No variable may keep a reply that was not paid for.
 		reply = bill.chargeReply(reply)
 		c.reply(ctx, h, reply)
-		bill.discountRead(len(reply.Bulk), began)
 		c.finish(h.call)
 		wire.ReturnBuffer(bulk)
 		recycle(reply)
