@@ -86,6 +86,33 @@ These runs were on six stores with one disk, on a machine whose load was between
 
 The target of 2 has therefore not been confirmed on a quiet machine since this change.
 
+## Many mounts on one address
+
+With [30 busy mounts on one address](bug-paced-calls-starve.md) (seed 216747436), reads and writes still wait, which breaks T5. The cause is pacing, and not busy cores.
+Scratch counters showed a paced store sending about 50 MB/s,
+with up to 28 connections asleep in `pace`. These are single runs of 40 s with faults, on five reserved cores. The modest mount is the one with an address of its own.
+
+| Design | Longest read, write (s) | Idle, or waiting for the disk | The modest mount's p90 `close` (ms) |
+|---|--:|--:|--:|
+| As it is, twice | 31.5, 16.7 and 21.7, 21.9 | 25%, 17% | 28, 40 |
+| No pacing | 5.0, 5.4 | 1% | 523 |
+| A read pays only for the time that it takes, down to 1 ns a byte (4f221b50, reverted) | 29.9, 17.9 | 17% | 69 |
+
+Only the run without pacing passed, and it did so at the modest mount's cost. On a quiet machine with 32 cores, the first and the last design took turns for three runs of 13 s without faults. All six failed.
+
+| | As it is | With the discount |
+|---|---|---|
+| Longest read (s) | 14.0, 11.7, 11.4 | 14.0, 12.2, 14.2 |
+| Calls over 5 s | 120, 64, 60 | 102, 80, 68 |
+| Honest p99 beside the flood of reads, over that before | 1.55, 1.36, 1.16 | 1.80, 1.10, 1.17 |
+
+The roofline is the budget. An address gets 62 MB/s at a store, so each of 30 mounts gets 2. Three copies of a 24 MB frame on four stores then take 9 s, in any order of serving.
+
+We had expected the discount to triple that rate on idle cores. The likely reason why it did not is from reading, and was not measured: a read is charged only with its reply. So all waiting connections wake together
+when the debt is paid, and start all of their reads at once. Those are slow, pay in full, and leave a new debt. A write is charged beforehand, and waits for one such round for each MiB,
+which fits the longest waits being on the mounts that save frames. The next thing to try is to charge a read for its length before the connection's next frame is read, together with the discount.
+Until then, give busy machines addresses of their own.
+
 ## What is left
 
 - A stream with no pauses is still paced. A hostile client that pauses gets a burst every two seconds, as an honest one does, and no flood of the benchmark does that.

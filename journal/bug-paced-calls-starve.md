@@ -1,6 +1,6 @@
 # Mounts that share an address and use up its budget wait minutes for a `stat`
 
-**State** Fixed, in two steps. The last paragraph has the second.
+**State** Fixed for lookups and `stat`, in two steps. The last paragraph has the second.
 
 **Seen** With TLS, 30 busy mounts on one address, and short faults of metas and stores, 9,139 calls took 20 to 124 s. Nearly all read one small tree.
 A mount with an address of its own waited 1.8 s at most. No call failed, and no answer was wrong. It is run 15 in [an earlier check](campaigns.md#the-check-of-fd6abf4-to-6bbb8da). The same run of 34e1abb had 8,138 such calls, of up to 111 s.
@@ -34,5 +34,5 @@ A fairer order has nothing to gain: each connection has one frame waiting for th
 
 **The second fix** The budget is there to protect other clients' saves, and [priorities](the-crowd.md) now do that for reads. So a small `Lookup`, `Stat` or renewal that an address cannot afford
 no longer waits for the bucket. It goes in the background, and only its bytes are charged (`account.readsInSpareTime`). If 16 calls are waiting there, the server has no time to spare,
-and the address is paced as before. Listings, file data and changes are paced as before too. The marked test passes as it was written. The run with 30 mounts on one address has not been repeated.
+and the address is paced as before. Listings, file data and changes are paced as before too. The marked test passes as it was written. With 30 mounts on one address, [file data still waits](budgets.md#many-mounts-on-one-address).
 Beside the new flood of lookups, honest saves had a p99 of 49 ms, against 42 and 40 without it, in one run of 2 s on six cores.
