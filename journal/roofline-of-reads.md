@@ -60,6 +60,30 @@ Ours asks twice for each step of a path, and [we know no exact way below that](o
 | `--kernel-cache` keeps a file's attributes from its lookup: warm tasks | 169, 137, 136, 150 | 167, 164, 123, 130 | Within the noise, and a recall could miss an inode that is just being made. |
 | No OPEN, FLUSH or RELEASE, as on a second connection for snapshots: warm pinned tasks | about 37 | 21, 38, on shared cores | Inconclusive. It could spare 260 waits, or 9 ms, and needs a second mount that every task's namespace can reach. |
 
+### On a quiet machine
+
+`tries/paired` on 32 cores, with six stores. Each variant has its own mount of one cluster, and they take turns. Semicolons separate three rounds. Times are in ms.
+
+| | Every run | Median | Over MooseFS |
+|---|---|--:|--:|
+| A first task on MooseFS | 524, 470; 464, 455; 474, 449 | 467 | |
+| Pinned, before | 218, 175, 188; 163, 145, 124; 130, 133, 124 | 145 | 0.31 |
+| **Pinned, with the early listing** | 160, 138, 127; 115, 107, 113; 102, 110, 116 | 115 | 0.25 |
+| A second task, likewise | 42, 31, 39; 33, 23, 25; 28, 33, 28 | 31 | 0.09 |
+| A second task on MooseFS | 363, 402; 319, 381; 339, 312 | 351 | |
+| Warm tasks with `--kernel-cache` | 113, 145; 114, 98; 128, 124 | 119 | 0.34 |
+| and attributes from lookups | 114, 100; 93, 130; 121, 118 | 116 | 0.33 |
+| 120 MiB cold on MooseFS | 544, 575, 598; 206, 190, 373; 199, 246, 202 | 246 | |
+| With leases, before | 366, 242, 216; 127, 125, 122; 127, 116, 112 | 127 | 0.52 |
+| **Buffers faulted in by one call** | 402, 262, 255; 112, 121, 115; 110, 116, 112 | 116 | 0.47 |
+| and four processors | 275, 258, 296; 93, 105, 97; 106, 95, 89 | 105 | 0.43 |
+
+**Neither aim is safely met.** By rounds, the first task takes 0.28, 0.25 and 0.24 of MooseFS's time, where the aim is 0.25. The stream takes 0.46, 0.56 and 0.55, where the aim is 0.5, and its gain here lies within the spread.
+Four processors save a stream about 17 ms, once, since a busy mount gets more of them after a quarter of a second anyway.
+
+An earlier run gave each variant a cluster of its own (`tries/run`), on a slower host, and ran out of time. There the first task took 308, 228 and 179 ms before, and 168 to 222 after, beside 542 to 729 on MooseFS: a ratio of 0.31.
+On a VM's defaults, neither longer polls nor the spared round trip showed any gain in it.
+
 ## `ls -l` of 200,000 files
 
 `ls -l DIR` of coreutils 9.1 makes three calls by path for each file: `statx`, and `getxattr` for a label and for an ACL. Each walks two steps, so a live file costs 15 requests.
