@@ -85,3 +85,8 @@ An inode still costs 12 µs. So the state is limited to 40 MiB, with 1 KiB for a
 | The runbook, with two packages and a line in fstab | A pinned task that ran a program from the mount went on, there and back. |
 
 A user's own mount, made by fusermount3, has not been remounted. A SIGTERM in the few milliseconds between the exec and the new program's handler acts as a kill.
+
+## A killed command
+
+The check killed `realmfs mirror` between two messages of a diff (seed 268783543). The mount keeps such a result for a minute, and a remount waited for that, so it gave up after its 20 s.
+A command that has been silent for 10 s now holds up no remount. One that was only stopped then fails, as it would have after the minute. The cause was found by reading, and its test uses the desk alone.

@@ -202,7 +202,7 @@ func (f *fileSystem) whileFrozen(state *State, do func(*State) error) error {
 		return errCallsUnderWay
 	}
 	defer thaw()
-	if !f.desk.IsEmpty() || f.kept != nil && !f.kept.TakeBack() {
+	if !f.desk.IsIdle() || f.kept != nil && !f.kept.TakeBack() {
 		return errCallsUnderWay
 	}
 	frozen, err := f.client.Freeze(f.files.all())

@@ -74,6 +74,7 @@ type folder struct {
 
 	// Desk.mu guards these. A folder whose work is under way has no expiry.
 	expiry   *time.Timer
+	answered time.Time // When its latest message was.
 	source   *Source
 	result   []byte
 	reserved uint64 // By its diff. That covers the result too.
@@ -119,7 +120,7 @@ func (d *Desk) work(key folderKey, in message, out *message, dir Reviewer) (err 
 		d.drop(key)
 		return err
 	}
-	f.source, f.result = source, result.Bytes()
+	f.source, f.result, f.answered = source, result.Bytes(), time.Now()
 	f.expiry = time.AfterFunc(folderLife, func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
@@ -197,6 +198,7 @@ func (d *Desk) read(key folderKey, in message, out *message) error {
 	default:
 		out.Chunk = f.result[in.Offset:min(in.Offset+chunkSize, len(f.result))]
 		if out.More = in.Offset+chunkSize < len(f.result); out.More {
+			f.answered = time.Now()
 			f.expiry.Reset(folderLife)
 		} else {
 			d.drop(key)

@@ -44,9 +44,17 @@ func Remount(dir string) (Remounted, error) {
 	}
 }
 
-// IsEmpty reports whether no command is between two of its messages.
-func (d *Desk) IsEmpty() bool {
+// abandonedAfter is how long a command may be silent between two of its messages before a remount takes it for killed.
+const abandonedAfter = 10 * time.Second
+
+// IsIdle reports whether no living command is between two of its messages.
+func (d *Desk) IsIdle() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return len(d.folders) == 0
+	for _, f := range d.folders {
+		if f.expiry == nil || time.Since(f.answered) < abandonedAfter {
+			return false
+		}
+	}
+	return true
 }
