@@ -106,3 +106,25 @@ In run 4, 5,000 mounts were 70 ms away. Their caches had refused a directory tha
 
 The three farms at home passed the checker. The distant one had no wrong answer, but **did not pass**. Its 338 readings of a whole tree each took over the checker's 5 s, at that distance.
 One save waited 12.5 s, some 20 s after the return. The returning mounts' overdue heartbeats had dialled connections of their own, and a meta had reached its limit of open files, which is the likely cause.
+
+The same faults were then repeated **with two caches**, 375 mounts at each site, and machines of mostly 2 cores. All 250 that were left came back, two saves failed, and the caches served new files afterwards.
+The rested savers' p99 was 156 ms at first, 161 as 125 mounts vanished, 143 during the cut and 470 at the return. No answer was wrong. The checker counted 25 waits of over 5 s at the site, all last readings of trees,
+and 40 on the small client machines at home.
+
+In the launch behind nine caches (run 5), 34 calls to a cache failed, nearly all by timing out. Of the 0.15 GB that they fetched, most was for the checker's last readings, since the job has only 4 MB.
+
+## Power cuts and partitions
+
+This ran on `a0771eef`, for five minutes. There were three metas of 4 cores, 20 stores on five machines of 2, and three client machines of 8. Each of those had a mount with leases and one without,
+under `realmfs torture load --locks --wide --scenarios --tasks`. The judge had the record of the faults, and a skew of 50 ms where 21 were measured.
+
+Eight power cuts dropped all unsynced writes: of a meta twice, a store machine twice, a client machine, all metas, all stores, and everything. Four partitions cut off a meta, a meta one way,
+a client machine for 40 s, and one machine of each kind together.
+
+**No answer was wrong, and nothing confirmed was lost,** in 97,710 calls by writers, 2,400 snapshots and 1,018 rollbacks. The cluster came back by itself, and `fsck` found nothing.
+
+**The run did not pass,** because 24 operations on whole trees took longer than the judge allows. It was not repeated.
+
+- 22 were readings on mounts without leases. The 19 that were complete had 90 to 1,047 entries, at 22 to 65 ms each. The median of the other such readings was 51 ms, so these were large and not stalled.
+  The metas were up to 95% busy. Three ended with an error that the judge allows.
+- Two were removals of a tree, of 11.9 and 5.6 s where the median is 0.8. Both were just after the client machine's 40 s, and **are not explained**.
