@@ -182,6 +182,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 
 ### Records of runs and reviews
 
+- [The release's figures](release-figures.md)
 - [One yardstick for realmfs and its peers](comparing-with-peers.md)
 - [Past measurements](past-measurements.md)
 - [Campaigns of faults](campaigns.md)
