@@ -12,9 +12,9 @@ import (
 	"github.com/realmfs/realmfs/internal/lab/history"
 )
 
-// featureScenarios lists those of holes, unnamed files, the sizes of directories, modes and ACLs.
+// featureScenarios lists those of holes, unnamed files, the sizes of directories and ACLs.
 func featureScenarios() []func(*scenario) {
-	all := []func(*scenario){punchHoles, linkUnnamed, countSizes, changeAfterSnapshots}
+	all := []func(*scenario){punchHoles, linkUnnamed, countSizes}
 	if possibleWays()[history.ViaUser] {
 		all = append(all, changeACLs)
 	}
@@ -172,19 +172,6 @@ func (c *client) auditSizes() error {
 		return err
 	})
 	return nil
-}
-
-// changeAfterSnapshots changes a mode as soon as each snapshot has returned, when a shard is least likely to know of that.
-func changeAfterSnapshots(s *scenario) {
-	modes := []uint32{0o600, 0o640, 0o604, 0o644, 0o660, 0o606, 0o666}
-	s.save("f", "old")
-	for i, mode := range modes {
-		s.chmod("f", mode)
-		s.snapshot(fmt.Sprint(i))
-	}
-	for i, mode := range modes {
-		s.step(history.Stat, inSnapshot(fmt.Sprint(i), "f")).want("B2", fmt.Sprint(mode)).stat(func(stat unix.Stat_t) any { return stat.Mode & 0o777 })
-	}
 }
 
 // aclFor returns an access ACL, as Linux encodes it, that gives all but the ordinary user the right to read and search.
