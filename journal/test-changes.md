@@ -1119,6 +1119,9 @@ Somebody who wrote none of these changes read each against its diff.
 | `TestGetcwdSeesAnotherMountsMove`, a marked test that is gone | Its successor asks for less: the new path only after a `stat`. What is left counts against S7 as a limit. |
 | The upgrade round remounts | Stricter. The second for which calls may be held is the command's own figure. The judge's limit is 5 s. |
 | The mount's last marked tests | The three that are gone could fail no run. **Their successors ask for less:** a wrong first offset passes, and reads into mappings are tested only where the mount can see them, so not before Linux 6.11. That loss is silent, and counts against B1 and B14. The test of a library's pages was about speed. |
+| A full cluster after a kill, and a loop in a lost shard | Yes. It only adds. |
+| A write that may be an append gets EINTR | Yes. It still demands a refusal, and the same bytes. |
+| A remount beside a large write, which has no entry | Stricter for its purpose: the write now stalls half way, and the old test passed with the bug. |
 
 ## The upgrade round remounts
 
