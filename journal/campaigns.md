@@ -616,3 +616,75 @@ That loss, a descriptor that lags, a size that never was and the four rules for 
 `slow-links` and `one-crew` bring no rule of their own.
 
 ## The check of the release with du and mirrors
+
+Somebody who wrote none of the product's code made it. Every seed was drawn at random, and every run is here: 29 runs of `torture` with 1,049 faults, of which 5 failed.
+Each played its rounds once, on six cores of a busy machine with one disk. From seed 898147941 on, the whole test suite ran beside them, and other work shared those cores at times.
+
+| Commit | Seed | Options | Rounds | Leases | Faults | Snapshots | Violations |
+|---|--:|---|---|---|--:|--:|---|
+| ed12dbfc | 949788231 | tls operator harsh wide scenarios tasks crowds | storm, leaders, fences | No | 45 | 178 | None |
+| d2720945 | 534005669 | | flood | Yes | 1 | 1728 | None |
+| d2720945 | 123960437 | features light | leaders, storm | Yes | 33 | 112 | The check's own bug: its new load crashed |
+| d2720945 | 825705567 | tls operator harsh wide scenarios tasks crowds disk-cache | storm, leaders, wake, blackout | Yes | 40 | 301 | Y2: two readings of a tree took 10 s |
+| d2720945 | 92741783 | | hung-store | No | 1 | 196 | None |
+| d2720945 | 528958293 | features light | leaders, storm | Yes | 39 | 94 | None |
+| d2720945 | 389157075 | | full-newcomers | Yes | 1 | 249 | None |
+| d2720945 | 970034640 | tasks (stopped clocks) | leaders, wake, storm | No | 39 | 197 | None |
+| d2720945 | 961159357 | features light | leaders, storm, blackout, wake, full, hard-case, fences | No | 60 | 188 | None |
+| e6751f6a | 773850860 | | flood | No | 1 | 621 | None |
+| e6751f6a | 926174466 | erasure | hung-store | Yes | 1 | 295 | None |
+| 7d0d5490 | 47023868 | | full-newcomers | No | 1 | 115 | None |
+| 7d0d5490 | 950451871 | kernel-cache scenarios tasks features | leaders, storm, wake | Yes | 43 | 300 | None |
+| 7d0d5490 | 878226406 | tls operator features light erasure | rolling, backups, forced-recovery, clients | Yes | 35 | 166 | The check's own mistake: the recovery expired the backup, as documented |
+| 42f365af | 306945241 | wide scenarios tasks harsh | flapping, clients | Yes | 12 | 351 | None |
+| 42f365af | 963935871 | site wide | leaders, storm, wake | Yes | 44 | 270 | Y2: at 70 ms, reading or removing a tree took up to 21 s |
+| 55d5ad7f | 64972857 | wide scenarios features | storm, blackout, hard-case, leaders | No | 40 | 191 | None |
+| 55d5ad7f | 550009085 | scenarios tasks harsh | remount-kills, remount-kills | Yes | 90 | 242 | None |
+| e4c50349 | 335227483 | light scenarios tasks features tls operator erasure | remount, remount-faults | Yes | 87 | 94 | None |
+| e4c50349 | 847899765 | wide harsh scenarios | remount-faults, storm, remount-faults | No | 89 | 187 | None |
+| e4c50349 | 115779363 | tls light scenarios features tasks | remount-kills, backups, clients | No | 88 | 107 | None |
+| e4c50349 | 649138822 | metas 6 scenarios features | one-crew, forced-recovery, crew-outage | Yes | 5 | 214 | None |
+| 09d630d6 | 418816823 | kernel-cache light scenarios tasks features | remount-kills, remount-faults | Yes | 101 | 66 | None |
+| 55d5ad7f | 37788802 | light scenarios features old-release | upgrade | No | 36 | 84 | None |
+| 09d630d6 | 26400320 | light scenarios features erasure | full, flood, full, blackout | Yes | 4 | 356 | None |
+| 91e50caa | 669200034 | wide scenarios tasks | leaders, leaders, wake | No | 54 | 242 | None |
+| 91e50caa | 588359673 | tls operator harsh metas 4 light scenarios | drain, meta-drain, grey, new-shard, early-mount | No | 45 | 111 | None |
+| 91e50caa | 898147941 | tls operator harsh wide scenarios crowds | sick, rolling | No | 11 | 250 | O3 Y1 Y2: readings of trees took up to 22 s, and renames and `..` up to 7 s |
+| 91e50caa | 635517613 | light scenarios features | long-outage, flapping | Yes | 3 | 220 | None |
+
+In 825705567 and 898147941 nothing stalled. The cores were full, and the median call took 30 to 100 ms. Renames between directories also queue for one lock in the kernel.
+One more run never began, since its program had not been built.
+
+### Thirty mounts on one address
+
+The load that [broke T5](bug-paced-calls-starve.md) was repeated on 7d0d5490 with an outside recorder: TLS, leases, 200 s and 32 faults (seed 216747436). No call failed, and no answer was wrong.
+But 8 calls took over 5 s before any fault, and 13 over 20 s: a write 27 s, and a read 36 s. The longest `stat` took 2.4 s. A first try (99719636) founded no cluster, since that recorder made no file `FOUND`.
+
+### Outside suites, and an old kernel
+
+| What | Commit | Result |
+|---|---|---|
+| pjdfstest, fsx and fsstress, also beside snapshots and kills: without leases, with them, and with `--kernel-cache` | d2720945 | Each time 8,798 of 8,798 passed, with no error in 55,800 operations of fsx and 3,840 of fsstress. |
+| On Linux 6.1, the tests of moved directories | e6751f6a | Passed |
+| On Linux 6.1, those of appends, mappings, the page cache and `remount` | e4c50349 | Passed. The fix of reads into mappings needs Linux 6.11. |
+
+### Planted bugs
+
+All 134 applied, built and were run: 38 of `torture`, and 96 of tests. 129 were caught by their own rule or test at the first try.
+
+| Missed at first | Why | Then |
+|---|---|---|
+| `coding-piece-and-copy-have-one-name`, `granted-once-the-caller-gives-up` | Their tests do not meet the bug in every run. | Caught in 5 of 5 and 4 of 5 more runs |
+| `new-owner-is-not-shown`, twice | In one `wake` round, no answer about an owner was judged. | Caught with `rolling` |
+| `purge-overlooks-a-hold` | It showed as an ENOENT that no fault explains, which its header did not name. | Caught with that header |
+| `p1-snapshot-takes-effect-late`, twice | Both runs failed, but only for a deleted snapshot that was still listed. Clients pass on the newest position that they have seen (R3), which probably hides a late shard. | Caught once with one cluster, and not with eight times the delay |
+
+So the check of B2 can fail, but it is not sharp. A scenario that changes a mode straight after each snapshot (3947016f) did not catch that bug at all, and was taken out again.
+
+### Has a promise weakened?
+
+Against 5a6ff27, no row of docs/promises.md has gone, and V1 is stronger. O4, O15, O19, V6, V7, T6 and Y6 changed as planned, each with its line in the changelog.
+
+- **A3 is weaker too, which was not planned:** a backup now keeps old versions, as a snapshot does. That is the change to Y6 and V6 seen from the design, and without a backup nothing differs. It is sound, and the changelog names it.
+- **Two limits are new,** and each comes only with its option: old answers after a pause under `--kernel-cache`, and a stripe that a forced recovery forgets.
+- **Four open bugs became limits:** `..` after a move, appends, reads into mappings, and a restart beside a dead meta. The first three are narrower. All still count against their promises, and a read into a mapping can still be lost in silence.
