@@ -105,6 +105,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 ### Fast reads
 
 - [Pinned tasks](pinned-tasks.md)
+- [The roofline of reads](roofline-of-reads.md)
 - [Hidden snapshots for tasks](hidden-snapshots.md)
 - [Answering from the cache](cached-requests.md)
 - [The round trips of a path, without leases](paths-without-leases.md)
@@ -133,6 +134,8 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 - [The whole farm](the-whole-farm.md)
 - [A job launch](job-launch.md)
 - [The crowd](the-crowd.md)
+- [10,000 mounts on many machines](many-machines.md)
+- [Past runs at scale](past-runs-at-scale.md)
 - [Hot data](hot-data.md)
 
 ### Security
