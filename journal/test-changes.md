@@ -1120,9 +1120,10 @@ Somebody who wrote none of these changes read each against its diff.
 | `TestGetcwdSeesAnotherMountsMove`, a marked test that is gone | Its successor asks for less: the new path only after a `stat`. What is left counts against S7 as a limit. |
 | The upgrade round remounts | Stricter. The second for which calls may be held is the command's own figure. The judge's limit is 5 s. |
 | The mount's last marked tests | The three that are gone could fail no run. **Their successors ask for less:** a wrong first offset passes, and reads into mappings are tested only where the mount can see them, so not before Linux 6.11. That loss is silent, and counts against B1 and B14. The test of a library's pages was about speed. |
-| A full cluster after a kill, and a loop in a lost shard | Yes. It only adds. |
+| ENOSPC and elections after a kill, and a loop in a lost shard | Yes. It only adds. |
 | A write that may be an append gets EINTR | Yes. It still demands a refusal, and the same bytes. |
-| A remount beside a large write, which has no entry | Stricter for its purpose: the write now stalls half way, and the old test passed with the bug. |
+| A remount beside a large write | Stricter for its purpose. Remounts beside busy writers are left to `torture`. |
+| `TestAReaderInALargeFarmPollsOnlyWhenItHasAFileOpen`, which has no entry | It waits longer before it counts, and now expects one late report. It is about cost, and has no fault. |
 
 ## The upgrade round remounts
 
@@ -1138,3 +1139,7 @@ names no node. That is stricter: nothing is excused, the first try must succeed,
 ## A write that may be an append gets EINTR
 
 Three cases of `TestWritesInAContainer` expected ESTALE for it, and now expect EINTR, since [the product's answer has changed](bug-mount-append-goes-to-wrong-place.md). What they ask of the file's bytes is as it was.
+
+## A remount beside a large write
+
+A case of `TestRemount` remounted twice beside a busy writer, and passed even when the mount ended writes by force. Its write now stalls half way, and the remount must wait with nothing committed.
