@@ -617,8 +617,9 @@ That loss, a descriptor that lags, a size that never was and the four rules for 
 
 ## The check of the release with du and mirrors
 
-Somebody who wrote none of the product's code made it. Every seed was drawn at random, and every run is here: 29 runs of `torture` with 1,049 faults, of which 5 failed.
+Somebody who wrote none of the product's code made it. Every seed was drawn at random, and every run is here: 47 runs of `torture` with 1,812 faults, of which 9 failed.
 Each played its rounds once, on six cores of a busy machine with one disk. From seed 898147941 on, the whole test suite ran beside them, and other work shared those cores at times.
+The release has the Go code of 6043d391, which is that of a0771eef with one fix of `remount`. [scale.md](../docs/scale.md) has a run on separate machines, which broke the time limits too.
 
 | Commit | Seed | Options | Rounds | Leases | Faults | Snapshots | Violations |
 |---|--:|---|---|---|--:|--:|---|
@@ -651,8 +652,33 @@ Each played its rounds once, on six cores of a busy machine with one disk. From 
 | 91e50caa | 588359673 | tls operator harsh metas 4 light scenarios | drain, meta-drain, grey, new-shard, early-mount | No | 45 | 111 | None |
 | 91e50caa | 898147941 | tls operator harsh wide scenarios crowds | sick, rolling | No | 11 | 250 | O3 Y1 Y2: readings of trees took up to 22 s, and renames and `..` up to 7 s |
 | 91e50caa | 635517613 | light scenarios features | long-outage, flapping | Yes | 3 | 220 | None |
+| 91e50caa | 503313385 | light scenarios tasks | hung-reads, bad-sector, slow-links | No | 3 | 189 | None |
+| 91e50caa | 83737545 | light scenarios tasks features disk-cache | long-storm, stuck-drain, hard-case | Yes | 43 | 180 | None |
+| 91e50caa | 690669292 | wide (stopped clocks) | leaders, leaders, storm | No | 64 | 223 | None |
+| 91e50caa | 10388507 | tls operator harsh wide scenarios crowds | clients, wake | No | 14 | 155 | Y2: readings of trees took up to 9 s |
+| 91e50caa | 33487134 | wide scenarios | clients | No | 10 | 160 | None |
+| 905a51e5 | 147011616 | light scenarios tasks crowds | storm, blackout, leaders | Yes | 33 | 83 | None |
+| 905a51e5 | 624457579 | wide crowds | storm, full | Yes | 12 | 183 | None |
+| a0771eef | 391594428 | light scenarios tasks features | leaders, blackout, wake, hard-case, fences | No | 45 | 114 | None |
+| a0771eef | 965016661 | tls operator harsh wide scenarios crowds disk-cache | storm, blackout, leaders, hard-case | Yes | 41 | 294 | None |
+| a0771eef | 748727132 | tls operator harsh wide scenarios crowds erasure | storm, blackout, drain | No | 24 | 124 | None |
+| a0771eef | 268783543 | light scenarios tasks features tls | leaders, remount, remount-faults, remount-kills, fences | Yes | 63 | 254 | O19 O33: a remount was refused with no fault |
+| a0771eef | 48835829 | light scenarios tasks features tls operator metas 6 | forced-recovery, crew-outage, rolling, backups | No | 28 | 73 | None |
+| a0771eef | 70939634 | light scenarios tasks features | remount | Yes | 8 | 61 | O19 O33: the same |
+| a0771eef | 977681693 | wide scenarios tasks | clients, full, flapping | Yes | 14 | 354 | None |
+| a0771eef | 179545841 | light scenarios tasks features | clients, remount, remount-kills, full | No | 114 | 231 | None |
+| a0771eef | 359907315 | light scenarios tasks features erasure tls operator harsh metas 4 | meta-drain, grey, new-shard, early-mount, backups | Yes | 49 | 110 | None |
+| 6043d391 | 268783543 again | light scenarios tasks features tls | leaders, remount, remount-faults, remount-kills, fences | Yes | 172 | 214 | M1 O18 O33 S18 T5: a mirror took its destination for changed |
+| 6043d391 | 70939634 again | light scenarios tasks features | remount | Yes | 26 | 50 | None |
 
 In 825705567 and 898147941 nothing stalled. The cores were full, and the median call took 30 to 100 ms. Renames between directories also queue for one lock in the kernel.
+In 268783543 the old program served on, and no call failed. By reading, a mirror that is killed between a diff and its fetch leaves the result in the mount for a minute, and a remount waited for that.
+c6689570 ends that wait after 10 s. Both seeds were then played again, and no remount was refused without a fault.
+
+**One of those two found something else, which is open.** A mirror sent two snapshots, and refused the third because "the destination has files or changes that did not come from the source". Nobody else had written there.
+Its mount was remounted just as it finished the second copy, a few seconds after two faults of leaders. A guess is that a file's mark as open or unfinished differed between that copy and the live tree.
+The scenario ended there, so it did not read the copies, or try the mirror again.
+
 One more run never began, since its program had not been built.
 
 ### Thirty mounts on one address
@@ -665,6 +691,7 @@ But 8 calls took over 5 s before any fault, and 13 over 20 s: a write 27 s, and 
 | What | Commit | Result |
 |---|---|---|
 | pjdfstest, fsx and fsstress, also beside snapshots and kills: without leases, with them, and with `--kernel-cache` | d2720945 | Each time 8,798 of 8,798 passed, with no error in 55,800 operations of fsx and 3,840 of fsstress. |
+| The same, without leases and with them | a0771eef | The same |
 | On Linux 6.1, the tests of moved directories | e6751f6a | Passed |
 | On Linux 6.1, those of appends, mappings, the page cache and `remount` | e4c50349 | Passed. The fix of reads into mappings needs Linux 6.11. |
 
