@@ -617,7 +617,7 @@ That loss, a descriptor that lags, a size that never was and the four rules for 
 
 ## The check of the release with du and mirrors
 
-Somebody who wrote none of the product's code made it. Every seed was drawn at random, and every run is here: 47 runs of `torture` with 1,812 faults, of which 9 failed.
+Somebody who wrote none of the product's code made it. Every seed was drawn at random, and every run until this was written is here: 49 runs of `torture` with 1,910 faults, of which 9 failed.
 Each played its rounds once, on six cores of a busy machine with one disk. From seed 898147941 on, the whole test suite ran beside them, and other work shared those cores at times.
 The release has the Go code of 6043d391, which is that of a0771eef with one fix of `remount`. [scale.md](../docs/scale.md) has a run on separate machines, which broke the time limits too.
 
@@ -670,6 +670,8 @@ The release has the Go code of 6043d391, which is that of a0771eef with one fix 
 | a0771eef | 359907315 | light scenarios tasks features erasure tls operator harsh metas 4 | meta-drain, grey, new-shard, early-mount, backups | Yes | 49 | 110 | None |
 | 6043d391 | 268783543 again | light scenarios tasks features tls | leaders, remount, remount-faults, remount-kills, fences | Yes | 172 | 214 | M1 O18 O33 S18 T5: a mirror took its destination for changed |
 | 6043d391 | 70939634 again | light scenarios tasks features | remount | Yes | 26 | 50 | None |
+| 6043d391 | 729674511 | light scenarios tasks features | remount, storm, blackout | No | 56 | 67 | None |
+| 6043d391 | 627750460 | kernel-cache scenarios tasks features | leaders, storm, wake | Yes | 42 | 300 | None |
 
 In 825705567 and 898147941 nothing stalled. The cores were full, and the median call took 30 to 100 ms. Renames between directories also queue for one lock in the kernel.
 In 268783543 the old program served on, and no call failed. By reading, a mirror that is killed between a diff and its fetch leaves the result in the mount for a minute, and a remount waited for that.
@@ -677,7 +679,7 @@ c6689570 ends that wait after 10 s. Both seeds were then played again, and no re
 
 **One of those two found something else, which is open.** A mirror sent two snapshots, and refused the third because "the destination has files or changes that did not come from the source". Nobody else had written there.
 Its mount was remounted just as it finished the second copy, a few seconds after two faults of leaders. A guess is that a file's mark as open or unfinished differed between that copy and the live tree.
-The scenario ended there, so it did not read the copies, or try the mirror again.
+The scenario ended there, so it did not read the copies, or try the mirror again. 465 runs of a mirror beside remounts alone did not show it.
 
 One more run never began, since its program had not been built.
 
