@@ -717,3 +717,8 @@ Against 5a6ff27, no row of docs/promises.md has gone, and V1 is stronger. O4, O1
 - **A3 is weaker too, which was not planned:** a backup now keeps old versions, as a snapshot does. That is the change to Y6 and V6 seen from the design, and without a backup nothing differs. It is sound, and the changelog names it.
 - **Two limits are new,** and each comes only with its option: old answers after a pause under `--kernel-cache`, and a stripe that a forced recovery forgets.
 - **Four open bugs became limits:** `..` after a move, appends, reads into mappings, and a restart beside a dead meta. The first three are narrower. All still count against their promises, and a read into a mapping can still be lost in silence.
+
+### Fresh seeds
+
+The 21 simulations ran 10,960 fresh seeds, and none failed: 560 to 600 each, but 280 for coded backups, coded recoveries, store changes, absences and nearly full stores.
+They followed the code from d2720945 to 6043d391, and about half ran on the last. The aim was 2,000 each, which takes about 40 core-hours.
