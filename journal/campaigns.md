@@ -619,7 +619,7 @@ That loss, a descriptor that lags, a size that never was and the four rules for 
 
 Somebody who wrote none of the product's code made it. Every seed was drawn at random, and every run until this was written is here: 49 runs of `torture` with 1,910 faults, of which 9 failed.
 Each played its rounds once, on six cores of a busy machine with one disk. From seed 898147941 on, the whole test suite ran beside them, and other work shared those cores at times.
-The release has the Go code of 6043d391, which is that of a0771eef with one fix of `remount`. [scale.md](../docs/scale.md) has a run on separate machines, which broke the time limits too.
+But for one line, the release has the Go code of 6043d391, which is that of a0771eef with one fix of `remount`. [scale.md](../docs/scale.md) has a run on separate machines, which broke the time limits too.
 
 | Commit | Seed | Options | Rounds | Leases | Faults | Snapshots | Violations |
 |---|--:|---|---|---|--:|--:|---|
@@ -722,3 +722,6 @@ Against 5a6ff27, no row of docs/promises.md has gone, and V1 is stronger. O4, O1
 
 The 21 simulations ran 10,960 fresh seeds, and none failed: 560 to 600 each, but 280 for coded backups, coded recoveries, store changes, absences and nearly full stores.
 They followed the code from d2720945 to 6043d391, and about half ran on the last. The aim was 2,000 each, which takes about 40 core-hours.
+
+Thirteen more runs of `torture` followed on 6043d391. One failed: in 81049833, without leases, readings of trees took 5 to 9 s (Y2).
+After them, the archived log got a newer format of pebble's tables. The writers of the old one share a pool of channels, which now and then crashed a test that ran two simulated clocks.

@@ -75,3 +75,8 @@ So the gain is in the bytes written, which fall to a sixth. The p99s do not diff
 A second reader found three faults, each with a test. An index that had fallen back to an older state lost a patch, whose replay needed a punched base, so the index and a file now count the punches.
 Sizes from `st_blocks` hid the garbage on a file system that compresses. And a record that a damaged index had forgotten was destroyed, so the live records must now add up to the segment's footprint.
 The simulated disk has no holes, so only the engine's tests and `realmfs torture` reach this code, on ext4 and tmpfs.
+
+## Many files
+
+One run of `scripts/measure-many-files` on a quiet machine. From 1 to 30 million files, the p99 save went from 21, 26 and 36 ms to 21, 19 and 20, and the p99 cold lookup from 2.9 to 6.5 ms.
+So lookups miss the aim of 1.5 times. The run was out of time before 100 million.

@@ -124,7 +124,9 @@ func (a *Archive) Add(group realm.Shard, after, afterTerm, last uint64, scan fun
 		return err
 	}
 	out = vfs.NewSyncingFile(out, vfs.SyncingFileOptions{BytesPerSync: syncEvery})
-	table := sstable.NewWriter(objstorageprovider.NewFileWritable(out), sstable.WriterOptions{BlockSize: 64 << 10})
+	// The writers of older formats share a pool of channels, which two simulated clocks in one process cannot do.
+	options := sstable.WriterOptions{BlockSize: 64 << 10, TableFormat: sstable.TableFormatPebblev5}
+	table := sstable.NewWriter(objstorageprovider.NewFileWritable(out), options)
 	next := after
 	var key, value []byte
 	var failure error
