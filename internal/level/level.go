@@ -20,9 +20,11 @@ const (
 	One Level = 1
 	// Two is the first that is stored.
 	Two Level = 2
+	// Three is the first that a running cluster is raised to.
+	Three Level = 3
 
 	// newest is the level of this release.
-	newest = Two
+	newest = Three
 
 	// Lowest and Highest bound the levels at which this program serves. It replays the log of a
 	// level before Two, and raises that before it serves. Later levels are raised by an operator.
