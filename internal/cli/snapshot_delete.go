@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/snapshot/glob"
 )
 
 // snapshotFilter picks among a directory's own snapshots.
@@ -53,9 +53,9 @@ With --json, one name gives an object, and anything else a list.`,
 				err = errors.Join(err, printDeleted(cmd, deleted, *asJSON, len(names) == 1, dryRun))
 			}
 			if err != nil && len(names) == 1 {
-				return fmt.Errorf("cannot delete snapshot %q of %s: %w", names[0], dir, err)
+				return fmt.Errorf("cannot delete snapshot %q of %s: %w", names[0], printable(dir), err)
 			} else if err != nil {
-				return fmt.Errorf("cannot delete the snapshots of %s: %w", dir, err)
+				return fmt.Errorf("cannot delete the snapshots of %s: %w", printable(dir), err)
 			}
 			return nil
 		},
@@ -70,9 +70,8 @@ With --json, one name gives an object, and anything else a list.`,
 
 // check refuses an empty value, since a script's unset variable must not widen the choice.
 func (f snapshotFilter) check(cmd *cobra.Command, hasNames bool) error {
-	_, badPattern := path.Match(f.pattern, "")
 	switch {
-	case badPattern != nil || cmd.Flags().Changed("match") && f.pattern == "":
+	case glob.Check(f.pattern) != nil || cmd.Flags().Changed("match") && f.pattern == "":
 		return fmt.Errorf("--match: %q is not a pattern", f.pattern)
 	case cmd.Flags().Changed("older-than") && f.olderThan <= 0:
 		return errors.New("--older-than must be more than 0")
@@ -93,9 +92,8 @@ func (f snapshotFilter) pick(cmd *cobra.Command, dir string, names []string) (pi
 		return pickNamed(listed, names)
 	}
 	for _, s := range listed {
-		matches, _ := path.Match(cmp.Or(f.pattern, "*"), s.Name) // The pattern has been checked.
 		switch {
-		case isInherited(s), !matches, f.olderThan > 0 && time.Since(s.Created) <= f.olderThan:
+		case isInherited(s), !glob.Match(cmp.Or(f.pattern, "*"), s.Name), f.olderThan > 0 && time.Since(s.Created) <= f.olderThan:
 		case s.Held:
 			cmd.PrintErrf("Keeping %s, which is held by %s.\n", printable(s.Name), userName(s.HeldBy))
 		default:

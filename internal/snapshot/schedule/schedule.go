@@ -13,13 +13,13 @@ package schedule
 import (
 	"errors"
 	"fmt"
-	"path"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/snapshot/glob"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -53,39 +53,17 @@ func Check(s *pb.Schedule) error {
 		return fmt.Errorf("a pattern may have %d bytes", MaxPattern)
 	}
 	for _, part := range parts(s) {
-		if _, err := path.Match(fromShell(part), ""); err != nil || namedClass.MatchString(part) || realm.CheckName([]byte(part)) != 0 {
+		if glob.Check(part) != nil || realm.CheckName([]byte(part)) != 0 {
 			return fmt.Errorf("%q is not a pattern for a directory's name", part)
 		}
 	}
 	return nil
 }
 
-// namedClass matches [[:digit:]] and the like, which path.Match would take for a list of letters.
-var namedClass = regexp.MustCompile(`\[[:.=].*[:.=]\].*\]`)
-
 // Matches reports whether one part of a pattern picks a name. As in a shell, a
 // wildcard does not match a leading dot.
 func Matches(part, name string) bool {
-	match, _ := path.Match(fromShell(part), name) // Check has refused a bad pattern.
-	return match && (name[0] != '.' || part[0] == '.')
-}
-
-// fromShell rewrites the shell's [!...] as [^...], which is how path.Match negates.
-func fromShell(part string) string {
-	pattern, inClass := []byte(part), false
-	for i := 0; i < len(pattern); i++ {
-		switch c := pattern[i]; {
-		case c == '\\':
-			i++
-		case c == '[' && !inClass:
-			if inClass = true; strings.HasPrefix(part[i:], "[!") {
-				pattern[i+1] = '^'
-			}
-		case c == ']':
-			inClass = false
-		}
-	}
-	return string(pattern)
+	return glob.Match(part, name) && (name[0] != '.' || part[0] == '.')
 }
 
 func parts(s *pb.Schedule) []string {

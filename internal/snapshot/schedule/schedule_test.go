@@ -43,7 +43,7 @@ func TestBadSchedulesAreRefused(t *testing.T) {
 		func(s *pb.Schedule) { s.Pattern = []byte("*/[") },
 		func(s *pb.Schedule) { s.Pattern = []byte("*/../x") },
 		func(s *pb.Schedule) { s.Pattern = []byte("*//x") },
-		func(s *pb.Schedule) { s.Pattern = []byte("sq[[:digit:]]") },
+		func(s *pb.Schedule) { s.Pattern = []byte("sq[[:number:]]") },
 	} {
 		s := &pb.Schedule{EveryNanoseconds: int64(time.Minute), Last: 1, Pattern: []byte("*/sq*")}
 		if spoil(s); (Check(s) == nil) != (i == 0) {
