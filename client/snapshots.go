@@ -29,6 +29,9 @@ type Snapshot struct {
 	HeldBy    uint32 // by this user's wish, and perhaps by that of later ones.
 	Scheduled bool   // A schedule took it.
 	Origin    uint64 `json:",omitzero"` // See SnapshotOptions.
+	// If a rollback took it first, these are the inode that it rolled back, and the sequence of
+	// the snapshot to which. They are 0 for a rollback from before format level 3.
+	RolledBack, RolledBackTo uint64 `json:",omitzero"`
 }
 
 func describe(snapshot *pb.Snapshot, from uint64) Snapshot {
@@ -39,7 +42,7 @@ func describe(snapshot *pb.Snapshot, from uint64) Snapshot {
 	return Snapshot{
 		Name: name, Sequence: snapshot.GetSequence(), Dir: snapshot.GetDir(), Created: time.Unix(0, snapshot.GetCreated()), UID: snapshot.GetUid(),
 		Held: snapshot.GetHold() != nil, HeldBy: snapshot.GetHold().GetUid(), Scheduled: snapshot.GetSchedule() != 0,
-		Origin: snapshot.GetOrigin(),
+		Origin: snapshot.GetOrigin(), RolledBack: snapshot.GetRolledBack(), RolledBackTo: snapshot.GetRolledBackTo(),
 	}
 }
 
@@ -184,6 +187,11 @@ func (c *Client) Snapshots(ctx context.Context, dir Node) ([]Snapshot, error) {
 // follow. It may return fewer than the limit.
 func (c *Client) SnapshotsAfter(ctx context.Context, dir Node, after uint64, limit int) (page []Snapshot, more bool, err error) {
 	return c.askSnapshots(ctx, dir, &pb.SnapshotsRequest{After: after, Limit: uint32(limit)})
+}
+
+// OwnSnapshotsAfter is SnapshotsAfter for those that were taken of the directory itself.
+func (c *Client) OwnSnapshotsAfter(ctx context.Context, dir Node, after uint64, limit int) (page []Snapshot, more bool, err error) {
+	return c.askSnapshots(ctx, dir, &pb.SnapshotsRequest{Own: true, After: after, Limit: uint32(limit)})
 }
 
 // SnapshotBySequence returns a snapshot if it holds a live directory, and otherwise gives ENOENT.

@@ -43,6 +43,15 @@ func (c *Client) GetXattr(ctx context.Context, node Node, name string, fresh Fre
 // there first. A snapshot does not hold the ancestors of its own directory, so for those
 // it gives what they have now. Ancestors that the credential hides count as having none.
 func (c *Client) InheritedXattr(ctx context.Context, dir Node, snapshot Snapshot, name string) ([]byte, error) {
+	return c.nearestXattr(ctx, dir, snapshot, name, true)
+}
+
+// KeptXattr is InheritedXattr for only what the snapshot itself keeps.
+func (c *Client) KeptXattr(ctx context.Context, dir Node, snapshot Snapshot, name string) ([]byte, error) {
+	return c.nearestXattr(ctx, dir, snapshot, name, false)
+}
+
+func (c *Client) nearestXattr(ctx context.Context, dir Node, snapshot Snapshot, name string, orLive bool) ([]byte, error) {
 	var dirs []Node // The nearest is first.
 	var err error
 	live := dir.Ino
@@ -50,7 +59,7 @@ func (c *Client) InheritedXattr(ctx context.Context, dir Node, snapshot Snapshot
 		live = snapshot.Dir
 		err = c.climb(ctx, Node{Snapshot: snapshot.Sequence, Ino: dir.Ino}, live, func(a Attr) { dirs = append(dirs, a.Node) })
 	}
-	if err == nil {
+	if err == nil && orLive {
 		err = c.climb(ctx, Node{Ino: live}, 0, func(a Attr) {
 			if a.Node.Ino != snapshot.Dir {
 				dirs = append(dirs, a.Node)

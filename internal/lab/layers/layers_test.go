@@ -45,7 +45,7 @@ var mayImport = map[string][]string{
 	"internal/store":                 {"internal/process/machine", "internal/process/cache", "internal/process/durable"},
 	"internal/meta/backup":           {"internal/meta/replica", "internal/process/durable"},
 
-	"internal/snapshot/frames":  {"client", "internal/snapshot/compare"},
+	"internal/snapshot/frames":  {"client", "internal/snapshot/compare", "internal/snapshot/glob"},
 	"internal/snapshot/compare": nil,
 	"internal/snapshot/copier":  nil,
 	"internal/snapshot/send":    {"client", "internal/mount/control", "internal/snapshot/copier"},

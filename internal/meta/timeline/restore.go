@@ -132,6 +132,9 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 		if undo.Sequence = 0; u.level() < level.One {
 			undo.Sequence = u.next() + 1
 		}
+		if u.level() >= level.Three {
+			undo.RolledBack, undo.RolledBackTo = job.Occupant, job.Snapshot.Sequence
+		}
 	}
 	u.takeNumber(request.Asker)
 	u.totals.Frozen = u.next()

@@ -1005,21 +1005,25 @@ func (x *Place) GetName() []byte {
 }
 
 type Snapshot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Dir           uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
-	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Created       int64                  `protobuf:"varint,4,opt,name=created,proto3" json:"created,omitempty"`
-	Uid           uint32                 `protobuf:"varint,5,opt,name=uid,proto3" json:"uid,omitempty"`
-	Hold          *Hold                  `protobuf:"bytes,50,opt,name=hold,proto3" json:"hold,omitempty"`                                       // While it is set, the snapshot cannot be deleted.
-	Schedule      uint64                 `protobuf:"varint,51,opt,name=schedule,proto3" json:"schedule,omitempty"`                              // The one that took it, and may let it expire, or 0.
-	Shards        []uint32               `protobuf:"varint,140,rep,packed,name=shards,proto3" json:"shards,omitempty"`                          // Those that may hold a part of it. A recovery needs to know.
-	LaterHolds    []*Hold                `protobuf:"bytes,270,rep,name=later_holds,json=laterHolds,proto3" json:"later_holds,omitempty"`        // Of other users. The first takes the place of a hold that is released.
-	Rescue        bool                   `protobuf:"varint,147,opt,name=rescue,proto3" json:"rescue,omitempty"`                                 // A recovery has moved saves out of the live tree and into it, so no recovery deletes it.
-	RescueOf      uint64                 `protobuf:"varint,330,opt,name=rescue_of,json=rescueOf,proto3" json:"rescue_of,omitempty"`             // The number of the rollback that the recovery then repeated.
-	RemainsSince  uint64                 `protobuf:"varint,331,opt,name=remains_since,json=remainsSince,proto3" json:"remains_since,omitempty"` // The era in which a recovery last found a part of this rescue lost.
-	Origin        uint64                 `protobuf:"fixed64,220,opt,name=origin,proto3" json:"origin,omitempty"`                                // Names the snapshot of which it is a copy, or is 0. Only clients read it.
-	Hidden        *Hidden                `protobuf:"bytes,320,opt,name=hidden,proto3" json:"hidden,omitempty"`                                  // Set if it is a pin, which no .snap shows.
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Sequence     uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Dir          uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
+	Name         []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Created      int64                  `protobuf:"varint,4,opt,name=created,proto3" json:"created,omitempty"`
+	Uid          uint32                 `protobuf:"varint,5,opt,name=uid,proto3" json:"uid,omitempty"`
+	Hold         *Hold                  `protobuf:"bytes,50,opt,name=hold,proto3" json:"hold,omitempty"`                                       // While it is set, the snapshot cannot be deleted.
+	Schedule     uint64                 `protobuf:"varint,51,opt,name=schedule,proto3" json:"schedule,omitempty"`                              // The one that took it, and may let it expire, or 0.
+	Shards       []uint32               `protobuf:"varint,140,rep,packed,name=shards,proto3" json:"shards,omitempty"`                          // Those that may hold a part of it. A recovery needs to know.
+	LaterHolds   []*Hold                `protobuf:"bytes,270,rep,name=later_holds,json=laterHolds,proto3" json:"later_holds,omitempty"`        // Of other users. The first takes the place of a hold that is released.
+	Rescue       bool                   `protobuf:"varint,147,opt,name=rescue,proto3" json:"rescue,omitempty"`                                 // A recovery has moved saves out of the live tree and into it, so no recovery deletes it.
+	RescueOf     uint64                 `protobuf:"varint,330,opt,name=rescue_of,json=rescueOf,proto3" json:"rescue_of,omitempty"`             // The number of the rollback that the recovery then repeated.
+	RemainsSince uint64                 `protobuf:"varint,331,opt,name=remains_since,json=remainsSince,proto3" json:"remains_since,omitempty"` // The era in which a recovery last found a part of this rescue lost.
+	Origin       uint64                 `protobuf:"fixed64,220,opt,name=origin,proto3" json:"origin,omitempty"`                                // Names the snapshot of which it is a copy, or is 0. Only clients read it.
+	Hidden       *Hidden                `protobuf:"bytes,320,opt,name=hidden,proto3" json:"hidden,omitempty"`                                  // Set if it is a pin, which no .snap shows.
+	// From level 3 on, of the snapshot that a rollback took first: the inode that was to be
+	// rolled back, and the sequence of the snapshot that it was to go back to. Only clients read them.
+	RolledBack    uint64 `protobuf:"varint,480,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	RolledBackTo  uint64 `protobuf:"varint,481,opt,name=rolled_back_to,json=rolledBackTo,proto3" json:"rolled_back_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1150,6 +1154,20 @@ func (x *Snapshot) GetHidden() *Hidden {
 		return x.Hidden
 	}
 	return nil
+}
+
+func (x *Snapshot) GetRolledBack() uint64 {
+	if x != nil {
+		return x.RolledBack
+	}
+	return 0
+}
+
+func (x *Snapshot) GetRolledBackTo() uint64 {
+	if x != nil {
+		return x.RolledBackTo
+	}
+	return 0
 }
 
 type Hidden struct {
@@ -3004,7 +3022,7 @@ const file_types_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\"-\n" +
 	"\x05Place\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\xa1\x03\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\xea\x03\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
@@ -3020,7 +3038,10 @@ const file_types_proto_rawDesc = "" +
 	"\trescue_of\x18\xca\x02 \x01(\x04R\brescueOf\x12$\n" +
 	"\rremains_since\x18\xcb\x02 \x01(\x04R\fremainsSince\x12\x17\n" +
 	"\x06origin\x18\xdc\x01 \x01(\x06R\x06origin\x12(\n" +
-	"\x06hidden\x18\xc0\x02 \x01(\v2\x0f.realmfs.HiddenR\x06hidden\"X\n" +
+	"\x06hidden\x18\xc0\x02 \x01(\v2\x0f.realmfs.HiddenR\x06hidden\x12 \n" +
+	"\vrolled_back\x18\xe0\x03 \x01(\x04R\n" +
+	"rolledBack\x12%\n" +
+	"\x0erolled_back_to\x18\xe1\x03 \x01(\x04R\frolledBackTo\"X\n" +
 	"\x06Hidden\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\tR\n" +
