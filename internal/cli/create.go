@@ -121,7 +121,7 @@ func (c *creation) run(cmd *cobra.Command) (snapshotReport, error) {
 		snapshot, err := c.takeWhenComplete(cmd)
 		return reportSnapshot(c.dir, snapshot), err
 	case c.timeout > 0 || c.review.anyGiven():
-		return snapshotReport{}, errors.New("--timeout, --range, --since, --mixed and --ignore go with --when-complete")
+		return snapshotReport{}, errors.New("--timeout, --range, --since, --mixed, --ignore and --trust go with --when-complete")
 	}
 	snapshot, err := c.take()
 	if err != nil {
@@ -209,11 +209,12 @@ func (c *creation) look() (*frames.Report, error) {
 		return nil, err
 	}
 	// No frame is read until all are there, since that costs far more than a listing.
-	glance := c.options
-	glance.NamesOnly = true
+	// Only the check of the snapshot reads them through.
+	glance, closer := c.options, c.options
+	glance.NamesOnly, closer.EndsOnly = true, true
 	report, err := control.Survey(c.dir, client.Snapshot{}, glance)
 	if err == nil && report.Ready {
-		report, err = control.Survey(c.dir, client.Snapshot{}, c.options)
+		report, err = control.Survey(c.dir, client.Snapshot{}, closer)
 	}
 	switch {
 	case errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE):

@@ -25,6 +25,7 @@ type reviewFlags struct {
 	since  *string
 	mixed  bool
 	ignore frames.Patterns
+	trust  frames.Patterns
 }
 
 // addTo puts a prefix before the help of each flag.
@@ -38,20 +39,25 @@ func (f *reviewFlags) addTo(flags *pflag.FlagSet, prefix string) {
 		return nil
 	})
 	flags.BoolVar(&f.mixed, "mixed", false, prefix+"accept a sequence of which only some frames have been written again")
-	flags.Func("ignore", prefix+"leave out what matches this `PATTERN`; may be repeated", func(text string) error {
+	flags.Func("ignore", prefix+"leave out what matches this `PATTERN`; may be repeated", addPatternsTo(&f.ignore))
+	flags.Func("trust", prefix+"take closed files that match this `PATTERN` for whole, if their format cannot be checked; may be repeated", addPatternsTo(&f.trust))
+}
+
+func addPatternsTo(all *frames.Patterns) func(string) error {
+	return func(text string) error {
 		patterns, err := frames.ParsePatterns(text)
-		f.ignore = append(f.ignore, patterns...)
+		*all = append(*all, patterns...)
 		return err
-	})
+	}
 }
 
 func (f *reviewFlags) anyGiven() bool {
-	return f.wanted != nil || f.since != nil || f.mixed || f.ignore != nil
+	return f.wanted != nil || f.since != nil || f.mixed || f.ignore != nil || f.trust != nil
 }
 
 // options looks for --since among the snapshots of a directory, and otherwise reads it as a time.
 func (f *reviewFlags) options(dir string) (frames.Options, error) {
-	options := frames.Options{Range: f.wanted, Mixed: f.mixed, Ignore: f.ignore}
+	options := frames.Options{Range: f.wanted, Mixed: f.mixed, Ignore: f.ignore, Trust: f.trust}
 	if f.since == nil {
 		return options, nil
 	}

@@ -28,8 +28,11 @@ const (
 var errUnknownRange = errors.New("the frame range is unknown: give it with --range, or declare it with 'realmfs snapshot range' before taking a snapshot")
 
 func cannotCheck(report *frames.Report) error {
-	return fmt.Errorf("not all of it can be checked (%s); --ignore PATTERN or 'realmfs snapshot ignore' leaves it out",
-		printable(cmp.Or(report.Obstacle(), report.Unchecked[0])))
+	advice := "--ignore PATTERN or 'realmfs snapshot ignore' leaves it out"
+	if report.MayTrust() {
+		advice = "--trust PATTERN accepts it without a check, and " + advice
+	}
+	return fmt.Errorf("not all of it can be checked (%s); %s", printable(cmp.Or(report.Obstacle(), report.Unchecked[0])), advice)
 }
 
 func newSnapshotFrames(asJSON *bool) *cobra.Command {
@@ -51,11 +54,12 @@ A sequence is mixed if it was complete, and only some of its frames have since b
 written again. Give --mixed if that was on purpose. A second take that has not begun
 leaves no trace, so give --since to be sure of getting the new one.
 
-Each EXR, PNG, JPEG, DPX, Cineon and TIFF picture is checked to be whole. No pixels are
-decoded. Caches such as .vdb and .bgeo.sc must be there and closed. Logs, movies, scenes,
-UDIM textures, and hidden and temporary files are no frames. A sequence of any other format
-cannot be checked, nor can a symbolic link that leads out of PATH. Leave those out with
---ignore or 'realmfs snapshot ignore'.
+Each EXR, PNG, JPEG, DPX, Cineon, TIFF and OpenVDB file is checked to be whole, and is
+read to its end. No pixels are decoded. Any other picture or cache cannot be checked:
+--trust accepts it once it is closed. Numbered files that may be a pass with gaps, such as
+UDIM tiles, are not safe, nor is a symbolic link to something that was not checked. Leave
+those out with --ignore or 'realmfs snapshot ignore'. All that is no frame, such as a log,
+a movie or a still, is listed as left out.
 
 A file counts as open from when it is created or first written until it is closed, on
 any machine. Word of the last close takes a moment, so one that has just been finished
@@ -182,6 +186,9 @@ func printFrames(out io.Writer, report *frames.Report) error {
 	}
 	for _, path := range report.OtherOpen {
 		say("%s was being written too, but is no frame.", printable(path))
+	}
+	for _, line := range report.LeftOut {
+		say("Left out: %s.", printable(line))
 	}
 	for _, note := range report.Notes {
 		say("Note: %s.", printable(note))

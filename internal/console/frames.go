@@ -72,15 +72,30 @@ func (t snapshotTree) dir(p string) (client.Node, error) {
 	return attr.Node, err
 }
 
-func (t snapshotTree) Earlier() (earlier []frames.Snapshot, _ error) {
-	all, err := t.snapshot.Snapshots(t.ctx, t.snapshot.dir)
-	for _, s := range all {
-		if then := t.snapshot; s.Sequence < then.Sequence {
-			then.Snapshot = s
-			earlier = append(earlier, frames.Snapshot{Tree: newSnapshotTree(t.ctx, then), Name: s.Name, Sequence: s.Sequence})
+func (t snapshotTree) Earlier(dir string, ino uint64) (earlier []frames.Snapshot, err error) {
+	then, list := t.snapshot, t.snapshot.SnapshotsAfter
+	if dir != "." {
+		then.dir, list = client.Node{Ino: ino}, t.snapshot.OwnSnapshotsAfter
+	}
+	for after, more := uint64(0), true; more; {
+		var page []client.Snapshot
+		if page, more, err = list(t.ctx, then.dir, after, 0); dir != "." && (errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.ENOENT)) {
+			return nil, nil // It has been removed since, which a directory with snapshots cannot be.
+		} else if err != nil {
+			return nil, err
+		}
+		for _, s := range page {
+			if then.Snapshot, after = s, s.Sequence; s.Sequence < t.snapshot.Sequence {
+				earlier = append(earlier, frames.Snapshot{Tree: newSnapshotTree(t.ctx, then), Snapshot: s})
+			}
 		}
 	}
-	return earlier, err
+	return earlier, nil
+}
+
+func (t snapshotTree) KeptRange() (string, error) {
+	value, err := t.snapshot.KeptXattr(t.ctx, t.snapshot.dir, t.snapshot.Snapshot, frames.RangeAttribute)
+	return string(value), err
 }
 
 func (t snapshotTree) Attribute(dir, name string) (string, error) {

@@ -179,8 +179,15 @@ func (r controlled) QuotasBelow(after uint64) ([]client.Quota, bool, error) {
 	}
 }
 
+func (r controlled) OwnSnapshots(after uint64, limit int) ([]client.Snapshot, bool, error) {
+	if _, err := r.dir(fuse.X_OK); err != nil {
+		return nil, false, err
+	}
+	return r.client.OwnSnapshotsAfter(r.ctx, r.node.ID, after, limit)
+}
+
 // FrameRule gives no other attributes than those of frames, since it asks for no right to read the ancestors.
-func (r controlled) FrameRule(attribute string, sequence uint64) (declared []byte, err error) {
+func (r controlled) FrameRule(attribute string, sequence uint64, kept bool) (declared []byte, err error) {
 	if attribute != frames.RangeAttribute && attribute != frames.IgnoreAttribute {
 		return nil, syscall.EINVAL
 	}
@@ -191,6 +198,8 @@ func (r controlled) FrameRule(attribute string, sequence uint64) (declared []byt
 	}
 	if err != nil {
 		return nil, err
+	} else if kept {
+		return r.client.KeptXattr(r.ctx, r.node.ID, snapshot, attribute)
 	}
 	return r.client.InheritedXattr(r.ctx, r.node.ID, snapshot, attribute)
 }

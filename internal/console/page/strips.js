@@ -34,8 +34,9 @@ export function findings(report, sequences) {
   ];
   return [
     ...lines("p.says-missing", [...report.not_begun.map((dir) => `${dir} has a frame range, and no frames.`), ...report.emptied, ...report.bad_stills]),
-    ...shown.map((s) => sequenceBox(s, axis, report.pictures && s.contents_checked)),
+    ...shown.map((s) => sequenceBox(s, axis, report.pictures && s.pictures)),
     ...lines("p.dim", [...remarks.filter(Boolean), ...report.unchecked, ...report.other_open.map((file) => `${file}: also being written`)]),
+    ...lines("p.dim.small", report.left_out.map((line) => `Left out: ${line}.`)),
     ...lines("p.dim.small", report.notes.map((line) => `Note: ${line}.`)),
   ];
 }

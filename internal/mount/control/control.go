@@ -109,7 +109,7 @@ type message struct {
 
 	// For sync and mirror.
 	Origin    uint64 `json:",omitzero"`
-	Exact     bool   `json:",omitzero"`
+	Exact     bool   `json:",omitzero"` // Also narrows opList to a directory's own, and opFrameRule to what a snapshot keeps.
 	Abandoned bool   `json:",omitzero"`
 	Holder    uint32 `json:",omitzero"`
 
@@ -204,7 +204,7 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 	case opGivenUp:
 		out.GivenUp, err = dir.GivenUp(name)
 	case opFrameRule:
-		out.Chunk, err = dir.FrameRule(name, in.From)
+		out.Chunk, err = dir.FrameRule(name, in.From, in.Exact)
 		out.Chunk = out.Chunk[:min(len(out.Chunk), maxRule)]
 	case opAddSchedule, opRemoveSchedule, opNextSchedule:
 		err = serveSchedules(in, &out, dir)
@@ -229,7 +229,11 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 }
 
 func serveList(in message, out *message, dir Directory) error {
-	page, more, err := dir.Snapshots(in.After, pageSize)
+	list := dir.Snapshots
+	if in.Exact {
+		list = dir.OwnSnapshots
+	}
+	page, more, err := list(in.After, pageSize)
 	out.More = more
 	for _, s := range page {
 		out.Snapshots = append(out.Snapshots, snapshot{s, []byte(s.Name)})
@@ -254,8 +258,11 @@ func CreateSnapshot(dir, name string, flush time.Duration) (client.Snapshot, err
 func Snapshots(dir string) ([]client.Snapshot, error) { return snapshotsAt(unix.AT_FDCWD, dir) }
 
 func snapshotsAt(base int, dir string) ([]client.Snapshot, error) {
-	var all []client.Snapshot
-	for in := (message{Operation: opList}); ; {
+	return listSnapshots(base, dir, message{Operation: opList})
+}
+
+func listSnapshots(base int, dir string, in message) (all []client.Snapshot, _ error) {
+	for {
 		var out message
 		if err := exchange(base, dir, in, &out); err != nil {
 			return nil, err

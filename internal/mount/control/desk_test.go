@@ -44,7 +44,7 @@ func (visitor) NextSchedule(uint64) (client.Schedule, error)         { return cl
 func (visitor) SetAbandoned(string, bool) error                      { return nil }
 func (visitor) GivenUp(string) (bool, error)                         { return false, nil }
 func (visitor) Warm(string, uint64) (uint64, error)                  { return 0, nil }
-func (visitor) FrameRule(string, uint64) ([]byte, error)             { return nil, nil }
+func (visitor) FrameRule(string, uint64, bool) ([]byte, error)       { return nil, nil }
 func (visitor) Exclusive([]uint64) ([]uint64, error)                 { return nil, nil }
 func (visitor) SetQuota(uint64, uint64) error                        { return nil }
 func (visitor) QuotasAbove(uint64) ([]client.Quota, bool, error)     { return nil, false, nil }
@@ -160,3 +160,5 @@ func (visitor) Pin(uint64, uint64, []uint64) (string, error)    { return "", sys
 func (visitor) NewView(uint64, string, Backing) (string, error) { return "", syscall.ENOSYS }
 func (visitor) AddToView(uint64, string, ViewEntry) error       { return syscall.ENOSYS }
 func (visitor) EndTask(uint64) (Verdict, error)                 { return Verdict{}, syscall.ENOSYS }
+
+func (visitor) OwnSnapshots(uint64, int) ([]client.Snapshot, bool, error) { return nil, false, nil }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -67,7 +68,7 @@ func (s Subject) Survey(snapshot client.Snapshot, options frames.Options) (*fram
 	if err := checkIdentity(live, s.Ino); err != nil {
 		return nil, err
 	}
-	tree := mountedTree{live: int(live.Fd())}
+	tree := mountedTree{live: int(live.Fd()), dir: "."}
 	if snapshot.Sequence == 0 {
 		return frames.Survey(tree, options)
 	}
@@ -87,7 +88,8 @@ func (s Subject) Survey(snapshot client.Snapshot, options frames.Options) (*fram
 // mountedTree is a frames.Tree in a mount.
 type mountedTree struct {
 	live     int    // A descriptor of the directory, since another may take its path during a long check.
-	top      string // The way from there into the snapshot.
+	dir      string // The way from there to the live directory at which the tree starts,
+	top      string // and into its snapshot.
 	sequence uint64
 }
 
@@ -100,25 +102,36 @@ func (t mountedTree) List(dir, after string) (frames.Page, error) {
 	return out.entries()
 }
 
-func (t mountedTree) Earlier() (earlier []frames.Snapshot, _ error) {
-	all, err := snapshotsAt(t.live, ".")
+func (t mountedTree) Earlier(dir string, ino uint64) (earlier []frames.Snapshot, _ error) {
+	below := dir != "."
+	all, err := listSnapshots(t.live, dir, message{dir: ino, Operation: opList, Exact: below})
+	if below && slices.ContainsFunc([]error{ErrReplaced, ErrNotMounted, syscall.ENOENT, syscall.ENOTDIR, syscall.ESTALE}, func(gone error) bool { return errors.Is(err, gone) }) {
+		return nil, nil // The directory has left this path since the snapshot, and its own snapshots have gone with it.
+	}
+	t.dir = dir
 	for _, s := range all {
-		if t.sequence == 0 || s.Sequence < t.sequence {
-			earlier = append(earlier, frames.Snapshot{Tree: t.in(s), Name: s.Name, Sequence: s.Sequence})
+		if (t.sequence == 0 || s.Sequence < t.sequence) && (!below || s.Dir == ino) {
+			earlier = append(earlier, frames.Snapshot{Tree: t.in(s), Snapshot: s})
 		}
 	}
 	return earlier, err
 }
 
 func (t mountedTree) in(s client.Snapshot) mountedTree {
-	return mountedTree{t.live, realm.SnapDir + "/" + s.Name + "/", s.Sequence}
+	return mountedTree{t.live, t.dir, t.dir + "/" + realm.SnapDir + "/" + s.Name + "/", s.Sequence}
+}
+
+func (t mountedTree) KeptRange() (string, error) { return t.rule(frames.RangeAttribute, true) }
+
+func (t mountedTree) rule(name string, kept bool) (string, error) {
+	var out message
+	err := exchange(t.live, t.dir, message{Operation: opFrameRule, Name: []byte(name), From: t.sequence, Exact: kept}, &out)
+	return string(out.Chunk), err
 }
 
 func (t mountedTree) Attribute(dir, name string) (string, error) {
 	if dir == "." {
-		var out message
-		err := exchange(t.live, dir, message{Operation: opFrameRule, Name: []byte(name), From: t.sequence}, &out)
-		return string(out.Chunk), err
+		return t.rule(name, false)
 	}
 	file, err := openAt(t.live, t.top+dir, os.O_RDONLY|syscall.O_DIRECTORY)
 	if err != nil {

@@ -50,7 +50,8 @@ type Keeper interface {
 	NextSchedule(after uint64) (client.Schedule, error) // Its ID is 0 at the end.
 	Exclusive(sequences []uint64) ([]uint64, error)
 	List(after string, limit int) (client.Page, error)
-	FrameRule(attribute string, sequence uint64) ([]byte, error)
+	OwnSnapshots(after uint64, limit int) (page []client.Snapshot, more bool, err error)
+	FrameRule(attribute string, sequence uint64, kept bool) ([]byte, error)
 	GivenUp(name string) (bool, error)
 	// Warm is client.File.Warm for a file in the directory.
 	Warm(name string, offset uint64) (bytes uint64, err error)

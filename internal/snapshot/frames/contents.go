@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/snapshot/frames/images"
 )
 
@@ -15,25 +17,57 @@ const readers = 32
 
 // contents is what reading a file has shown.
 type contents struct {
+	wasRead   bool
 	damaged   bool
 	unwritten bool         // It has a hole, which a writer leaves that sets the size first and then dies.
+	strange   bool         // It has the name of a format that can be checked, and is in none.
 	shape     images.Shape // It is zero unless the file is a whole picture.
 }
 
-// read fills in the contents of the pictures and caches that have no other fault.
+// isCheckable reports whether a check can tell that the file is whole.
+func (m *member) isCheckable() bool {
+	return images.CanCheck(m.extension) || m.extension == "vdb" && !m.strange
+}
+
+// read fills in the contents of the files that have no other fault.
 func (s *survey) read(tree Tree, files []*member) error {
+	files = slices.DeleteFunc(slices.Clone(files), func(m *member) bool { return s.NamesOnly || m.wasRead || !m.seemsFinished() })
+	return s.forEach(files, func(m *member) error {
+		err := tree.Read(m.path, m.check)
+		m.damaged, m.strange = errors.Is(err, images.ErrDamaged), errors.Is(err, images.ErrUnknownFormat)
+		if m.wasRead = err == nil || m.damaged || m.strange; m.wasRead {
+			return nil
+		}
+		return err
+	})
+}
+
+// readThrough fails unless every byte of the files can be had. The check of a format reads only
+// their ends, and the cluster need not know yet that it has lost something in between.
+func (s *survey) readThrough(files []*member) error {
+	return s.forEach(files, func(m *member) error {
+		return s.tree.Read(m.path, func(file File) error {
+			end := min(file.Size, file.FirstHole) // Only padding follows a hole.
+			part := make([]byte, min(end, realm.ObjectSize))
+			for at := int64(0); at < end; at += int64(len(part)) {
+				if _, err := file.ReadAt(part[:min(int64(len(part)), end-at)], at); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+}
+
+func (s *survey) forEach(files []*member, do func(*member) error) error {
 	var reading errgroup.Group
 	reading.SetLimit(readers)
 	for _, m := range files {
-		if s.NamesOnly || !m.seemsFinished() || m.kind != cache && !images.CanCheck(m.extension) {
-			continue
-		}
 		if err := s.GoOn(s.report.Names); err != nil {
 			return cmp.Or(reading.Wait(), err)
 		}
 		reading.Go(func() error {
-			err := tree.Read(m.path, m.check)
-			if m.damaged = errors.Is(err, images.ErrDamaged); err != nil && !m.damaged {
+			if err := do(m); err != nil {
 				return fmt.Errorf("%q: %w", m.path, err)
 			}
 			return nil
@@ -43,13 +77,15 @@ func (s *survey) read(tree Tree, files []*member) error {
 }
 
 func (m *member) check(file File) error {
-	if m.kind == cache {
-		m.unwritten = file.FirstHole < file.Size
+	if images.CanCheck(m.extension) {
+		image, err := images.Check(file, file.Size)
+		m.shape, m.unwritten = image.Shape, file.FirstHole < image.End
+		return err
+	}
+	if m.unwritten = file.FirstHole < file.Size; m.isCheckable() {
 		return images.CheckCache(file, file.Size)
 	}
-	image, err := images.Check(file, file.Size)
-	m.shape, m.unwritten = image.Shape, file.FirstHole < image.End
-	return err
+	return nil
 }
 
 // usualShape returns the shape that most of the frames have. Of equals it takes the one that gets there first.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -14,15 +13,6 @@ const (
 	maxHandle = 100
 	// manyPictures is how many that differ in a number are a sequence, however odd that number is.
 	manyPictures = 5
-)
-
-var (
-	// stillWord is in the name of a picture that stands for a whole shot.
-	stillWord = regexp.MustCompile(`(?i)(^|[^a-z])(thumb(nail)?|poster|slate|contact_?sheet)([^a-z]|$)`)
-	// textureDir matches a path in which the numbers from 1001 are UDIM tiles.
-	textureDir = regexp.MustCompile(`(?i)(^|/)(tex|textures?|sourceimages|maps)/|udim`)
-	// renderDir matches a path in which they are frames all the same, as in a pass that is called texture.
-	renderDir = regexp.MustCompile(`(?i)(^|/)(renders?|images|aovs?|passes)/`)
 )
 
 // member is a name that is no directory.
@@ -53,11 +43,23 @@ func (q sequence) within(wanted *Set) []*member {
 	return slices.DeleteFunc(slices.Clone(q.files), func(m *member) bool { return m.pending || !wanted.runs.Has(m.number) })
 }
 
-// group sorts a directory's files into sequences, and returns the rest.
-func group(dir string, files []*member, r rules) (sequences []sequence, others []*member) {
-	chooseReadings(files, r.wanted)
+// A name only suggests which files form a sequence, so that a report can say what is missing and a
+// caller can wait for it. It excuses nothing: what is left over here must still pass findDoubts.
+
+// group sorts a directory's files into sequences, and returns the rest. A lone file whose
+// number is not where programs put a frame's waits for join, which knows the whole tree.
+func group(dir string, files []*member, wanted *Set) (sequences []sequence, others []*member) {
+	inName := func(m *member) []reading { return readings(m.Name, m.fileType) }
+	return groupBy(dir, files, wanted, inName, func(alike []*member) bool {
+		return areFrames(alike, wanted) && (len(alike) > 1 || alike[0].isConventional())
+	})
+}
+
+// groupBy takes readings whose patterns start at dir.
+func groupBy(dir string, files []*member, wanted *Set, read func(*member) []reading, accept func(alike []*member) bool) (sequences []sequence, others []*member) {
+	chooseReadings(files, wanted, read)
 	slices.SortFunc(files, func(a, b *member) int {
-		return cmp.Or(cmp.Compare(a.before, b.before), cmp.Compare(a.after, b.after), cmp.Compare(a.number, b.number), cmp.Compare(a.Name, b.Name))
+		return cmp.Or(cmp.Compare(a.before, b.before), cmp.Compare(a.after, b.after), cmp.Compare(a.number, b.number), cmp.Compare(a.path, b.path))
 	})
 	var numbered [][]*member
 	for _, m := range files {
@@ -71,24 +73,24 @@ func group(dir string, files []*member, r rules) (sequences []sequence, others [
 		}
 	}
 	for _, alike := range numbered {
-		if areFrames(alike, r.wanted) && (r.ownRange || !areTiles(alike)) {
+		if accept(alike) {
 			sequences = append(sequences, byPadding(dir, alike)...)
 		} else {
 			others = append(others, alike...)
 		}
 	}
-	return sequences, slices.DeleteFunc(others, func(m *member) bool { return m.pending })
+	return sequences, others
 }
 
 // tally counts the names of a directory that fit a pattern.
 type tally struct{ files, inRange, unsigned int }
 
 // chooseReadings decides which number in each name is its frame's.
-func chooseReadings(files []*member, wanted *Set) {
+func chooseReadings(files []*member, wanted *Set, read func(*member) []reading) {
 	all, tallies := make([][]reading, len(files)), map[pattern]tally{}
 	for i, m := range files {
-		if m.kind != aside {
-			all[i] = readings(m.Name, m.fileType)
+		if m.reading = (reading{}); m.kind != aside {
+			all[i] = read(m)
 		}
 		for _, r := range all[i] {
 			t := tallies[r.pattern]
@@ -122,7 +124,7 @@ func oneIf(condition bool) int {
 	return 0
 }
 
-// areFrames tells the files of a sequence from others that share a pattern, such as thumb_256.png and thumb_512.png.
+// areFrames reports whether files that share a pattern are likely enough to be a sequence that its other frames are worth waiting for.
 func areFrames(alike []*member, wanted *Set) bool {
 	first, inRange := alike[0], 0
 	for _, m := range alike {
@@ -131,8 +133,6 @@ func areFrames(alike []*member, wanted *Set) bool {
 	switch {
 	case first.kind == picture && len(alike) >= manyPictures:
 		return true
-	case stillWord.MatchString(first.Name):
-		return false
 	case inRange > 1:
 		return true
 	case first.form == label:
@@ -145,14 +145,7 @@ func areFrames(alike []*member, wanted *Set) bool {
 	// All are outside the range. They may be a pass that has begun with its handles, or has the wrong range.
 	padded := len(first.digits) >= usualDigits && first.digits[0] == '0'
 	near := len(first.digits) >= usualDigits-1 && wanted.isNear(first.number, maxHandle)
-	return first.form >= usual && (strings.HasSuffix(first.before, ".") || padded || near)
-}
-
-// areTiles reports whether files are the UDIM tiles of a texture. Their numbers cannot tell:
-// 1001, 1002, 1011 and 1012 are also what a farm has first that renders in chunks of ten.
-func areTiles(alike []*member) bool {
-	first, last := alike[0], alike[len(alike)-1]
-	return first.kind == picture && first.number >= 1001 && last.number <= 1999 && textureDir.MatchString(first.path) && !renderDir.MatchString(first.path)
+	return first.form >= usual && (len(alike) > 1 || first.isConventional()) && (strings.HasSuffix(first.before, ".") || padded || near)
 }
 
 // byPadding splits files into those that one pattern names, since a player of a.####.exr

@@ -28,7 +28,7 @@ func TestGroupsHoldEachFileOnceWhateverItsName(t *testing.T) {
 		for _, p := range paths {
 			files = append(files, newMember(path.Dir(p), Entry{Name: path.Base(p)}, false))
 		}
-		groups, others := group(path.Dir(dir), files, rules{wanted: []*Set{nil, {runs: Ranges{{1, 2}}}}[random.IntN(2)]})
+		groups, others := group(path.Dir(dir), files, []*Set{nil, {runs: Ranges{{1, 2}}}}[random.IntN(2)])
 		for _, q := range groups {
 			others = append(others, q.files...)
 		}

@@ -4,11 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"syscall"
-
-	"github.com/realmfs/realmfs/client"
 )
 
 // history is one directory in each earlier snapshot, oldest first. Neighbours in which
@@ -18,11 +17,6 @@ type history []moment
 type moment struct {
 	snapshot Snapshot
 	*listing
-}
-
-// precedesRollback reports whether a rollback took the snapshot, so that it could be undone.
-func (m moment) precedesRollback() bool {
-	return strings.HasPrefix(strings.TrimPrefix(m.snapshot.Name, "_"), client.UndoPrefix)
 }
 
 // historyOf lists a directory in earlier snapshots. It skips those between two in which the
@@ -64,30 +58,34 @@ func (s *survey) fill(past history, dir string, r rules) (err error) {
 func (s *survey) listEarlier(snapshot Snapshot, dir string, r rules) (*listing, error) {
 	l, err := s.list(snapshot, dir, new(uint64))
 	if err != nil {
-		return &listing{}, s.excuse(snapshot, err)
+		return &listing{}, s.excuse(snapshot, dir, err)
 	}
 	l.classify(dir, r, nil)
 	return l, nil
 }
 
-// excuse returns nil for a failure that only means that an earlier snapshot gives no evidence:
-// it has just been deleted, or the caller may not read it.
-func (s *survey) excuse(snapshot Snapshot, err error) error {
+// excuse returns nil for a failure that leaves the survey able to go on: an earlier snapshot has just
+// been deleted, or the caller may not read it. Fewer rights must not give a kinder verdict.
+func (s *survey) excuse(snapshot Snapshot, dir string, err error) error {
 	switch {
 	case err == nil, errors.Is(err, syscall.ENOENT), errors.Is(err, syscall.ESTALE):
 		return nil
 	case errors.Is(err, syscall.EACCES):
-		if note := fmt.Sprintf("snapshot %q was not compared in full, since you may not read all of it", snapshot.Name); !slices.Contains(s.report.Notes, note) {
-			s.report.Notes = append(s.report.Notes, note)
+		if !s.denied[dir] {
+			s.denied[dir] = true
+			s.noteUnvouched(dir, s.Trust.match(dir), fmt.Sprintf("you may not read it in snapshot %q, so a second take or a lost pass may not show", snapshot.Name), true)
 		}
 		return nil
 	}
 	return fmt.Errorf("in the earlier snapshot %q: %w", snapshot.Name, err)
 }
 
-// changes returns the first moment of each run in which the directory is the same.
-func (h history) changes() history {
-	return slices.CompactFunc(slices.Clone(h), func(a, b moment) bool { return a.listing == b.listing })
+// at returns the directory as it was in a snapshot, or nil.
+func (h history) at(sequence uint64) *listing {
+	if i, found := slices.BinarySearchFunc(h, sequence, func(m moment, n uint64) int { return cmp.Compare(m.snapshot.Sequence, n) }); found {
+		return h[i].listing
+	}
+	return nil
 }
 
 // having returns the snapshots in which the directory has a subdirectory of that name.
@@ -103,4 +101,56 @@ func (h history) having(name string) (snapshots []Snapshot) {
 func (l *listing) hasSubdir(name string) bool {
 	_, found := slices.BinarySearchFunc(l.subdirs, name, func(e Entry, name string) int { return cmp.Compare(e.Name, name) })
 	return found
+}
+
+// withOwn adds the snapshots that were taken of a directory itself to those that hold it from above.
+// So a check knows all that one which starts further down would.
+func (s *survey) withOwn(dir string, ino uint64, above []Snapshot) ([]Snapshot, error) {
+	if s.NamesOnly {
+		return nil, nil
+	}
+	own, err := s.tree.Earlier(dir, ino)
+	if err != nil {
+		return nil, fmt.Errorf("%q: %w", dir, err)
+	}
+	for i := range own {
+		own[i].Tree, own[i].top = rooted{own[i].Tree, dir}, dir
+		s.snapshots[own[i].Sequence] = own[i]
+	}
+	all := slices.SortedFunc(slices.Values(slices.Concat(above, own)), func(a, b Snapshot) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return slices.CompactFunc(all, func(a, b Snapshot) bool { return a.Sequence == b.Sequence }), nil
+}
+
+// rooted is a snapshot of a directory below the top, by the survey's paths. A survey only lists and reads it, and asks for its rules.
+type rooted struct {
+	Tree
+	top string
+}
+
+func (r rooted) inner(p string) string {
+	if p == r.top {
+		return "."
+	}
+	return strings.TrimPrefix(p, r.top+"/")
+}
+
+func (r rooted) List(dir, after string) (Page, error) { return r.Tree.List(r.inner(dir), after) }
+
+func (r rooted) Read(p string, use func(File) error) error { return r.Tree.Read(r.inner(p), use) }
+
+func (r rooted) Attribute(dir, name string) (string, error) {
+	return r.Tree.Attribute(r.inner(dir), name)
+}
+
+// keptRange returns the range that a snapshot itself keeps for a directory, or nil.
+func (s *survey) keptRange(snapshot Snapshot, dir string) (_ *Set, err error) {
+	var text string
+	for ; text == "" && err == nil && dir != snapshot.top && dir != "."; dir = path.Dir(dir) {
+		text, err = snapshot.Attribute(dir, RangeAttribute)
+	}
+	if text == "" && err == nil {
+		text, err = snapshot.KeptRange()
+	}
+	kept, _ := ParseSet(text) // One that is malformed says nothing.
+	return kept, s.excuse(snapshot, dir, err)
 }

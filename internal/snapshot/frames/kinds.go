@@ -12,7 +12,7 @@ type kind int
 const (
 	unknown kind = iota // It may be anything, so a sequence of these is never called safe.
 	picture
-	cache // Geometry, volumes and exported scenes, which must be there and closed.
+	cache // Geometry, volumes and exported scenes.
 	aside // It is never a frame, whatever numbers it has.
 )
 
@@ -26,7 +26,7 @@ var kinds = func() map[string]kind {
 			"md5 sha1 sha256 mhl xmp stats done ok lock pid asstoc sh py mel " + // What jobs leave beside frames.
 			"mov mp4 m4v mxf mkv avi webm wav aif aiff mp3 flac edl otio rv " + // Movies, sound and cuts.
 			"nk autosave ma mb hip hipnc hiplc blend blend1 blend2 c4d max aep katana uasset umap " + // Scenes.
-			"tx tex rat ptx rstexbin mtlx cube cdl ocio zip tar tgz", // Textures, colour and archives.
+			"tx tex ptx rstexbin mtlx cube cdl ocio zip tar tgz", // Textures, colour and archives.
 	} {
 		for extension := range strings.FieldsSeq(extensions) {
 			all[extension] = k
@@ -76,6 +76,9 @@ func cutExtension(name string) (stem, extension string) {
 	return name[:dot], strings.ToLower(name[dot+1:])
 }
 
+// NeverCounts reports whether the verdict is the same whatever state a file with that name is in.
+func NeverCounts(name string) bool { return typeOf(name).kind == aside }
+
 // isRendered reports whether such a file must be finished, even if it is in no sequence.
 func (k kind) isRendered() bool { return k == picture || k == cache }
 
@@ -97,7 +100,13 @@ func finalName(name string) string {
 	if strings.HasPrefix(name, "._") { // macOS keeps a file's attributes there.
 		return ""
 	}
-	return withoutAddition(strings.TrimPrefix(name, "."))
+	if shown, hidden := strings.CutPrefix(name, "."); hidden {
+		if final := withoutAddition(shown); final != "" || !typeOf(shown).kind.isRendered() {
+			return final
+		}
+		return shown
+	}
+	return withoutAddition(name)
 }
 
 // withoutAddition returns a.1001.exr for a.1001.exr.tmp, a.1001.exr~ or a.1001.exr.4711, and "" for an ordinary name.

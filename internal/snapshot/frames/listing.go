@@ -1,6 +1,7 @@
 package frames
 
 import (
+	"cmp"
 	"fmt"
 	"path"
 	"slices"
@@ -16,7 +17,14 @@ type listing struct {
 	subdirs   []Entry // Those that are neither hidden nor ignored.
 	sequences []sequence
 	others    []*member
-	open      []string // The hidden and temporary files that are being written.
+	skipped   []skipped // Each entry that is none of those three.
+	open      []string  // The hidden and temporary files that are being written.
+}
+
+// skipped is an entry that is left out, and why.
+type skipped struct {
+	Entry
+	why string
 }
 
 // list reads all the entries of a directory.
@@ -65,13 +73,16 @@ func (l *listing) classify(dir string, r rules, held []Entry) {
 	for _, entry := range l.entries {
 		p, hidden, final := path.Join(dir, entry.Name), entry.Name[0] == '.', finalName(entry.Name)
 		switch {
-		case entry.isDir() && hidden, r.ignore.match(p):
+		case r.ignore.match(p):
+			l.skipped = append(l.skipped, skipped{entry, asIgnored})
 			continue
-		case entry.isDir():
+		case entry.isDir() && !hidden:
 			l.subdirs = append(l.subdirs, entry)
-		case final != "":
-			pending = append(pending, Entry{Name: final})
-		case !hidden:
+		case final != "" && !entry.isDir():
+			pending, l.skipped = append(pending, Entry{Name: final}), append(l.skipped, skipped{entry, asTemporary})
+		case hidden:
+			l.skipped = append(l.skipped, skipped{entry, asHidden})
+		default:
 			add(entry, false)
 		}
 		if entry.Writing && (hidden || final != "") {
@@ -81,13 +92,11 @@ func (l *listing) classify(dir string, r rules, held []Entry) {
 	for _, entry := range pending {
 		add(entry, true)
 	}
-	l.sequences, l.others = group(dir, files, r)
+	l.sequences, l.others = group(dir, files, r.wanted)
 }
 
-// sequence returns the one with a path. It has no files if the directory has no such sequence.
-func (l *listing) sequence(path string) sequence {
-	if i := slices.IndexFunc(l.sequences, func(q sequence) bool { return q.path == path }); i >= 0 {
-		return l.sequences[i]
-	}
-	return sequence{path: path}
+// has reports whether the directory has an entry of that name.
+func (l *listing) has(name string) bool {
+	_, found := slices.BinarySearchFunc(l.entries, name, func(e Entry, name string) int { return cmp.Compare(e.Name, name) })
+	return found
 }

@@ -56,7 +56,7 @@ func TestAPassOfAnyProgramIsSafeOnlyWithAllItsFrames(t *testing.T) {
 					"one open": append(pass[:3:3], pass[3]+"+"), "one empty": append(pass[:3:3], pass[3]+"!"),
 				}
 				for state, paths := range states {
-					got := summary(treeOf(frames, slices.Concat(paths, named("other.%04d.exr", first, 4))...), Options{NamesOnly: true})
+					got := summary(treeOf(frames, slices.Concat(paths, named("other.%04d.exr", first, 4))...), Options{NamesOnly: true, Trust: Patterns{"*"}})
 					if state == "complete" && got != "safe" || state != "complete" && !strings.HasPrefix(got, "unfinished") {
 						t.Errorf("%s's %s, frames %s, %s: %s", program, format, frames, state, got)
 					}
@@ -69,20 +69,34 @@ func TestAPassOfAnyProgramIsSafeOnlyWithAllItsFrames(t *testing.T) {
 func TestWhatLiesBesideAFinishedShotLeavesItSafe(t *testing.T) {
 	for _, beside := range []string{
 		"comp_h264.mp4 sh010_v003.1001-1004.mov sound.1001.wav",
-		"sh010_thumbnail.png sh011_thumbnail.png", "abc010_thumb.jpg", "thumb_256.png thumb_512.png", "poster.1001.jpg", "sh010_layout.png", "abc010_board.png",
-		"IMG_4032.jpg IMG_4033.jpg", "board_1920x1080.png studio_4k.exr studio_8k.exr", "look_v1.png look_v2.png look_v3.png",
+		"sh010_thumbnail.png", "abc010_thumb.jpg", "sh010_layout.png", "abc010_board.png", "abc_002_0005_thumbnail.jpg",
+		"IMG_4032.jpg", "board_1920x1080.png studio_4k.exr studio_8k.exr", "look_v1.png look_v2.png look_v3.png",
 		"render.1001.log render.1003.log render.log.1 render.log.2.gz logs/task_9.txt logs/task_10.txt slurm-1002.out job.o77.1001 job.o77.1002",
 		"beauty.1001.json beauty.1001.exr.md5 stats.1002.xml core.77123 sh010.0009.ma sh010.0010.ma scene.blend1 fx_bak9.hip fx_bak10.hip",
-		"textures/wood.1001.exr textures/wood.1002.exr textures/wood.1011.exr", "sourceimages/hero/skin_1001.tif", "wood.1001.tx wood.1002.tx", "skin_udim.1001.png",
+		"wood.1001.tx wood.1002.tx", ".git/objects/10/01 .git/objects/10/02 .thumbnails/poster.png",
 		"beauty.1002.462520b3.temp.exr<", "beauty.1002.exr.tmp! beauty.1003.exr.part beauty.1003.exr~ beauty.1004.exr.4711 beauty.1001.exr.tmp.99",
 		".beauty.1002.exr.Xy12Zq ._beauty.1001.exr .DS_Store .nfs000123", "beauty.1002.exr.mantra_checkpoint beauty.1002_part.exr< beauty.1002.tmp.exr<",
-		".thumbnails/1001.png .~tmp~/beauty.1001.exr", "hero.abc rock_01.obj rock_02.obj",
+		".~tmp~/beauty.1001.exr",
 	} {
 		for _, frames := range []string{"1001-1004", "8-11,1001-1004"} {
 			paths := slices.Concat(strings.Fields(beside), named("beauty.%04d.exr", 1001, 4), named("beauty.%04d.exr", 8, 4))
 			if got := summary(treeOf(frames, paths...), Options{}); got != "safe" {
 				t.Errorf("frames %s beside %s: %s", frames, beside, got)
 			}
+		}
+	}
+}
+
+func TestNoWordInANameExcusesAGap(t *testing.T) {
+	for _, beside := range []string{
+		"poster.1001.jpg", "slate_roof.1001.exr slate_roof.1002.exr", "thumb_256.png thumb_512.png", "IMG_4032.jpg IMG_4033.jpg", "depth_1.png depth_2.png",
+		"textures/wood.1001.exr textures/wood.1002.exr textures/wood.1011.exr", "sourceimages/hero/skin_1001.tif", "skin_udim.1001.png",
+		".thumbnails/1001.png", ".staging/depth/1001/depth.exr", ".depth.1001.exr", "depth1001L.png", "depth.exr1001", "depth.1001.rat",
+		"1001/depth/image.exr", "frame_1001/smoke.vdb", "1001/depth.exr.tmp", "depth_1001_20270104.png depth_1002_20270105.png",
+	} {
+		paths := slices.Concat(strings.Fields(beside), named("beauty.%04d.exr", 1001, 4))
+		if got := summary(treeOf("1001-1004", paths...), Options{Trust: Patterns{"*"}}); !strings.HasPrefix(got, "un") {
+			t.Errorf("beside %s: %s", beside, got)
 		}
 	}
 }
@@ -106,13 +120,17 @@ func TestNamesThatCouldBeMisread(t *testing.T) {
 		{"1", "a.1.exr .depth.1.exr.Xy12Zq", "unfinished | depth.#.exr: missing 1"},
 		{"1", "a.1.exr .~tmp~/depth.1.exr", "unfinished | depth.#.exr: missing 1"},
 		{"1", ".old/a.1.exr", "no_frames"},
-		{"1001-1002", "a.1001.exr a.1002.exr tex/wood.1001.exr<", "unfinished | tex/wood.1001.exr: cut short or damaged"},
+		{"1001-1002", "a.1001.exr a.1002.exr tex/wood.1001.exr<", "unfinished | tex/wood.####.exr: missing 1002; cut short or damaged 1001"},
 		{"1001-1002", "a.1001.exr a.1002.exr tex/=1001-1002 tex/a.1001.exr", "unfinished | tex/a.####.exr: missing 1002"},
 		{"1001-1002", "render/a.1001.exr render/a.1002.exr render/texture/a.1001.exr", "unfinished | render/texture/a.####.exr: missing 1002"},
 		{"1-5x2", "a.1.exr a.2.exr! a.5.exr", "unfinished | a.#.exr: missing 3"},
 		{"1-3", "a.1.exr> a.2.exr a.3.exr*", "unfinished | a.#.exr: partly never written 3; different size or channels 1"},
 		{"1", "a.1.exr hero.abc+", "unfinished | hero.abc: still being written"},
 		{"1-2", "%b.##.exr %old/ %x/*.tga a.1.exr a.2.exr b.01.exr b.02.exr.tmp d/old/c.1.exr d/x/c.1.tga", "safe"},
+		{"1-2", "%[!a]* %[#]* a.1.exr a.2.exr b.1.exr #.1.exr", "safe"},
+		{"1-2", "%[!a]* a.1.exr b.1.exr b.2.exr", "unfinished | a.#.exr: missing 2"},
+		{"1-2", "sq_0002_a.1.exr sq_0002_a.2.exr review/sq_0002_thumbnail.png", "safe"},
+		{"1-2", "a.1.exr a.2.exr b_1_20270104.png", "unchecked"},
 		{"1", "%[ a.1.exr", `the attribute user.realmfs.frames.ignore that applies to "." is wrong: "[" is not a pattern such as '*.jpg' or 'render/fog.*'`},
 	} {
 		if got := summary(treeOf(test.frames, strings.Fields(test.paths)...), Options{}); got != test.want {

@@ -37,6 +37,9 @@ type reading struct {
 	guess guess
 }
 
+// isConventional reports whether the number stands where programs put a frame's.
+func (r reading) isConventional() bool { return r.final || r.form == standard }
+
 type guess int
 
 const (
@@ -51,6 +54,8 @@ var (
 	versionWord = regexp.MustCompile(`(?i)(^|[^a-z])(v|ver|version)$`)
 	shotWord    = regexp.MustCompile(`(?i)(^|[^a-z])(sh|shot|sq|seq|sc|ep)[_-]?$`)
 	widthBy     = regexp.MustCompile(`\dx$`)
+	// This matches what comes after one.
+	byHeight = regexp.MustCompile(`^x\d`)
 )
 
 // decimal takes at most maxDigits after an optional sign, which always fit.

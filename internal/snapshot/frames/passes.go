@@ -2,154 +2,236 @@ package frames
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
+	"math"
 	"path"
-	"regexp"
 	"slices"
+
+	"github.com/realmfs/realmfs/client"
 )
 
-var (
-	// scratchDir matches the path of a directory that jobs fill and empty as they go.
-	scratchDir = regexp.MustCompile(`(?i)(^|[^a-z])(te?mp|scratch|staging|incoming|work|logs?|locks?)([^a-z]|$)`)
-	// versionNumber matches the v003 in a path.
-	versionNumber = regexp.MustCompile(`(?i)(^|[^a-z])v\d+`)
-	// exportedScenes are the extensions of what a job writes for its renderer, and may then remove.
-	exportedScenes = []string{"ass", "rib", "ifd", "vrscene", "rs"}
-)
-
-// passes finds the passes that have no frame to show for themselves: those that have not been
-// begun, and those that have been emptied. It can tell only once the whole tree has been seen.
-type passes struct {
-	declaring []string        // The directories below the top that have a range of their own.
-	framed    map[string]bool // The directories that have a sequence in or below them.
-	present   versions        // Of the sequences.
-	inodes    map[uint64]bool // Those of all the files.
-	former    map[string]formerPass
-	vacated   []string // The directories that are empty, and have not always been.
+// pass is all that a survey knows of the sequence with one path, now and in earlier snapshots.
+type pass struct {
+	path     string
+	wanted   *Set   // Today's range. It is nil only for one that has gone.
+	now      *take  // It is nil if the pass has gone.
+	reported int    // Its place in Report.Sequences, unless it has gone.
+	takes    []take // The earlier ones, oldest first.
+	sources  []source
 }
 
-// formerPass is a sequence that was complete in an earlier snapshot.
-type formerPass struct {
-	snapshot string
-	ino      uint64 // Of one frame. It shows whether the sequence has only been renamed.
+// source is a pass from which frames have been moved into another.
+type source struct {
+	*pass
+	takes int   // How many of its takes came before the last of those moves.
+	shift int64 // What was added to their numbers.
+	// renamed means that the one pass has become the other.
+	renamed bool
 }
 
-func newPasses() passes {
-	return passes{framed: map[string]bool{}, present: versions{}, inodes: map[uint64]bool{}, former: map[string]formerPass{}}
-}
-
-func withoutVersions(p string) string { return versionNumber.ReplaceAllString(p, "${1}v") }
-
-// versions has the latest of the paths that differ only in their versions.
-type versions map[string]string
-
-func (v versions) add(p string) {
-	if !v.reach(p) {
-		v[withoutVersions(p)] = p
-	}
-}
-
-// reach reports whether a path has been added, or a later version of it.
-func (v versions) reach(p string) bool {
-	latest := v[withoutVersions(p)]
-	return cmp.Or(cmp.Compare(len(latest), len(p)), cmp.Compare(latest, p)) >= 0
-}
-
-// isScratch looks only at the part of a path that has no frames, since a whole shot may lie under work.
-func (p *passes) isScratch(dir string) bool {
-	return dir != "." && !p.framed[dir] && (scratchDir.MatchString(path.Base(dir)) || p.isScratch(path.Dir(dir)))
-}
-
-func (p *passes) noteSequence(q sequence) {
-	p.present.add(q.path)
-	for above := path.Dir(q.path); !p.framed[above]; above = path.Dir(above) {
-		p.framed[above] = true
-	}
-}
-
-// notePasses records what a directory has, and what it once had.
-func (s *survey) notePasses(dir string, r rules, now *listing, past history) error {
-	for _, entry := range now.entries {
-		s.passes.inodes[entry.Ino] = true
-	}
-	if r.ownRange {
-		s.passes.declaring = append(s.passes.declaring, dir)
-	} else if len(now.entries) == 0 && now.self.Mtime > now.self.Atime { // Reading moves no atime, so that is when it was made.
-		s.passes.vacated = append(s.passes.vacated, dir)
-	}
-	// A rollback restores a directory's mtime. What it has removed is not missed.
-	if i := slices.IndexFunc(past, func(m moment) bool { return m.self.Mtime == now.self.Mtime }); i >= 0 {
-		past = past[:i]
-	}
-	return s.noteFormer(dir, r, now, past)
-}
-
-// noteFormer records the sequences that a directory had, also in the subdirectories that it has lost.
-func (s *survey) noteFormer(dir string, r rules, now *listing, past history) error {
-	lost := map[string]bool{}
-	for i, m := range past {
-		if i > 0 && m.listing == past[i-1].listing && m.precedesRollback() == past[i-1].precedesRollback() {
+// compareWithThePast finds the sequences that are mixed or old, and the passes that have no frames.
+func (s *survey) compareWithThePast() (err error) {
+	s.collectTakes()
+	s.findSources()
+	for _, p := range s.sortedPasses() {
+		if p.now == nil {
 			continue
 		}
-		for _, q := range m.sequences {
-			lacks := func(then moment) bool { return then.sequence(q.path).files == nil }
-			lasting := q.kind().isRendered() && !slices.Contains(exportedScenes, q.files[0].extension)
-			if m.precedesRollback() && (past[0].snapshot.Sequence > s.oldest || slices.ContainsFunc(past[:i], lacks)) {
-				delete(s.passes.former, q.path) // The rollback may have gone to a snapshot without it.
-			} else if lasting && r.wanted != nil && (take{frames: q.within(r.wanted)}).seemsComplete(r.wanted) {
-				s.passes.former[q.path] = formerPass{m.snapshot.Name, q.within(r.wanted)[0].Ino}
+		described, earlier := &s.report.Sequences[p.reported], p.lineage()
+		if described.Old = s.oldFrames(*p.now, earlier); !s.NamesOnly {
+			if described.Rewritten, err = s.rewrittenFrames(*p.now, p.wanted, earlier); err != nil {
+				return err
 			}
 		}
+	}
+	return s.findEmptied()
+}
+
+func (s *survey) sortedPasses() []*pass {
+	return slices.SortedFunc(maps.Values(s.passes), func(a, b *pass) int { return cmp.Compare(a.path, b.path) })
+}
+
+// noteLost lists the subdirectories that a directory has lost, by the rules that each had in the last snapshot that holds it.
+func (s *survey) noteLost(parent *directory) (err error) {
+	lost := map[string]bool{}
+	for i, m := range parent.past {
+		if i > 0 && m.listing == parent.past[i-1].listing {
+			continue
+		}
 		for _, sub := range m.subdirs {
-			if !now.hasSubdir(sub.Name) {
+			if parent.now == nil || !parent.now.hasSubdir(sub.Name) {
 				lost[sub.Name] = true
 			}
 		}
 	}
-	for name := range lost {
-		if err := s.noteLost(path.Join(dir, name), r, past.having(name)); err != nil {
+	for _, name := range slices.Sorted(maps.Keys(lost)) {
+		d := &directory{path: path.Join(parent.path, name), earlier: parent.past.having(name)}
+		last := d.earlier[len(d.earlier)-1]
+		if d.rules, err = s.rulesOf(last, d.path, parent.rules); err != nil || d.rules.leftOut {
+			if err = s.excuse(last, d.path, err); err != nil {
+				return err
+			}
+			continue
+		}
+		if d.past, err = s.historyOf(d.path, d.rules, d.earlier); err != nil {
+			return err
+		}
+		s.dirs[d.path] = d
+		if err := s.noteLost(d); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// noteLost goes by the rules that a directory had in the last snapshot that holds it.
-func (s *survey) noteLost(dir string, above rules, earlier []Snapshot) error {
-	last := earlier[len(earlier)-1]
-	r, err := s.rulesOf(last, dir, above)
-	if err != nil || r.leftOut {
-		return s.excuse(last, err)
-	}
-	past, err := s.historyOf(dir, r, earlier)
-	if err != nil {
-		return err
-	}
-	return s.noteFormer(dir, r, &listing{}, past)
-}
-
-func (p *passes) notBegun() []string {
-	return append([]string{}, slices.DeleteFunc(p.declaring, func(dir string) bool { return p.framed[dir] })...)
-}
-
-// emptied has a line for each pass that is gone, and has neither been renamed nor given way to another version.
-func (p *passes) emptied() []string {
-	lines, explained := []string{}, map[string]bool{}
-	for _, q := range slices.Sorted(maps.Keys(p.former)) {
-		explained[path.Dir(q)] = true
-		if was := p.former[q]; !p.present.reach(q) && !p.inodes[was.ino] && !p.isScratch(path.Dir(q)) {
-			lines = append(lines, fmt.Sprintf("%s: has been emptied since snapshot %q", q, was.snapshot))
+// collectTakes reads each earlier snapshot by the same rules as the present.
+func (s *survey) collectTakes() {
+	facts := s.factsOf(func(d *directory) (all []*listing) {
+		for _, m := range d.past {
+			all = append(all, m.listing)
+		}
+		return append(all, d.now)
+	})
+	var joined []rangedSequence
+	var previous uint64
+	for _, sequence := range slices.Sorted(maps.Keys(s.snapshots)) {
+		changed := false
+		for _, d := range s.dirs {
+			then := d.past.at(sequence)
+			if changed = changed || then != d.past.at(previous); then == nil {
+				continue
+			}
+			for _, q := range then.sequences {
+				s.noteTake(rangedSequence{q, d.rules.wanted}, s.snapshots[sequence])
+			}
+		}
+		if previous = sequence; changed {
+			joined = nil
+			for _, set := range s.othersByRange(func(d *directory) *listing { return d.past.at(sequence) }) {
+				sequences, _ := join(slices.DeleteFunc(set.files, func(m *member) bool { return m.kind == aside }), set.wanted, facts)
+				for _, q := range sequences {
+					joined = append(joined, rangedSequence{q, set.wanted})
+				}
+			}
+		}
+		for _, q := range joined {
+			s.noteTake(q, s.snapshots[sequence])
 		}
 	}
-	framed := versions{}
-	for dir := range p.framed {
-		framed.add(dir)
+}
+
+type rangedSequence struct {
+	sequence
+	wanted *Set
+}
+
+// noteTake is called in the order of the snapshots.
+func (s *survey) noteTake(q rangedSequence, snapshot Snapshot) {
+	p := s.passes[q.path]
+	if p == nil {
+		p = &pass{path: q.path, wanted: q.wanted}
+		s.passes[q.path] = p
 	}
-	for _, dir := range p.vacated {
-		if !explained[dir] && p.framed[path.Dir(dir)] && !framed.reach(dir) && !p.isScratch(dir) {
-			lines = append(lines, dir+": has been emptied")
+	if n := len(p.takes); n > 0 && &p.takes[n-1].files[0] == &q.files[0] { // The listing is shared.
+		p.takes[n-1].until = snapshot
+		return
+	}
+	frames := q.within(cmp.Or(p.wanted, extent([]sequence{q.sequence})))
+	p.takes = append(p.takes, take{snapshot: snapshot, until: snapshot, frames: frames, files: q.files})
+}
+
+// at returns the take that a snapshot has, which may be empty.
+func (p *pass) at(sequence uint64) take {
+	if i := slices.IndexFunc(p.takes, func(t take) bool { return t.snapshot.Sequence <= sequence && sequence <= t.until.Sequence }); i >= 0 {
+		return p.takes[i]
+	}
+	return take{}
+}
+
+// sighting is the last take of a pass that has some inode.
+type sighting struct {
+	take   int
+	number int64
+}
+
+// findSources follows renames by inode. A file that has two names has moved nowhere.
+func (s *survey) findSources() {
+	seen := map[uint64]map[*pass]sighting{}
+	for _, p := range s.passes {
+		for i, t := range p.takes {
+			for ino, number := range t.inodes() {
+				if seen[ino] == nil {
+					seen[ino] = map[*pass]sighting{}
+				}
+				seen[ino][p] = sighting{i, number}
+			}
 		}
 	}
-	return lines
+	for _, p := range s.passes {
+		if p.now != nil {
+			for ino := range p.now.inodes() {
+				delete(seen[ino], p)
+			}
+		}
+	}
+	for _, q := range s.passes {
+		takes := slices.Clone(q.takes)
+		if q.now != nil {
+			takes = append(takes, take{until: Snapshot{Snapshot: client.Snapshot{Sequence: math.MaxUint64}}, frames: q.now.frames, files: q.now.files})
+		}
+		for _, t := range takes {
+			q.sources = append(q.sources, q.sourcesOf(t, seen)...)
+		}
+		slices.SortFunc(q.sources, func(a, b source) int {
+			return cmp.Or(cmp.Compare(a.path, b.path), cmp.Compare(b.takes, a.takes), cmp.Compare(a.shift, b.shift), oneIf(b.renamed)-oneIf(a.renamed))
+		})
+		q.sources = slices.Compact(q.sources)
+	}
 }
+
+func (p *pass) sourcesOf(t take, seen map[uint64]map[*pass]sighting) (sources []source) {
+	found, inodes := map[source]bool{}, t.inodes()
+	for ino, number := range inodes {
+		for from, last := range seen[ino] {
+			if (from != p || number != last.number) && from.takes[last.take].until.Sequence < t.until.Sequence {
+				found[source{pass: from, takes: last.take + 1, shift: number - last.number}] = true
+			}
+		}
+	}
+	for from := range found {
+		was := from.pass.takes[from.takes-1]
+		beside := p.at(was.until.Sequence).inodes()
+		all := !slices.ContainsFunc(was.frames, func(m *member) bool { _, moved := inodes[m.Ino]; return !moved })
+		shared := slices.ContainsFunc(was.frames, func(m *member) bool { _, linked := beside[m.Ino]; return linked })
+		if from.renamed = from.takes == len(from.pass.takes) && (all || len(beside) == 0); all || !shared || from.pass == p {
+			sources = append(sources, from)
+		}
+	}
+	return sources
+}
+
+// lineage returns the earlier takes of a pass and of those that its frames came from, oldest first, by its own numbers.
+func (p *pass) lineage() []take {
+	takes, reached := slices.Clone(p.takes), map[source]bool{}
+	for queue := slices.Clone(p.sources); len(queue) > 0 && len(reached) < maxSources; queue = queue[1:] {
+		from := queue[0]
+		if from.renamed = false; reached[from] {
+			continue
+		}
+		reached[from] = true
+		for _, t := range from.pass.takes[:from.takes] {
+			takes = append(takes, t.shifted(from.shift, p.wanted))
+		}
+		for _, further := range from.sources {
+			if further.pass != p && further.pass.takes[further.takes-1].until.Sequence < from.pass.takes[from.takes-1].until.Sequence {
+				further.shift += from.shift
+				queue = append(queue, further)
+			}
+		}
+	}
+	slices.SortStableFunc(takes, func(a, b take) int { return cmp.Compare(a.snapshot.Sequence, b.snapshot.Sequence) })
+	return takes
+}
+
+// maxSources bounds the work for a sequence whose frames have been shuffled, so that each has a shift of its own.
+const maxSources = 64

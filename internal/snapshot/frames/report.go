@@ -19,11 +19,12 @@ type Sequence struct {
 	Frames     int    `json:"frames"`  // How many files are in the range.
 	Outside    int    `json:"outside"` // How many are not. Nothing else is said about those.
 	// Checked is false if only names and sizes were looked at, as for an unknown format.
-	Checked bool   `json:"contents_checked"`
-	Missing Ranges `json:"missing"`
-	Empty   Ranges `json:"empty"`
-	Open    Ranges `json:"open"` // For writing.
-	Damaged Ranges `json:"damaged"`
+	Checked  bool   `json:"contents_checked"`
+	Pictures bool   `json:"pictures"` // They are pictures in a format that can be checked.
+	Missing  Ranges `json:"missing"`
+	Empty    Ranges `json:"empty"`
+	Open     Ranges `json:"open"` // For writing.
+	Damaged  Ranges `json:"damaged"`
 	// Links are symbolic links and the like. A snapshot does not keep what they lead to.
 	Links     Ranges `json:"links"`
 	Unwritten Ranges `json:"unwritten"` // They have holes.
@@ -98,21 +99,24 @@ type Report struct {
 	Emptied []string `json:"emptied"`
 	// BadStills has a line for each unfinished picture or cache that has no frame number.
 	BadStills []string `json:"bad_stills"`
-	// Unchecked has a line for each sequence or still of an unknown format, and for each
-	// symbolic link that may lead to frames outside the tree.
+	// Unchecked has a line for whatever no check vouches for: a format that cannot be checked, files that
+	// may be frames of a pass with gaps, a link to something that was not checked, or a past that cannot be read.
 	Unchecked []string `json:"unchecked"`
+	// LeftOut names all else that is no frame, with the reason. It does not change the verdict.
+	LeftOut []string `json:"left_out"`
 	// OtherOpen lists what was being written and is no frame, such as a log.
 	OtherOpen []string `json:"other_open"`
 	// Notes say what was assumed, and what cannot be known. They do not change the verdict.
 	Notes []string `json:"notes"`
 
-	lasting string // The first line of Unchecked that is about no temporary file.
+	lasting   string // The first line of Unchecked that is about no temporary file.
+	trustable bool   // Options.Trust can settle a line of Unchecked.
 }
 
 func newReport() *Report {
 	return &Report{
 		Sequences: []Sequence{}, NotBegun: []string{}, Emptied: []string{}, BadStills: []string{},
-		Unchecked: []string{}, OtherOpen: []string{}, Notes: []string{},
+		Unchecked: []string{}, LeftOut: []string{}, OtherOpen: []string{}, Notes: []string{},
 	}
 }
 
@@ -125,6 +129,9 @@ func (r *Report) noteUnchecked(path, why string, lasting bool) {
 
 // Obstacle returns a line of Unchecked that will still be there when the render has ended, or "".
 func (r *Report) Obstacle() string { return r.lasting }
+
+// MayTrust reports whether Options.Trust would settle something that is unchecked.
+func (r *Report) MayTrust() bool { return r.trustable }
 
 // LacksRange reports whether any sequence has no known range.
 func (r *Report) LacksRange() bool {

@@ -62,11 +62,8 @@ func (m *member) hasPredecessorIn(t take) bool {
 }
 
 // wasFaulty reads an earlier take, unless that has been done, and judges one of its frames.
-func (s *survey) wasFaulty(t take, number int64) (_ bool, err error) {
-	was := t.frame(number)
-	if was.contents == (contents{}) {
-		err = s.excuse(t.snapshot, s.read(t.snapshot, t.frames))
-	}
+func (s *survey) wasFaulty(t take, number int64) (bool, error) {
+	was, err := t.frame(number), s.readEarlier(t)
 	return was.damaged || was.unwritten || was.differsFrom(usualShape(t.frames)), err
 }
 

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/realmfs/realmfs/internal/snapshot/glob"
 )
 
 // A directory declares its rules in extended attributes. Each applies to all below it
@@ -52,7 +55,7 @@ func ParsePatterns(text string) (patterns Patterns, _ error) {
 			continue
 		}
 		pattern := path.Clean(line)
-		if _, err := path.Match(pattern, ""); err != nil || path.IsAbs(pattern) {
+		if glob.Check(pattern) != nil || path.IsAbs(pattern) {
 			return nil, fmt.Errorf("%q is not a pattern such as '*.jpg' or 'render/fog.*'", line)
 		}
 		patterns = append(patterns, pattern)
@@ -60,13 +63,20 @@ func ParsePatterns(text string) (patterns Patterns, _ error) {
 	return patterns, nil
 }
 
+// digitMark matches a #, and what hides one: an escape or a bracket.
+var digitMark = regexp.MustCompile(`#|\\.|\[[!^]?\]?(?:\[:\w+:\]|\\.|[^\]])*\]`)
+
 // match also takes # for a digit, so that a sequence can be named as a report shows it.
 func (p Patterns) match(file string) bool {
 	return slices.ContainsFunc(p, func(pattern string) bool {
 		names := strings.Split(file, "/")
 		end := strings.Join(names[max(0, len(names)-1-strings.Count(pattern, "/")):], "/")
-		matches, _ := path.Match(strings.ReplaceAll(pattern, "#", `[\-0-9#]`), end) // ParsePatterns has checked it.
-		return matches
+		return glob.Match(digitMark.ReplaceAllStringFunc(pattern, func(part string) string {
+			if part == "#" {
+				return `[\-0-9#]`
+			}
+			return part
+		}), end)
 	})
 }
 

@@ -14,14 +14,15 @@ import (
 	"github.com/realmfs/realmfs/internal/snapshot/frames/images"
 )
 
-const unknownFormat = "its format cannot be checked"
-
 // Options say how to survey a tree.
 type Options struct {
 	// Range, if set, replaces every range that the tree declares.
 	Range *Set
 	// Ignore is left out, besides what the tree declares.
 	Ignore Patterns
+	// Trust names the files that count as whole once they are closed, though their format cannot be
+	// checked, and the directories whose earlier snapshots the caller need not be able to read.
+	Trust Patterns
 	// Mixed accepts a sequence that has been rewritten in part.
 	Mixed bool
 	// Since, unless it is zero, is a time after which every frame must have been written.
@@ -30,6 +31,8 @@ type Options struct {
 	SinceSnapshot uint64
 	// NamesOnly reads no frame and no earlier snapshot, so the survey finds nothing that is damaged or mixed.
 	NamesOnly bool
+	// EndsOnly reads no more of a frame than its format calls for, so the survey may miss data that the cluster has lost.
+	EndsOnly bool
 	// GoOn, if set, is told how many names have been seen, before each page and each
 	// frame is read. An error from it ends the survey.
 	GoOn func(names uint64) error
@@ -38,90 +41,112 @@ type Options struct {
 // ErrEnough, from Options.GoOn, ends a survey early with what it has found.
 var ErrEnough = errors.New("enough has been looked at")
 
-// directory is one that waits to be surveyed.
+// directory is one that the tree has, or once had.
 type directory struct {
 	path    string
-	above   rules
-	earlier []Snapshot // Those that have it.
+	ino     uint64
+	rules   rules      // Those of its parent, until it is visited.
+	earlier []Snapshot // Those that have it, from above.
+	hidden  bool       // It or an ancestor has a name that begins with a dot.
+	now     *listing   // It is nil for one that has gone.
+	past    history
 }
 
 type survey struct {
 	Options
 	tree   Tree
-	queue  []directory
+	queue  []*directory
 	report *Report
-	passes passes
-	stills []still
-	oldest uint64 // The sequence number of the oldest snapshot that holds the tree.
+
+	dirs      map[string]*directory // Those that have been listed, other than the hidden ones.
+	snapshots map[uint64]Snapshot   // The earlier ones, by sequence.
+	denied    map[string]bool       // The directories that the caller may not read in one of them.
+	framed    map[string]bool       // The directories that have a sequence in or below them.
+	passes    map[string]*pass
+	vouched   []*member           // The frames and stills that a safe verdict stands for.
+	leftOut   map[string][]string // Paths, by the reason.
 }
 
-// Survey finds the sequences in a tree, and what they lack.
-func Survey(tree Tree, options Options) (_ *Report, err error) {
+// Survey accounts for every name in a tree: as a frame of a sequence, as something
+// that is left out, or else as unchecked. It also finds what the tree has lost.
+func Survey(tree Tree, options Options) (*Report, error) {
 	if options.GoOn == nil {
 		options.GoOn = func(uint64) error { return nil }
 	}
-	top := directory{path: ".", above: rules{ignore: options.Ignore}}
-	if !options.NamesOnly {
-		if top.earlier, err = tree.Earlier(); err != nil {
-			return nil, err
-		}
+	s := survey{
+		Options: options, tree: tree, queue: []*directory{{path: ".", rules: rules{ignore: options.Ignore}}}, report: newReport(),
+		dirs: map[string]*directory{}, snapshots: map[uint64]Snapshot{}, denied: map[string]bool{}, framed: map[string]bool{},
+		passes: map[string]*pass{}, leftOut: map[string][]string{},
 	}
-	report := newReport()
-	s := survey{Options: options, tree: tree, queue: []directory{top}, report: report, passes: newPasses()}
-	if len(top.earlier) > 0 {
-		s.oldest = top.earlier[0].Sequence
+	err := s.run()
+	if s.report.Partial = errors.Is(err, ErrEnough); err != nil && !s.report.Partial {
+		return nil, err
 	}
-	for ; len(s.queue) > 0 && !report.Partial; s.queue = s.queue[1:] {
-		// A directory that is cut off adds no sequence, since half of it would show gaps that are none.
-		err := s.visit(s.queue[0])
-		report.Partial = errors.Is(err, ErrEnough)
-		if err != nil && !report.Partial {
-			return nil, err
-		}
-	}
-	if !report.Partial {
-		if err := s.joinStills(); err != nil {
-			return nil, err
-		}
-		report.NotBegun, report.Emptied = s.passes.notBegun(), s.passes.emptied()
-	}
-	slices.SortFunc(report.Sequences, func(a, b Sequence) int { return cmp.Compare(a.Path, b.Path) })
-	report.conclude(options)
-	return report, nil
+	slices.SortFunc(s.report.Sequences, func(a, b Sequence) int { return cmp.Compare(a.Path, b.Path) })
+	s.listLeftOut()
+	s.report.conclude(options)
+	return s.report, nil
 }
 
-func (s *survey) visit(dir directory) error {
-	r, err := s.rulesOf(s.tree, dir.path, dir.above)
-	if err != nil || r.leftOut {
+func (s *survey) run() error {
+	// A directory that is cut off adds no sequence, since half of it would show gaps that are none.
+	for ; len(s.queue) > 0; s.queue = s.queue[1:] {
+		if err := s.visit(s.queue[0]); err != nil {
+			return err
+		}
+	}
+	if err := s.accountForOthers(); err != nil {
 		return err
 	}
-	now, err := s.list(s.tree, dir.path, &s.report.Names)
-	if err != nil {
+	if err := s.compareWithThePast(); err != nil {
 		return err
 	}
-	held, err := s.held(dir.path, now)
-	if err != nil {
-		return err
+	if s.NamesOnly || s.EndsOnly || s.report.judge(s.Mixed) != Safe {
+		return nil
 	}
-	now.classify(dir.path, r, held)
-	past, err := s.historyOf(dir.path, r, dir.earlier)
-	if err != nil {
-		return err
-	}
-	for _, sub := range now.subdirs {
-		s.queue = append(s.queue, directory{path.Join(dir.path, sub.Name), r, past.having(sub.Name)})
-	}
-	if err := s.notePasses(dir.path, r, now, past); err != nil {
-		return err
-	}
-	if err := s.noteOthers(now, r, past); err != nil {
-		return err
-	}
-	return s.noteSequences(now.sequences, r.wanted, past)
+	return s.readThrough(s.vouched)
 }
 
-// noteSequences reads and reports the sequences of one directory. Without a range, they are held against each other.
-func (s *survey) noteSequences(sequences []sequence, known *Set, past history) error {
+func (s *survey) visit(d *directory) (err error) {
+	if d.rules, err = s.rulesOf(s.tree, d.path, d.rules); err != nil {
+		return err
+	} else if d.rules.leftOut {
+		s.leaveOut(d.path+"/", asIgnored)
+		return nil
+	}
+	if d.now, err = s.list(s.tree, d.path, &s.report.Names); err != nil {
+		return err
+	}
+	held, err := s.held(d.path, d.now)
+	if err != nil {
+		return err
+	}
+	if d.now.classify(d.path, d.rules, held); d.hidden {
+		s.noteHidden(d)
+		return nil
+	}
+	if d.earlier, err = s.withOwn(d.path, d.ino, d.earlier); err != nil {
+		return err
+	}
+	if d.past, err = s.historyOf(d.path, d.rules, d.earlier); err != nil {
+		return err
+	}
+	s.dirs[d.path] = d
+	for _, sub := range d.now.subdirs {
+		s.queue = append(s.queue, &directory{path: path.Join(d.path, sub.Name), ino: sub.Ino, rules: d.rules, earlier: d.past.having(sub.Name)})
+	}
+	s.noteSkipped(d)
+	if err := s.noteLost(d); err != nil {
+		return err
+	}
+	if err := s.noteOthers(d.now.others); err != nil {
+		return err
+	}
+	return s.noteSequences(d.now.sequences, d.rules.wanted)
+}
+
+// noteSequences reads and reports some sequences. Without a range, they are held against each other.
+func (s *survey) noteSequences(sequences []sequence, known *Set) error {
 	wanted := cmp.Or(known, extent(sequences))
 	var frames []*member
 	for _, q := range sequences {
@@ -130,31 +155,29 @@ func (s *survey) noteSequences(sequences []sequence, known *Set, past history) e
 	if err := s.read(s.tree, frames); err != nil {
 		return err
 	}
+	s.vouched = append(s.vouched, frames...)
 	for _, q := range sequences {
-		if err := s.noteSequence(q, wanted, known != nil, past); err != nil {
-			return err
+		described := describe(q, wanted)
+		judged := q.within(wanted)
+		if len(judged) == 0 {
+			judged = q.files
+		}
+		described.RangeKnown, described.Pictures = known != nil, images.CanCheck(q.files[0].extension)
+		described.Checked = s.vouchFor(q.path, judged) && !s.NamesOnly
+		s.passes[q.path] = &pass{path: q.path, wanted: wanted, now: &take{frames: q.within(wanted), files: q.files}, reported: len(s.report.Sequences)}
+		s.report.Sequences = append(s.report.Sequences, described)
+		for _, m := range q.files {
+			markUpwards(s.framed, path.Dir(m.path))
 		}
 	}
 	return nil
 }
 
-// noteSequence takes a sequence whose frames have been read.
-func (s *survey) noteSequence(q sequence, wanted *Set, known bool, past history) (err error) {
-	described, checkable := describe(q, wanted), images.CanCheck(q.files[0].extension)
-	described.RangeKnown, described.Checked = known, checkable && !s.NamesOnly
-	described.Old = s.oldFrames(q, wanted, past)
-	if !s.NamesOnly {
-		if described.Rewritten, err = s.rewrittenFrames(q, wanted, past); err != nil {
-			return err
-		}
+// markUpwards adds a directory and its ancestors to a set.
+func markUpwards(set map[string]bool, dir string) {
+	for ; !set[dir]; dir = path.Dir(dir) {
+		set[dir] = true
 	}
-	if !checkable && q.kind() != cache {
-		// What is no picture may be temporary files of a kind that finalName does not know.
-		s.report.noteUnchecked(q.path, unknownFormat, q.kind() == picture)
-	}
-	s.report.Sequences = append(s.report.Sequences, described)
-	s.passes.noteSequence(q)
-	return nil
 }
 
 // extent returns the smallest range that holds all the sequences.

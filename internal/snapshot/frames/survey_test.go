@@ -70,6 +70,16 @@ func TestEveryPictureIsAccountedFor(t *testing.T) {
 		{fakeTree{".": whole + "v003@", "v003@": "../scratch"}, "unchecked"},
 		{fakeTree{".": whole + "depth@", "depth@": "other/../x"}, "unchecked"},
 		{fakeTree{".": whole + "depth@", "depth@": ".snap/old"}, "unchecked"},
+		{fakeTree{".": whole + "hero.abc"}, "unchecked"},
+		{fakeTree{".": whole + "b.1.obj.gz b.2.obj.gz"}, "unchecked"},
+		{fakeTree{".": whole + "b.1.vdb b.2.vdb"}, "unchecked"}, // They hold something else.
+		{fakeTree{".": whole + "depth@", "depth@": "v002"}, "unchecked"},
+		{fakeTree{".": whole + "depth@ v002/", "depth@": "v002"}, "unchecked"},
+		{fakeTree{".": whole + "depth@ v002/ %v002", "depth@": "v002", "v002": "1.png"}, "unchecked"},
+		{fakeTree{".": whole + "depth@ v002/ %v002/*", "depth@": "v002", "v002": "1.png"}, "unchecked"},
+		{fakeTree{".": whole + "x@ y@", "x@": "y", "y@": "x"}, "unchecked"},
+		{fakeTree{".": whole + "poster.png@ a.03.png<", "poster.png@": "a.03.png"}, "unchecked"},
+		{fakeTree{".": whole + "poster.png@ here@", "poster.png@": "here/a.01.png", "here@": "."}, "safe"},
 		{fakeTree{".": whole + "b/ pipe@", "b": "latest@", "b/latest@": "../b"}, "safe"},
 	} {
 		if got := summary(test.tree, Options{}); got != test.want {
@@ -94,7 +104,7 @@ func TestARenderersTemporaryFileIsWorthWaitingFor(t *testing.T) {
 
 func TestASurveyThatEndsEarlyIsNotSafeAndInventsNoGaps(t *testing.T) {
 	tree := fakeTree{".": "=1-3 1.png 2.png 3.png a/", "a": "=7-9 7.png 8.png 9.png"}
-	const steps = 10 // Each directory has two pages and three frames.
+	const steps = 16 // Each directory has two pages, and three frames that are read twice.
 	for allowed := range steps + 1 {
 		left, want := allowed, PartlySeen
 		if allowed == steps {

@@ -2,6 +2,7 @@ package frames
 
 import (
 	"cmp"
+	"path"
 	"slices"
 	"time"
 )
@@ -12,15 +13,34 @@ import (
 
 // take is the frames of a sequence at one time.
 type take struct {
-	snapshot Snapshot // It is zero for the tree that is being surveyed.
-	frames   []*member
+	// These are the first and the last snapshot that have it. They are zero for the tree that is being surveyed.
+	snapshot, until Snapshot
+	frames          []*member // Those in today's range.
+	files           []*member // All, by the numbers that they had then.
 }
 
-func takesOf(q sequence, wanted *Set, past history) (takes []take) {
-	for _, m := range past.changes() {
-		takes = append(takes, take{m.snapshot, m.sequence(q.path).within(wanted)})
+// inodes has the lowest number of each file.
+func (t take) inodes() map[uint64]int64 {
+	numbers := make(map[uint64]int64, len(t.files))
+	for _, m := range slices.Backward(t.files) {
+		if !m.pending {
+			numbers[m.Ino] = m.number
+		}
 	}
-	return takes
+	return numbers
+}
+
+// shifted returns the take as it would be in another sequence.
+func (t take) shifted(shift int64, wanted *Set) take {
+	t.frames = nil
+	for _, m := range t.files {
+		if !m.pending && wanted.runs.Has(m.number+shift) {
+			moved := *m
+			moved.number += shift
+			t.frames = append(t.frames, &moved)
+		}
+	}
+	return t
 }
 
 // frame returns nil if the take lacks that frame.
@@ -44,54 +64,86 @@ func (t take) seemsComplete(wanted *Set) bool {
 	return slices.Equal(numbers(t.frames, (*member).seemsFinished), wanted.runs)
 }
 
-// rewrittenFrames returns the newer frames of a mixed sequence, or none.
-func (s *survey) rewrittenFrames(q sequence, wanted *Set, past history) (counted Ranges, err error) {
-	now := take{frames: q.within(wanted)}
-	takes := append(takesOf(q, wanted, past), now)
-	// base is the complete, unmixed take that is being replaced. A snapshot from the middle of a
-	// second render has every frame too, but must not become the base: its end would seem mixed.
-	var base take
-	baseRead := false
-	for i, t := range takes {
-		shares := slices.ContainsFunc(t.frames, base.holds)
-		if shares && !baseRead && slices.ContainsFunc(t.frames, base.lacks) {
-			whole, err := s.wasWhole(base, wanted)
-			if err != nil {
-				return nil, err
-			}
-			shares, baseRead = whole, true
+// wasComplete reports whether an earlier take had all its frames, by today's range, which may be nil, or by that of its time.
+// If no snapshot keeps that, any run of frames without a gap may have been all.
+func (s *survey) wasComplete(t take, wanted *Set) (bool, error) {
+	if wanted != nil && t.seemsComplete(wanted) {
+		return true, nil
+	}
+	unknown := s.Range != nil
+	for _, snapshot := range slices.CompactFunc([]Snapshot{t.snapshot, t.until}, func(a, b Snapshot) bool { return a.Sequence == b.Sequence }) {
+		kept, err := s.keptRange(snapshot, path.Dir(t.files[0].path))
+		if err != nil || kept != nil && (take{frames: sequence{files: t.files}.within(kept)}).seemsComplete(kept) {
+			return err == nil, err
 		}
-		if shares {
+		unknown = unknown || kept == nil
+	}
+	for i, m := range t.frames {
+		unknown = unknown && m.seemsFinished() && (i < 2 || m.number-t.frames[i-1].number == t.frames[1].number-t.frames[0].number)
+	}
+	return unknown && len(t.frames) > 1 && !slices.ContainsFunc(t.files, func(m *member) bool { return m.pending }), nil
+}
+
+// rewrittenFrames returns the newer frames of a mixed sequence, or none.
+func (s *survey) rewrittenFrames(now take, wanted *Set, earlier []take) (Ranges, error) {
+	// bases are the complete, unmixed takes. A snapshot from the middle of a second
+	// render has every frame too, but must not be one: the end of that render would seem mixed.
+	var bases []take
+	for i, t := range earlier {
+		complete, err := s.wasComplete(t, wanted)
+		if err != nil {
+			return nil, err
+		} else if !complete || len(t.frames) == 0 {
 			continue
 		}
-		base, baseRead, counted = take{}, false, Ranges{}
-		if t.seemsComplete(wanted) {
-			if counted, err = s.rewrittenLast(t, takes[:i]); err != nil {
-				return nil, err
-			} else if len(counted) == 0 {
-				base = t
-			}
+		rewritten, err := s.mixtureIn(t, true, bases, earlier[:i])
+		if err != nil {
+			return nil, err
+		} else if len(rewritten) == 0 {
+			bases = append(bases, t)
 		}
 	}
-	if base.frames == nil {
-		return counted, nil
+	return s.mixtureIn(now, now.seemsComplete(wanted), bases, earlier)
+}
+
+// mixtureIn holds a take against every base, since a rollback can bring back the frames of any.
+func (s *survey) mixtureIn(t take, complete bool, bases, earlier []take) (Ranges, error) {
+	known := false
+	for _, base := range bases {
+		if !slices.ContainsFunc(t.frames, base.holds) {
+			continue
+		}
+		replaces := func(m *member) bool { return base.frame(m.number) != nil && base.lacks(m) }
+		if !slices.ContainsFunc(t.frames, replaces) {
+			known = known || !slices.ContainsFunc(t.frames, base.lacks)
+		} else if whole, err := s.wasWhole(base); whole || err != nil {
+			return numbers(t.frames, base.lacks), err
+		}
 	}
-	return numbers(now.frames, base.lacks), nil
+	if known || !complete {
+		return Ranges{}, nil
+	}
+	return s.rewrittenLast(t, earlier)
+}
+
+func (s *survey) readEarlier(t take) error {
+	return s.excuse(t.snapshot, path.Dir(t.files[0].path), s.read(t.snapshot, t.frames))
 }
 
 // wasWhole reads an earlier take. To mend a damaged frame mixes nothing.
-func (s *survey) wasWhole(t take, wanted *Set) (bool, error) {
-	err := s.excuse(t.snapshot, s.read(t.snapshot, t.frames))
-	return describe(sequence{files: t.frames}, wanted).Faults() == "", err
+func (s *survey) wasWhole(t take) (bool, error) {
+	err := s.readEarlier(t)
+	shape := usualShape(t.frames)
+	return !slices.ContainsFunc(t.frames, func(m *member) bool { return m.damaged || m.unwritten || m.differsFrom(shape) }), err
 }
 
 // oldFrames returns those that are not newer than Options.Since.
-func (s *survey) oldFrames(q sequence, wanted *Set, past history) Ranges {
+func (s *survey) oldFrames(now take, earlier []take) Ranges {
 	if s.Since.IsZero() {
 		return Ranges{}
 	}
-	then := slices.DeleteFunc(takesOf(q, wanted, past), func(t take) bool { return t.snapshot.Sequence > s.SinceSnapshot })
-	return numbers(q.within(wanted), func(m *member) bool {
+	then := slices.DeleteFunc(slices.Clone(earlier), func(t take) bool { return t.snapshot.Sequence > s.SinceSnapshot })
+	return numbers(now.frames, func(m *member) bool {
 		// A program can set the mtime, and a chmod moves the ctime, so both must be later.
 		return !time.Unix(0, min(m.Mtime, m.Ctime)).After(s.Since) || slices.ContainsFunc(then, func(t take) bool { return t.holds(m) })
 	})

@@ -126,7 +126,8 @@ func TestEmptiedPasses(t *testing.T) {
 		"v1/a.1 v1/a.2 v1/a.3 | v2/a.1\" v2/a.2\" v2/a.3\"":                  "safe",
 		"v1/a.1 v1/a.2 v1/a.3 v2/a.1\" v2/a.2 v2/a.3 | v1/a.1 v1/a.2 v1/a.3": `unfinished | v2/a.#.exr: has been emptied since snapshot "1"`,
 		"work/z.1 work/z.2 work/z.3 | work/1 work/2 work/3":                  `unfinished | work/z.#.exr: has been emptied since snapshot "1"`,
-		"tmp/z.1 tmp/z.2 tmp/z.3 | 1 2 3":                                    "safe",
+		"temp/z.1 temp/z.2 temp/z.3 | 1 2 3":                                 `unfinished | temp/z.#.exr: has been emptied since snapshot "1"`,
+		"v1/a_v5.1 v1/a_v5.2 v1/a_v5.3 | v2/a_v1.1 v2/a_v1.2 v2/a_v1.3":      `unfinished | v1/a_v5.#.exr: has been emptied since snapshot "1"`,
 	} {
 		if got := summary(story(states), Options{Mixed: true}); got != want {
 			t.Errorf("%s:\n got %s\nwant %s", states, got, want)
@@ -135,27 +136,6 @@ func TestEmptiedPasses(t *testing.T) {
 	tree := fakeTree{".": "=1 beauty/ depth/ unused/ tmp/", "beauty": "1.exr", "depth": "", "tmp": ""}
 	if got := summary(tree, Options{}); got != "unfinished | depth: has been emptied" {
 		t.Errorf("without a snapshot: %s", got)
-	}
-}
-
-// rolledBack is a tree whose last snapshot was taken by a rollback.
-type rolledBack struct{ Tree }
-
-func (r rolledBack) Earlier() ([]Snapshot, error) {
-	all, err := r.Tree.Earlier()
-	all[len(all)-1].Name = "before-rollback-1"
-	return all, err
-}
-
-func TestAPassThatARollbackRemovedIsNotMissedLater(t *testing.T) {
-	for states, want := range map[string]string{
-		"1 2 3 | 1 2 3 z.1 z.2 z.3 | 1 2 3 z.1 z.2 z.3 | 1 2 3 log": "safe",
-		"1 2 3 | 1 2 3 a/z.1 a/z.2 a/z.3 | 1 2 3 log":               "safe",
-		"1 2 3 z.1 z.2 z.3 | 1 2 z.1 z.2 z.3 | 1 2 3 log":           "unfinished",
-	} {
-		if got := summary(rolledBack{story(states)}, Options{}); !strings.HasPrefix(got, want) {
-			t.Errorf("%s: got %s, want %s", states, got, want)
-		}
 	}
 }
 

@@ -17,13 +17,16 @@ type Tree interface {
 	// Attribute returns a directory's RangeAttribute or IgnoreAttribute, or "" if it has
 	// none. For the top directory, it also looks at the ancestors.
 	Attribute(dir, name string) (string, error)
+	// KeptRange is Attribute for the range of the top directory, but only if the snapshot itself keeps that.
+	KeptRange() (string, error)
 	// Target returns where a symbolic link leads, or "" if the path is no link.
 	Target(path string) (string, error)
 	// Read opens a file for the duration of a call to use. It is called concurrently. If an
 	// operator has given up any part of the file for lost, it fails with ErrGivenUp instead.
 	Read(path string, use func(File) error) error
-	// Earlier returns the same directory in each older snapshot that holds it, oldest first.
-	Earlier() ([]Snapshot, error)
+	// Earlier returns a directory in older snapshots, oldest first, as trees that start at it. For the top
+	// directory those are all that hold it. For another, which has that inode, they are its own.
+	Earlier(dir string, ino uint64) ([]Snapshot, error)
 }
 
 // ErrGivenUp, from Tree.Read, makes a picture count as damaged. Its check reads too little of it to notice.
@@ -32,8 +35,9 @@ var ErrGivenUp = fmt.Errorf("%w: a part of it has been given up for lost", image
 // Snapshot is an earlier state of a Tree.
 type Snapshot struct {
 	Tree
-	Name     string
-	Sequence uint64
+	client.Snapshot
+
+	top string // The directory of the survey at which its Tree starts.
 }
 
 // File is a regular file that is open for reading.

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"github.com/realmfs/realmfs/client"
 )
 
 // fakeTree has the words of each directory. A word that starts with = is its range, and one
@@ -81,7 +83,9 @@ func (f fakeTree) Attribute(dir, name string) (value string, _ error) {
 
 func (f fakeTree) Target(p string) (string, error) { return f[p+"@"], nil }
 
-func (f fakeTree) Earlier() ([]Snapshot, error) { return nil, nil }
+func (f fakeTree) Earlier(string, uint64) ([]Snapshot, error) { return nil, nil }
+
+func (f fakeTree) KeptRange() (string, error) { return f.Attribute(".", RangeAttribute) }
 
 func (f fakeTree) Read(p string, use func(File) error) error {
 	has := func(mark string) bool { return strings.Contains(" "+f[path.Dir(p)], " "+path.Base(p)+mark) }
@@ -105,9 +109,11 @@ type fakeHistory struct {
 	earlier []Tree
 }
 
-func (f fakeHistory) Earlier() (all []Snapshot, _ error) {
+func (f fakeHistory) Earlier(dir string, _ uint64) (all []Snapshot, _ error) {
 	for i, tree := range f.earlier {
-		all = append(all, Snapshot{tree, fmt.Sprint(i + 1), uint64(i + 1)})
+		if dir == "." {
+			all = append(all, Snapshot{Tree: tree, Snapshot: client.Snapshot{Name: fmt.Sprint(i + 1), Sequence: uint64(i + 1)}})
+		}
 	}
 	return all, nil
 }

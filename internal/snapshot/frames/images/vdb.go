@@ -1,6 +1,8 @@
 package images
 
 import (
+	"cmp"
+	"errors"
 	"io"
 )
 
@@ -17,17 +19,21 @@ const (
 	firstVDB, lastVDB = 222, 224
 )
 
-// CheckCache is Check for geometry and volumes. Of their formats it knows only OpenVDB, and it passes the others.
+// ErrUnknownFormat means that there is no telling whether a file is whole.
+var ErrUnknownFormat = errors.New("its format cannot be checked")
+
+// CheckCache is Check for geometry and volumes. Of their formats it knows only OpenVDB, unless that was
+// written as a stream. For the others it returns ErrUnknownFormat.
 func CheckCache(file io.ReaderAt, size int64) error {
 	c := newCursor(file, size)
 	n := int(min(size, int64(len(vdbStart))))
 	if string(c.next(n)) != vdbStart[:n] {
-		return c.err
+		return cmp.Or(c.err, ErrUnknownFormat)
 	}
 	format := c.int32()
 	c.skip(8)
 	if hasOffsets := c.next(1)[0] != 0; !hasOffsets || format < firstVDB || format > lastVDB {
-		return c.err
+		return cmp.Or(c.err, ErrUnknownFormat)
 	}
 	c.skip(36)
 	skipThree := func() {

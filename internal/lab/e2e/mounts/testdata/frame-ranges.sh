@@ -43,7 +43,7 @@ fails 'go with --when-complete' realmfs snapshot create . x --timeout 1s
 mkdir textures
 mkfifo textures/wood.1001.exr
 take . textured
-fails 'wood.1001.exr: not a regular file' realmfs snapshot frames . textured --range 1001
+fails 'textures/wood.####.exr  1001   1       empty 1001; not a regular file 1001' realmfs snapshot frames . textured --range 1001
 realmfs snapshot range textures ignore
 realmfs snapshot create "$B/shot" dailies --when-complete --range 1001-1024
 ln -s "$A" elsewhere

@@ -1,0 +1,199 @@
+package frames
+
+import (
+	"fmt"
+	"maps"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+var (
+	// scratchDir matches the name of a directory that jobs fill and empty as they go.
+	scratchDir = regexp.MustCompile(`(?i)^_*(te?mp|scratch|staging|incoming|work|logs?|locks?)\d*$`)
+	// versionNumber matches the v003 in a path.
+	versionNumber = regexp.MustCompile(`(?i)(^|[^a-z])v(\d{1,18})`)
+	// exportedScenes are the extensions of what a job writes for its renderer, and may then remove.
+	exportedScenes = []string{"ass", "rib", "ifd", "vrscene", "rs"}
+)
+
+// findEmptied reports the passes that have no frame to show for themselves. One that was
+// complete is missed until there is evidence of where it went, whatever else has happened since.
+func (s *survey) findEmptied() error {
+	present, explained := versions{}, map[string]bool{}
+	for _, p := range s.passes {
+		if p.now != nil {
+			present.add(p.path)
+		}
+	}
+	heirs := s.heirs()
+	for _, p := range s.sortedPasses() {
+		if p.now != nil || !p.takes[0].files[0].kind.isRendered() {
+			continue
+		}
+		was, err := s.lastComplete(p)
+		if err != nil {
+			return err
+		} else if was == nil {
+			continue
+		}
+		for _, m := range was.frames {
+			markUpwards(explained, path.Dir(m.path))
+		}
+		switch {
+		case heirs[p] >= max(1, len(was.frames)), s.wasRolledBack(p):
+		case present.hasLater(p.path):
+			s.leaveOut(p.path, asReplaced)
+		case slices.Contains(exportedScenes, was.files[0].extension):
+			s.leaveOut(p.path, asExported)
+		default:
+			s.report.Emptied = append(s.report.Emptied, fmt.Sprintf("%s: has been emptied since snapshot %q", p.path, was.snapshot.Name))
+		}
+	}
+	s.findEmptyDirs(explained)
+	return nil
+}
+
+func (s *survey) lastComplete(p *pass) (*take, error) {
+	for i := range slices.Backward(p.takes) {
+		if complete, err := s.wasComplete(p.takes[i], p.wanted); complete || err != nil {
+			return &p.takes[i], err
+		}
+	}
+	return nil, nil
+}
+
+// heirs has, for each pass that was renamed, how many frames the sequence has that it has become.
+func (s *survey) heirs() map[*pass]int {
+	frames := map[*pass]int{}
+	var handOn func(p *pass, count int)
+	handOn = func(p *pass, count int) {
+		for _, from := range p.sources {
+			if from.renamed && frames[from.pass] < count {
+				frames[from.pass] = count
+				handOn(from.pass, count)
+			}
+		}
+	}
+	for _, p := range s.passes {
+		if p.now != nil {
+			handOn(p, len(p.now.files))
+		}
+	}
+	return frames
+}
+
+// wasRolledBack reports whether it was a rollback that removed a pass.
+func (s *survey) wasRolledBack(p *pass) bool {
+	last := p.takes[len(p.takes)-1]
+	has := func(sequence uint64) bool { return p.at(sequence).files != nil }
+	for sequence, later := range s.snapshots {
+		if sequence > last.until.Sequence && has(later.RolledBackTo) {
+			return false // It has been brought back since.
+		}
+	}
+	if target := last.until.RolledBackTo; s.snapshots[target].Tree != nil && !has(target) && s.liesIn(last, last.until.RolledBack) {
+		return true
+	}
+	return !slices.ContainsFunc(last.files, func(m *member) bool { return !s.wasRestoredWithout(m.path, last.until.Sequence) })
+}
+
+// liesIn reports whether a take is known to have lain in the directory with an inode.
+func (s *survey) liesIn(t take, ino uint64) bool {
+	for dir := path.Dir(t.files[0].path); ; dir = path.Dir(dir) {
+		below := dir == "." || strings.HasPrefix(t.files[len(t.files)-1].path, dir+"/")
+		if then := s.dirs[dir].past.at(t.until.Sequence); below && then != nil && then.self.Ino == ino {
+			return true
+		} else if dir == "." { // An ancestor is known by its snapshots.
+			return slices.ContainsFunc(s.dirs[dir].earlier, func(above Snapshot) bool { return above.Dir == ino })
+		}
+	}
+}
+
+// wasRestoredWithout reports whether, after a snapshot, a directory on the way to a file has
+// lacked the next name and been just as it was before that snapshot. A rollback restores the mtime.
+func (s *survey) wasRestoredWithout(file string, sequence uint64) bool {
+	for ; file != "."; file = path.Dir(file) {
+		d := s.dirs[path.Dir(file)]
+		before := map[int64]*listing{}
+		restored := func(l *listing) bool {
+			if l == nil || !l.self.isDir() || l.has(path.Base(file)) {
+				return false
+			}
+			then := before[l.self.Mtime]
+			return then != nil && slices.EqualFunc(l.entries, then.entries, func(a, b Entry) bool { return a.Name == b.Name })
+		}
+		for _, m := range d.past {
+			if m.snapshot.Sequence < sequence {
+				before[m.self.Mtime] = m.listing
+			} else if restored(m.listing) {
+				return true
+			}
+		}
+		if restored(d.now) {
+			return true
+		}
+	}
+	return false
+}
+
+// findEmptyDirs needs no snapshot. It reports a directory that declares a range and has no frames,
+// and one that once had names, if no file is left on the way from there to a directory with frames.
+func (s *survey) findEmptyDirs(explained map[string]bool) {
+	framed, filled := versions{}, map[string]bool{}
+	for dir := range s.framed {
+		framed.add(dir)
+	}
+	for _, d := range s.dirs {
+		if d.now != nil && len(d.now.entries) > len(d.now.subdirs) {
+			markUpwards(filled, d.path)
+		}
+	}
+	for _, dir := range slices.Sorted(maps.Keys(s.dirs)) {
+		d := s.dirs[dir]
+		switch {
+		case d.now == nil || s.framed[dir]:
+		case d.rules.ownRange:
+			s.report.NotBegun = append(s.report.NotBegun, dir)
+		case len(d.now.entries) > 0 || d.now.self.Mtime <= d.now.self.Atime || explained[dir]: // Reading moves no atime, so that is when it was made.
+		default:
+			above, scratch := dir, false
+			for ; above != "." && !filled[above]; above = path.Dir(above) {
+				scratch = scratch || scratchDir.MatchString(path.Base(above))
+			}
+			switch {
+			case !s.framed[above]:
+			case framed.hasLater(dir):
+				s.leaveOut(dir+"/", asReplaced)
+			case scratch:
+				s.leaveOut(dir+"/", asScratch)
+			default:
+				s.report.Emptied = append(s.report.Emptied, dir+": has been emptied")
+			}
+		}
+	}
+}
+
+// versions has the version numbers of paths, by what else is in them.
+type versions map[string][][]int64
+
+func versionsIn(p string) (rest string, numbers []int64) {
+	for _, match := range versionNumber.FindAllStringSubmatch(p, -1) {
+		numbers = append(numbers, decimal(match[2]))
+	}
+	return versionNumber.ReplaceAllString(p, "${1}v\x00"), numbers
+}
+
+func (v versions) add(p string) {
+	rest, numbers := versionsIn(p)
+	v[rest] = append(v[rest], numbers)
+}
+
+// hasLater reports whether a path has been added that differs only in versions, of which none is lower.
+func (v versions) hasLater(p string) bool {
+	rest, own := versionsIn(p)
+	return slices.ContainsFunc(v[rest], func(other []int64) bool {
+		return slices.EqualFunc(other, own, func(a, b int64) bool { return a >= b })
+	})
+}

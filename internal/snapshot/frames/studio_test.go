@@ -1,0 +1,223 @@
+package frames
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+// studio is a file system in memory that keeps inodes, times and counts as the shards do.
+type studio struct {
+	names     names
+	clock     int64
+	snapshots []taken
+}
+
+// names has every inode by its path, which for the root is ".".
+type names map[string]inode
+
+type inode struct {
+	Stat
+	data   []byte
+	hole   bool
+	lost   bool // The cluster has lost a byte in its middle, and does not know.
+	secret bool
+	target string
+	xattrs map[string]string
+}
+
+type taken struct {
+	client.Snapshot
+	dir   string
+	names names
+}
+
+func newStudio() *studio {
+	s := &studio{names: names{}}
+	s.names["."] = s.newInode(syscall.S_IFDIR)
+	return s
+}
+
+func (s *studio) newInode(mode uint32) inode {
+	s.clock++
+	return inode{Stat: Stat{Ino: uint64(s.clock) << 16, Mode: mode, Atime: s.clock, Mtime: s.clock, Ctime: s.clock, WrittenIndex: uint64(s.clock)}}
+}
+
+func (s *studio) edit(p string, change func(*inode)) {
+	n := s.names[p]
+	s.clock++
+	n.Ctime = s.clock
+	change(&n)
+	s.names[p] = n
+}
+
+func (s *studio) put(p string, n inode) {
+	dir := path.Dir(p)
+	if _, found := s.names[dir]; !found {
+		s.put(dir, s.newInode(syscall.S_IFDIR))
+	}
+	s.names[p] = n
+	s.edit(dir, func(d *inode) { d.Mtime = s.clock })
+}
+
+// write saves a file in place.
+func (s *studio) write(p string, data []byte) {
+	if _, found := s.names[p]; !found {
+		s.put(p, s.newInode(syscall.S_IFREG))
+	}
+	s.edit(p, func(n *inode) {
+		if n.Size > 0 {
+			n.Rewrites, n.ReplacedSize = n.Rewrites+1, n.Size
+		}
+		n.Generation++
+		n.data, n.Size, n.Mtime, n.WrittenIndex = data, uint64(len(data)), s.clock, uint64(s.clock)
+	})
+}
+
+func (s *studio) symlink(p, target string) {
+	n := s.newInode(syscall.S_IFLNK)
+	n.target = target
+	s.put(p, n)
+}
+
+func (s *studio) remove(p string) {
+	maps.DeleteFunc(s.names, func(other string, _ inode) bool { return isUnder(other, p) })
+	s.edit(path.Dir(p), func(d *inode) { d.Mtime = s.clock })
+}
+
+func (s *studio) rename(from, to string) {
+	n := s.names[from]
+	s.remove(from)
+	s.put(to, n)
+}
+
+func (s *studio) declare(dir, name, value string) {
+	if _, found := s.names[dir]; !found {
+		s.put(dir, s.newInode(syscall.S_IFDIR))
+	}
+	s.edit(dir, func(d *inode) {
+		d.xattrs = maps.Collect(maps.All(d.xattrs))
+		d.xattrs[name] = value
+	})
+}
+
+func isUnder(p, dir string) bool { return dir == "." || p == dir || strings.HasPrefix(p, dir+"/") }
+
+func (s *studio) snapshot(dir string) taken {
+	sequence := uint64(len(s.snapshots) + 1)
+	s.snapshots = append(s.snapshots, taken{client.Snapshot{Name: fmt.Sprint(sequence), Sequence: sequence, Dir: s.names[dir].Ino}, dir, maps.Clone(s.names)})
+	return s.snapshots[sequence-1]
+}
+
+// rollBack keeps the directories that are still there, and gives a new inode to each file that comes back.
+func (s *studio) rollBack(top string, to taken) {
+	s.snapshot(to.dir)
+	undo := &s.snapshots[len(s.snapshots)-1]
+	undo.RolledBack, undo.RolledBackTo = s.names[top].Ino, to.Sequence
+	maps.DeleteFunc(s.names, func(p string, _ inode) bool { return isUnder(p, top) })
+	for _, p := range slices.Sorted(maps.Keys(to.names)) {
+		n, now := to.names[p], undo.names[p]
+		if !isUnder(p, top) {
+			continue
+		} else if n.Stat != now.Stat {
+			fresh := s.newInode(0)
+			if n.Ctime = fresh.Ctime; !n.isDir() || n.Ino != now.Ino {
+				n.Ino = fresh.Ino
+			}
+		}
+		s.names[p] = n
+	}
+}
+
+// view is a Tree of a studio.
+type view struct {
+	*studio
+	taken
+	top string
+}
+
+// from returns the live tree that starts at a directory.
+func (s *studio) from(top string) view {
+	return view{s, taken{client.Snapshot{Sequence: 1 << 60}, ".", s.names}, top}
+}
+
+func (v view) at(p string) inode { return v.taken.names[path.Join(v.top, p)] }
+
+func (v view) List(dir, _ string) (Page, error) {
+	page := Page{Dir: Entry{Stat: v.at(dir).Stat}}
+	if v.at(dir).secret {
+		return page, syscall.EACCES
+	}
+	for p, n := range v.taken.names {
+		if p != "." && path.Dir(p) == path.Join(v.top, dir) {
+			page.Entries = append(page.Entries, Entry{path.Base(p), n.Stat})
+		}
+	}
+	slices.SortFunc(page.Entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
+	return page, nil
+}
+
+func (v view) inherited(name string, orLive bool) string {
+	for dir := v.top; ; dir = path.Dir(dir) {
+		value := v.taken.names[dir].xattrs[name]
+		if !isUnder(dir, v.dir) {
+			if value = v.studio.names[dir].xattrs[name]; !orLive {
+				return ""
+			}
+		}
+		if value != "" || dir == "." {
+			return value
+		}
+	}
+}
+
+func (v view) Attribute(dir, name string) (string, error) {
+	if dir == "." {
+		return v.inherited(name, true), nil
+	}
+	return v.at(dir).xattrs[name], nil
+}
+
+func (v view) KeptRange() (string, error) { return v.inherited(RangeAttribute, false), nil }
+
+func (v view) Target(p string) (string, error) { return v.at(p).target, nil }
+
+func (v view) Read(p string, use func(File) error) error {
+	n := v.at(p)
+	file := File{bytes.NewReader(n.data), int64(n.Size), int64(n.Size)}
+	if n.hole {
+		file.FirstHole /= 2
+	} else if n.lost {
+		file.ReaderAt = lacking{bytes.NewReader(n.data), file.Size / 2}
+	}
+	return use(file)
+}
+
+// lacking fails the reads that include one byte.
+type lacking struct {
+	*bytes.Reader
+	at int64
+}
+
+func (l lacking) ReadAt(p []byte, at int64) (int, error) {
+	if at <= l.at && l.at < at+int64(len(p)) {
+		return 0, syscall.EIO
+	}
+	return l.Reader.ReadAt(p, at)
+}
+
+func (v view) Earlier(dir string, _ uint64) (all []Snapshot, _ error) {
+	top := path.Join(v.top, dir)
+	for _, then := range v.snapshots {
+		if then.Sequence < v.Sequence && then.names[top].Ino == v.at(dir).Ino && (then.dir == top || dir == "." && isUnder(top, then.dir)) {
+			all = append(all, Snapshot{Tree: view{v.studio, then, top}, Snapshot: then.Snapshot})
+		}
+	}
+	return all, nil
+}
