@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/realmfs/realmfs/client/internal/writelog"
@@ -69,6 +70,25 @@ func (c *Client) sendFinished(s *session, shard realm.Shard) {
 	}
 	delete(s.finished, shard)
 	s.told.raise()
+}
+
+// Abandon is for a handle whose writer has died. If it has changed the file, that stays unfinished until it is written
+// again. The handle is still open, so no snapshot falls in between. A file is spared if its newest name does not count.
+func (f *File) Abandon(ctx context.Context, counts func(name string) bool) error {
+	c, n := f.client, f.inode
+	c.mu.Lock()
+	c.session.log.EndSplitWrite(f)
+	due := f.checkLocked() == nil && n.unfinished && (f.created || f.writes > 0 || slices.Contains(n.mappers, f)) && counts(string(n.Record().Name))
+	if due && n.lease.state == unleased {
+		// A farm may give up on a task, have another node write the frame, and only then kill the first.
+		_ = c.tree.Stat(ctx, n.node.id(), intent{Use: func(*inode) {}}) // The commit meets the same error.
+		due = !slices.Contains(n.Record().Superseded, uint64(c.session.id))
+	}
+	c.mu.Unlock()
+	if !due {
+		return nil
+	}
+	return c.commitAttr(ctx, n.node, AttrChange{Abandoned: new(true)})
 }
 
 // awaitFinished lets a snapshot that this client is about to take see its closes.

@@ -4,7 +4,10 @@ import (
 	"context"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/realmfs/realmfs/internal/mount/caller"
+	"github.com/realmfs/realmfs/internal/snapshot/frames"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -21,5 +24,21 @@ const killPoll = 500 * time.Millisecond
 // awaitDeath returns once the caller is dying or the context has ended.
 func awaitDeath(ctx context.Context, thread uint32) {
 	for !caller.IsDying(thread) && wire.Sleep(ctx, killPoll) == nil {
+	}
+}
+
+// noteDeath leaves a file unfinished if a FLUSH comes from the death of its last writer.
+// Logs and the like are spared, since a copy that cannot carry the mark counts as incomplete.
+func (r *request) noteDeath(in *fuse.FlushIn) {
+	a := r.audienceOf(in.Fh)
+	a.mu.Lock()
+	author := a.author
+	a.mu.Unlock()
+	if author == 0 || !caller.InProcess(in.Pid, author) || !caller.DiesOfSignal(in.Pid) {
+		return
+	}
+	counts := func(name string) bool { return !frames.NeverCounts(name) }
+	if err := r.files.get(in.Fh).Abandon(r.ctx, counts); err != nil && r.ctx.Err() == nil {
+		r.log.Warn("marking a file whose writer died as unfinished", "inode", r.node.ID.Ino, "error", err)
 	}
 }

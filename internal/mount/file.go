@@ -63,6 +63,7 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 		r.node.runs.endBy(in.Pid)
 		f.client.Returned(uint64(in.Pid))
 	}
+	r.noteDeath(in)
 	r.prepareUnlockAll(file, in.LockOwner)
 	err := file.Flush(r.ctx)
 	if unlockErr := r.unlockAll(file, in.LockOwner); err == nil {

@@ -128,6 +128,15 @@ func IsDying(thread uint32) bool {
 	return value(pending)&(1<<(unix.SIGKILL-1)) != 0 || value(flags)&exiting != 0 && value(exitCode)&signalBits != 0
 }
 
+// DiesOfSignal reports whether a signal is ending a thread's process, and the kernel is closing its files. Unlike
+// IsDying it is false for the threads of a process that exits, and it does not wait for one that is in an exec.
+func DiesOfSignal(thread uint32) bool {
+	const exitCode, signalBits = 52, 0x7f
+	status := read(thread, "status")
+	// A thread gives up its memory before its files.
+	return status != "" && !strings.Contains(status, "\nVmSize:") && statOf(thread).value(exitCode)&signalBits != 0
+}
+
 var shells = []string{"sh", "ash", "bash", "busybox", "csh", "dash", "fish", "ksh", "ksh93", "mksh", "tcsh", "zsh"}
 
 // IsShell reports whether a thread runs one of the common shells.

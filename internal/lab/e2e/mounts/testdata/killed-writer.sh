@@ -1,0 +1,34 @@
+# Needs: python3
+# No check can tell whether these caches are whole, so only the way that their writers ended speaks against them.
+mkdir "$A/shot"
+cd "$A/shot"
+realmfs snapshot range . 1-2
+await() { realmfs snapshot create "$B/shot" "$1" --when-complete --timeout 1m --trust '*.abc' --mixed; }
+# save FILE CODE writes a part of a file, and then runs some Python.
+save() { python3 -c "import os, threading, time; f = os.open('$1', os.O_WRONLY | os.O_CREAT | os.O_TRUNC); os.write(f, b'mesh'); $2"; }
+dies() { if save "$@"; then false; fi; }
+
+save sim.1.abc 'threading.Thread(target=time.sleep, args=[99], daemon=True).start(); os._exit(0)'
+save sim.2.abc 'os.execv("/bin/true", ["true"])'
+dies render.log 'os.kill(os.getpid(), 9)'
+dies sim.1.abc 'os.close(f); os.kill(os.getpid(), 9)'
+python3 -c "import os; os.open('sim.1.abc', os.O_RDWR); os.kill(os.getpid(), 9)" || true
+save sim.2.abc 'os.fork() or os.kill(os.getpid(), 9); os.wait()'
+fails '--trust PATTERN accepts it' realmfs snapshot create . doubted --when-complete
+await finished
+realmfs snapshot frames . finished --trust '*.abc' --mixed | grep -Fx 'Left out: render.log: no picture or cache.'
+
+n=0
+for death in 'os.kill(os.getpid(), 9)' 'os.fsync(f); os.kill(os.getpid(), 15)' 'threading.Thread(target=os.kill, args=[os.getpid(), 1]).start(); time.sleep(99)'; do
+  dies sim.2.abc "$death"
+  # A later close shows that word of this one has arrived.
+  save sim.1.abc pass
+  realmfs snapshot create "$B/shot" "other$((++n))" --when-complete --timeout 1m --trust '*.abc' --mixed --range 1
+  fails 'still being written 2' realmfs snapshot frames . "other$n" --trust '*.abc' --mixed
+  save sim.2.abc pass
+  await "retried$n"
+done
+
+# A task hangs, another node writes its frame, and only then is it killed.
+save sim.2.abc "os.fsync(f); open('$B/shot/sim.2.abc', 'w').write('again'); os.kill(os.getpid(), 9)" || true
+await replaced
