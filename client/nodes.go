@@ -84,8 +84,18 @@ type Attr struct {
 	// Expires is until when the caller may cache it.
 	Expires time.Time
 
-	version version // For a Mirror.
+	version  version // For a Mirror.
+	removals Removals
 }
+
+// Removals tells of the files that had a file's name before it, and were removed.
+type Removals struct {
+	Count uint32 // It takes in their rewrites.
+	Index uint64 // Places the last removal among the shard's values of WrittenIndex. It is 0 if that is unknown.
+}
+
+// Removals is zero for a file that got its name before format level 3. ReplacedSize counts those files too.
+func (a Attr) Removals() Removals { return a.removals }
 
 // IsDir reports whether the node is a directory.
 func (a Attr) IsDir() bool { return a.Node.IsDir() }

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client/internal/writelog"
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/latency"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // A snapshot knows that a file is unfinished by its lease. But a handle gives that up
@@ -89,6 +91,24 @@ func (f *File) Abandon(ctx context.Context, counts func(name string) bool) error
 		return nil
 	}
 	return c.commitAttr(ctx, n.node, AttrChange{Abandoned: new(true)})
+}
+
+// History is what the check of frames needs to know of the earlier files under a name. See Attr.
+type History struct {
+	Rewrites, Removals uint32
+	ReplacedSize       uint64
+}
+
+// SetHistory gives a copy of a regular file that of its original, and makes it count as written last.
+// A cluster below format level 3 cannot record that, and then it does nothing.
+func (c *Client) SetHistory(ctx context.Context, node Node, history History) error {
+	if err := c.checkLive(node); err != nil || roster.Level(c.router.Cluster()) < level.Three {
+		return err
+	}
+	request := &pb.SetAttr{Ino: node.Ino, Owner: requiredOwner(ctx), History: &pb.SetAttr_History{
+		Rewrites: history.Rewrites, Removals: history.Removals, ReplacedSize: history.ReplacedSize,
+	}}
+	return c.submit(ctx, c.operation(&pb.Step{Op: &pb.Step_SetAttr{SetAttr: request}}, func() { c.tree.Doubt(c.inode(node)) }, nil))
 }
 
 // awaitFinished lets a snapshot that this client is about to take see its closes.

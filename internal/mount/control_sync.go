@@ -1,13 +1,26 @@
 package mount
 
 import (
+	"context"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
 )
 
-// SetAbandoned is allowed to those who could chmod the file.
 func (r controlled) SetAbandoned(name string, abandoned bool) error {
+	return r.asOwnerOf(name, func(ctx context.Context, file client.Node) error {
+		_, err := r.client.SetAttr(ctx, file, client.AttrChange{Abandoned: &abandoned})
+		return err
+	})
+}
+
+func (r controlled) SetHistory(name string, history client.History) error {
+	return r.asOwnerOf(name, func(ctx context.Context, file client.Node) error { return r.client.SetHistory(ctx, file, history) })
+}
+
+// asOwnerOf allows a change to those who could chmod the file.
+func (r controlled) asOwnerOf(name string, change func(context.Context, client.Node) error) error {
 	if _, err := r.dir(fuse.X_OK); err != nil {
 		return err
 	}
@@ -19,6 +32,5 @@ func (r controlled) SetAbandoned(name string, abandoned bool) error {
 	if r.caller.Uid != 0 {
 		ctx = client.AsOwner(ctx, r.caller.Uid)
 	}
-	_, err = r.client.SetAttr(ctx, file.Node, client.AttrChange{Abandoned: &abandoned})
-	return err
+	return change(ctx, file.Node)
 }

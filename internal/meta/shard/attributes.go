@@ -58,6 +58,7 @@ func (u *update) setAttr(op *pb.SetAttr, time int64) (*pb.Outcome, error) {
 		assign(&inode.Mtime, op.Mtime)
 		if inode.Mode&syscall.S_IFMT == syscall.S_IFREG {
 			assign(&inode.Abandoned, op.Abandoned)
+			u.setHistory(inode, op.History)
 		}
 	})
 }

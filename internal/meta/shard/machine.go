@@ -30,6 +30,8 @@
 //	D sequence                 empty: a rescue (see pb.Snapshot) that somebody has deleted
 //	R reign                    the Raft index at which it ended (see wire.Includes)
 //	T session                  empty: its term may be running (see term_list.go)
+//	v dir name                 pb.Vacancy: a file has lost that name lately
+//	V slot                     the dir and name of a vacancy, by its number modulo maxVacancies
 //	H slot                     see replica.Digests
 //	W                          the cluster's secret (see package warrant)
 //	Q dir                      pb.Quota: its limits
@@ -69,6 +71,8 @@ type keys struct {
 	secret, quotas, traces, cut, ended, answers, claims kv.Key
 
 	reigns, dismissed, departed, terms, sums kv.Key
+
+	vacancies, vacancySlots kv.Key
 
 	digests replica.Digests
 }
@@ -147,6 +151,7 @@ func NewMachine(id realm.Shard) *Machine {
 		restores: p.Byte('j'), marks: p.Byte('w'), secret: p.Byte('W'), quotas: p.Byte('Q'), traces: p.Byte('J'),
 		reigns: p.Byte('R'), dismissed: p.Byte('D'), departed: p.Byte('d'), digests: replica.Digests(p.Byte('H')),
 		cut: p.Byte('u'), ended: p.Byte('e'), answers: p.Byte('y'), claims: p.Byte('Y'), terms: p.Byte('T'), sums: p.Byte('z'),
+		vacancies: p.Byte('v'), vacancySlots: p.Byte('V'),
 	}, ownFiles: ownFiles, commonFiles: commonFiles}
 }
 

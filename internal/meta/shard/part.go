@@ -124,10 +124,12 @@ func (u *update) carryOut(session realm.Session, part *pb.Part, made *pb.Inode) 
 		}
 	}
 	if note(made); made != nil && realm.Ino(made.Ino).Shard() == u.id {
+		u.fillVacancy(made, part)
 		u.putInode(made)
 		u.totals.Inodes++
 	}
 	for _, edit := range part.Entries {
+		u.noteVacancy(edit, part)
 		note(u.editEntry(edit, made, part.Time))
 	}
 	for _, edit := range part.Links {
@@ -189,6 +191,7 @@ func (u *update) editLink(edit *pb.Part_LinkEdit, part *pb.Part) *pb.Inode {
 	inode := u.Edit(realm.Ino(edit.Ino))
 	u.countRewrite(inode, u.replacedBy(edit, part))
 	u.changeLink(inode, edit, part.Time)
+	u.fillVacancy(inode, part)
 	u.putInode(inode)
 	return inode
 }

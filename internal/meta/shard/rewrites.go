@@ -1,9 +1,12 @@
 package shard
 
 import (
+	"bytes"
+	"slices"
 	"syscall"
 
 	"github.com/realmfs/realmfs/internal/level"
+	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -15,6 +18,7 @@ func (u *update) countRewrite(file, replaced *pb.Inode) {
 		return
 	}
 	file.WrittenIndex = u.totals.Index
+	file.Removals, file.RemovedIndex = replaced.Removals, replaced.RemovedIndex
 	switch {
 	case replaced.Size == 0: // It was a placeholder, or its truncation has been counted.
 		file.Rewrites, file.ReplacedSize = replaced.Rewrites, replaced.ReplacedSize
@@ -35,4 +39,69 @@ func (u *update) replacedBy(edit *pb.Part_LinkEdit, part *pb.Part) *pb.Inode {
 		return u.Inode(realm.Ino(removal.Ino), realm.Live)
 	}
 	return nil
+}
+
+// maxVacancies is how many removed names a shard remembers. A farm renders a frame again within hours of removing it.
+const maxVacancies = 1 << 18
+
+// noteVacancy remembers a file that an edit takes out of its name, so that removing a frame and rendering
+// it again counts as overwriting it does. A file that is put aside counts, but not one that gets its final name.
+func (u *update) noteVacancy(edit *pb.Part_EntryEdit, part *pb.Part) {
+	was, name := realm.Ino(edit.Was), edit.Entry.Name
+	isRenamed := func(other *pb.Part_EntryEdit) bool {
+		return other.Entry.Ino == edit.Was && !bytes.Contains(other.Entry.Name, name)
+	}
+	if u.level() < level.Three || edit.Entry.Type != 0 || was.IsDir() || was.Shard() != u.id || slices.ContainsFunc(part.Entries, isRenamed) {
+		return
+	}
+	file := u.Inode(was, realm.Live)
+	if file.GetMode()&syscall.S_IFMT != syscall.S_IFREG || file.Size == 0 && file.Rewrites+file.Removals == 0 {
+		return
+	}
+	u.totals.Vacancies++
+	vacancy := &pb.Vacancy{Number: u.totals.Vacancies, Ino: file.Ino, Index: u.totals.Index, Removals: file.Rewrites + file.Removals + 1, Size: file.Size}
+	if file.Size == 0 { // It was a placeholder, or its truncation has been counted.
+		vacancy.Removals, vacancy.Size = vacancy.Removals-1, file.ReplacedSize
+	} else if file.Abandoned {
+		vacancy.Size = 0
+	}
+	place, slot := kv.Key(nil).Uint(edit.Dir).Bytes(name), u.keys.vacancySlots.Uint(vacancy.Number%maxVacancies)
+	var oldest kv.Key
+	kv.Read(u.state, slot, func(value []byte) { oldest = u.keys.vacancies.Bytes(value) })
+	if oldest != nil && kv.Get[pb.Vacancy](u.state, oldest).GetNumber() == vacancy.Number-maxVacancies {
+		kv.Delete(u.state, oldest)
+	}
+	kv.Set(u.state, slot, place)
+	kv.Put(u.state, u.keys.vacancies.Bytes(place), vacancy)
+}
+
+// fillVacancy hands on the count to a file to which a part gives a free name. One that has other names keeps its own.
+func (u *update) fillVacancy(file *pb.Inode, part *pb.Part) {
+	if u.totals.Vacancies == 0 || file.Mode&syscall.S_IFMT != syscall.S_IFREG || file.Links != 1 {
+		return
+	}
+	for _, edit := range part.Entries {
+		if edit.Was != 0 || edit.Entry.Type != syscall.S_IFREG || edit.Entry.Ino != 0 && edit.Entry.Ino != file.Ino {
+			continue
+		}
+		key := u.keys.vacancies.Uint(edit.Dir).Bytes(edit.Entry.Name)
+		vacancy := kv.Get[pb.Vacancy](u.state, key)
+		if vacancy == nil {
+			continue
+		}
+		if kv.Delete(u.state, key); vacancy.Ino != file.Ino {
+			file.Removals, file.RemovedIndex = vacancy.Removals, vacancy.Index
+			if file.Rewrites == 0 {
+				file.ReplacedSize = vacancy.Size
+			}
+		}
+	}
+}
+
+// setHistory gives a copy the counts of its original, unless they are nil.
+func (u *update) setHistory(file *pb.Inode, history *pb.SetAttr_History) {
+	if history != nil {
+		file.Rewrites, file.Removals, file.ReplacedSize = history.Rewrites, history.Removals, history.ReplacedSize
+		file.WrittenIndex, file.RemovedIndex = u.totals.Index, 0
+	}
 }

@@ -108,16 +108,18 @@ type message struct {
 	Earlier     snapshot `json:",omitzero"` // The one that was restored under the id.
 
 	// For sync and mirror.
-	Origin    uint64 `json:",omitzero"`
-	Exact     bool   `json:",omitzero"` // Also narrows opList to a directory's own, and opFrameRule to what a snapshot keeps.
-	Abandoned bool   `json:",omitzero"`
-	Holder    uint32 `json:",omitzero"`
+	Origin    uint64         `json:",omitzero"`
+	Exact     bool           `json:",omitzero"` // Also narrows opList to a directory's own, and opFrameRule to what a snapshot keeps.
+	Abandoned bool           `json:",omitzero"`
+	Holder    uint32         `json:",omitzero"`
+	History   client.History `json:",omitzero"`
 
 	Numbers  []uint64        // Sequences, or their bytes.
 	Schedule client.Schedule `json:",omitzero"`
 	Path     []byte          // The schedule's, as is the pattern.
 	Pattern  []byte
 	Entries  []byte       // For the directory, and then each entry: | frames.Stat | length of the name | name |
+	Removals []byte       `json:",omitzero"` // For each of those: | client.Removals |
 	Quota    client.Quota `json:",omitzero"` // The limits to set, or in Dir where to go on.
 	Quotas   []quota
 	GivenUp  bool `json:",omitzero"`
@@ -199,6 +201,8 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		}
 	case opSetAbandoned:
 		err = dir.SetAbandoned(name, in.Abandoned)
+	case opSetHistory:
+		err = dir.SetHistory(name, in.History)
 	case opWarm:
 		err = serveWarm(in, &out, dir)
 	case opGivenUp:

@@ -42,6 +42,7 @@ func (visitor) AddSchedule(client.Schedule) (client.Schedule, error) { return cl
 func (visitor) RemoveSchedule(uint64) error                          { return nil }
 func (visitor) NextSchedule(uint64) (client.Schedule, error)         { return client.Schedule{}, nil }
 func (visitor) SetAbandoned(string, bool) error                      { return nil }
+func (visitor) SetHistory(string, client.History) error              { return nil }
 func (visitor) GivenUp(string) (bool, error)                         { return false, nil }
 func (visitor) Warm(string, uint64) (uint64, error)                  { return 0, nil }
 func (visitor) FrameRule(string, uint64, bool) ([]byte, error)       { return nil, nil }

@@ -22,12 +22,13 @@ func (m *message) setEntries(listed client.Page) (err error) {
 	page := frames.PageOf(listed)
 	m.More = page.More
 	for _, entry := range append([]frames.Entry{page.Dir}, page.Entries...) {
-		if len(m.Entries) > chunkSize || err != nil {
+		if len(m.Entries)+len(m.Removals) > chunkSize || err != nil {
 			m.More = true
 			break
 		}
 		m.Entries, err = binary.Append(m.Entries, binary.LittleEndian, entry.Stat)
 		m.Entries = append(append(m.Entries, byte(len(entry.Name))), entry.Name...)
+		m.Removals, _ = binary.Append(m.Removals, binary.LittleEndian, entry.Removals) // Its size is fixed.
 	}
 	return err
 }
@@ -41,6 +42,9 @@ func (m *message) entries() (frames.Page, error) {
 			return frames.Page{}, syscall.EPROTO
 		}
 		entry.Name, rest = string(rest[1:][:rest[0]]), rest[1:][rest[0]:]
+		if n, err = binary.Decode(m.Removals, binary.LittleEndian, &entry.Removals); err == nil { // An older mount sends none.
+			m.Removals = m.Removals[n:]
+		}
 		all = append(all, entry)
 	}
 	return frames.Page{Dir: all[0], Entries: all[1:], More: m.More}, nil

@@ -56,6 +56,7 @@ type Keeper interface {
 	// Warm is client.File.Warm for a file in the directory.
 	Warm(name string, offset uint64) (bytes uint64, err error)
 	SetAbandoned(name string, abandoned bool) error
+	SetHistory(name string, history client.History) error
 	SetQuota(bytes, files uint64) error
 	QuotasAbove(after uint64) (quotas []client.Quota, more bool, err error)
 	QuotasBelow(after uint64) (quotas []client.Quota, more bool, err error)

@@ -4,30 +4,46 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
 const (
 	opSetAbandoned operation = "set-abandoned"
+	opSetHistory   operation = "set-history"
 	opHoldFor      operation = "hold-for"
 	opReleaseFor   operation = "release-for"
 )
 
-// Unfinished returns the names in a directory whose files are being written, or were left by a writer that never closed them.
-func Unfinished(dir string) (map[string]bool, error) {
-	names := map[string]bool{}
+// Entries returns what the check of frames knows of the names in a directory, in order.
+func Entries(dir string) (all []frames.Entry, _ error) {
 	for after, more := "", true; more; {
 		page, err := mountedTree{live: unix.AT_FDCWD}.List(dir, after)
 		if err != nil {
 			return nil, err
 		}
-		for _, entry := range page.Entries {
-			if after = entry.Name; entry.Writing {
-				names[entry.Name] = true
-			}
+		if all, more = append(all, page.Entries...), page.More; len(all) > 0 {
+			after = all[len(all)-1].Name
 		}
-		more = page.More
 	}
-	return names, nil
+	return all, nil
+}
+
+// Unfinished returns the names in a directory whose files are being written, or were left by a writer that never closed them.
+func Unfinished(dir string) (map[string]bool, error) {
+	all, err := Entries(dir)
+	names := map[string]bool{}
+	for _, entry := range all {
+		if entry.Writing {
+			names[entry.Name] = true
+		}
+	}
+	return names, err
+}
+
+// SetHistory is client.Client.SetHistory, for root and the file's owner.
+func SetHistory(dir, name string, history client.History) error {
+	_, err := call(dir, message{Operation: opSetHistory, Name: []byte(name), History: history})
+	return err
 }
 
 // SetAbandoned sets client.AttrChange.Abandoned, for root and the file's owner.

@@ -43,7 +43,9 @@ func newShot(seed uint64) *shot {
 	s := &shot{studio: newStudio(), Rand: rand.New(rand.NewPCG(seed, 0))}
 	s.first, s.removes = oneOf(s, 1, 8, 101, 1001), s.IntN(2) == 0
 	s.last, s.declared = s.first+3+s.IntN(6), oneOf(s, shotDir, shotDir, "show", "")
-	s.setRange()
+	if s.setRange(); s.IntN(2) == 0 {
+		s.vacancies = map[string]inode{}
+	}
 	s.write(shotDir+"/notes.txt", []byte("first"))
 	s.snapshot(shotDir) // From before any pass had begun.
 	for _, i := range s.Perm(len(passWords))[:2+s.IntN(3)] {
@@ -171,6 +173,12 @@ var spoilings = map[string]func(s *shot){
 		s.snapshot(s.home(s.passes[0]))
 		s.renderAgain(s.someFrames())
 	},
+	"half a second take, and no snapshot has the first": func(s *shot) {
+		s.vacancies = map[string]inode{}
+		s.newPass()
+		s.render(s.passes[0], s.first, s.last)
+		s.renderAgain(s.someFrames())
+	},
 	"a rollback to half a second take": func(s *shot) {
 		s.renderAgain(s.someFrames())
 		midway := s.snapshot(shotDir)
@@ -188,6 +196,12 @@ var changes = map[string]func(s *shot){
 		s.renderAgain(s.first, s.first+1)
 		s.snapshot(shotDir)
 		s.renderAgain(s.first+2, s.last)
+	},
+	"some test frames, which are removed, and a new pass": func(s *shot) {
+		s.newPass()
+		s.render(s.passes[0], s.last-1, s.last)
+		s.each(s.passes[0], s.last-1, s.last, s.remove)
+		s.render(s.passes[0], s.first, s.last)
 	},
 	"a renamed pass": func(s *shot) {
 		s.renamePass()

@@ -7,6 +7,42 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
+// mixtureByCounts goes by the rewrites, and then also by the removals. Those tell
+// nothing if they all came before the take began, as when a farm clears out some test frames.
+func (s *survey) mixtureByCounts(t take, earlier []take) (Ranges, error) {
+	rewritten, err := s.rewrittenLast(t, earlier)
+	entries := make([]Entry, len(t.frames))
+	for i, m := range t.frames {
+		entries[i] = m.Entry
+	}
+	if len(rewritten) > 0 || err != nil || BeganAfresh(entries) {
+		return rewritten, err
+	}
+	counted := make([]take, len(earlier))
+	for i, then := range earlier {
+		counted[i] = then.countingRemovals()
+	}
+	return s.rewrittenLast(t.countingRemovals(), counted)
+}
+
+// BeganAfresh reports whether all of some files were written after the last removal under any of their names.
+func BeganAfresh(files []Entry) bool {
+	oldest := slices.MinFunc(files, func(a, b Entry) int { return cmp.Compare(a.WrittenIndex, b.WrittenIndex) })
+	return !slices.ContainsFunc(files, func(e Entry) bool {
+		ordered := e.Removals.Index != 0 && realm.Ino(e.Ino).Shard() == realm.Ino(oldest.Ino).Shard()
+		return e.Removals.Count > 0 && (!ordered || e.Removals.Index >= oldest.WrittenIndex)
+	})
+}
+
+func (t take) countingRemovals() take {
+	t.frames = slices.Clone(t.frames)
+	for i, m := range t.frames {
+		t.frames[i] = new(*m)
+		t.frames[i].Rewrites += m.Removals.Count
+	}
+	return t
+}
+
 // rewrittenLast judges a take that has all its frames, when no snapshot has the complete take before it.
 // If frames were replaced after all the others had been written, the sequence was complete before,
 // unless what they replaced was damaged.

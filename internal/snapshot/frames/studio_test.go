@@ -17,6 +17,8 @@ type studio struct {
 	names     names
 	clock     int64
 	snapshots []taken
+	// vacancies has the files that have been removed, by path. It is nil for a cluster below format level 3.
+	vacancies map[string]inode
 }
 
 // names has every inode by its path, which for the root is ".".
@@ -24,12 +26,13 @@ type names map[string]inode
 
 type inode struct {
 	Stat
-	data   []byte
-	hole   bool
-	lost   bool // The cluster has lost a byte in its middle, and does not know.
-	secret bool
-	target string
-	xattrs map[string]string
+	removals client.Removals
+	data     []byte
+	hole     bool
+	lost     bool // The cluster has lost a byte in its middle, and does not know.
+	secret   bool
+	target   string
+	xattrs   map[string]string
 }
 
 type taken struct {
@@ -69,7 +72,9 @@ func (s *studio) put(p string, n inode) {
 // write saves a file in place.
 func (s *studio) write(p string, data []byte) {
 	if _, found := s.names[p]; !found {
-		s.put(p, s.newInode(syscall.S_IFREG))
+		n, was := s.newInode(syscall.S_IFREG), s.vacancies[p]
+		n.removals, n.ReplacedSize = was.removals, was.Size
+		s.put(p, n)
 	}
 	s.edit(p, func(n *inode) {
 		if n.Size > 0 {
@@ -87,6 +92,11 @@ func (s *studio) symlink(p, target string) {
 }
 
 func (s *studio) remove(p string) {
+	if n := s.names[p]; s.vacancies != nil {
+		s.clock++
+		n.removals = client.Removals{Count: n.removals.Count + n.Rewrites + 1, Index: uint64(s.clock)}
+		s.vacancies[p] = n
+	}
 	maps.DeleteFunc(s.names, func(other string, _ inode) bool { return isUnder(other, p) })
 	s.edit(path.Dir(p), func(d *inode) { d.Mtime = s.clock })
 }
@@ -156,7 +166,7 @@ func (v view) List(dir, _ string) (Page, error) {
 	}
 	for p, n := range v.taken.names {
 		if p != "." && path.Dir(p) == path.Join(v.top, dir) {
-			page.Entries = append(page.Entries, Entry{path.Base(p), n.Stat})
+			page.Entries = append(page.Entries, Entry{path.Base(p), n.Stat, n.removals})
 		}
 	}
 	slices.SortFunc(page.Entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })

@@ -123,7 +123,7 @@ func (s *survey) mixtureIn(t take, complete bool, bases, earlier []take) (Ranges
 	if known || !complete {
 		return Ranges{}, nil
 	}
-	return s.rewrittenLast(t, earlier)
+	return s.mixtureByCounts(t, earlier)
 }
 
 func (s *survey) readEarlier(t take) error {

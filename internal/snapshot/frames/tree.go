@@ -67,7 +67,7 @@ func PageOf(listed client.Page) Page {
 		if entry.Attr == nil { // It has been removed meanwhile, and counts as empty.
 			entry.Attr = &client.Attr{Node: entry.Node, Mode: entry.Type}
 		}
-		page.Entries = append(page.Entries, Entry{entry.Name, stat(entry.Attr)})
+		page.Entries = append(page.Entries, Entry{entry.Name, stat(entry.Attr), entry.Attr.Removals()})
 	}
 	return page
 }
@@ -76,6 +76,7 @@ func PageOf(listed client.Page) Page {
 type Entry struct {
 	Name string
 	Stat
+	Removals client.Removals
 }
 
 // Stat has the fields of client.Attr that a survey uses.

@@ -41,7 +41,7 @@ func entryOf(word string) Entry {
 	name := strings.TrimRight(word, marks)
 	count := func(mark string) int { return strings.Count(word[len(name):], mark) }
 	written := int64(1 + count("'") + count(`"`))
-	e := Entry{name, Stat{
+	e := Entry{Name: name, Stat: Stat{
 		Ino: (hash(name) + uint64(count(`"`))) << 16, Mode: syscall.S_IFREG, Size: 100, Generation: uint64(written), Mtime: written + 2*int64(count("^")), Ctime: written,
 		Rewrites: uint32(count("'")), ReplacedSize: 100, Writing: count("+") > 0,
 	}}

@@ -73,7 +73,7 @@ func (x SurveyRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SurveyRequest_Kind.Descriptor instead.
 func (SurveyRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33, 0}
+	return file_meta_proto_rawDescGZIP(), []int{34, 0}
 }
 
 // Event is one entry of the timeline, which every shard applies in order.
@@ -2990,6 +2990,7 @@ type ShardTotals struct {
 	Joined         uint64 `protobuf:"varint,290,opt,name=joined,proto3" json:"joined,omitempty"`                           // The position of its starting state. It holds nothing of the snapshots up to that.
 	Level          int32  `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`                             // See package level.
 	Backup         uint64 `protobuf:"varint,380,opt,name=backup,proto3" json:"backup,omitempty"`                           // The backup that is being written, or 0.
+	Vacancies      uint64 `protobuf:"varint,480,opt,name=vacancies,proto3" json:"vacancies,omitempty"`                     // How many it has noted.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3206,6 +3207,90 @@ func (x *ShardTotals) GetBackup() uint64 {
 	return 0
 }
 
+func (x *ShardTotals) GetVacancies() uint64 {
+	if x != nil {
+		return x.Vacancies
+	}
+	return 0
+}
+
+// Vacancy is what a directory remembers of a file that has lost its name, for the next one to get that name.
+type Vacancy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"` // Counts the shard's vacancies.
+	Ino           uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`       // Of the command.
+	Removals      uint32                 `protobuf:"varint,4,opt,name=removals,proto3" json:"removals,omitempty"` // For the next file. It takes in this one's rewrites.
+	Size          uint64                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`         // 0 if its writer had not finished.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vacancy) Reset() {
+	*x = Vacancy{}
+	mi := &file_meta_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vacancy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vacancy) ProtoMessage() {}
+
+func (x *Vacancy) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vacancy.ProtoReflect.Descriptor instead.
+func (*Vacancy) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Vacancy) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Vacancy) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+func (x *Vacancy) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Vacancy) GetRemovals() uint32 {
+	if x != nil {
+		return x.Removals
+	}
+	return 0
+}
+
+func (x *Vacancy) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 type ShardSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lanes         []*ShardSession_Lane   `protobuf:"bytes,470,rep,name=lanes,proto3" json:"lanes,omitempty"` // Up to the highest that it has used here.
@@ -3219,7 +3304,7 @@ type ShardSession struct {
 
 func (x *ShardSession) Reset() {
 	*x = ShardSession{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3231,7 +3316,7 @@ func (x *ShardSession) String() string {
 func (*ShardSession) ProtoMessage() {}
 
 func (x *ShardSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3244,7 +3329,7 @@ func (x *ShardSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSession.ProtoReflect.Descriptor instead.
 func (*ShardSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardSession) GetLanes() []*ShardSession_Lane {
@@ -3292,7 +3377,7 @@ type ShardAnswer struct {
 
 func (x *ShardAnswer) Reset() {
 	*x = ShardAnswer{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3304,7 +3389,7 @@ func (x *ShardAnswer) String() string {
 func (*ShardAnswer) ProtoMessage() {}
 
 func (x *ShardAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3317,7 +3402,7 @@ func (x *ShardAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAnswer.ProtoReflect.Descriptor instead.
 func (*ShardAnswer) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardAnswer) GetOutcomes() []*Outcome {
@@ -3350,7 +3435,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3362,7 +3447,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3375,7 +3460,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecoveryStep) GetWhat() isRecoveryStep_What {
@@ -3570,7 +3655,7 @@ type EraStart struct {
 
 func (x *EraStart) Reset() {
 	*x = EraStart{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3582,7 +3667,7 @@ func (x *EraStart) String() string {
 func (*EraStart) ProtoMessage() {}
 
 func (x *EraStart) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3595,7 +3680,7 @@ func (x *EraStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraStart.ProtoReflect.Descriptor instead.
 func (*EraStart) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EraStart) GetEra() uint64 {
@@ -3662,7 +3747,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3674,7 +3759,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3687,7 +3772,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Mend) GetTree() []*TreeEdit {
@@ -3747,7 +3832,7 @@ type ShardMend struct {
 
 func (x *ShardMend) Reset() {
 	*x = ShardMend{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3759,7 +3844,7 @@ func (x *ShardMend) String() string {
 func (*ShardMend) ProtoMessage() {}
 
 func (x *ShardMend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3772,7 +3857,7 @@ func (x *ShardMend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMend.ProtoReflect.Descriptor instead.
 func (*ShardMend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShardMend) GetShard() uint32 {
@@ -3827,7 +3912,7 @@ type StandingRequest struct {
 
 func (x *StandingRequest) Reset() {
 	*x = StandingRequest{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3839,7 +3924,7 @@ func (x *StandingRequest) String() string {
 func (*StandingRequest) ProtoMessage() {}
 
 func (x *StandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3852,7 +3937,7 @@ func (x *StandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingRequest.ProtoReflect.Descriptor instead.
 func (*StandingRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StandingRequest) GetHeader() *Header {
@@ -3892,7 +3977,7 @@ type ShardStanding struct {
 
 func (x *ShardStanding) Reset() {
 	*x = ShardStanding{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3904,7 +3989,7 @@ func (x *ShardStanding) String() string {
 func (*ShardStanding) ProtoMessage() {}
 
 func (x *ShardStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3917,7 +4002,7 @@ func (x *ShardStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStanding.ProtoReflect.Descriptor instead.
 func (*ShardStanding) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ShardStanding) GetPosition() uint64 {
@@ -4009,7 +4094,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4021,7 +4106,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4034,7 +4119,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SurveyRequest) GetHeader() *Header {
@@ -4071,7 +4156,7 @@ type SurveyReply struct {
 
 func (x *SurveyReply) Reset() {
 	*x = SurveyReply{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4083,7 +4168,7 @@ func (x *SurveyReply) String() string {
 func (*SurveyReply) ProtoMessage() {}
 
 func (x *SurveyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4096,7 +4181,7 @@ func (x *SurveyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyReply.ProtoReflect.Descriptor instead.
 func (*SurveyReply) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SurveyReply) GetEntries() []*Part_EntryEdit {
@@ -4146,7 +4231,7 @@ type TreeLink struct {
 
 func (x *TreeLink) Reset() {
 	*x = TreeLink{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4158,7 +4243,7 @@ func (x *TreeLink) String() string {
 func (*TreeLink) ProtoMessage() {}
 
 func (x *TreeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4171,7 +4256,7 @@ func (x *TreeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeLink.ProtoReflect.Descriptor instead.
 func (*TreeLink) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TreeLink) GetParent() uint64 {
@@ -4204,7 +4289,7 @@ type Locks struct {
 
 func (x *Locks) Reset() {
 	*x = Locks{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4216,7 +4301,7 @@ func (x *Locks) String() string {
 func (*Locks) ProtoMessage() {}
 
 func (x *Locks) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4229,7 +4314,7 @@ func (x *Locks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locks.ProtoReflect.Descriptor instead.
 func (*Locks) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Locks) GetLocks() []*Lock {
@@ -4250,7 +4335,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4262,7 +4347,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4275,7 +4360,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Remains) GetInode() *Inode {
@@ -4306,7 +4391,7 @@ type Relayed struct {
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4318,7 +4403,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4331,7 +4416,7 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Relayed) GetAddress() string {
@@ -4380,7 +4465,7 @@ type Decision_Move struct {
 
 func (x *Decision_Move) Reset() {
 	*x = Decision_Move{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4392,7 +4477,7 @@ func (x *Decision_Move) String() string {
 func (*Decision_Move) ProtoMessage() {}
 
 func (x *Decision_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4439,7 +4524,7 @@ type Decision_Reach struct {
 
 func (x *Decision_Reach) Reset() {
 	*x = Decision_Reach{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4451,7 +4536,7 @@ func (x *Decision_Reach) String() string {
 func (*Decision_Reach) ProtoMessage() {}
 
 func (x *Decision_Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4492,7 +4577,7 @@ type Part_EntryEdit struct {
 
 func (x *Part_EntryEdit) Reset() {
 	*x = Part_EntryEdit{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4504,7 +4589,7 @@ func (x *Part_EntryEdit) String() string {
 func (*Part_EntryEdit) ProtoMessage() {}
 
 func (x *Part_EntryEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4553,7 +4638,7 @@ type Part_LinkEdit struct {
 
 func (x *Part_LinkEdit) Reset() {
 	*x = Part_LinkEdit{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4565,7 +4650,7 @@ func (x *Part_LinkEdit) String() string {
 func (*Part_LinkEdit) ProtoMessage() {}
 
 func (x *Part_LinkEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4619,7 +4704,7 @@ type Part_Tag struct {
 
 func (x *Part_Tag) Reset() {
 	*x = Part_Tag{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4631,7 +4716,7 @@ func (x *Part_Tag) String() string {
 func (*Part_Tag) ProtoMessage() {}
 
 func (x *Part_Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4671,7 +4756,7 @@ type Seed_Mark struct {
 
 func (x *Seed_Mark) Reset() {
 	*x = Seed_Mark{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4683,7 +4768,7 @@ func (x *Seed_Mark) String() string {
 func (*Seed_Mark) ProtoMessage() {}
 
 func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4724,7 +4809,7 @@ type Seed_Session struct {
 
 func (x *Seed_Session) Reset() {
 	*x = Seed_Session{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4736,7 +4821,7 @@ func (x *Seed_Session) String() string {
 func (*Seed_Session) ProtoMessage() {}
 
 func (x *Seed_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4783,7 +4868,7 @@ type TimelineCommand_Replan struct {
 
 func (x *TimelineCommand_Replan) Reset() {
 	*x = TimelineCommand_Replan{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4795,7 +4880,7 @@ func (x *TimelineCommand_Replan) String() string {
 func (*TimelineCommand_Replan) ProtoMessage() {}
 
 func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4837,7 +4922,7 @@ type TimelineDir_Branches struct {
 
 func (x *TimelineDir_Branches) Reset() {
 	*x = TimelineDir_Branches{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4849,7 +4934,7 @@ func (x *TimelineDir_Branches) String() string {
 func (*TimelineDir_Branches) ProtoMessage() {}
 
 func (x *TimelineDir_Branches) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4890,7 +4975,7 @@ type TimelineDir_Move struct {
 
 func (x *TimelineDir_Move) Reset() {
 	*x = TimelineDir_Move{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4902,7 +4987,7 @@ func (x *TimelineDir_Move) String() string {
 func (*TimelineDir_Move) ProtoMessage() {}
 
 func (x *TimelineDir_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4943,7 +5028,7 @@ type TimelineDir_Move_Stay struct {
 
 func (x *TimelineDir_Move_Stay) Reset() {
 	*x = TimelineDir_Move_Stay{}
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4955,7 +5040,7 @@ func (x *TimelineDir_Move_Stay) String() string {
 func (*TimelineDir_Move_Stay) ProtoMessage() {}
 
 func (x *TimelineDir_Move_Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5001,7 +5086,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5013,7 +5098,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5095,7 +5180,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5107,7 +5192,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5146,7 +5231,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5158,7 +5243,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5190,7 +5275,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5202,7 +5287,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5235,7 +5320,7 @@ type ShardCommand_Void struct {
 
 func (x *ShardCommand_Void) Reset() {
 	*x = ShardCommand_Void{}
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5247,7 +5332,7 @@ func (x *ShardCommand_Void) String() string {
 func (*ShardCommand_Void) ProtoMessage() {}
 
 func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5289,7 +5374,7 @@ type ShardCommand_ListTerms struct {
 
 func (x *ShardCommand_ListTerms) Reset() {
 	*x = ShardCommand_ListTerms{}
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5301,7 +5386,7 @@ func (x *ShardCommand_ListTerms) String() string {
 func (*ShardCommand_ListTerms) ProtoMessage() {}
 
 func (x *ShardCommand_ListTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5350,7 +5435,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5362,7 +5447,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5416,7 +5501,7 @@ type ShardSession_Lane struct {
 
 func (x *ShardSession_Lane) Reset() {
 	*x = ShardSession_Lane{}
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5428,7 +5513,7 @@ func (x *ShardSession_Lane) String() string {
 func (*ShardSession_Lane) ProtoMessage() {}
 
 func (x *ShardSession_Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5441,7 +5526,7 @@ func (x *ShardSession_Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSession_Lane.ProtoReflect.Descriptor instead.
 func (*ShardSession_Lane) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25, 0}
+	return file_meta_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *ShardSession_Lane) GetNumber() uint64 {
@@ -5473,7 +5558,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[58]
+	mi := &file_meta_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5485,7 +5570,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[58]
+	mi := &file_meta_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5498,7 +5583,7 @@ func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_Begin.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_Begin) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27, 0}
+	return file_meta_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *RecoveryStep_Begin) GetEra() uint64 {
@@ -5560,7 +5645,7 @@ type RecoveryStep_Stopped struct {
 
 func (x *RecoveryStep_Stopped) Reset() {
 	*x = RecoveryStep_Stopped{}
-	mi := &file_meta_proto_msgTypes[59]
+	mi := &file_meta_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5572,7 +5657,7 @@ func (x *RecoveryStep_Stopped) String() string {
 func (*RecoveryStep_Stopped) ProtoMessage() {}
 
 func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[59]
+	mi := &file_meta_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5585,7 +5670,7 @@ func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_Stopped.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_Stopped) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27, 1}
+	return file_meta_proto_rawDescGZIP(), []int{28, 1}
 }
 
 func (x *RecoveryStep_Stopped) GetTraces() []*RestoreTrace {
@@ -5608,7 +5693,7 @@ type RecoveryStep_SetAside struct {
 
 func (x *RecoveryStep_SetAside) Reset() {
 	*x = RecoveryStep_SetAside{}
-	mi := &file_meta_proto_msgTypes[60]
+	mi := &file_meta_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5620,7 +5705,7 @@ func (x *RecoveryStep_SetAside) String() string {
 func (*RecoveryStep_SetAside) ProtoMessage() {}
 
 func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[60]
+	mi := &file_meta_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5633,7 +5718,7 @@ func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_SetAside.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_SetAside) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27, 2}
+	return file_meta_proto_rawDescGZIP(), []int{28, 2}
 }
 
 func (x *RecoveryStep_SetAside) GetRestore() uint64 {
@@ -5960,7 +6045,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03add\x18\x01 \x03(\x04R\x03add\x12\x16\n" +
 	"\x06remove\x18\x02 \x03(\x04R\x06remove\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\bR\bcompleteB\x06\n" +
-	"\x04what\"\x8f\x06\n" +
+	"\x04what\"\xae\x06\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
@@ -5990,8 +6075,15 @@ const file_meta_proto_rawDesc = "" +
 	"listsTerms\x12\x17\n" +
 	"\x06joined\x18\xa2\x02 \x01(\x04R\x06joined\x12\x14\n" +
 	"\x05level\x18n \x01(\x05R\x05level\x12\x17\n" +
-	"\x06backup\x18\xfc\x02 \x01(\x04R\x06backupB\t\n" +
-	"\a_intact\"\xa9\x02\n" +
+	"\x06backup\x18\xfc\x02 \x01(\x04R\x06backup\x12\x1d\n" +
+	"\tvacancies\x18\xe0\x03 \x01(\x04R\tvacanciesB\t\n" +
+	"\a_intact\"y\n" +
+	"\aVacancy\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
+	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
+	"\bremovals\x18\x04 \x01(\rR\bremovals\x12\x12\n" +
+	"\x04size\x18\x05 \x01(\x04R\x04size\"\xa9\x02\n" +
 	"\fShardSession\x121\n" +
 	"\x05lanes\x18\xd6\x03 \x03(\v2\x1a.realmfs.ShardSession.LaneR\x05lanes\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
@@ -6120,7 +6212,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -6148,224 +6240,225 @@ var file_meta_proto_goTypes = []any{
 	(*SnapshotOutcome)(nil),                // 23: realmfs.SnapshotOutcome
 	(*ShardCommand)(nil),                   // 24: realmfs.ShardCommand
 	(*ShardTotals)(nil),                    // 25: realmfs.ShardTotals
-	(*ShardSession)(nil),                   // 26: realmfs.ShardSession
-	(*ShardAnswer)(nil),                    // 27: realmfs.ShardAnswer
-	(*RecoveryStep)(nil),                   // 28: realmfs.RecoveryStep
-	(*EraStart)(nil),                       // 29: realmfs.EraStart
-	(*Mend)(nil),                           // 30: realmfs.Mend
-	(*ShardMend)(nil),                      // 31: realmfs.ShardMend
-	(*StandingRequest)(nil),                // 32: realmfs.StandingRequest
-	(*ShardStanding)(nil),                  // 33: realmfs.ShardStanding
-	(*SurveyRequest)(nil),                  // 34: realmfs.SurveyRequest
-	(*SurveyReply)(nil),                    // 35: realmfs.SurveyReply
-	(*TreeLink)(nil),                       // 36: realmfs.TreeLink
-	(*Locks)(nil),                          // 37: realmfs.Locks
-	(*Remains)(nil),                        // 38: realmfs.Remains
-	(*Relayed)(nil),                        // 39: realmfs.Relayed
-	(*Decision_Move)(nil),                  // 40: realmfs.Decision.Move
-	(*Decision_Reach)(nil),                 // 41: realmfs.Decision.Reach
-	(*Part_EntryEdit)(nil),                 // 42: realmfs.Part.EntryEdit
-	(*Part_LinkEdit)(nil),                  // 43: realmfs.Part.LinkEdit
-	(*Part_Tag)(nil),                       // 44: realmfs.Part.Tag
-	(*Seed_Mark)(nil),                      // 45: realmfs.Seed.Mark
-	(*Seed_Session)(nil),                   // 46: realmfs.Seed.Session
-	(*TimelineCommand_Replan)(nil),         // 47: realmfs.TimelineCommand.Replan
-	(*TimelineDir_Branches)(nil),           // 48: realmfs.TimelineDir.Branches
-	(*TimelineDir_Move)(nil),               // 49: realmfs.TimelineDir.Move
-	(*TimelineDir_Move_Stay)(nil),          // 50: realmfs.TimelineDir.Move.Stay
-	(*ShardCommand_Acquire)(nil),           // 51: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 52: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 53: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 54: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Void)(nil),              // 55: realmfs.ShardCommand.Void
-	(*ShardCommand_ListTerms)(nil),         // 56: realmfs.ShardCommand.ListTerms
-	(*ShardCommand_Delivered_Stretch)(nil), // 57: realmfs.ShardCommand.Delivered.Stretch
-	(*ShardSession_Lane)(nil),              // 58: realmfs.ShardSession.Lane
-	(*RecoveryStep_Begin)(nil),             // 59: realmfs.RecoveryStep.Begin
-	(*RecoveryStep_Stopped)(nil),           // 60: realmfs.RecoveryStep.Stopped
-	(*RecoveryStep_SetAside)(nil),          // 61: realmfs.RecoveryStep.SetAside
-	(*Snapshot)(nil),                       // 62: realmfs.Snapshot
-	(*MapChange)(nil),                      // 63: realmfs.MapChange
-	(*Quota)(nil),                          // 64: realmfs.Quota
-	(*Backups)(nil),                        // 65: realmfs.Backups
-	(*Restore)(nil),                        // 66: realmfs.Restore
-	(*RestoreTrace)(nil),                   // 67: realmfs.RestoreTrace
-	(*EditCounts)(nil),                     // 68: realmfs.EditCounts
-	(*Inode)(nil),                          // 69: realmfs.Inode
-	(*Changes)(nil),                        // 70: realmfs.Changes
-	(*Header)(nil),                         // 71: realmfs.Header
-	(*LogPoint)(nil),                       // 72: realmfs.LogPoint
-	(*Holder)(nil),                         // 73: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 74: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 75: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 76: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 77: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 78: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 79: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 80: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 81: realmfs.KeepRequest
-	(*Chore)(nil),                          // 82: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 83: realmfs.SetQuotaRequest
-	(*HoldPinsRequest)(nil),                // 84: realmfs.HoldPinsRequest
-	(*Cluster)(nil),                        // 85: realmfs.Cluster
-	(*BackupRequest)(nil),                  // 86: realmfs.BackupRequest
-	(*Recovery)(nil),                       // 87: realmfs.Recovery
-	(*Session)(nil),                        // 88: realmfs.Session
-	(*Place)(nil),                          // 89: realmfs.Place
-	(*Schedule)(nil),                       // 90: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 91: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 92: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 93: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 94: realmfs.LossRequest
-	(*StripeCommand)(nil),                  // 95: realmfs.StripeCommand
-	(*Mark)(nil),                           // 96: realmfs.Mark
-	(*Outcome)(nil),                        // 97: realmfs.Outcome
-	(*Empty)(nil),                          // 98: realmfs.Empty
-	(*TreeEdit)(nil),                       // 99: realmfs.TreeEdit
-	(*Lock)(nil),                           // 100: realmfs.Lock
-	(*Entry)(nil),                          // 101: realmfs.Entry
+	(*Vacancy)(nil),                        // 26: realmfs.Vacancy
+	(*ShardSession)(nil),                   // 27: realmfs.ShardSession
+	(*ShardAnswer)(nil),                    // 28: realmfs.ShardAnswer
+	(*RecoveryStep)(nil),                   // 29: realmfs.RecoveryStep
+	(*EraStart)(nil),                       // 30: realmfs.EraStart
+	(*Mend)(nil),                           // 31: realmfs.Mend
+	(*ShardMend)(nil),                      // 32: realmfs.ShardMend
+	(*StandingRequest)(nil),                // 33: realmfs.StandingRequest
+	(*ShardStanding)(nil),                  // 34: realmfs.ShardStanding
+	(*SurveyRequest)(nil),                  // 35: realmfs.SurveyRequest
+	(*SurveyReply)(nil),                    // 36: realmfs.SurveyReply
+	(*TreeLink)(nil),                       // 37: realmfs.TreeLink
+	(*Locks)(nil),                          // 38: realmfs.Locks
+	(*Remains)(nil),                        // 39: realmfs.Remains
+	(*Relayed)(nil),                        // 40: realmfs.Relayed
+	(*Decision_Move)(nil),                  // 41: realmfs.Decision.Move
+	(*Decision_Reach)(nil),                 // 42: realmfs.Decision.Reach
+	(*Part_EntryEdit)(nil),                 // 43: realmfs.Part.EntryEdit
+	(*Part_LinkEdit)(nil),                  // 44: realmfs.Part.LinkEdit
+	(*Part_Tag)(nil),                       // 45: realmfs.Part.Tag
+	(*Seed_Mark)(nil),                      // 46: realmfs.Seed.Mark
+	(*Seed_Session)(nil),                   // 47: realmfs.Seed.Session
+	(*TimelineCommand_Replan)(nil),         // 48: realmfs.TimelineCommand.Replan
+	(*TimelineDir_Branches)(nil),           // 49: realmfs.TimelineDir.Branches
+	(*TimelineDir_Move)(nil),               // 50: realmfs.TimelineDir.Move
+	(*TimelineDir_Move_Stay)(nil),          // 51: realmfs.TimelineDir.Move.Stay
+	(*ShardCommand_Acquire)(nil),           // 52: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 53: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 54: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 55: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Void)(nil),              // 56: realmfs.ShardCommand.Void
+	(*ShardCommand_ListTerms)(nil),         // 57: realmfs.ShardCommand.ListTerms
+	(*ShardCommand_Delivered_Stretch)(nil), // 58: realmfs.ShardCommand.Delivered.Stretch
+	(*ShardSession_Lane)(nil),              // 59: realmfs.ShardSession.Lane
+	(*RecoveryStep_Begin)(nil),             // 60: realmfs.RecoveryStep.Begin
+	(*RecoveryStep_Stopped)(nil),           // 61: realmfs.RecoveryStep.Stopped
+	(*RecoveryStep_SetAside)(nil),          // 62: realmfs.RecoveryStep.SetAside
+	(*Snapshot)(nil),                       // 63: realmfs.Snapshot
+	(*MapChange)(nil),                      // 64: realmfs.MapChange
+	(*Quota)(nil),                          // 65: realmfs.Quota
+	(*Backups)(nil),                        // 66: realmfs.Backups
+	(*Restore)(nil),                        // 67: realmfs.Restore
+	(*RestoreTrace)(nil),                   // 68: realmfs.RestoreTrace
+	(*EditCounts)(nil),                     // 69: realmfs.EditCounts
+	(*Inode)(nil),                          // 70: realmfs.Inode
+	(*Changes)(nil),                        // 71: realmfs.Changes
+	(*Header)(nil),                         // 72: realmfs.Header
+	(*LogPoint)(nil),                       // 73: realmfs.LogPoint
+	(*Holder)(nil),                         // 74: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 75: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 76: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 77: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 78: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 79: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 80: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 81: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 82: realmfs.KeepRequest
+	(*Chore)(nil),                          // 83: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 84: realmfs.SetQuotaRequest
+	(*HoldPinsRequest)(nil),                // 85: realmfs.HoldPinsRequest
+	(*Cluster)(nil),                        // 86: realmfs.Cluster
+	(*BackupRequest)(nil),                  // 87: realmfs.BackupRequest
+	(*Recovery)(nil),                       // 88: realmfs.Recovery
+	(*Session)(nil),                        // 89: realmfs.Session
+	(*Place)(nil),                          // 90: realmfs.Place
+	(*Schedule)(nil),                       // 91: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 92: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 93: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 94: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 95: realmfs.LossRequest
+	(*StripeCommand)(nil),                  // 96: realmfs.StripeCommand
+	(*Mark)(nil),                           // 97: realmfs.Mark
+	(*Outcome)(nil),                        // 98: realmfs.Outcome
+	(*Empty)(nil),                          // 99: realmfs.Empty
+	(*TreeEdit)(nil),                       // 100: realmfs.TreeEdit
+	(*Lock)(nil),                           // 101: realmfs.Lock
+	(*Entry)(nil),                          // 102: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	62,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	63,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
 	2,   // 1: realmfs.Event.opened:type_name -> realmfs.Opened
 	6,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	63,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	64,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	4,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	64,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
-	31,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
+	65,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	32,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
 	3,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
-	62,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	65,  // 9: realmfs.Event.backups:type_name -> realmfs.Backups
-	66,  // 10: realmfs.Restoring.restore:type_name -> realmfs.Restore
-	40,  // 11: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	67,  // 12: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
-	68,  // 13: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
+	63,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	66,  // 9: realmfs.Event.backups:type_name -> realmfs.Backups
+	67,  // 10: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	41,  // 11: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	68,  // 12: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
+	69,  // 13: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
 	5,   // 14: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	40,  // 15: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	69,  // 16: realmfs.Decision.made:type_name -> realmfs.Inode
-	41,  // 17: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	42,  // 18: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	43,  // 19: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	70,  // 20: realmfs.Part.changes:type_name -> realmfs.Changes
-	44,  // 21: realmfs.Part.tags:type_name -> realmfs.Part.Tag
+	41,  // 15: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	70,  // 16: realmfs.Decision.made:type_name -> realmfs.Inode
+	42,  // 17: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	43,  // 18: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	44,  // 19: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	71,  // 20: realmfs.Part.changes:type_name -> realmfs.Changes
+	45,  // 21: realmfs.Part.tags:type_name -> realmfs.Part.Tag
 	5,   // 22: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	7,   // 23: realmfs.Prepared.part:type_name -> realmfs.Part
-	71,  // 24: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	72,  // 24: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	8,   // 25: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	45,  // 26: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	72,  // 27: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	72,  // 28: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	46,  // 26: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	73,  // 27: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	73,  // 28: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
 	1,   // 29: realmfs.Events.events:type_name -> realmfs.Event
 	13,  // 30: realmfs.Events.seed:type_name -> realmfs.Seed
-	29,  // 31: realmfs.Events.era:type_name -> realmfs.EraStart
-	72,  // 32: realmfs.Events.seen:type_name -> realmfs.LogPoint
-	45,  // 33: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	45,  // 34: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	40,  // 35: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	62,  // 36: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	46,  // 37: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	63,  // 38: realmfs.Seed.map:type_name -> realmfs.MapChange
-	64,  // 39: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	71,  // 40: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	73,  // 41: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	74,  // 42: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	75,  // 43: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	76,  // 44: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	77,  // 45: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	30,  // 31: realmfs.Events.era:type_name -> realmfs.EraStart
+	73,  // 32: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	46,  // 33: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	46,  // 34: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	41,  // 35: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	63,  // 36: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	47,  // 37: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	64,  // 38: realmfs.Seed.map:type_name -> realmfs.MapChange
+	65,  // 39: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	72,  // 40: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	74,  // 41: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	75,  // 42: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	76,  // 43: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	77,  // 44: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	78,  // 45: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
 	6,   // 46: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	78,  // 47: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	47,  // 48: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	79,  // 49: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	80,  // 50: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	81,  // 51: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	79,  // 47: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	48,  // 48: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	80,  // 49: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	81,  // 50: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	82,  // 51: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
 	17,  // 52: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	82,  // 53: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	83,  // 54: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	84,  // 55: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
-	28,  // 56: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	85,  // 57: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	86,  // 58: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
-	72,  // 59: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	87,  // 60: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	65,  // 61: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
-	88,  // 62: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	83,  // 53: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	84,  // 54: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	85,  // 55: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
+	29,  // 56: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	86,  // 57: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	87,  // 58: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
+	73,  // 59: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	88,  // 60: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	66,  // 61: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
+	89,  // 62: realmfs.TimelineSession.session:type_name -> realmfs.Session
 	5,   // 63: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	48,  // 64: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	49,  // 65: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	67,  // 66: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	62,  // 67: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	49,  // 64: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	50,  // 65: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	68,  // 66: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	63,  // 67: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
 	14,  // 68: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	62,  // 69: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
-	89,  // 70: realmfs.RestoreRecord.source:type_name -> realmfs.Place
-	89,  // 71: realmfs.RestoreRecord.target:type_name -> realmfs.Place
+	63,  // 69: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
+	90,  // 70: realmfs.RestoreRecord.source:type_name -> realmfs.Place
+	90,  // 71: realmfs.RestoreRecord.target:type_name -> realmfs.Place
 	14,  // 72: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
-	62,  // 73: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
-	62,  // 74: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	63,  // 73: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
+	63,  // 74: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
 	14,  // 75: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	90,  // 76: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	62,  // 77: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
-	73,  // 78: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	91,  // 76: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	63,  // 77: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
+	74,  // 78: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
 	12,  // 79: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	91,  // 80: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	92,  // 80: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
 	8,   // 81: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	51,  // 82: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	53,  // 83: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	54,  // 84: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	92,  // 85: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	72,  // 86: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	93,  // 87: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	55,  // 88: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	94,  // 89: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	94,  // 90: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	95,  // 91: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
-	56,  // 92: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
-	96,  // 93: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	45,  // 94: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	58,  // 95: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	52,  // 82: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	54,  // 83: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	55,  // 84: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	93,  // 85: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	73,  // 86: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	94,  // 87: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	56,  // 88: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	95,  // 89: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	95,  // 90: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	96,  // 91: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
+	57,  // 92: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
+	97,  // 93: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	46,  // 94: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	59,  // 95: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
 	5,   // 96: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	97,  // 97: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	61,  // 98: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	60,  // 99: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	59,  // 100: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	30,  // 101: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	98,  // 102: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	66,  // 103: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	72,  // 104: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	72,  // 105: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	63,  // 106: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	64,  // 107: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	65,  // 108: realmfs.EraStart.backups:type_name -> realmfs.Backups
-	99,  // 109: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	62,  // 110: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	62,  // 111: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	31,  // 112: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	40,  // 113: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	98,  // 97: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	62,  // 98: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	61,  // 99: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	60,  // 100: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	31,  // 101: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	99,  // 102: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	67,  // 103: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	73,  // 104: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	73,  // 105: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	64,  // 106: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	65,  // 107: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	66,  // 108: realmfs.EraStart.backups:type_name -> realmfs.Backups
+	100, // 109: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	63,  // 110: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	63,  // 111: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	32,  // 112: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	41,  // 113: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
 	7,   // 114: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	62,  // 115: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	69,  // 116: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	71,  // 117: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	63,  // 118: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	67,  // 119: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	71,  // 120: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	63,  // 115: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	70,  // 116: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	72,  // 117: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	64,  // 118: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	68,  // 119: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	72,  // 120: realmfs.SurveyRequest.header:type_name -> realmfs.Header
 	0,   // 121: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	42,  // 122: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	69,  // 123: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	40,  // 124: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	62,  // 125: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	100, // 126: realmfs.Locks.locks:type_name -> realmfs.Lock
-	69,  // 127: realmfs.Remains.inode:type_name -> realmfs.Inode
-	73,  // 128: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	101, // 129: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	43,  // 122: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	70,  // 123: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	41,  // 124: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	63,  // 125: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	101, // 126: realmfs.Locks.locks:type_name -> realmfs.Lock
+	70,  // 127: realmfs.Remains.inode:type_name -> realmfs.Inode
+	74,  // 128: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	102, // 129: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
 	5,   // 130: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	63,  // 131: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	50,  // 132: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	52,  // 133: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	57,  // 134: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	64,  // 131: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	51,  // 132: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	53,  // 133: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	58,  // 134: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
 	14,  // 135: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	63,  // 136: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	67,  // 137: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	89,  // 138: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	31,  // 139: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	64,  // 136: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	68,  // 137: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	90,  // 138: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	32,  // 139: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
 	140, // [140:140] is the sub-list for method output_type
 	140, // [140:140] is the sub-list for method input_type
 	140, // [140:140] is the sub-list for extension type_name
@@ -6453,7 +6546,7 @@ func file_meta_proto_init() {
 		(*ShardCommand_Count)(nil),
 	}
 	file_meta_proto_msgTypes[24].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[27].OneofWrappers = []any{
+	file_meta_proto_msgTypes[28].OneofWrappers = []any{
 		(*RecoveryStep_SetAside_)(nil),
 		(*RecoveryStep_Stopped_)(nil),
 		(*RecoveryStep_Halt)(nil),
@@ -6466,14 +6559,14 @@ func file_meta_proto_init() {
 		(*RecoveryStep_Witness)(nil),
 		(*RecoveryStep_Untold)(nil),
 	}
-	file_meta_proto_msgTypes[32].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   61,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3117,9 +3117,10 @@ type SetAttr struct {
 	Owner     *uint32                `protobuf:"varint,340,opt,name=owner,proto3,oneof" json:"owner,omitempty"`         // The step gets EPERM if the inode is another user's.
 	Abandoned *bool                  `protobuf:"varint,220,opt,name=abandoned,proto3,oneof" json:"abandoned,omitempty"` // For a copy of a regular file that its writer had not finished.
 	// An empty ACL removes the inode's. Any other access ACL also sets the permission bits, after `mode`.
-	AccessAcl     []byte `protobuf:"bytes,280,opt,name=access_acl,json=accessAcl,proto3,oneof" json:"access_acl,omitempty"`
-	DefaultAcl    []byte `protobuf:"bytes,281,opt,name=default_acl,json=defaultAcl,proto3,oneof" json:"default_acl,omitempty"`
-	ClearSetgid   bool   `protobuf:"varint,282,opt,name=clear_setgid,json=clearSetgid,proto3" json:"clear_setgid,omitempty"`
+	AccessAcl     []byte           `protobuf:"bytes,280,opt,name=access_acl,json=accessAcl,proto3,oneof" json:"access_acl,omitempty"`
+	DefaultAcl    []byte           `protobuf:"bytes,281,opt,name=default_acl,json=defaultAcl,proto3,oneof" json:"default_acl,omitempty"`
+	ClearSetgid   bool             `protobuf:"varint,282,opt,name=clear_setgid,json=clearSetgid,proto3" json:"clear_setgid,omitempty"`
+	History       *SetAttr_History `protobuf:"bytes,480,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3236,6 +3237,13 @@ func (x *SetAttr) GetClearSetgid() bool {
 		return x.ClearSetgid
 	}
 	return false
+}
+
+func (x *SetAttr) GetHistory() *SetAttr_History {
+	if x != nil {
+		return x.History
+	}
+	return nil
 }
 
 type SetXattr struct {
@@ -5030,6 +5038,67 @@ func (x *Staged_Holder) GetReceipt() []byte {
 	return nil
 }
 
+// History has the fields of an Inode, for a copy of a regular file. It also makes that the one written last. It needs level 3.
+type SetAttr_History struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rewrites      uint32                 `protobuf:"varint,1,opt,name=rewrites,proto3" json:"rewrites,omitempty"`
+	Removals      uint32                 `protobuf:"varint,2,opt,name=removals,proto3" json:"removals,omitempty"`
+	ReplacedSize  uint64                 `protobuf:"varint,3,opt,name=replaced_size,json=replacedSize,proto3" json:"replaced_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAttr_History) Reset() {
+	*x = SetAttr_History{}
+	mi := &file_shard_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAttr_History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAttr_History) ProtoMessage() {}
+
+func (x *SetAttr_History) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAttr_History.ProtoReflect.Descriptor instead.
+func (*SetAttr_History) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{36, 0}
+}
+
+func (x *SetAttr_History) GetRewrites() uint32 {
+	if x != nil {
+		return x.Rewrites
+	}
+	return 0
+}
+
+func (x *SetAttr_History) GetRemovals() uint32 {
+	if x != nil {
+		return x.Removals
+	}
+	return 0
+}
+
+func (x *SetAttr_History) GetReplacedSize() uint64 {
+	if x != nil {
+		return x.ReplacedSize
+	}
+	return 0
+}
+
 // Use is a stretch of a file, under one of the directories that link to it.
 type LocateReply_Use struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5047,7 +5116,7 @@ type LocateReply_Use struct {
 
 func (x *LocateReply_Use) Reset() {
 	*x = LocateReply_Use{}
-	mi := &file_shard_proto_msgTypes[64]
+	mi := &file_shard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5059,7 +5128,7 @@ func (x *LocateReply_Use) String() string {
 func (*LocateReply_Use) ProtoMessage() {}
 
 func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[64]
+	mi := &file_shard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5142,7 +5211,7 @@ type CrossingsReply_Crossing struct {
 
 func (x *CrossingsReply_Crossing) Reset() {
 	*x = CrossingsReply_Crossing{}
-	mi := &file_shard_proto_msgTypes[65]
+	mi := &file_shard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5154,7 +5223,7 @@ func (x *CrossingsReply_Crossing) String() string {
 func (*CrossingsReply_Crossing) ProtoMessage() {}
 
 func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[65]
+	mi := &file_shard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5453,7 +5522,7 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"no_replace\x18\x03 \x01(\bR\tnoReplace\x12\x1a\n" +
 	"\bexchange\x18\x04 \x01(\bR\bexchange\x12+\n" +
-	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\xd9\x03\n" +
+	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\xf6\x04\n" +
 	"\aSetAttr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x17\n" +
 	"\x04mode\x18\x02 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
@@ -5468,7 +5537,12 @@ const file_shard_proto_rawDesc = "" +
 	"access_acl\x18\x98\x02 \x01(\fH\aR\taccessAcl\x88\x01\x01\x12%\n" +
 	"\vdefault_acl\x18\x99\x02 \x01(\fH\bR\n" +
 	"defaultAcl\x88\x01\x01\x12\"\n" +
-	"\fclear_setgid\x18\x9a\x02 \x01(\bR\vclearSetgidB\a\n" +
+	"\fclear_setgid\x18\x9a\x02 \x01(\bR\vclearSetgid\x123\n" +
+	"\ahistory\x18\xe0\x03 \x01(\v2\x18.realmfs.SetAttr.HistoryR\ahistory\x1af\n" +
+	"\aHistory\x12\x1a\n" +
+	"\brewrites\x18\x01 \x01(\rR\brewrites\x12\x1a\n" +
+	"\bremovals\x18\x02 \x01(\rR\bremovals\x12#\n" +
+	"\rreplaced_size\x18\x03 \x01(\x04R\freplacedSizeB\a\n" +
 	"\x05_modeB\x06\n" +
 	"\x04_uidB\x06\n" +
 	"\x04_gidB\b\n" +
@@ -5645,7 +5719,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_shard_proto_goTypes = []any{
 	(Lock_Kind)(0),                  // 0: realmfs.Lock.Kind
 	(JudgeReply_Verdict)(0),         // 1: realmfs.JudgeReply.Verdict
@@ -5713,58 +5787,59 @@ var file_shard_proto_goTypes = []any{
 	(*AttendReply_NewContext)(nil),  // 63: realmfs.AttendReply.NewContext
 	(*CommitReply_Limits)(nil),      // 64: realmfs.CommitReply.Limits
 	(*Staged_Holder)(nil),           // 65: realmfs.Staged.Holder
-	(*LocateReply_Use)(nil),         // 66: realmfs.LocateReply.Use
-	(*CrossingsReply_Crossing)(nil), // 67: realmfs.CrossingsReply.Crossing
-	(*LogPoint)(nil),                // 68: realmfs.LogPoint
-	(*Place)(nil),                   // 69: realmfs.Place
-	(*Entry)(nil),                   // 70: realmfs.Entry
-	(*Inode)(nil),                   // 71: realmfs.Inode
-	(*Object)(nil),                  // 72: realmfs.Object
-	(*Holder)(nil),                  // 73: realmfs.Holder
-	(*Snapshot)(nil),                // 74: realmfs.Snapshot
-	(*Context)(nil),                 // 75: realmfs.Context
-	(*Quota)(nil),                   // 76: realmfs.Quota
-	(*Xattr)(nil),                   // 77: realmfs.Xattr
-	(*Version)(nil),                 // 78: realmfs.Version
+	(*SetAttr_History)(nil),         // 66: realmfs.SetAttr.History
+	(*LocateReply_Use)(nil),         // 67: realmfs.LocateReply.Use
+	(*CrossingsReply_Crossing)(nil), // 68: realmfs.CrossingsReply.Crossing
+	(*LogPoint)(nil),                // 69: realmfs.LogPoint
+	(*Place)(nil),                   // 70: realmfs.Place
+	(*Entry)(nil),                   // 71: realmfs.Entry
+	(*Inode)(nil),                   // 72: realmfs.Inode
+	(*Object)(nil),                  // 73: realmfs.Object
+	(*Holder)(nil),                  // 74: realmfs.Holder
+	(*Snapshot)(nil),                // 75: realmfs.Snapshot
+	(*Context)(nil),                 // 76: realmfs.Context
+	(*Quota)(nil),                   // 77: realmfs.Quota
+	(*Xattr)(nil),                   // 78: realmfs.Xattr
+	(*Version)(nil),                 // 79: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
 	3,   // 0: realmfs.Header.leases:type_name -> realmfs.LeaseClaim
-	68,  // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
+	69,  // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
 	2,   // 2: realmfs.RenewRequest.header:type_name -> realmfs.Header
 	4,   // 3: realmfs.RenewReply.leases:type_name -> realmfs.Leases
 	2,   // 4: realmfs.GlanceRequest.header:type_name -> realmfs.Header
 	61,  // 5: realmfs.GlanceReply.files:type_name -> realmfs.GlanceReply.File
 	2,   // 6: realmfs.LookupRequest.header:type_name -> realmfs.Header
-	69,  // 7: realmfs.LookupRequest.place:type_name -> realmfs.Place
-	70,  // 8: realmfs.LookupReply.entry:type_name -> realmfs.Entry
-	71,  // 9: realmfs.LookupReply.inode:type_name -> realmfs.Inode
-	72,  // 10: realmfs.LookupReply.objects:type_name -> realmfs.Object
+	70,  // 7: realmfs.LookupRequest.place:type_name -> realmfs.Place
+	71,  // 8: realmfs.LookupReply.entry:type_name -> realmfs.Entry
+	72,  // 9: realmfs.LookupReply.inode:type_name -> realmfs.Inode
+	73,  // 10: realmfs.LookupReply.objects:type_name -> realmfs.Object
 	4,   // 11: realmfs.LookupReply.leases:type_name -> realmfs.Leases
-	71,  // 12: realmfs.LookupReply.dir:type_name -> realmfs.Inode
+	72,  // 12: realmfs.LookupReply.dir:type_name -> realmfs.Inode
 	14,  // 13: realmfs.LookupReply.listings:type_name -> realmfs.ListReply
-	68,  // 14: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
+	69,  // 14: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
 	2,   // 15: realmfs.StatRequest.header:type_name -> realmfs.Header
-	71,  // 16: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	72,  // 17: realmfs.StatReply.objects:type_name -> realmfs.Object
+	72,  // 16: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	73,  // 17: realmfs.StatReply.objects:type_name -> realmfs.Object
 	4,   // 18: realmfs.StatReply.leases:type_name -> realmfs.Leases
 	14,  // 19: realmfs.StatReply.listings:type_name -> realmfs.ListReply
-	68,  // 20: realmfs.StatReply.point:type_name -> realmfs.LogPoint
+	69,  // 20: realmfs.StatReply.point:type_name -> realmfs.LogPoint
 	2,   // 21: realmfs.ListRequest.header:type_name -> realmfs.Header
-	70,  // 22: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	71,  // 23: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	71,  // 24: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	71,  // 22: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	72,  // 23: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	72,  // 24: realmfs.ListReply.dir:type_name -> realmfs.Inode
 	4,   // 25: realmfs.ListReply.leases:type_name -> realmfs.Leases
 	62,  // 26: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
-	68,  // 27: realmfs.ListReply.point:type_name -> realmfs.LogPoint
+	69,  // 27: realmfs.ListReply.point:type_name -> realmfs.LogPoint
 	2,   // 28: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	73,  // 29: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
-	74,  // 30: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	74,  // 29: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
+	75,  // 30: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
 	2,   // 31: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	71,  // 32: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	72,  // 33: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	75,  // 34: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	76,  // 35: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
-	68,  // 36: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
+	72,  // 32: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	73,  // 33: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	76,  // 34: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	77,  // 35: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	69,  // 36: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
 	2,   // 37: realmfs.AttendRequest.header:type_name -> realmfs.Header
 	2,   // 38: realmfs.FinishedRequest.header:type_name -> realmfs.Header
 	21,  // 39: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
@@ -5774,7 +5849,7 @@ var file_shard_proto_depIdxs = []int32{
 	26,  // 43: realmfs.CommitRequest.steps:type_name -> realmfs.Step
 	27,  // 44: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
 	64,  // 45: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
-	68,  // 46: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
+	69,  // 46: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
 	28,  // 47: realmfs.Step.changes:type_name -> realmfs.Changes
 	33,  // 48: realmfs.Step.make:type_name -> realmfs.Make
 	34,  // 49: realmfs.Step.link:type_name -> realmfs.Link
@@ -5783,58 +5858,59 @@ var file_shard_proto_depIdxs = []int32{
 	38,  // 52: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
 	39,  // 53: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
 	41,  // 54: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	71,  // 55: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	72,  // 55: realmfs.Outcome.inodes:type_name -> realmfs.Inode
 	40,  // 56: realmfs.Outcome.conflict:type_name -> realmfs.Lock
 	29,  // 57: realmfs.Changes.files:type_name -> realmfs.FileChange
 	18,  // 58: realmfs.Changes.claims:type_name -> realmfs.Claims
 	30,  // 59: realmfs.FileChange.holes:type_name -> realmfs.Hole
 	32,  // 60: realmfs.FileChange.objects:type_name -> realmfs.Staged
 	31,  // 61: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
-	72,  // 62: realmfs.Staged.object:type_name -> realmfs.Object
+	73,  // 62: realmfs.Staged.object:type_name -> realmfs.Object
 	65,  // 63: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	69,  // 64: realmfs.Make.place:type_name -> realmfs.Place
-	69,  // 65: realmfs.Link.place:type_name -> realmfs.Place
-	69,  // 66: realmfs.Remove.place:type_name -> realmfs.Place
+	70,  // 64: realmfs.Make.place:type_name -> realmfs.Place
+	70,  // 65: realmfs.Link.place:type_name -> realmfs.Place
+	70,  // 66: realmfs.Remove.place:type_name -> realmfs.Place
 	35,  // 67: realmfs.Remove.remover:type_name -> realmfs.Remover
-	69,  // 68: realmfs.Rename.from:type_name -> realmfs.Place
-	69,  // 69: realmfs.Rename.to:type_name -> realmfs.Place
+	70,  // 68: realmfs.Rename.from:type_name -> realmfs.Place
+	70,  // 69: realmfs.Rename.to:type_name -> realmfs.Place
 	35,  // 70: realmfs.Rename.remover:type_name -> realmfs.Remover
 	31,  // 71: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	77,  // 72: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
-	0,   // 73: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
-	40,  // 74: realmfs.SetLock.lock:type_name -> realmfs.Lock
-	2,   // 75: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	78,  // 76: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
-	1,   // 77: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	78,  // 78: realmfs.JudgeReply.successors:type_name -> realmfs.Version
-	68,  // 79: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
-	2,   // 80: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	78,  // 81: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	78,  // 82: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	68,  // 83: realmfs.NamedReply.point:type_name -> realmfs.LogPoint
-	2,   // 84: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
-	2,   // 85: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	60,  // 86: realmfs.ShardStatus.coding:type_name -> realmfs.CodingStatus
-	2,   // 87: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	2,   // 88: realmfs.LossRequest.header:type_name -> realmfs.Header
-	78,  // 89: realmfs.LossRequest.versions:type_name -> realmfs.Version
-	2,   // 90: realmfs.LossesRequest.header:type_name -> realmfs.Header
-	78,  // 91: realmfs.LossesRequest.versions:type_name -> realmfs.Version
-	2,   // 92: realmfs.LocateRequest.header:type_name -> realmfs.Header
-	78,  // 93: realmfs.LocateRequest.versions:type_name -> realmfs.Version
-	66,  // 94: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
-	2,   // 95: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	67,  // 96: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	59,  // 97: realmfs.CodingStatus.totals:type_name -> realmfs.StripeTotals
-	72,  // 98: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
-	75,  // 99: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	76,  // 100: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	70,  // 101: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
-	102, // [102:102] is the sub-list for method output_type
-	102, // [102:102] is the sub-list for method input_type
-	102, // [102:102] is the sub-list for extension type_name
-	102, // [102:102] is the sub-list for extension extendee
-	0,   // [0:102] is the sub-list for field type_name
+	66,  // 72: realmfs.SetAttr.history:type_name -> realmfs.SetAttr.History
+	78,  // 73: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	0,   // 74: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
+	40,  // 75: realmfs.SetLock.lock:type_name -> realmfs.Lock
+	2,   // 76: realmfs.JudgeRequest.header:type_name -> realmfs.Header
+	79,  // 77: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	1,   // 78: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
+	79,  // 79: realmfs.JudgeReply.successors:type_name -> realmfs.Version
+	69,  // 80: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
+	2,   // 81: realmfs.NamedRequest.header:type_name -> realmfs.Header
+	79,  // 82: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	79,  // 83: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	69,  // 84: realmfs.NamedReply.point:type_name -> realmfs.LogPoint
+	2,   // 85: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
+	2,   // 86: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	60,  // 87: realmfs.ShardStatus.coding:type_name -> realmfs.CodingStatus
+	2,   // 88: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	2,   // 89: realmfs.LossRequest.header:type_name -> realmfs.Header
+	79,  // 90: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	2,   // 91: realmfs.LossesRequest.header:type_name -> realmfs.Header
+	79,  // 92: realmfs.LossesRequest.versions:type_name -> realmfs.Version
+	2,   // 93: realmfs.LocateRequest.header:type_name -> realmfs.Header
+	79,  // 94: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	67,  // 95: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	2,   // 96: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	68,  // 97: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	59,  // 98: realmfs.CodingStatus.totals:type_name -> realmfs.StripeTotals
+	73,  // 99: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
+	76,  // 100: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	77,  // 101: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	71,  // 102: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	103, // [103:103] is the sub-list for method output_type
+	103, // [103:103] is the sub-list for method input_type
+	103, // [103:103] is the sub-list for extension type_name
+	103, // [103:103] is the sub-list for extension extendee
+	0,   // [0:103] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -5861,7 +5937,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   66,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

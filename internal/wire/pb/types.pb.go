@@ -597,6 +597,10 @@ type Inode struct {
 	// The index of the shard's command that last changed the contents under its name, or 0 if that is unknown.
 	// It orders the files of one shard, whatever their writers' clocks say.
 	WrittenIndex uint64 `protobuf:"varint,172,opt,name=written_index,json=writtenIndex,proto3" json:"written_index,omitempty"`
+	// From level 3 on: how often a file under its name was removed before another came, and the index of
+	// the command that removed the last. That is 0 if it is unknown. They too set replaced_size.
+	Removals     uint32 `protobuf:"varint,480,opt,name=removals,proto3" json:"removals,omitempty"`
+	RemovedIndex uint64 `protobuf:"varint,481,opt,name=removed_index,json=removedIndex,proto3" json:"removed_index,omitempty"`
 	// Of an orphan: the directories above its last link, which decide who may use it.
 	Ancestors []uint64 `protobuf:"varint,75,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
 	// Set for a file that was made without a name and has never had one: the Raft index
@@ -831,6 +835,20 @@ func (x *Inode) GetReplacedSize() uint64 {
 func (x *Inode) GetWrittenIndex() uint64 {
 	if x != nil {
 		return x.WrittenIndex
+	}
+	return 0
+}
+
+func (x *Inode) GetRemovals() uint32 {
+	if x != nil {
+		return x.Removals
+	}
+	return 0
+}
+
+func (x *Inode) GetRemovedIndex() uint64 {
+	if x != nil {
+		return x.RemovedIndex
 	}
 	return 0
 }
@@ -2962,7 +2980,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xda\b\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x9d\t\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -2996,7 +3014,9 @@ const file_types_proto_rawDesc = "" +
 	"\tabandoned\x18\x8f\x02 \x01(\bR\tabandoned\x12\x1b\n" +
 	"\brewrites\x18\xaa\x01 \x01(\rR\brewrites\x12$\n" +
 	"\rreplaced_size\x18\xab\x01 \x01(\x04R\freplacedSize\x12$\n" +
-	"\rwritten_index\x18\xac\x01 \x01(\x04R\fwrittenIndex\x12\x1c\n" +
+	"\rwritten_index\x18\xac\x01 \x01(\x04R\fwrittenIndex\x12\x1b\n" +
+	"\bremovals\x18\xe0\x03 \x01(\rR\bremovals\x12$\n" +
+	"\rremoved_index\x18\xe1\x03 \x01(\x04R\fremovedIndex\x12\x1c\n" +
 	"\tancestors\x18K \x03(\x04R\tancestors\x12)\n" +
 	"\runnamed_since\x18\x9a\x02 \x01(\x04H\x00R\funnamedSince\x88\x01\x01\x12'\n" +
 	"\x04cuts\x18\xf0\x01 \x03(\v2\x12.realmfs.Inode.CutR\x04cuts\x12 \n" +
