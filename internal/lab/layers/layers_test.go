@@ -48,7 +48,7 @@ var mayImport = map[string][]string{
 	"internal/snapshot/frames":  {"client", "internal/snapshot/compare", "internal/snapshot/glob"},
 	"internal/snapshot/compare": nil,
 	"internal/snapshot/copier":  nil,
-	"internal/snapshot/send":    {"client", "internal/mount/control", "internal/snapshot/copier"},
+	"internal/snapshot/send":    {"client", "internal/mount/control", "internal/snapshot/copier", "internal/snapshot/frames"},
 	"internal/snapshot/mirror":  {"client", "internal/mount/control", "internal/snapshot/copier", "internal/snapshot/send"},
 	"client":                    {"internal/process/cache", "internal/snapshot/compare", "internal/process/private", "internal/process/workers", "internal/snapshot/schedule", "internal/wire/transport"},
 	"internal/mount/control":    {"client", "internal/process/machine", "internal/snapshot/frames"},

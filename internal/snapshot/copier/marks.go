@@ -13,6 +13,9 @@ import (
 type Marks interface {
 	Unfinished(dir string) (names map[string]bool, _ error)
 	SetUnfinished(dir, name string, unfinished bool) error
+	// KeepHistory gives the copies in a directory what their originals, in another that has Marks,
+	// know of being written again. Without that, half a second take would pass for a first.
+	KeepHistory(source, destination string) error
 }
 
 const (
@@ -51,6 +54,15 @@ func (c *Copier) keepMark(dir *directory, name string) {
 	}
 	if err != nil {
 		c.lose(path.Join(dir.path, name), "unfinished", err)
+	}
+}
+
+func (c *Copier) keepHistory(ctx context.Context, dir *directory) {
+	if c.SourceMarks == nil || c.DestinationMarks == nil || ctx.Err() != nil {
+		return
+	}
+	if err := c.DestinationMarks.KeepHistory(dir.source.path(), dir.destination.path()); err != nil {
+		c.lose(dir.path, "counts of rewrites", err)
 	}
 }
 

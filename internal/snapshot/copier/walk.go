@@ -154,6 +154,7 @@ func (w *walk) visit(ctx context.Context, dir *directory) (err error) {
 		}
 		return err
 	})
+	w.keepHistory(ctx, dir)
 	return w.awaitCloses(ctx, dir, names)
 }
 

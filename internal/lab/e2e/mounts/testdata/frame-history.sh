@@ -21,3 +21,36 @@ await render only-here
 rm render/depth.*
 mkdir .snap/lost
 fails 'render/depth.#.png: has been emptied since snapshot "only-here"' realmfs snapshot frames "$B/shot" lost
+
+# With no snapshot of the first take, the files tell that they took the place of removed ones. So do their copies.
+mkdir "$A/bare"
+cd "$A/bare"
+realmfs snapshot range . 1-4
+# judged DIR VERDICT waits for word of the last close.
+judged() {
+  local report tries=0
+  until [[ ${report-'"unfinished"'} != *'"unfinished"'* ]]; do
+    ((++tries < 300))
+    mkdir "$1/.snap/look"
+    report=$(realmfs snapshot frames "$1" look --json 2>&1) || true
+    rmdir "$1/.snap/look"
+    sleep 0.1
+  done
+  [[ $report == *"\"verdict\": \"$2\""* ]] || { echo "$1: $report"; false; }
+}
+both() { judged . "$1" && realmfs sync . "$B/copy" && judged "$B/copy" "$1"; }
+render beauty 4 4
+rm beauty.4.png
+render beauty 1 4
+both safe
+rm beauty.[12].png
+render beauty 1 2
+both mixed
+rm beauty.*
+render beauty 1 4
+render depth 1 2
+render depth 1 4 # A task is tried again.
+both safe
+render depth 3 3
+rm -r "$B/copy"
+both mixed
