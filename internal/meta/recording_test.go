@@ -34,6 +34,7 @@ type run struct {
 type step struct {
 	index   uint64
 	command []byte
+	skipped bool
 	changes []change
 }
 
@@ -42,7 +43,7 @@ type change struct {
 	deleted    bool
 }
 
-var releases = map[string]level.Level{"d6cd3c2": level.Disk5, "34e1abb": level.Disk6, "5a6ff27": level.One}
+var releases = map[string]level.Level{"d6cd3c2": level.Disk5, "34e1abb": level.Disk6, "5a6ff27": level.One, "ced2b657": level.One}
 
 func parseRuns(release string, data []byte) (runs []*run) {
 	byID := map[uint64]*run{}
@@ -55,8 +56,8 @@ func parseRuns(release string, data []byte) (runs []*run) {
 		case 'G':
 			r = &run{level: releases[release], group: realm.Shard(binary.BigEndian.Uint16(key)), steps: []step{{}}}
 			byID[id], runs = r, append(runs, r)
-		case 'C':
-			r.steps = append(r.steps, step{index: binary.BigEndian.Uint64(key), command: value})
+		case 'C', 'K':
+			r.steps = append(r.steps, step{index: binary.BigEndian.Uint64(key), command: value, skipped: kind == 'K'})
 		case 'S', 'D':
 			last := &r.steps[len(r.steps)-1]
 			last.changes = append(last.changes, change{key, value, kind == 'D'})
@@ -95,7 +96,11 @@ func (r *run) replay(machine replica.Machine, then, now *kv.State) error {
 	const wholeStateEvery = 64 // That finds the keys which only today's code writes.
 	for i, s := range r.steps[1:] {
 		s.redo(then)
-		machine.Apply(now, s.index, s.command)
+		if s.skipped {
+			machine.Skip(now, s.index, s.command)
+		} else {
+			machine.Apply(now, s.index, s.command)
+		}
 		keys := map[string]bool{}
 		for _, c := range s.changes {
 			keys[string(c.key)] = true
@@ -104,7 +109,7 @@ func (r *run) replay(machine replica.Machine, then, now *kv.State) error {
 			r.addKeys(keys, then, now)
 		}
 		if err := r.compare(keys, then, now); err != nil {
-			return fmt.Errorf("%w\n  after command %d: %.1000v", err, s.index, r.decode(s.command))
+			return fmt.Errorf("%w\n  after command %d: %.1000v", err, s.index, r.decode(s))
 		}
 	}
 	return nil
@@ -156,7 +161,7 @@ func (r *run) raise(state *kv.State, machine replica.Machine) {
 	apply := func(command proto.Message) { index++; machine.Apply(state, index, kv.Encode(nil, command)) }
 	if r.group == realm.Timeline {
 		apply(&pb.TimelineCommand{What: &pb.TimelineCommand_Reign{Reign: 1}})
-		for kv.Get[pb.TimelineTotals](state, prefix.Byte('c')).Level == 0 {
+		for kv.Get[pb.TimelineTotals](state, prefix.Byte('c')).Level < int32(level.Highest) {
 			apply(&pb.TimelineCommand{What: &pb.TimelineCommand_Raise{Raise: int32(level.Highest)}})
 		}
 		return

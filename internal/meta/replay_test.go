@@ -40,27 +40,36 @@ func recordedBy(t *testing.T, release string) []*run {
 // If this fails, a change has given an old command another result. Put the change behind
 // a level, as CONTRIBUTING.md says. The recordings and the hash are never made again.
 func TestRecordedLogsGiveTheirRecordedStates(t *testing.T) {
-	const want = "ecbd382463542492a776343b4abf41c47d4ece8e06ff3a573617e2a769b6cad9"
-	empty, all := emptyDB(t), sha256.New()
-	for _, r := range recordedBy(t, "5a6ff27") {
-		hash, err := r.check(empty)
-		if err != nil {
-			t.Fatalf("an old command has another result, which needs a level: %v", err)
+	for release, want := range map[string]string{
+		"5a6ff27":  "ecbd382463542492a776343b4abf41c47d4ece8e06ff3a573617e2a769b6cad9",
+		"ced2b657": "f1a4c3aab8016a8b437d4209f8436bae8720df814583f50f097a09e6d5a75b09",
+	} {
+		empty, all := emptyDB(t), sha256.New()
+		for _, r := range recordedBy(t, release) {
+			hash, err := r.check(empty)
+			if err != nil {
+				t.Fatalf("a command of %s has another result, which needs a level: %v", release, err)
+			}
+			all.Write(hash[:])
 		}
-		all.Write(hash[:])
-	}
-	if got := fmt.Sprintf("%x", all.Sum(nil)); got != want {
-		t.Errorf("the states hash to %s, not %s", got, want)
+		if got := fmt.Sprintf("%x", all.Sum(nil)); got != want {
+			t.Errorf("the states of %s hash to %s, not %s", release, got, want)
+		}
 	}
 }
 
 func TestTheRecordedLogsHaveEveryKindOfCommand(t *testing.T) {
+	// Those releases had so many kinds of each, but no recorded run of ced2b657 has release_pins.
+	wantKinds(t, "5a6ff27", map[proto.Message]int{&pb.TimelineCommand{}: 20, &pb.ShardCommand{}: 18, &pb.Event{}: 11, &pb.RecoveryStep{}: 11})
+	wantKinds(t, "ced2b657", map[proto.Message]int{&pb.TimelineCommand{}: 24, &pb.ShardCommand{}: 21, &pb.Event{}: 13, &pb.RecoveryStep{}: 11})
+}
+
+func wantKinds(t *testing.T, release string, counts map[proto.Message]int) {
 	traits := map[string]bool{}
-	for _, r := range recordedBy(t, "5a6ff27") {
+	for _, r := range recordedBy(t, release) {
 		maps.Copy(traits, r.traits())
 	}
-	// That release had so many kinds of each.
-	for message, want := range map[proto.Message]int{&pb.TimelineCommand{}: 20, &pb.ShardCommand{}: 18, &pb.Event{}: 11, &pb.RecoveryStep{}: 11} {
+	for message, want := range counts {
 		kinds := message.ProtoReflect().Descriptor().Oneofs().ByName("what").Fields()
 		var missing []string
 		for i := range kinds.Len() {
@@ -69,7 +78,7 @@ func TestTheRecordedLogsHaveEveryKindOfCommand(t *testing.T) {
 			}
 		}
 		if kinds.Len()-len(missing) != want {
-			t.Errorf("the logs lack %v", missing)
+			t.Errorf("the logs of %s have %d kinds of %T, and lack %v", release, kinds.Len()-len(missing), message, missing)
 		}
 	}
 }

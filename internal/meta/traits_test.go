@@ -16,7 +16,11 @@ import (
 
 var kindOfCommand = regexp.MustCompile(`^realmfs\.(TimelineCommand|ShardCommand|Event|RecoveryStep)\.[a-z_]+$`)
 
-func (r *run) decode(command []byte) proto.Message {
+func (r *run) decode(s step) proto.Message {
+	command := s.command
+	if s.skipped { // It is the replica's own.
+		command = nil
+	}
 	if r.group == realm.Timeline {
 		return kv.Decode[pb.TimelineCommand](command)
 	}
@@ -27,7 +31,7 @@ func (r *run) decode(command []byte) proto.Message {
 func (r *run) traits() map[string]bool {
 	traits := map[string]bool{}
 	for _, s := range r.steps[1:] {
-		command, kind := r.decode(s.command).ProtoReflect(), ""
+		command, kind := r.decode(s).ProtoReflect(), ""
 		if what := command.WhichOneof(command.Descriptor().Oneofs().ByName("what")); what != nil {
 			kind = string(what.FullName())
 		}

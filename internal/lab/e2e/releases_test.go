@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
@@ -11,6 +12,11 @@ import (
 
 // A change that fails this test needs code that reads the old format. No fixture may be made anew.
 func TestTheDataOfEveryReleaseOpens(t *testing.T) { checkFixtures(t, "") }
+
+func TestTheBackupOfEveryReleaseCanBeRestored(t *testing.T) { checkFixtures(t, "restored") }
+
+// withoutBackups are the fixtures of the releases that could make none.
+var withoutBackups = []string{"d6cd3c2.tar.xz", "34e1abb.tar.xz", "5a6ff27.tar.xz"}
 
 // checkFixtures takes one of the variants that fixture.sh lists.
 func checkFixtures(t *testing.T, variant string) {
@@ -27,6 +33,9 @@ func checkFixtures(t *testing.T, variant string) {
 		t.Fatal("there is no fixture", err)
 	}
 	for _, archive := range archives {
+		if variant == "restored" && slices.Contains(withoutBackups, filepath.Base(archive)) {
+			continue
+		}
 		t.Run(filepath.Base(archive), func(t *testing.T) {
 			t.Parallel()
 			dir := labtest.Dir(t)

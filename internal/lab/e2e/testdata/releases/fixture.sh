@@ -2,8 +2,9 @@
 # A fixture is the directory of a small cluster with two crews and TLS, as a release left it when it
 # was killed under load, with a description of all that it had confirmed. Every later release must open it.
 #
-#   fixture.sh make  ARCHIVE DIR [clean]          # once for each release; 'clean' stops it, in place of the kill
-#   fixture.sh check ARCHIVE DIR [crashes|forced] # kill the metas as they upgrade, or lose most of their disks first
+#   fixture.sh make  ARCHIVE DIR [clean]  # once for each release; 'clean' stops it, in place of the kill
+#   fixture.sh check ARCHIVE DIR [HOW]    # crashes: kill the metas as they upgrade; forced: lose most of their
+#                                         # disks first; restored: lose all, and restore the release's backup
 #
 # It uses the realmfs on the path, and needs root. The cluster's ports are part of its
 # data, so it runs in a network namespace of its own. The keys in a fixture protect nothing.
@@ -117,6 +118,7 @@ make() {
   change
   sleep 2 # A directory's times may lag by a second.
   describe >"$dir/confirmed/shows"
+  realmfs backup create --dir "$dir" --to "$dir/backup"
   for load in save_frames take_snapshots roll_back; do "$load" &>/dev/null & done
   await test -e "$dir/confirmed/snapshot.2" -a -e "$dir/confirmed/frames"
   cp "$dir"/confirmed/{frames,early-frames}
@@ -126,14 +128,16 @@ make() {
   [[ $variant == clean ]] || stop KILL meta.{1,2,4,5} store.{0..2} mount.0
   down
   wait
-  tar -C "$dir" --sparse -cJf "$archive" cluster.json confirmed data tls
+  tar -C "$dir" --sparse -cJf "$archive" backup cluster.json confirmed data tls
 }
 
 compare() {
   local n listing
   describe | diff "$dir/confirmed/shows" -
   while read -r n; do cmp "$top/frames/$n" <(lines "$n" $((n + 2))); done <"$dir/confirmed/frames"
-  for listing in "$dir"/confirmed/snapshot.*; do describe_files "$top/frames/.snap/${listing##*.}" | diff "$listing" -; done
+  for listing in "$dir"/confirmed/snapshot.*; do
+    [[ $variant == restored ]] || describe_files "$top/frames/.snap/${listing##*.}" | diff "$listing" -
+  done
   [[ $variant == forced ]] || diff -r "$top/swap" "$top/swap/.snap/a" >/dev/null || diff -r "$top/swap" "$top/swap/.snap/b"
   [[ $(realmfs quota get "$top/shows" --json) == *777* && $(realmfs snapshot schedule list "$top") == *absent-* ]]
   [[ ! -e $top/shows/.snap/deleted ]]
@@ -173,6 +177,16 @@ forced() {
   find "$dir/confirmed" -name 'snapshot.*' ! -name 'snapshot.[12]' -delete
 }
 
+# The backup is from before the loads.
+restored() {
+  rm -r "$dir"/data/meta.*
+  realmfs backup verify --from "$dir/backup"
+  realmfs backup restore --dir "$dir" --from "$dir/backup" --yes
+  up
+  await realmfs accept-recovery --dir "$dir"
+  : >"$dir/confirmed/frames"
+}
+
 save_under_snapshots() {
   for n in {1..5}; do
     lines "$n" $((n + 1200)) >"$top/frames/later"
@@ -188,6 +202,7 @@ check() {
   $variant
   up
   compare
+  await realmfs upgrade finish --dir "$dir"
   # In the end, every replica has been refilled from the old log.
   for seat in 0 1 2; do
     stop TERM meta.{$seat,$((seat + 3))}
