@@ -1,4 +1,4 @@
-// Package copies tests realmfs sync and realmfs mirror, between local directories and real mounts.
+// Package copies tests the commands that copy or remove whole trees, on local directories and real mounts.
 package copies
 
 import (

@@ -30,6 +30,7 @@ realmfs snapshot delete show/sq1 --all --yes
 realmfs snapshot hold show auto-2
 fails 'it is held' realmfs snapshot delete show mon auto-2 --yes
 is 6 grep -c . <(ls show/.snap)
+is 'Would delete show/.snap/auto-1' realmfs snapshot delete show --match '[!mtw]*[![:alpha:]3]' --dry-run
 realmfs snapshot delete show --match 'auto-*' --yes
 is 2 grep -c '"name"' <(realmfs snapshot delete show mon tue mon --yes --json)
 is 'auto-2 wed' echo $(ls show/.snap)

@@ -1,0 +1,154 @@
+// Package purge removes a tree of a mount together with its snapshots.
+//
+// It removes only what its survey has found, so the user can be shown that first. Anything
+// else, and any hold, stops it. It reaches every name through its open directory and follows no
+// symbolic link, so whoever changes the tree meanwhile cannot lead it anywhere else.
+//
+// All files go before the first snapshot does. A purge that stops half way can be run again.
+package purge
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/control"
+)
+
+const (
+	// maxTries is how often a schedule may get a new snapshot in before a directory's removal.
+	maxTries = 16
+	// filesPerLook is how many files of one directory go between two looks for holds.
+	filesPerLook = 256
+)
+
+// Tree is a directory with all that was in it at its survey. Its errors are of type *fs.PathError.
+type Tree struct {
+	// Path has no symbolic links.
+	Path string
+	// RemovedFiles and Deleted say what has gone, also after an error.
+	RemovedFiles int
+	Deleted      []Snapshot
+
+	parent    *os.File
+	top       *directory
+	dirs      map[uint64]*directory // By inode.
+	snapshots map[uint64]bool       // By sequence.
+}
+
+// Snapshot is one that was taken of a directory in the tree.
+type Snapshot struct {
+	Of string // The directory's path.
+	client.Snapshot
+}
+
+// HeldError reports a hold on a snapshot in the tree.
+type HeldError struct{ Snapshot }
+
+func (e *HeldError) Error() string { return fmt.Sprintf("snapshot %q is held", e.Name) }
+
+// Open surveys a tree. It refuses what rm -r would refuse, a mount point, a hold, and snapshots that the caller may not delete.
+func Open(path string) (*Tree, error) {
+	dir, name := filepath.Split(path)
+	if name == "" || name == "." || name == ".." {
+		return nil, errors.New("give the directory by its name")
+	}
+	dir, err := filepath.EvalSymlinks(dir + ".")
+	if err != nil {
+		return nil, err
+	}
+	t := &Tree{Path: filepath.Join(dir, name), dirs: map[uint64]*directory{}, snapshots: map[uint64]bool{}}
+	if t.parent, err = os.OpenFile(dir, unix.O_PATH|unix.O_DIRECTORY, 0); err != nil {
+		return nil, err
+	}
+	if t.top, err = t.survey(t.parent, t.Path); err != nil {
+		t.Close()
+		return nil, err
+	}
+	return t, nil
+}
+
+// Close releases the directory above the tree.
+func (t *Tree) Close() { _ = t.parent.Close() }
+
+// Snapshots returns how many the survey has found.
+func (t *Tree) Snapshots() int { return len(t.snapshots) }
+
+// Has reports whether the survey has found a directory.
+func (t *Tree) Has(ino uint64) bool { return t.dirs[ino] != nil }
+
+// Check fails if the tree now has a hold, or anything that the survey has not found.
+// Only a schedule's snapshots may be new.
+func (t *Tree) Check() error { return t.walk(t.parent, t.top, visitor{}) }
+
+// Remove removes the files, and then each directory with its snapshots. It checks each thing as it comes to it.
+func (t *Tree) Remove() error {
+	if err := t.walk(t.parent, t.top, visitor{file: t.removeFile}); err != nil {
+		return err
+	}
+	if err := t.Check(); err != nil {
+		return err
+	}
+	return t.walk(t.parent, t.top, visitor{leave: t.removeDir})
+}
+
+func (t *Tree) removeFile(dir *os.File, name string) error {
+	if err := unlink(dir, name, 0); err != nil {
+		return err
+	}
+	if t.RemovedFiles++; t.RemovedFiles%filesPerLook != 0 {
+		return nil
+	}
+	_, err := t.checkSnapshots(dir)
+	return err
+}
+
+// removeDir deletes a directory's snapshots only if nothing else keeps it from being removed.
+func (t *Tree) removeDir(parent, dir *os.File, d *directory) error {
+	for range maxTries {
+		if names, err := namesIn(dir); err != nil {
+			return err
+		} else if len(names) > 0 {
+			return &fs.PathError{Op: "purge", Path: filepath.Join(d.path, names[0]), Err: ErrNew}
+		}
+		snapshots, err := t.checkSnapshots(dir)
+		if err != nil {
+			return err
+		}
+		for _, s := range snapshots {
+			if s.Dir != d.ino {
+				continue
+			}
+			if err := control.DeleteSnapshot(pathOf(dir), s); err == nil {
+				t.Deleted = append(t.Deleted, Snapshot{d.path, s})
+			} else if !errors.Is(err, syscall.ENOENT) { // Its schedule may have let it expire.
+				return fmt.Errorf("snapshot %q: %w", s.Name, err)
+			}
+		}
+		if err := unlink(parent, filepath.Base(d.path), unix.AT_REMOVEDIR); !errors.Is(err, syscall.ENOTEMPTY) {
+			return err
+		}
+	}
+	return errors.New("it keeps getting new snapshots")
+}
+
+// checkSnapshots returns those that hold a directory, unless one of the tree's is held or new.
+func (t *Tree) checkSnapshots(dir *os.File) ([]client.Snapshot, error) {
+	snapshots, err := control.Snapshots(pathOf(dir))
+	for _, s := range snapshots {
+		switch of := t.dirs[s.Dir]; {
+		case of == nil:
+		case s.Held:
+			return nil, &fs.PathError{Op: "purge", Path: of.path, Err: &HeldError{Snapshot{of.path, s}}}
+		case !s.Scheduled && !t.snapshots[s.Sequence]:
+			return nil, &fs.PathError{Op: "purge", Path: of.path, Err: fmt.Errorf("snapshot %q: %w", s.Name, ErrNew)}
+		}
+	}
+	return snapshots, err
+}
