@@ -27,3 +27,6 @@ func (c *Client) EndDeadSession(ctx context.Context, key SessionKey) error {
 	}
 	return nil
 }
+
+// Cluster returns the id of the cluster that the client has joined.
+func (c *Client) Cluster() uint64 { return c.router.Node.Cluster() }

@@ -22,3 +22,5 @@ func (r controlled) SetAbandoned(name string, abandoned bool) error {
 	_, err = r.client.SetAttr(ctx, file.Node, client.AttrChange{Abandoned: &abandoned})
 	return err
 }
+
+func (r controlled) Cluster() uint64 { return r.client.Cluster() }

@@ -62,12 +62,13 @@ const (
 	opCreate   operation = "create"
 	opList     operation = "list"
 	opCounters operation = "counters"
+	opCluster  operation = "cluster"
 )
 
 // changes lists the operations that only read, so that a new one needs a writable mount by default.
 func (op operation) changes() bool {
 	return !slices.Contains(taskOperations, op) && !slices.Contains([]operation{
-		opList, opCounters, opReset, opFind, opDiff, opOffer, opProgress, opFetch,
+		opList, opCounters, opCluster, opReset, opFind, opDiff, opOffer, opProgress, opFetch,
 		opNextSchedule, opExclusive, opEntries, opFrameRule, opGivenUp, opQuotas, opQuotasBelow,
 		opWarm, opRemount, opSizes, opOnlyInSnapshots, opExclusiveTogether,
 	}, op)
@@ -112,6 +113,7 @@ type message struct {
 	Exact     bool   `json:",omitzero"`
 	Abandoned bool   `json:",omitzero"`
 	Holder    uint32 `json:",omitzero"`
+	Cluster   uint64 `json:",omitzero"`
 
 	Numbers  []uint64        // Sequences, or their bytes.
 	Schedule client.Schedule `json:",omitzero"`
@@ -147,6 +149,7 @@ type Directory interface {
 	CreateSnapshot(name string, options client.SnapshotOptions) (client.Snapshot, error)
 	Snapshots(after uint64, limit int) (page []client.Snapshot, more bool, err error)
 	Counters() client.Counters
+	Cluster() uint64
 	Reset() (heldUpBy []string, err error)
 	Remount(token uint64, process uint32) Remounted
 	Reviewer
@@ -186,6 +189,8 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		err = serveList(in, &out, dir)
 	case opCounters:
 		out.Counters = new(dir.Counters())
+	case opCluster:
+		out.Cluster = dir.Cluster()
 	case opReset:
 		err = serveReset(&out, dir)
 	case opRemount:

@@ -41,6 +41,7 @@ func (visitor) OnlyInSnapshots() (uint64, error)           { return 0, nil }
 func (visitor) ExclusiveTogether([]uint64) (uint64, error) { return 0, nil }
 
 func (visitor) Counters() client.Counters { return client.Counters{} }
+func (visitor) Cluster() uint64           { return 1 }
 func (visitor) Reset() ([]string, error)  { return nil, nil }
 func (visitor) UseProof(uint64) bool      { return true }
 

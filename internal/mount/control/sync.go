@@ -30,6 +30,12 @@ func Unfinished(dir string) (map[string]bool, error) {
 	return names, nil
 }
 
+// Cluster returns the id of the cluster that a directory is in.
+func Cluster(dir string) (uint64, error) {
+	out, err := call(dir, message{Operation: opCluster})
+	return out.Cluster, err
+}
+
 // SetAbandoned sets client.AttrChange.Abandoned, for root and the file's owner.
 func SetAbandoned(dir, name string, abandoned bool) error {
 	_, err := call(dir, message{Operation: opSetAbandoned, Name: []byte(name), Abandoned: abandoned})

@@ -131,7 +131,7 @@ func (c *Copier) openNearby(path string) *os.File {
 	if c.Nearby[path] == "" {
 		return nil
 	}
-	top, err := openTop(c.Nearby[path])
+	top, err := openTop(c.Nearby[path], unix.O_RDONLY)
 	if err != nil {
 		return nil
 	}

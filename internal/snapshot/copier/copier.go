@@ -52,6 +52,8 @@ type Options struct {
 	SourceMarks, DestinationMarks Marks
 	// AwaitCloses keeps the copy from ending before the destination has noted that its files are closed.
 	AwaitCloses bool
+	// VolumeOf may be nil.
+	VolumeOf VolumeOf
 	// Report is told of each problem. The copy goes on.
 	Report func(Problem)
 }
@@ -126,24 +128,24 @@ func Open(source, destination string, options Options) (*Copier, error) {
 	}
 	c := &Copier{Options: options, slots: make(chan struct{}, options.Workers), large: make(chan struct{}, largeAtOnce)}
 	var err error
-	if c.source, err = openTop(source); err != nil {
+	if c.source, err = openTop(source, unix.O_RDONLY); err != nil {
 		return nil, err
 	}
-	if c.destination, err = openDestination(source, destination); err != nil {
+	if c.destination, err = openDestination(source, destination, options.VolumeOf); err != nil {
 		c.source.close()
 		return nil, err
 	}
 	return c, nil
 }
 
-func openDestination(source, destination string) (*node, error) {
-	if err := CheckApart(source, destination); err != nil {
+func openDestination(source, destination string, volumeOf VolumeOf) (*node, error) {
+	if err := CheckApart(source, destination, volumeOf); err != nil {
 		return nil, err
 	}
 	if err := os.Mkdir(destination, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
-	top, err := openTop(destination)
+	top, err := openTop(destination, unix.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
@@ -153,39 +155,6 @@ func openDestination(source, destination string) (*node, error) {
 		return nil, fmt.Errorf("another copy into %s is running", destination)
 	}
 	return top, nil
-}
-
-// CheckApart refuses trees of which one contains the other. The copy would remove its
-// own source, or never end.
-func CheckApart(source, destination string) error {
-	from, err := resolve(source)
-	if err != nil {
-		return err
-	}
-	to, err := resolve(destination)
-	if errors.Is(err, fs.ErrNotExist) {
-		to, err = resolve(filepath.Dir(filepath.Clean(destination)))
-		to = filepath.Join(to, filepath.Base(destination))
-	}
-	if err != nil {
-		return err
-	}
-	if contains(from, to) || contains(to, from) {
-		return fmt.Errorf("one of %s and %s is inside the other", source, destination)
-	}
-	return nil
-}
-
-func resolve(path string) (string, error) {
-	path, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return "", err
-	}
-	return filepath.Abs(path)
-}
-
-func contains(dir, path string) bool {
-	return strings.HasPrefix(path+"/", strings.TrimSuffix(dir, "/")+"/")
 }
 
 // Close releases the two directories.

@@ -171,13 +171,18 @@ func (c *Copier) remove(ctx context.Context, dir *node, name string) error {
 
 // empty uses whichever workers are free, and otherwise does the work itself.
 func (c *Copier) empty(ctx context.Context, parent *node, name string) error {
-	dir, err := parent.open(name, unix.O_PATH|unix.O_DIRECTORY, 0)
-	if err != nil {
+	dir, err := parent.subdirectory(name)
+	if errors.Is(err, unix.EXDEV) {
+		return errMountPoint
+	} else if err != nil {
 		return err
 	}
 	defer dir.close()
-	if dir.stat.Dev != parent.stat.Dev {
+	if dir.stat.Dev != parent.stat.Dev { // Such as a subvolume of btrfs.
 		return errMountPoint
+	}
+	if err := c.VolumeOf.keepOut(dir, c.source); err != nil {
+		return err
 	}
 	if err := dir.unlock(); err != nil {
 		return err

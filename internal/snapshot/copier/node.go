@@ -49,8 +49,8 @@ func newNode(open func() (int, error)) (*node, error) {
 	return n, nil
 }
 
-func openTop(path string) (*node, error) {
-	top, err := newNode(func() (int, error) { return unix.Open(path, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0) })
+func openTop(path string, flags int) (*node, error) {
+	top, err := newNode(func() (int, error) { return unix.Open(path, flags|unix.O_DIRECTORY|unix.O_CLOEXEC, 0) })
 	if err != nil {
 		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
 	}
@@ -79,6 +79,12 @@ func (n *node) create(name string, mode uint32) (*node, error) {
 func (n *node) find(path string) (*node, error) {
 	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS}
 	return newNode(func() (int, error) { return unix.Openat2(n.fd(), path, &how) })
+}
+
+// subdirectory opens a directory that is on the same mount.
+func (n *node) subdirectory(name string) (*node, error) {
+	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_XDEV}
+	return newNode(func() (int, error) { return unix.Openat2(n.fd(), name, &how) })
 }
 
 // reopen gives access to the contents of a regular file or a directory.

@@ -114,6 +114,9 @@ func (w *walk) enter(dir *directory) (err error) {
 	if dir.source, err = from.open(name, unix.O_PATH|unix.O_DIRECTORY, 0); err != nil {
 		return err
 	}
+	if err := w.VolumeOf.keepOut(dir.source, w.destination); err != nil {
+		return err
+	}
 	dir.destination, err = to.open(name, unix.O_PATH|unix.O_DIRECTORY, 0)
 	if errors.Is(err, unix.ENOENT) {
 		if err := retry(func() error { return unix.Mkdirat(to.fd(), name, 0o700) }); err != nil {
@@ -124,6 +127,11 @@ func (w *walk) enter(dir *directory) (err error) {
 		dir.destination, err = to.open(name, unix.O_PATH|unix.O_DIRECTORY, 0)
 	}
 	if err != nil {
+		return err
+	}
+	if err := w.VolumeOf.keepOut(dir.destination, w.source); err != nil {
+		dir.destination.close()
+		dir.destination = nil // It must not get the attributes either.
 		return err
 	}
 	return dir.destination.unlock()

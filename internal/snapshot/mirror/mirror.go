@@ -66,7 +66,7 @@ func Open(config Config) (*Mirror, error) {
 	if os.Geteuid() != 0 {
 		return nil, errors.New("only root can read every file and keep its owner")
 	}
-	if err := cmp.Or(copier.CheckWorkers(config.Workers), checkLive(config.Source), copier.CheckApart(config.Source, config.Destination)); err != nil {
+	if err := cmp.Or(copier.CheckWorkers(config.Workers), checkLive(config.Source), send.CheckApart(config.Source, config.Destination)); err != nil {
 		return nil, err
 	}
 	lock, err := lockDestination(config.Destination)

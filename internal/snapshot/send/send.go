@@ -47,7 +47,10 @@ type Send struct {
 
 // Open checks the two directories, and makes the destination if it is missing.
 func Open(source, destination string, options copier.Options) (s *Send, err error) {
-	s = &Send{source: source, destination: destination}
+	if err := checkDestination(destination); err != nil {
+		return nil, err
+	}
+	s, options.VolumeOf = &Send{source: source, destination: destination}, clusterOf
 	if s.Copier, err = copier.Open(source, destination, options); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path"
 	"strings"
 	"syscall"
@@ -246,6 +247,24 @@ func testRefusals(t *testing.T, s sites) {
 	refused(t, "not a directory", s.second+"/file", s.first)
 	refused(t, "inside the other", s.first+"/sub", s.first)
 	refused(t, "inside the other", s.first, s.first+"/sub/new")
+	sameDir := path.Dir(s.second) + "/" + path.Base(s.first) // Through the other mount.
+	check(t, os.WriteFile(s.first+"/sub/frame", nil, 0o644), os.Mkdir(s.disk+"/bound", 0o755), os.Mkdir(s.first+"/sub/.snap/s", 0o755))
+	refused(t, "inside the other", "--delete", s.first+"/sub", sameDir)
+	refused(t, "inside the other", "--delete", sameDir, s.first+"/sub")
+	refused(t, "inside the other", "--delete", s.first, sameDir)
+	refused(t, "inside the other", s.first, sameDir+"/sub/new")
+	refused(t, "give a live directory", "--delete", s.disk, s.second+"/.snap")
+	refused(t, "give a live directory", s.disk, s.second+"/.snap/new")
+	check(t, os.MkdirAll(s.disk+"/tree/inner", 0o755), os.WriteFile(s.disk+"/tree/inner/frame", nil, 0o644))
+	for inner, outer := range map[string]string{s.first + "/sub": sameDir, s.disk + "/tree/inner": s.disk + "/tree"} {
+		for _, trees := range [][]string{{s.disk + "/bound", outer}, {outer, s.disk + "/bound"}} {
+			const script = `mount --bind "$1" "$2" && "$0" sync --delete "$3" "$4"`
+			output, _ := exec.Command("unshare", "--mount", "sh", "-c", script, labtest.Binary(t), inner, s.disk+"/bound", trees[0], trees[1]).CombinedOutput()
+			if _, err := os.Stat(inner + "/frame"); err != nil || !bytes.Contains(output, []byte("inside the other")) {
+				t.Errorf("with %s bound, sync %q said %q, and its file gives %v", inner, trees, output, err)
+			}
+		}
+	}
 	refused(t, "at least one worker", "--workers=0", s.first, s.second)
 	refused(t, `has another snapshot called "s"`, s.snapshot(t, "s"), s.second)
 	if contents, err := os.ReadFile(s.second + "/file"); !bytes.Equal(contents, []byte("kept")) {
