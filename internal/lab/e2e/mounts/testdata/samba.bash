@@ -49,6 +49,17 @@ setfacl -m u:nobody:r "$A/plate"
 user=nobody is secret get plate
 user=nobody fails ACCESS_DENIED smb "get $(versions plate)/plate -"
 
+# The right to write a file is not the right to remove it, or to change its permissions.
+mkdir -m 755 "$A/locked"
+mkdir -m 1777 "$A/sticky"
+for dir in locked sticky; do
+  install -m 664 -g "$(id -g nobody)" frame "$A/$dir/frame"
+  user=nobody smb "put frame sticky/hers; rename $dir/frame sticky/taken; put frame sticky/other; rename sticky/other $dir/frame -f; del $dir/frame" || true
+  smbcacls //127.0.0.1/shows "$dir/frame" -U nobody%secret --add ACL:Everyone:ALLOWED/0/FULL || true
+  is '664 root' stat -c '%a %U' "$A/$dir/frame"
+done
+test -e "$A/sticky/hers"
+
 # The gateway is fenced while one user has a file open, and another's copy has stalled. The others go on, and the copy fails aloud.
 await() { echo "waiting for $*" && until "$@"; do sleep 0.05; done; }
 ask() { touch "$SIGNALS/$1" && await test ! -e "$SIGNALS/$1"; }
