@@ -289,6 +289,10 @@ The [known issues](../docs/known-issues.md) list those that are open or remain a
 | [Another program at a dead meta's address made mounts drop their accepted writes, or hang](bug-stranger-at-a-dead-servers-address.md) | Fixed |
 | [A long write that waited for room again and again got its mount fenced, or was cut short needlessly](bug-waiting-for-room-costs-a-fence.md) | Fixed |
 | [A write that was refused for passing the largest size lost the stores that it covered, in silence](bug-write-beyond-the-largest-size-loses-stores.md) | Fixed |
+| [A purge that might not delete snapshots removed the shot's files before it failed](bug-client-purge-without-the-role-empties-the-shot.md) | Fixed |
+| [`sync --delete` destroyed its source if that was named through a second mount](bug-copy-sync-deletes-its-own-source.md) | Fixed |
+| [`snapshot delete --match '[!a]*'` deleted exactly the snapshots that the pattern excludes](bug-field-delete-match-deletes-the-opposite.md) | Fixed |
+| [`snapshot purge` removed a shot although a snapshot was held before the answer](bug-field-purge-removes-a-shot-held-meanwhile.md) | Fixed |
 
 | Wrong answers | State |
 |---|---|
@@ -501,6 +505,9 @@ The [known issues](../docs/known-issues.md) list those that are open or remain a
 | [A report of deep open files costs a shard far more than it is charged](bug-report-of-deep-files-is-undercharged.md) | Fixed |
 | [Spilled pins kept other credentials' removed files, and an ended session kept its pins](bug-security-spilled-pins-keep-others-files.md) | Fixed |
 | [A hostile machine can keep the stuck mounts of its credential from being listed or reset](bug-stuck-client-is-not-listed.md) | A limit |
+| [A pinned task read and deleted live files below a directory that was closed to its user](bug-access-pin-passes-a-closed-live-directory.md) | Fixed |
+| [Root's `snapshot purge` followed a user's link, and deleted a file outside the shot](bug-access-purge-follows-a-users-link.md) | Fixed |
+| [Through Samba, a user deleted others' files from sticky and read-only directories](bug-copy-samba-user-deletes-what-she-may-not.md) | Fixed |
 
 | Others | State |
 |---|---|

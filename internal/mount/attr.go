@@ -73,6 +73,7 @@ const tickSlack = 25 * time.Millisecond
 
 // tell fills in an answer's attributes, and returns how long the kernel may keep them.
 func (f *fileSystem) tell(n *node, attr client.Attr, out *fuse.Attr) time.Duration {
+	attr = f.tasks.guarded(n, attr)
 	*out = kernelAttr(f.enforceable(attr))
 	n.acl.tell(attr)
 	f.table.Tell(n, *out)

@@ -3,6 +3,7 @@ package mount
 import (
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"strings"
 	"syscall"
@@ -10,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -49,17 +51,53 @@ func (r controlled) Pin(token, sequence uint64, covered []uint64) (name string, 
 	if err != nil {
 		return "", err
 	}
-	name = r.tasks.sharedName(id)
+	guards, err := r.guardsPassedByRoot(sequence)
+	if err != nil {
+		return "", err
+	}
+	shared := r.tasks.sharedName(id)
+	if name = shared; len(guards) > 0 {
+		name = rand.Text()
+	}
 	return name, r.tasks.with(r.caller.Uid, token, func(t *task) error {
-		if err := t.charge(1); err != nil {
+		if err := t.charge(1 + min(len(guards), 1)); err != nil {
 			return err
 		}
 		if r.tasks.hasMostPinsLocked(t.uid, id.Snapshot) {
 			return syscall.EDQUOT
 		}
-		t.sources[name], t.releases = source{attr: attr}, append(t.releases, release)
+		t.sources[shared], t.releases = source{attr: attr}, append(t.releases, release)
+		if len(guards) > 0 {
+			top := newView(t, "")
+			for _, guard := range guards {
+				top.attr = withAccess(top.attr, top.attr.Access().Behind(guard))
+			}
+			t.sources[name] = source{attr, top}
+		}
 		return nil
 	})
+}
+
+// guardsPassedByRoot returns the permissions that would keep some user out of the directory in a named snapshot.
+// Root's command may become that user.
+func (r controlled) guardsPassedByRoot(sequence uint64) (closed []acl.File, _ error) {
+	if sequence == 0 || r.caller.Uid != 0 {
+		return nil, nil
+	}
+	snapshot, err := r.snapshot(sequence)
+	if err != nil {
+		return nil, err
+	}
+	guards, err := r.client.Guards(r.ctx, r.node.ID, snapshot)
+	if errors.Is(err, syscall.EACCES) {
+		return []acl.File{{}}, nil
+	}
+	for _, guard := range guards {
+		if !guard.Access().IsOpenToAll() {
+			closed = append(closed, guard.Access())
+		}
+	}
+	return closed, err
 }
 
 // pinned returns the directory in a snapshot. For the present state it is enough that the caller has opened
@@ -96,6 +134,9 @@ func (r controlled) NewView(token uint64, at string, backing control.Backing) (n
 		case backing.Live:
 			t.sources[name] = source{live, top}
 		case found:
+			if pinned.view != nil {
+				top.attr = pinned.view.attr
+			}
 			t.sources[name] = source{pinned.attr, top}
 		default:
 			t.sources[name] = source{top.attr, top}
@@ -109,10 +150,10 @@ func (r controlled) AddToView(token uint64, name string, entry control.ViewEntry
 	if len(entry.Target) > realm.MaxTarget || slices.ContainsFunc(names, func(name string) bool { return realm.CheckName([]byte(name)) != 0 }) {
 		return syscall.EINVAL
 	}
-	var above []client.Attr // The parent comes first. The kernel has just walked there.
+	var above []acl.File // The parent comes first. The kernel has just walked there.
 	for n := r.table.Parent(r.node); entry.Here && n != nil && len(above) < len(names); n = r.table.Parent(n) {
 		told := r.table.LastAttr(n)
-		above = append(above, client.Attr{Mode: told.Mode, UID: told.Uid, GID: told.Gid, ACL: n.acl.latest()})
+		above = append(above, acl.File{Mode: told.Mode, UID: told.Uid, GID: told.Gid, List: n.acl.latest()})
 	}
 	return r.tasks.with(r.caller.Uid, token, func(t *task) error {
 		top := t.sources[name]
@@ -124,7 +165,7 @@ func (r controlled) AddToView(token uint64, name string, entry control.ViewEntry
 		v := top.view
 		for i, name := range names {
 			if height := len(names) - 1 - i; height < len(above) {
-				v.attr.Mode, v.attr.UID, v.attr.GID, v.attr.ACL = above[height].Mode, above[height].UID, above[height].GID, above[height].ACL
+				v.attr = withAccess(v.attr, above[height].Behind(v.attr.Access()))
 			}
 			v = v.child(name)
 		}

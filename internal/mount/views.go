@@ -10,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
@@ -34,7 +35,7 @@ func (f *fileSystem) exists(ctx context.Context, n *node) bool {
 type view struct {
 	task     *task
 	path     string      // As the task sees it.
-	attr     client.Attr // What it shows if it has no backing.
+	attr     client.Attr // What it shows if it has no backing. If that is in a snapshot, users must pass this too.
 	target   []byte      // Of a link.
 	children map[string]*view
 	isBacked bool // The view's top has a backing. It never changes.
@@ -71,6 +72,22 @@ func (all *tasks) target(link *view) []byte {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	return link.target
+}
+
+// guarded narrows the permissions of a view's directory in a snapshot. It may stand for a live one on the way
+// to a mount point, and root may start a task for a user who could not have come here.
+func (all *tasks) guarded(n *node, attr client.Attr) client.Attr {
+	if n.view == nil || n.ID.Snapshot == 0 || n.ID == madeUp {
+		return attr
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return withAccess(attr, attr.Access().Behind(n.view.attr.Access()))
+}
+
+func withAccess(attr client.Attr, access acl.File) client.Attr {
+	attr.Mode, attr.UID, attr.GID, attr.ACL = access.Mode, access.UID, access.GID, access.List
+	return attr
 }
 
 // isFixed reports whether a name is made up, so that nobody may remove or replace it.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"syscall"
@@ -12,6 +13,7 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
+	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/pin/namespace"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -203,9 +205,12 @@ func (l *layout) sourceOf(m *mount, it *item) (source string, err error) {
 		} else if err != nil {
 			return "", err
 		}
-		// A view would start with nothing cached, so it is only for a snapshot that lacks a mount point.
+		// A view would start with nothing cached, so it is only for a snapshot that lacks a mount point, or guards one differently.
 		top := m.task.Path(m.point, backing.Pinned)
-		if !slices.ContainsFunc(it.inner, func(inner *item) bool { return !isPlainDirectory(top + "/" + relative(inner.path, it.path)) }) {
+		if !slices.ContainsFunc(it.inner, func(inner *item) bool {
+			way := relative(inner.path, it.path)
+			return !isPlainDirectory(top+"/"+way) || !guardAlike(top, it.path, way)
+		}) {
 			return backing.Pinned, nil
 		}
 	}
@@ -250,6 +255,32 @@ func inodeNumbers(items []*item, kinds ...kind) (inos []uint64) {
 func isPlainDirectory(path string) bool {
 	fd, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS})
 	return err == nil && unix.Close(fd) == nil
+}
+
+// guardAlike reports whether two trees have the same permissions on the way to a path below their tops.
+func guardAlike(a, b, way string) bool {
+	for way != "." {
+		way = path.Dir(way)
+		first, err := accessOf(a + "/" + way)
+		second, otherErr := accessOf(b + "/" + way)
+		if err != nil || otherErr != nil || first != second {
+			return false
+		}
+	}
+	return true
+}
+
+func accessOf(dir string) (acl.File, error) {
+	var stat unix.Stat_t
+	if err := unix.Stat(dir, &stat); err != nil {
+		return acl.File{}, err
+	}
+	list := make([]byte, acl.MaxSize)
+	size, err := unix.Getxattr(dir, acl.AccessName, list)
+	if errors.Is(err, unix.ENODATA) || errors.Is(err, unix.ENOTSUP) {
+		err = nil
+	}
+	return acl.File{Mode: stat.Mode, UID: stat.Uid, GID: stat.Gid, List: acl.List(list[:max(size, 0)])}, err
 }
 
 // workingDirectory returns the path by which the command must find its working directory again, or "" if no bind affects that.

@@ -34,6 +34,31 @@ is 9 echo $status
 as 1001 "${pin[@]}" no-such-program 2>/dev/null || status=$?
 is 127 echo $status
 
+# Root's task for a user gets her past no directory, whether it is closed now or was in the snapshot.
+mkdir -p "$A/job/shot/render" "$A/job/hidden/plates"
+chmod 777 "$A/job/shot/render"
+echo live >"$A/job/shot/render/frame"
+echo old >"$A/job/hidden/plates/plate"
+setfacl -m u:1001:- "$A/job/hidden"
+mkdir "$A/job/.snap/job"
+setfacl -b "$A/job/hidden"
+reads() { realmfs pin "${@:3}" -- setpriv --reuid "$1" --regid "$1" --clear-groups cat "$A/job/$2"; }
+for dir in job job/shot; do
+  for close in 'chown 1002:0' 'chown 0:1002' 'setfacl -m u:1001:-'; do
+    [[ $close == setfacl* ]] || chmod 750 "$A/$dir"
+    $close "$A/$dir"
+    fails 'Permission denied' reads 1001 shot/render/frame "$A/job@job" --live "$A/job/shot/render"
+    is live reads 1002 shot/render/frame "$A/job@job" --live "$A/job/shot/render"
+    setfacl -b "$A/$dir" && chown 0:0 "$A/$dir" && chmod 755 "$A/$dir"
+  done
+done
+is live reads 1001 shot/render/frame "$A/job@job" --live "$A/job/shot/render"
+mkdir "$A/job/hidden/plates/new"
+for live in "$A/job/shot" "$A/job/hidden/plates/new"; do
+  fails 'Permission denied' reads 1001 hidden/plates/plate "$A/job/hidden/plates@job" --live "$live"
+  is old reads 1002 hidden/plates/plate "$A/job/hidden/plates@job" --live "$live"
+done
+
 # Any user can read where a task's directories come from, but cannot go there.
 coproc TASK { exec realmfs pin "$A/closed/open@all" -- sh -c 'grep " $A/closed/open " /proc/self/mountinfo; read -r _'; }
 task=$TASK_PID
