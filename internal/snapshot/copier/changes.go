@@ -12,9 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// staging holds what is being renamed while its new name is not yet free.
-const staging = temporaryPrefix + "renames"
-
 // Changes say all that differs between the destination, which is the old tree, and the
 // source, which is the new one. The top is ".".
 type Changes struct {
@@ -35,7 +32,7 @@ var ErrNotApplied = errors.New("the destination could not be rearranged")
 
 // Apply is Copy for a caller that knows the differences, and looks at nothing else.
 func (c *Copier) Apply(ctx context.Context, changes Changes) error {
-	r := rearrangement{Copier: c, Changes: changes, staged: map[string]string{}}
+	r := rearrangement{Copier: c, Changes: changes, staging: temporaryName(), staged: map[string]string{}}
 	if err := r.run(ctx); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotApplied, err)
 	}
@@ -65,7 +62,8 @@ func byDirectory(paths []string) map[string][]string {
 type rearrangement struct {
 	*Copier
 	Changes
-	staged map[string]string // Where things are for now, by their new paths.
+	staging string            // Holds what is being renamed while its new name is not yet free.
+	staged  map[string]string // Where things are for now, by their new paths.
 }
 
 func (r *rearrangement) run(ctx context.Context) error {
@@ -83,7 +81,7 @@ func (r *rearrangement) run(ctx context.Context) error {
 			return err
 		}
 	}
-	return retry(func() error { return unix.Unlinkat(r.destination.fd(), staging, unix.AT_REMOVEDIR) })
+	return retry(func() error { return unix.Unlinkat(r.destination.fd(), r.staging, unix.AT_REMOVEDIR) })
 }
 
 func (r *rearrangement) leaveOldPlaces(ctx context.Context) error {
@@ -98,7 +96,7 @@ func (r *rearrangement) leaveOldPlaces(ctx context.Context) error {
 		case renamed:
 			err = r.move(from, to)
 		case !has(removed, path.Dir(from)): // Otherwise it goes with its directory.
-			err = r.inParent(from, func(dir *node, name string) error { return r.remove(ctx, dir, name) })
+			err = r.inParent(from, func(dir *node, _ string) error { return r.remove(ctx, dir, from) })
 		}
 		if err != nil {
 			return err
@@ -119,10 +117,10 @@ func (r *rearrangement) move(from, to string) error {
 			return err
 		}
 	}
-	if err := r.makeDirs(staging); err != nil {
+	if err := r.makeDirs(r.staging); err != nil {
 		return err
 	}
-	r.staged[to] = path.Join(staging, strconv.Itoa(len(r.staged)))
+	r.staged[to] = path.Join(r.staging, strconv.Itoa(len(r.staged)))
 	return r.rename(from, r.staged[to])
 }
 

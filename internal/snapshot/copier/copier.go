@@ -15,8 +15,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
-	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -43,6 +41,8 @@ type Options struct {
 	// MayRemove, if set, picks what is removed of the names that only the destination has.
 	// A directory goes with all that is below it.
 	MayRemove func(path string) bool
+	// Keeper, if set, is the top of an earlier state of the destination. Only what that has too is removed.
+	Keeper string
 	// Nearby has, by path, the files whose bytes are cheaper to read from another tree than from
 	// the source. It gives the top of that tree, which must have the same bytes at the same path.
 	Nearby map[string]string
@@ -73,7 +73,7 @@ func (o *Options) readsBack(size int64) bool {
 }
 
 func (o *Options) mayRemove(path string) bool {
-	return strings.HasPrefix(filepath.Base(path), temporaryPrefix) || o.MayRemove != nil && o.MayRemove(path)
+	return isTemporary(path) || o.MayRemove != nil && o.MayRemove(path)
 }
 
 // Problem is something that could not be copied or kept.

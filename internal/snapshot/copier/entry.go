@@ -1,13 +1,12 @@
 package copier
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"path"
+	"strings"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -15,10 +14,11 @@ import (
 // name, so the next run removes any that a crash has left.
 const temporaryPrefix = ".realmfs-sync-"
 
-var (
-	errMountPoint  = errors.New("another file system is mounted here, and is not removed")
-	errDirInTheWay = errors.New("the destination has a directory of this name, which was not removed")
-)
+func temporaryName() string { return temporaryPrefix + rand.Text() }
+
+func isTemporary(p string) bool { return strings.HasPrefix(path.Base(p), temporaryPrefix) }
+
+var errDirInTheWay = errors.New("the destination has a directory of this name, which was not removed")
 
 // entry is one name in a pair of directories.
 type entry struct {
@@ -47,7 +47,7 @@ func (w *walk) mend(ctx context.Context, dir *directory, name string, mayExist b
 		if e.old.isDir() && !w.mayRemove(e.path) {
 			return errDirInTheWay
 		}
-		if err := w.remove(ctx, e.dir, name); err != nil {
+		if err := w.remove(ctx, e.dir, e.path); err != nil {
 			return err
 		}
 		e.old = nil
@@ -115,7 +115,7 @@ func (w *walk) sameContents(ctx context.Context, e *entry) (bool, error) {
 func (w *walk) replace(e *entry, create func(name string) error) error {
 	name := e.name
 	if e.old != nil {
-		name = temporaryPrefix + rand.Text()
+		name = temporaryName()
 	}
 	err := create(name)
 	if err == nil && name != e.name {
@@ -149,57 +149,4 @@ func (w *walk) copySpecial(e *entry, name string) error {
 	}
 	defer made.close()
 	return w.keepAttributes(e.path, e.source, made)
-}
-
-// remove removes a name of the destination with all that is below it.
-func (c *Copier) remove(ctx context.Context, dir *node, name string) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	err := retry(func() error { return unix.Unlinkat(dir.fd(), name, 0) })
-	if errors.Is(err, unix.EISDIR) {
-		if err := c.empty(ctx, dir, name); err != nil {
-			return err
-		}
-		err = retry(func() error { return unix.Unlinkat(dir.fd(), name, unix.AT_REMOVEDIR) })
-	}
-	if err == nil {
-		c.removed.Add(1)
-	}
-	return err
-}
-
-// empty uses whichever workers are free, and otherwise does the work itself.
-func (c *Copier) empty(ctx context.Context, parent *node, name string) error {
-	dir, err := parent.subdirectory(name)
-	if errors.Is(err, unix.EXDEV) {
-		return errMountPoint
-	} else if err != nil {
-		return err
-	}
-	defer dir.close()
-	if dir.stat.Dev != parent.stat.Dev { // Such as a subvolume of btrfs.
-		return errMountPoint
-	}
-	if err := c.VolumeOf.keepOut(dir, c.source); err != nil {
-		return err
-	}
-	if err := dir.unlock(); err != nil {
-		return err
-	}
-	names, err := dir.names()
-	var removing errgroup.Group
-	removing.SetLimit(workersPerDir)
-	for _, name := range names {
-		select {
-		case c.slots <- struct{}{}:
-			removing.Go(func() error {
-				defer func() { <-c.slots }()
-				return c.remove(ctx, dir, name)
-			})
-		default:
-			err = cmp.Or(err, c.remove(ctx, dir, name))
-		}
-	}
-	return cmp.Or(removing.Wait(), err)
 }

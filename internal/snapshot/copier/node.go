@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -75,8 +76,17 @@ func (n *node) create(name string, mode uint32) (*node, error) {
 	return &node{file, unix.Stat_t{Mode: unix.S_IFREG | mode}}, nil
 }
 
-// find is child for a path of several names.
+// find is child for a path of any number of names.
 func (n *node) find(path string) (*node, error) {
+	if len(path) >= unix.PathMax {
+		cut := strings.LastIndexByte(path[:unix.PathMax], '/')
+		dir, err := n.find(path[:cut])
+		if err != nil {
+			return nil, err
+		}
+		defer dir.close()
+		return dir.find(path[cut+1:])
+	}
 	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS}
 	return newNode(func() (int, error) { return unix.Openat2(n.fd(), path, &how) })
 }

@@ -183,7 +183,7 @@ func (w *walk) removeExtra(ctx context.Context, dir *directory, wanted, present 
 			w.extra.Add(1)
 			return nil
 		}
-		return w.remove(ctx, dir.destination, name)
+		return w.remove(ctx, dir.destination, path.Join(dir.path, name))
 	})
 }
 

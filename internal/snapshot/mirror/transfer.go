@@ -42,21 +42,16 @@ func (m *Mirror) transfer(ctx context.Context, history send.History, next client
 	}
 	m.Overwrite = false
 	options := copier.Options{Workers: m.Workers, ReadBack: copier.Auto, MayRemove: everyPath, Report: m.logProblem}
-	if len(history.Common()) == 0 {
-		// No diff says what has changed. Size and time prove a file equal only if it came from this very snapshot.
-		beganEmpty, err := isEmpty(filepath.Join(m.Destination, realm.SnapDir, marker))
-		if err != nil {
-			return err
-		}
-		if !beganEmpty || marker != markerName(next) {
-			options.Suspect = everyPath
-		}
+	beganEmpty, err := isEmpty(filepath.Join(m.Destination, realm.SnapDir, marker))
+	if err != nil {
+		return err
 	}
 	run, err := send.Open(filepath.Join(m.Source, realm.SnapDir, next.Name), m.Destination, options)
 	if err != nil {
 		return err
 	}
 	defer run.Close()
+	run.Resumes = beganEmpty && marker == markerName(next)
 	if run.Name = freeName(next, history.Destination.Own()); run.Name != next.Name {
 		m.Log.Warn("the destination has another snapshot of this name", "snapshot", next.Name, "copy", run.Name)
 	}

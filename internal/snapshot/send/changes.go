@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path"
+	"path/filepath"
 	"slices"
 
 	"github.com/realmfs/realmfs/client"
@@ -20,17 +21,20 @@ var errNoShortcut = errors.New("the changes are not known")
 func (s *Send) copyChanges(ctx context.Context, h History) (since string, _ error) {
 	earlier := slices.DeleteFunc(h.Common(), func(pair Pair) bool { return pair.Source.Sequence > s.snapshot.Sequence })
 	if len(earlier) == 0 {
+		if !s.Resumes {
+			s.Suspect = everyPath
+		}
 		return "", errNoShortcut
 	}
 	base := earlier[len(earlier)-1]
 	changes, sourceErr := control.Subject{Dir: s.liveDir}.ExactDiff(base.Source.Sequence, s.snapshot.Sequence)
 	drift, destinationErr := ChangesSince(s.destination, base.Destination)
 	if sourceErr != nil || destinationErr != nil {
-		s.Suspect = func(string) bool { return true } // Any file may have changed and kept its size and its time.
+		s.Suspect = everyPath // Any file may have changed and kept its size and its time.
 		return "", errNoShortcut
 	}
 	if s.MayRemove == nil {
-		s.MayRemove = untouchedBy(drift) // The earlier snapshot keeps that.
+		s.MayRemove, s.Keeper = untouchedBy(drift), filepath.Join(s.destination, realm.SnapDir, base.Destination.Name)
 	}
 	if s.Suspect != nil { // Whoever asks for contents to be compared means all of them.
 		return "", errNoShortcut
@@ -44,6 +48,8 @@ func (s *Send) copyChanges(ctx context.Context, h History) (since string, _ erro
 	s.Suspect = suspectsOf(slices.Concat(changes, drift)).has
 	return "", errNoShortcut
 }
+
+func everyPath(string) bool { return true }
 
 // ChangesSince returns how a live directory differs from one of its snapshots.
 func ChangesSince(dir string, snapshot client.Snapshot) ([]client.Change, error) {

@@ -37,6 +37,8 @@ type Send struct {
 	*copier.Copier
 	// Name, if set, is what the destination's snapshot is called, in place of the source's name.
 	Name string
+	// Resumes says that all which the destination has came from this very snapshot. Only then do size and time prove a file equal.
+	Resumes bool
 
 	source, destination string
 

@@ -1,0 +1,100 @@
+package copier
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+var (
+	errMountPoint = errors.New("another file system is mounted here, and is not removed")
+	errNotKept    = errors.New("it was added or changed at the destination, and is not removed")
+)
+
+// remove removes a path of the destination, which is in the given directory, with all that is below it.
+func (c *Copier) remove(ctx context.Context, dir *node, p string) error {
+	if err := cmp.Or(ctx.Err(), c.checkKept(dir, p)); err != nil {
+		return err
+	}
+	name := path.Base(p)
+	err := retry(func() error { return unix.Unlinkat(dir.fd(), name, 0) })
+	if errors.Is(err, unix.EISDIR) {
+		if err := c.empty(ctx, dir, p); err != nil {
+			return err
+		}
+		err = retry(func() error { return unix.Unlinkat(dir.fd(), name, unix.AT_REMOVEDIR) })
+	}
+	if err == nil {
+		c.removed.Add(1)
+	}
+	return err
+}
+
+// empty uses whichever workers are free, and otherwise does the work itself.
+func (c *Copier) empty(ctx context.Context, parent *node, p string) error {
+	dir, err := parent.subdirectory(path.Base(p))
+	if errors.Is(err, unix.EXDEV) {
+		return errMountPoint
+	} else if err != nil {
+		return err
+	}
+	defer dir.close()
+	if dir.stat.Dev != parent.stat.Dev { // Such as a subvolume of btrfs.
+		return errMountPoint
+	}
+	if err := c.VolumeOf.keepOut(dir, c.source); err != nil {
+		return err
+	}
+	if err := dir.unlock(); err != nil {
+		return err
+	}
+	names, err := dir.names()
+	var removing errgroup.Group
+	removing.SetLimit(workersPerDir)
+	for _, name := range names {
+		select {
+		case c.slots <- struct{}{}:
+			removing.Go(func() error {
+				defer func() { <-c.slots }()
+				return c.remove(ctx, dir, path.Join(p, name))
+			})
+		default:
+			err = cmp.Or(err, c.remove(ctx, dir, path.Join(p, name)))
+		}
+	}
+	return cmp.Or(removing.Wait(), err)
+}
+
+// checkKept refuses a path that Options.Keeper lacks, or has in another state.
+func (c *Copier) checkKept(dir *node, p string) error {
+	if c.Keeper == "" || slices.ContainsFunc(strings.Split(p, "/"), isTemporary) {
+		return nil
+	}
+	present, err := dir.child(path.Base(p))
+	if err != nil {
+		return err
+	}
+	defer present.close()
+	top, err := openTop(c.Keeper, unix.O_PATH)
+	if err != nil {
+		return err
+	}
+	defer top.close()
+	kept, err := top.find(p)
+	if errors.Is(err, unix.ENOENT) {
+		return errNotKept
+	} else if err != nil {
+		return err
+	}
+	defer kept.close()
+	if kept.kind() != present.kind() || !kept.isDir() && (kept.stat.Size != present.stat.Size || kept.stat.Mtim != present.stat.Mtim) {
+		return errNotKept
+	}
+	return nil
+}
