@@ -34,3 +34,5 @@ func (r controlled) asOwnerOf(name string, change func(context.Context, client.N
 	}
 	return change(ctx, file.Node)
 }
+
+func (r controlled) Cluster() uint64 { return r.client.Cluster() }

@@ -37,6 +37,8 @@ type Send struct {
 	*copier.Copier
 	// Name, if set, is what the destination's snapshot is called, in place of the source's name.
 	Name string
+	// Resumes says that all which the destination has came from this very snapshot. Only then do size and time prove a file equal.
+	Resumes bool
 
 	source, destination string
 
@@ -47,7 +49,10 @@ type Send struct {
 
 // Open checks the two directories, and makes the destination if it is missing.
 func Open(source, destination string, options copier.Options) (s *Send, err error) {
-	s = &Send{source: source, destination: destination}
+	if err := checkDestination(destination); err != nil {
+		return nil, err
+	}
+	s, options.VolumeOf = &Send{source: source, destination: destination}, clusterOf
 	if s.Copier, err = copier.Open(source, destination, options); err != nil {
 		return nil, err
 	}
