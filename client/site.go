@@ -54,18 +54,13 @@ func (f *File) Warm(ctx context.Context, offset uint64) (bytes uint64, err error
 	return bytes, err
 }
 
-// warm asks the shard for the objects, since those that this client has written have no permits in its cache.
 func (c *Client) warm(ctx context.Context, file Node, offset uint64) (bytes uint64, err error) {
-	request := &pb.StatRequest{Snapshot: file.Snapshot, Ino: file.Ino, FirstObject: offset / realm.ObjectSize, Objects: WarmBytes / realm.ObjectSize}
-	c.mu.Lock()
-	request.Header = c.header(file.shard(), c.session)
-	c.mu.Unlock()
-	reply, err := ask(ctx, c, wire.Stat, file.shard(), request)
+	objects, err := c.askObjects(ctx, file, offset/realm.ObjectSize, WarmBytes/realm.ObjectSize)
 	if err != nil {
 		return 0, err
 	}
 	warming, calls := errgroup.WithContext(ctx)
-	for _, object := range reply.Objects {
+	for _, object := range objects {
 		bytes += uint64(object.Length)
 		warming.Go(func() error {
 			if err := c.warming.Acquire(calls, 1); err != nil {

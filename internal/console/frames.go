@@ -129,6 +129,15 @@ func (t snapshotTree) Read(p string, use func(frames.File) error) error {
 	return readFrame(t.ctx, open, func(file frames.File, _ client.Attr) error { return use(file) })
 }
 
+func (t snapshotTree) Probe(p string, offset uint64) error {
+	file, err := t.snapshot.Open(t.ctx, client.Place{Dir: t.dirs[path.Dir(p)], Name: path.Base(p)}, client.OpenOptions{})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close(t.ctx) }() // Nothing was written.
+	return file.Probe(t.ctx, offset)
+}
+
 // readFrame has a file open for the duration of a call to use, unless a part of it has been given up for lost.
 func readFrame(ctx context.Context, open func(client.OpenOptions) (*client.File, error), use func(frames.File, client.Attr) error) error {
 	var attr client.Attr

@@ -214,6 +214,16 @@ func (r controlled) GivenUp(name string) (bool, error) {
 	return file.GivenUp(r.ctx)
 }
 
+// Probe asks for what reading the file would.
+func (r controlled) Probe(name string, offset uint64) error {
+	file, err := r.openToRead(name)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close(r.ctx) }() // Nothing was written.
+	return file.Probe(r.ctx, offset)
+}
+
 // Warm asks for what reading the file would.
 func (r controlled) Warm(name string, offset uint64) (bytes uint64, err error) {
 	file, err := r.openToRead(name)

@@ -21,7 +21,7 @@ import (
 	"github.com/realmfs/realmfs/internal/snapshot/frames"
 )
 
-func giveUpAllData(t *testing.T, cluster *local.Cluster) {
+func loseAllData(t *testing.T, cluster *local.Cluster) {
 	stores := cluster.Nodes(local.Store)
 	for _, store := range stores {
 		check(t, cluster.Kill(store))
@@ -36,6 +36,14 @@ func giveUpAllData(t *testing.T, cluster *local.Cluster) {
 		}
 		return nil
 	})
+}
+
+func giveUpAllData(t *testing.T, cluster *local.Cluster) {
+	loseAllData(t, cluster)
+	giveUp(t, cluster)
+}
+
+func giveUp(t *testing.T, cluster *local.Cluster) {
 	succeeds(t, "fsck", "--dir", cluster.Dir, "--patience", "1s", "--give-up", "--yes")
 }
 
@@ -65,7 +73,14 @@ func TestAGivenUpFrameIsNotSafeToReview(t *testing.T) {
 	check(t, err)
 	check(t, judged(snapshot, frames.Safe))
 
-	giveUpAllData(t, cluster)
+	// Until the data is given up, the check waits for it as a reader would.
+	loseAllData(t, cluster)
+	early := make(chan error, 1)
+	go func() { early <- judged(snapshot, frames.Safe) }()
+	giveUp(t, cluster)
+	if <-early == nil {
+		t.Error("a frame that no store has is safe to review")
+	}
 	check(t, judged(snapshot, frames.Unfinished))
 	check(t, judged(client.Snapshot{}, frames.Unfinished))
 }

@@ -108,9 +108,10 @@ type message struct {
 	Fingerprint []byte   `json:",omitzero"`
 	Earlier     snapshot `json:",omitzero"` // The one that was restored under the id.
 
-	// For sync and mirror.
+	// For sync and mirror. The check of frames uses Exact too, which an older mount then passes over: it narrows opList
+	// to a directory's own and opFrameRule to what a snapshot keeps, and has opGivenUp probe the file at From.
 	Origin    uint64         `json:",omitzero"`
-	Exact     bool           `json:",omitzero"` // Also narrows opList to a directory's own, and opFrameRule to what a snapshot keeps.
+	Exact     bool           `json:",omitzero"`
 	Abandoned bool           `json:",omitzero"`
 	Holder    uint32         `json:",omitzero"`
 	History   client.History `json:",omitzero"`
@@ -211,7 +212,9 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 	case opWarm:
 		err = serveWarm(in, &out, dir)
 	case opGivenUp:
-		out.GivenUp, err = dir.GivenUp(name)
+		if out.GivenUp, err = dir.GivenUp(name); err == nil && in.Exact && !out.GivenUp {
+			err = dir.Probe(name, in.From)
+		}
 	case opFrameRule:
 		out.Chunk, err = dir.FrameRule(name, in.From, in.Exact)
 		out.Chunk = out.Chunk[:min(len(out.Chunk), maxRule)]

@@ -43,6 +43,7 @@ func (visitor) RemoveSchedule(uint64) error                          { return ni
 func (visitor) NextSchedule(uint64) (client.Schedule, error)         { return client.Schedule{}, nil }
 func (visitor) SetAbandoned(string, bool) error                      { return nil }
 func (visitor) SetHistory(string, client.History) error              { return nil }
+func (visitor) Probe(string, uint64) error                           { return nil }
 func (visitor) GivenUp(string) (bool, error)                         { return false, nil }
 func (visitor) Warm(string, uint64) (uint64, error)                  { return 0, nil }
 func (visitor) FrameRule(string, uint64, bool) ([]byte, error)       { return nil, nil }

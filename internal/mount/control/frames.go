@@ -164,6 +164,16 @@ func (t mountedTree) Target(path string) (string, error) {
 	}
 }
 
+func (t mountedTree) Probe(path string, offset uint64) error {
+	var out message
+	dir, name := filepath.Split(t.top + path)
+	err := exchange(t.live, dir+".", message{Operation: opGivenUp, Name: []byte(name), Exact: true, From: offset}, &out)
+	if out.GivenUp {
+		return frames.ErrGivenUp
+	}
+	return err
+}
+
 func (t mountedTree) Read(path string, use func(frames.File) error) error {
 	file, err := openAt(t.live, t.top+path, os.O_RDONLY)
 	if err != nil {

@@ -53,6 +53,8 @@ type Keeper interface {
 	OwnSnapshots(after uint64, limit int) (page []client.Snapshot, more bool, err error)
 	FrameRule(attribute string, sequence uint64, kept bool) ([]byte, error)
 	GivenUp(name string) (bool, error)
+	// Probe is client.File.Probe for a file in the directory.
+	Probe(name string, offset uint64) error
 	// Warm is client.File.Warm for a file in the directory.
 	Warm(name string, offset uint64) (bytes uint64, err error)
 	SetAbandoned(name string, abandoned bool) error

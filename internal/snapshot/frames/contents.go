@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/snapshot/frames/images"
 )
 
@@ -21,6 +21,7 @@ type contents struct {
 	damaged   bool
 	unwritten bool         // It has a hole, which a writer leaves that sets the size first and then dies.
 	strange   bool         // It has the name of a format that can be checked, and is in none.
+	firstHole uint64       // In a whole file only padding follows it.
 	shape     images.Shape // It is zero unless the file is a whole picture.
 }
 
@@ -42,20 +43,16 @@ func (s *survey) read(tree Tree, files []*member) error {
 	})
 }
 
-// readThrough fails unless every byte of the files can be had. The check of a format reads only
+// readThrough fails unless the stores have every byte of the files. The check of a format reads only
 // their ends, and the cluster need not know yet that it has lost something in between.
 func (s *survey) readThrough(files []*member) error {
 	return s.forEach(files, func(m *member) error {
-		return s.tree.Read(m.path, func(file File) error {
-			end := min(file.Size, file.FirstHole) // Only padding follows a hole.
-			part := make([]byte, min(end, realm.ObjectSize))
-			for at := int64(0); at < end; at += int64(len(part)) {
-				if _, err := file.ReadAt(part[:min(int64(len(part)), end-at)], at); err != nil {
-					return err
-				}
+		for offset := uint64(0); offset < min(m.Size, m.firstHole); offset += client.ProbeBytes {
+			if err := s.tree.Probe(m.path, offset); err != nil {
+				return err
 			}
-			return nil
-		})
+		}
+		return nil
 	})
 }
 
@@ -77,7 +74,7 @@ func (s *survey) forEach(files []*member, do func(*member) error) error {
 }
 
 func (m *member) check(file File) error {
-	if images.CanCheck(m.extension) {
+	if m.firstHole = uint64(file.FirstHole); images.CanCheck(m.extension) {
 		image, err := images.Check(file, file.Size)
 		m.shape, m.unwritten = image.Shape, file.FirstHole < image.End
 		return err

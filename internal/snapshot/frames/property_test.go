@@ -1,11 +1,8 @@
 package frames
 
 import (
-	"bytes"
 	"flag"
 	"fmt"
-	"image"
-	"image/png"
 	"maps"
 	"math/rand/v2"
 	"path"
@@ -117,11 +114,12 @@ func (s *shot) newPass() {
 
 // spoilings make a shot unsafe, each in one way.
 var spoilings = map[string]func(s *shot){
-	"a frame is missing": func(s *shot) { s.remove(s.someFrame()) },
-	"a frame is empty":   func(s *shot) { s.write(s.someFrame(), nil) },
-	"a frame is open":    func(s *shot) { s.edit(s.someFrame(), func(n *inode) { n.Writing = true }) },
-	"a frame has a hole": func(s *shot) { s.edit(s.someFrame(), func(n *inode) { n.hole = true }) },
-	"a frame is a link":  func(s *shot) { s.symlink(s.someFrame(), "/scratch/frame") },
+	"a frame is missing":                     func(s *shot) { s.remove(s.someFrame()) },
+	"a frame is empty":                       func(s *shot) { s.write(s.someFrame(), nil) },
+	"a frame is open":                        func(s *shot) { s.edit(s.someFrame(), func(n *inode) { n.Writing = true }) },
+	"a frame has a hole":                     func(s *shot) { s.edit(s.someFrame(), func(n *inode) { n.hole = true }) },
+	"a frame is a link":                      func(s *shot) { s.symlink(s.someFrame(), "/scratch/frame") },
+	"the stores have lost a part of a frame": func(s *shot) { s.edit(s.someFrame(), func(n *inode) { n.lost = true }) },
 	"a frame has yet to get its name": func(s *shot) {
 		p := s.someFrame()
 		s.rename(p, oneOf(s, p+".tmp", path.Join(path.Dir(p), "."+path.Base(p)), path.Join(path.Dir(p), ".partial", path.Base(p))))
@@ -329,19 +327,5 @@ func TestFewerRightsGiveNoKinderVerdict(t *testing.T) {
 	}
 	if got := summary(s.from("."), Options{Trust: Patterns{"render"}}); got != "safe" {
 		t.Errorf("if it is trusted: %s", got)
-	}
-}
-
-func TestAFrameWhoseMiddleCannotBeReadIsNotSafe(t *testing.T) {
-	var large bytes.Buffer
-	if err := (&png.Encoder{CompressionLevel: png.NoCompression}).Encode(&large, image.NewGray(image.Rect(0, 0, 2000, 1500))); err != nil {
-		t.Fatal(err)
-	}
-	s := newStudio()
-	s.declare(".", RangeAttribute, "1")
-	s.write("beauty.1.png", large.Bytes())
-	s.edit("beauty.1.png", func(n *inode) { n.lost = true })
-	if ends, all := summary(s.from("."), Options{EndsOnly: true}), summary(s.from("."), Options{}); ends != "safe" || all != `"beauty.1.png": input/output error` {
-		t.Errorf("by its ends it is %s, and by all of it %s", ends, all)
 	}
 }

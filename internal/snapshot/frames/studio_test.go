@@ -203,23 +203,15 @@ func (v view) Read(p string, use func(File) error) error {
 	file := File{bytes.NewReader(n.data), int64(n.Size), int64(n.Size)}
 	if n.hole {
 		file.FirstHole /= 2
-	} else if n.lost {
-		file.ReaderAt = lacking{bytes.NewReader(n.data), file.Size / 2}
 	}
 	return use(file)
 }
 
-// lacking fails the reads that include one byte.
-type lacking struct {
-	*bytes.Reader
-	at int64
-}
-
-func (l lacking) ReadAt(p []byte, at int64) (int, error) {
-	if at <= l.at && l.at < at+int64(len(p)) {
-		return 0, syscall.EIO
+func (v view) Probe(p string, _ uint64) error {
+	if v.at(p).lost {
+		return syscall.EIO
 	}
-	return l.Reader.ReadAt(p, at)
+	return nil
 }
 
 func (v view) Earlier(dir string, _ uint64) (all []Snapshot, _ error) {

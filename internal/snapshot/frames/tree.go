@@ -24,6 +24,8 @@ type Tree interface {
 	// Read opens a file for the duration of a call to use. It is called concurrently. If an
 	// operator has given up any part of the file for lost, it fails with ErrGivenUp instead.
 	Read(path string, use func(File) error) error
+	// Probe is client.File.Probe. It is called concurrently.
+	Probe(path string, offset uint64) error
 	// Earlier returns a directory in older snapshots, oldest first, as trees that start at it. For the top
 	// directory those are all that hold it. For another, which has that inode, they are its own.
 	Earlier(dir string, ino uint64) ([]Snapshot, error)

@@ -85,6 +85,8 @@ func (f fakeTree) Target(p string) (string, error) { return f[p+"@"], nil }
 
 func (f fakeTree) Earlier(string, uint64) ([]Snapshot, error) { return nil, nil }
 
+func (f fakeTree) Probe(string, uint64) error { return nil }
+
 func (f fakeTree) KeptRange() (string, error) { return f.Attribute(".", RangeAttribute) }
 
 func (f fakeTree) Read(p string, use func(File) error) error {
