@@ -91,17 +91,35 @@ func parseMoment(text string, now time.Time) time.Time {
 	text = strings.ReplaceAll(strings.Replace(strings.ToUpper(text), " ", "T", 1), " ", "")
 	for _, clock := range []string{time.TimeOnly, "15:04"} {
 		for _, zone := range []string{"", "Z07:00", "Z0700"} {
-			layout := time.DateOnly + "T" + clock + zone
-			if moment, err := time.ParseInLocation(layout, text, now.Location()); err == nil {
+			parse := func(text string) (time.Time, error) {
+				moment, err := time.ParseInLocation(time.DateOnly+"T"+clock+zone, text, now.Location())
+				if zone == "" {
+					moment = latestLike(moment, now)
+				}
+				return moment, err
+			}
+			if moment, err := parse(text); err == nil {
 				return moment
 			}
-			if moment, err := time.ParseInLocation(layout, now.Format(time.DateOnly)+"T"+text, now.Location()); err == nil && moment.After(now) {
-				return moment.AddDate(0, 0, -1)
-			} else if err == nil {
+			if moment, err := parse(now.Format(time.DateOnly) + "T" + text); err == nil {
+				if moment.After(now) {
+					moment, _ = parse(now.AddDate(0, 0, -1).Format(time.DateOnly) + "T" + text)
+				}
 				return moment
 			}
 		}
 	}
 	day, _ := time.ParseInLocation(time.DateOnly, text, now.Location()) // It is zero on failure.
 	return day
+}
+
+// latestLike returns the last time until now at which clocks showed what they do at a moment, or
+// else that moment. When summer time ends they show it twice, and the earlier would let older frames pass.
+func latestLike(moment, now time.Time) time.Time {
+	for shift := time.Hour; shift >= -time.Hour; shift -= 30 * time.Minute {
+		if other := moment.Add(shift); !other.After(now) && other.Format(time.DateTime) == moment.Format(time.DateTime) {
+			return other
+		}
+	}
+	return moment
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"testing"
 	"time"
+	_ "time/tzdata"
 )
 
 func TestTimesForSince(t *testing.T) {
@@ -16,6 +17,21 @@ func TestTimesForSince(t *testing.T) {
 	} {
 		if got := parseMoment(text, now); !got.Equal(want) {
 			t.Errorf("%q: got %v, want %v", text, got, want)
+		}
+	}
+}
+
+func TestSinceInTheHourThatRepeats(t *testing.T) {
+	for name, clock := range map[string]string{"Europe/Berlin": "02:30", "America/New_York": "01:30"} {
+		zone, err := time.LoadLocation(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, change := time.Date(2026, 10, 1, 0, 0, 0, 0, zone).ZoneBounds()
+		for after, want := range map[time.Duration]time.Duration{10 * time.Minute: -30 * time.Minute, 40 * time.Minute: 30 * time.Minute} {
+			if got := parseMoment(clock, change.Add(after).In(zone)); got.Sub(change) != want {
+				t.Errorf("%s, %v after the change: %s is %v after it, want %v", name, after, clock, got.Sub(change), want)
+			}
 		}
 	}
 }

@@ -21,10 +21,10 @@ var (
 // findEmptied reports the passes that have no frame to show for themselves. One that was
 // complete is missed until there is evidence of where it went, whatever else has happened since.
 func (s *survey) findEmptied() error {
-	present, explained := versions{}, map[string]bool{}
+	standing, explained := versions{}, map[string]bool{}
 	for _, p := range s.passes {
 		if p.now != nil {
-			present.add(p.path)
+			standing.add(p.path)
 		}
 	}
 	heirs := s.heirs()
@@ -32,18 +32,18 @@ func (s *survey) findEmptied() error {
 		if p.now != nil || !p.takes[0].files[0].kind.isRendered() {
 			continue
 		}
-		was, err := s.lastComplete(p)
+		lasting := s.withoutRolledBack(p)
+		was, err := s.lastComplete(lasting, p.wanted)
 		if err != nil {
 			return err
-		} else if was == nil {
-			continue
-		}
-		for _, m := range was.frames {
-			markUpwards(explained, path.Dir(m.path))
+		} else if was != nil || len(lasting) < len(p.takes) {
+			for _, m := range p.takes[len(p.takes)-1].files {
+				markUpwards(explained, path.Dir(m.path))
+			}
 		}
 		switch {
-		case heirs[p] >= max(1, len(was.frames)), s.wasRolledBack(p):
-		case present.hasLater(p.path):
+		case was == nil, heirs[p] >= max(1, len(was.frames)):
+		case standing.hasLater(p.path):
 			s.leaveOut(p.path, asReplaced)
 		case slices.Contains(exportedScenes, was.files[0].extension):
 			s.leaveOut(p.path, asExported)
@@ -55,10 +55,10 @@ func (s *survey) findEmptied() error {
 	return nil
 }
 
-func (s *survey) lastComplete(p *pass) (*take, error) {
-	for i := range slices.Backward(p.takes) {
-		if complete, err := s.wasComplete(p.takes[i], p.wanted); complete || err != nil {
-			return &p.takes[i], err
+func (s *survey) lastComplete(takes []take, wanted *Set) (*take, error) {
+	for i := range slices.Backward(takes) {
+		if complete, err := s.wasComplete(takes[i], wanted); complete || err != nil {
+			return &takes[i], err
 		}
 	}
 	return nil, nil
@@ -84,19 +84,39 @@ func (s *survey) heirs() map[*pass]int {
 	return frames
 }
 
-// wasRolledBack reports whether it was a rollback that removed a pass.
-func (s *survey) wasRolledBack(p *pass) bool {
-	last := p.takes[len(p.takes)-1]
+// withoutRolledBack returns the takes of a pass that has gone, but for those that rollbacks have taken
+// back. So a rollback to a snapshot in which it had been emptied already excuses nothing.
+func (s *survey) withoutRolledBack(p *pass) []take {
+	takes := p.takes
+	for len(takes) > 0 {
+		target := s.removingRollback(p, takes[len(takes)-1])
+		if target == 0 {
+			break
+		}
+		takes = slices.DeleteFunc(slices.Clone(takes[:len(takes)-1]), func(t take) bool { return t.snapshot.Sequence > target })
+	}
+	return takes
+}
+
+// removingRollback returns the snapshot to which a rollback went that removed a take, or 0.
+func (s *survey) removingRollback(p *pass, last take) (target uint64) {
 	has := func(sequence uint64) bool { return p.at(sequence).files != nil }
 	for sequence, later := range s.snapshots {
 		if sequence > last.until.Sequence && has(later.RolledBackTo) {
-			return false // It has been brought back since.
+			return 0 // It has been brought back since.
 		}
 	}
-	if target := last.until.RolledBackTo; s.snapshots[target].Tree != nil && !has(target) && s.liesIn(last, last.until.RolledBack) {
-		return true
+	if to := last.until.RolledBackTo; s.snapshots[to].Tree != nil && !has(to) && s.liesIn(last, last.until.RolledBack) {
+		return to
 	}
-	return !slices.ContainsFunc(last.files, func(m *member) bool { return !s.wasRestoredWithout(m.path, last.until.Sequence) })
+	for _, m := range last.files {
+		to := s.restoredWithout(m.path, last.until.Sequence)
+		if to == 0 {
+			return 0
+		}
+		target = max(target, to)
+	}
+	return target
 }
 
 // liesIn reports whether a take is known to have lain in the directory with an inode.
@@ -111,31 +131,24 @@ func (s *survey) liesIn(t take, ino uint64) bool {
 	}
 }
 
-// wasRestoredWithout reports whether, after a snapshot, a directory on the way to a file has
-// lacked the next name and been just as it was before that snapshot. A rollback restores the mtime.
-func (s *survey) wasRestoredWithout(file string, sequence uint64) bool {
+// restoredWithout looks, after a snapshot, for a directory on the way to a file that lacks the next name and is just as
+// it was before that snapshot. A rollback restores the mtime. It returns the sequence of that earlier time, or 0.
+func (s *survey) restoredWithout(file string, sequence uint64) uint64 {
 	for ; file != "."; file = path.Dir(file) {
 		d := s.dirs[path.Dir(file)]
-		before := map[int64]*listing{}
-		restored := func(l *listing) bool {
-			if l == nil || !l.self.isDir() || l.has(path.Base(file)) {
-				return false
+		before := map[int64]moment{}
+		for _, m := range append(slices.Clip(d.past), moment{snapshot: present, listing: d.now}) {
+			if m.listing == nil || !m.self.isDir() || m.has(path.Base(file)) {
+				continue
 			}
-			then := before[l.self.Mtime]
-			return then != nil && slices.EqualFunc(l.entries, then.entries, func(a, b Entry) bool { return a.Name == b.Name })
-		}
-		for _, m := range d.past {
-			if m.snapshot.Sequence < sequence {
-				before[m.self.Mtime] = m.listing
-			} else if restored(m.listing) {
-				return true
+			if then, found := before[m.self.Mtime]; m.snapshot.Sequence < sequence {
+				before[m.self.Mtime] = m
+			} else if found && slices.EqualFunc(m.entries, then.entries, func(a, b Entry) bool { return a.Name == b.Name }) {
+				return then.snapshot.Sequence
 			}
-		}
-		if restored(d.now) {
-			return true
 		}
 	}
-	return false
+	return 0
 }
 
 // findEmptyDirs needs no snapshot. It reports a directory that declares a range and has no frames,

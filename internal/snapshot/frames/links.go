@@ -22,19 +22,19 @@ func (s *survey) accountForLinks(links map[string]link, others []*member) {
 	if len(links) == 0 {
 		return
 	}
-	checked, present := map[string]bool{}, map[string]bool{}
+	checked, seen := map[string]bool{}, map[string]bool{}
 	for _, m := range s.vouched {
 		checked[m.path] = true
 	}
 	for _, m := range others {
-		present[m.path] = true
+		seen[m.path] = true
 	}
 	for _, name := range slices.Sorted(maps.Keys(links)) {
 		l := links[name]
 		switch end, within := resolve(l, links, new(int)); {
 		case !within:
 			s.report.noteUnchecked(name, "a symbolic link that leads out of the tree", true)
-		case checked[end], present[end] && !l.kind.isRendered(), s.standsForALink(end):
+		case checked[end], seen[end] && !l.kind.isRendered(), s.standsForALink(end):
 			s.leaveOut(name, asLink)
 		default:
 			// What it leads to may yet be made.

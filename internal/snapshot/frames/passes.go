@@ -10,6 +10,9 @@ import (
 	"github.com/realmfs/realmfs/client"
 )
 
+// present stands for the tree that is being surveyed, which comes after every earlier snapshot.
+var present = Snapshot{Snapshot: client.Snapshot{Sequence: math.MaxUint64}}
+
 // pass is all that a survey knows of the sequence with one path, now and in earlier snapshots.
 type pass struct {
 	path     string
@@ -177,7 +180,7 @@ func (s *survey) findSources() {
 	for _, q := range s.passes {
 		takes := slices.Clone(q.takes)
 		if q.now != nil {
-			takes = append(takes, take{until: Snapshot{Snapshot: client.Snapshot{Sequence: math.MaxUint64}}, frames: q.now.frames, files: q.now.files})
+			takes = append(takes, take{until: present, frames: q.now.frames, files: q.now.files})
 		}
 		for _, t := range takes {
 			q.sources = append(q.sources, q.sourcesOf(t, seen)...)

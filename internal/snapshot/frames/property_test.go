@@ -155,6 +155,13 @@ var spoilings = map[string]func(s *shot){
 		s.rollBack(shotDir+"/notes.txt", s.snapshots[0])
 		s.each(s.passes[0], s.first, s.last, s.remove)
 	},
+	"a rollback to when a pass had been removed": func(s *shot) {
+		s.each(s.passes[0], s.first, s.last, s.remove)
+		emptied := s.snapshot(shotDir)
+		s.render(s.passes[0], s.first, s.last)
+		s.snapshot(shotDir)
+		s.rollBack(shotDir, emptied)
+	},
 	"half a second take": func(s *shot) { s.renderAgain(s.someFrames()) },
 	"half a second take, of a longer range": func(s *shot) {
 		s.renderAgain(s.first+1+s.IntN(s.last-s.first), s.last+2)
@@ -210,6 +217,16 @@ var changes = map[string]func(s *shot){
 		s.snapshot(shotDir) // A check that starts further down knows the shot's directory only by its snapshots.
 		s.rollBack(shotDir, s.approved)
 		s.renderAgain(s.first, s.last)
+	},
+	"an earlier start, and a whole second take after all were removed": func(s *shot) {
+		s.vacancies = map[string]inode{}
+		s.each(s.passes[0], s.first, s.last, s.remove)
+		s.first--
+		s.setRange()
+		s.render(s.passes[0], s.first, s.last)
+		for _, other := range s.passes[1:] {
+			s.render(other, s.first, s.first)
+		}
 	},
 	"a longer range, and the new frames": func(s *shot) {
 		for _, p := range s.passes {

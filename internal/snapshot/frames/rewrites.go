@@ -11,11 +11,7 @@ import (
 // nothing if they all came before the take began, as when a farm clears out some test frames.
 func (s *survey) mixtureByCounts(t take, earlier []take) (Ranges, error) {
 	rewritten, err := s.rewrittenLast(t, earlier)
-	entries := make([]Entry, len(t.frames))
-	for i, m := range t.frames {
-		entries[i] = m.Entry
-	}
-	if len(rewritten) > 0 || err != nil || BeganAfresh(entries) {
+	if len(rewritten) > 0 || err != nil || t.beganAfresh() {
 		return rewritten, err
 	}
 	counted := make([]take, len(earlier))
@@ -34,6 +30,14 @@ func BeganAfresh(files []Entry) bool {
 	})
 }
 
+func (t take) beganAfresh() bool {
+	entries := make([]Entry, len(t.frames))
+	for i, m := range t.frames {
+		entries[i] = m.Entry
+	}
+	return BeganAfresh(entries)
+}
+
 func (t take) countingRemovals() take {
 	t.frames = slices.Clone(t.frames)
 	for i, m := range t.frames {
@@ -48,7 +52,10 @@ func (t take) countingRemovals() take {
 // unless what they replaced was damaged.
 func (s *survey) rewrittenLast(t take, earlier []take) (Ranges, error) {
 	fewest := slices.MinFunc(t.frames, func(a, b *member) int { return cmp.Compare(a.Rewrites, b.Rewrites) }).Rewrites
-	removed := func(m *member) bool { return m.Rewrites == 0 && slices.ContainsFunc(earlier, m.hasPredecessorIn) }
+	afresh := t.beganAfresh()
+	removed := func(m *member) bool {
+		return m.Rewrites == 0 && (!afresh || m.Removals.Count == 0) && slices.ContainsFunc(earlier, m.hasPredecessorIn)
+	}
 	// If all the frames were removed, that was a whole take, and only the counts tell of a later one.
 	inPart := slices.ContainsFunc(t.frames, func(m *member) bool { return m.Rewrites == 0 && !removed(m) })
 	replaced := func(m *member) bool { return m.Rewrites > fewest || inPart && removed(m) }

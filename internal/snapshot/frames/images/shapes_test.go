@@ -48,6 +48,12 @@ func TestShapeAndPadding(t *testing.T) {
 	}
 }
 
+func TestTheNumberOfPagesIsAPartOfTheShape(t *testing.T) {
+	if one, two := described(t, written(t, "a.tif", "-d uint8 -o")), described(t, written(t, "a.tif", "-d uint8 --dup --siappend -o")); one.Shape == two.Shape {
+		t.Errorf("a TIFF that ends after its first page has the shape %+v of one with two", two.Shape)
+	}
+}
+
 func TestTheDataWindowIsNoPartOfTheShape(t *testing.T) {
 	if full, cropped := described(t, written(t, "a.exr", "-o")), described(t, written(t, "a.exr", "--crop 20x33+7+9 -o")); full.Shape != cropped.Shape {
 		t.Errorf("%+v differs from %+v", cropped, full)

@@ -38,8 +38,11 @@ func checkTIFF(c *cursor, order binary.ByteOrder) (_ Shape, whole bool) {
 		t.word = 8
 		c.skip(4)
 	}
-	for next := t.number(t.word); next != 0 && c.err == nil; {
+	for next, pages := t.number(t.word), 1; next != 0 && c.err == nil; pages++ {
 		if next, whole = t.directory(next); !whole || next == 0 {
+			if pages > 1 { // A writer that stops after a page leaves a sound file, so only the other frames can tell.
+				t.shape.Channels += fmt.Sprintf(", in %d pages", pages)
+			}
 			return t.shape, whole
 		}
 	}
