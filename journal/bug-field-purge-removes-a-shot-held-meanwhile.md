@@ -18,3 +18,5 @@ A hold that comes after the answer cannot bring back the files that have gone by
 **Test** `TestMounts/holds-and-schedules` makes four changes while the question waits, and failed without the fix. `TestAPurgeRemovesOnlyWhatItHasSurveyed` makes nine after the last check.
 
 **Cost** Each file is examined two or three times, and the command keeps every name in memory. A tree in which a render still writes is refused.
+
+**Its tester** found that the first version no longer noticed a parent that was renamed during the question, and purged the shot at its new path. It also found that a directory which was moved out meanwhile lost its schedule, as it had before. Both are fixed, and in that script.

@@ -108,7 +108,7 @@ func (p *purgeReport) explain(err error) error {
 // endSchedules removes the schedules whose directories have been purged.
 func (p *purgeReport) endSchedules(cmd *cobra.Command, tree *purge.Tree, schedules []client.Schedule) {
 	for _, s := range schedules {
-		if !tree.Has(s.Dir) {
+		if !tree.HasRemoved(s.Dir) {
 			continue
 		}
 		if err := control.RemoveSchedule(filepath.Dir(tree.Path), s.ID); err != nil {

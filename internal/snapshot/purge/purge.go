@@ -80,12 +80,21 @@ func (t *Tree) Close() { _ = t.parent.Close() }
 // Snapshots returns how many the survey has found.
 func (t *Tree) Snapshots() int { return len(t.snapshots) }
 
-// Has reports whether the survey has found a directory.
-func (t *Tree) Has(ino uint64) bool { return t.dirs[ino] != nil }
+// HasRemoved reports whether a directory has gone by Remove.
+func (t *Tree) HasRemoved(ino uint64) bool { return t.dirs[ino] != nil && t.dirs[ino].removed }
 
-// Check fails if the tree now has a hold, or anything that the survey has not found.
+// Check fails if the tree has left its path, or now has a hold or anything that the survey has not found.
 // Only a schedule's snapshots may be new.
-func (t *Tree) Check() error { return t.walk(t.parent, t.top, visitor{}) }
+func (t *Tree) Check() error {
+	opened, err := t.parent.Stat()
+	if err != nil {
+		return err
+	}
+	if now, err := os.Stat(filepath.Dir(t.Path)); err != nil || !os.SameFile(opened, now) {
+		return at(t.Path, control.ErrReplaced)
+	}
+	return t.walk(t.parent, t.top, visitor{})
+}
 
 // Remove removes the files, and then each directory with its snapshots. It checks each thing as it comes to it.
 func (t *Tree) Remove() error {
@@ -132,6 +141,7 @@ func (t *Tree) removeDir(parent, dir *os.File, d *directory) error {
 			}
 		}
 		if err := unlink(parent, filepath.Base(d.path), unix.AT_REMOVEDIR); !errors.Is(err, syscall.ENOTEMPTY) {
+			d.removed = err == nil
 			return err
 		}
 	}

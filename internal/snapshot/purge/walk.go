@@ -28,6 +28,8 @@ type directory struct {
 	ino   uint64
 	files map[string]version // All that is not a directory.
 	dirs  map[string]*directory
+
+	removed bool
 }
 
 // version tells a file from another of its name, and from itself after a write.

@@ -67,18 +67,24 @@ fails 'by its name' realmfs snapshot purge . --yes
 # What happens while the question waits is not agreed to.
 purge_after() {
   rm -f "$T/asked"
-  { until grep -qs 'for good' "$T/asked"; do sleep 0.05; done && "$@" >/dev/null && echo y; } | realmfs snapshot purge film/sq1 2>"$T/asked" || ! cat "$T/asked"
+  { until grep -qs 'for good' "$T/asked"; do sleep 0.05; done && "$@" >/dev/null && echo y; } | realmfs snapshot purge film/sq1/ 2>"$T/asked" || ! cat "$T/asked"
 }
 fails 'mine: it is held' purge_after realmfs snapshot hold "$B/film/sq1/render" mine
 realmfs snapshot release film/sq1/render mine
 fails '"late": it is new' purge_after mkdir "$B/film/sq1/.snap/late"
 fails 'sq1/saved: it is new' purge_after cp "$T/out" "$B/film/sq1/saved"
 fails 'sq1/saved: it is new or has changed' purge_after truncate -s 1 "$B/film/sq1/saved"
+archive() { mv "$B/film" "$B/archive" && mkdir -p "$B/film/sq1"; }
+fails 'has taken its place' purge_after archive
+rm -r film && mv archive film
 chmod 1777 film/sq1/render && chown 1001 film/sq1/render/frame && mkdir -m 777 film/hers && mv film/sq1/render film/hers/
 fails 'its snapshots cannot be deleted' as 1001 "$T/realmfs" snapshot purge film/hers/render --yes
 mv film/hers/render film/sq1/ && rmdir film/hers
 is pixels cat film/sq1/render/frame
-realmfs snapshot purge film/sq1/ --yes | grep 'Removed schedule space-own'
+mkdir film/sq1/plates
+realmfs snapshot schedule add film/sq1/plates --every 1h --name space-rescued
+purge_after mv "$B/film/sq1/plates" "$B/plates" | grep 'Removed schedule space-own'
+realmfs snapshot schedule remove plates space-rescued
 is sq2 ls "$B/film"
 test -d film/.snap/wed/sq1
 realmfs snapshot release film wed
