@@ -15,3 +15,5 @@
 **Test** `TestSamba` tries to delete, rename, replace and change the permissions of such files. It failed without the fix.
 
 **Cost** What a POSIX ACL cannot say of a Windows ACL, such as an entry that denies, is no longer kept or obeyed. The farm never obeyed it. Operators must change their own copy of the configuration.
+
+**Its tester** found that the module had also done the inheriting: without it, Samba's own modes narrowed a folder's default ACL. `inherit permissions` mends that, and `TestSamba` checks it.

@@ -49,6 +49,12 @@ setfacl -m u:nobody:r "$A/plate"
 user=nobody is secret get plate
 user=nobody fails ACCESS_DENIED smb "get $(versions plate)/plate -"
 
+# A default ACL holds for what a workstation makes.
+mkdir -m 770 "$A/crew"
+setfacl -m u:nobody:rwx,g:2000:rwx,d:g:2000:rwx "$A/crew"
+user=nobody smb 'put frame crew/scene; mkdir crew/render'
+as 1001:2000 tee -a "$A/crew/scene" "$A/crew/render/frame" </dev/null
+
 # The right to write a file is not the right to remove it, or to change its permissions.
 mkdir -m 755 "$A/locked"
 mkdir -m 1777 "$A/sticky"
