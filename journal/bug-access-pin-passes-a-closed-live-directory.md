@@ -11,12 +11,15 @@ The reverse was seen too: she read a snapshot in which a directory above the pin
 
 **Cause** The live directory is bound inside the snapshot, so only the snapshot's modes guarded the way. Root had passed the live ones, and the snapshot's directories above the pinned one.
 
-**Fix** A directory that stands for several has the permissions that all of them allow (`acl.File.Behind`). The command asks for a view wherever the way differs in owner, mode or ACL,
-and the mount puts a view in front of a snapshot that has a closed directory above it.
+**Fix** The mount judges the directories that such a one stands for (internal/mount/view_guards.go). The kernel may keep none of its attributes, so it asks before each check of permissions, and a caller who would not pass gets EACCES.
+Root's command asks for a view wherever the way differs in owner, mode or ACL, and the mount puts a view in front of a snapshot that has a closed directory above it.
 
-Two other ways were left. Refusing to start would fail every task of a job after a harmless `chgrp`. A check of each lookup in the mount would have to answer EACCES to the kernel's revalidation, which drops the binds below.
+**What failed** The first fix gave the directory one ACL that allowed only what all of them do. Its tester found that this shuts out users who may pass, after any `chown` or `setfacl`:
+an entry for a user overrides her groups, and the mount cannot know those beforehand. Its own test had demanded only that nobody gets too much.
 
-**Test** `TestMounts/pin-users`, which failed without the fix, and `TestBehindAGuardNobodyGetsMoreThanBothAllow`. The latter found that a first version added up the rights of two entries for one group.
+Two other ways were left untried. Refusing to start would fail every task of a job after a harmless `chgrp`. A check of each lookup would have to answer EACCES to the kernel's revalidation, which drops the binds below.
 
-**Cost** Such a task starts with a cold cache in the kernel, and those directories show the narrowed mode. One ACL cannot ask for two groups at once, so a user who needs one for the live directory and another for the snapshot's gets EACCES.
+**Test** `TestMounts/pin-users`, which failed without the fix.
+
+**Cost** Such a task starts with a cold cache in the kernel, and each walk through such a directory costs a request. A mount that cannot see its caller knows only her first group, and refuses her if that is not enough.
 Root's pin of an ancestor's snapshot climbs the tree twice more.

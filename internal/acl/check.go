@@ -1,6 +1,9 @@
 package acl
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // File is what decides who may use a file or a directory.
 type File struct {
@@ -54,4 +57,22 @@ func (f File) SafeMode() uint32 {
 		}
 	}
 	return f.Mode&^0o77 | group<<3 | others
+}
+
+// AllowsKnown is Allows for a user who is in no group but the given ones.
+func (f File) AllowsKnown(uid uint32, groups []uint32, want uint32) bool {
+	list := cmp.Or(f.List, OfMode(f.Mode))
+	isHers := func(e Entry) bool {
+		return e.Tag == User && e.ID == uid || e.Tag == OwningGroup && slices.Contains(groups, f.GID) || e.Tag == Group && slices.Contains(groups, e.ID)
+	}
+	if uid != f.UID && !slices.ContainsFunc(slices.Collect(list.entries()), isHers) {
+		return f.Mode&want == want
+	}
+	return f.Allows(uid, groups, want)
+}
+
+// AllowsAll reports whether every user has some permissions.
+func (f File) AllowsAll(want uint32) bool {
+	isBarred := func(e Entry) bool { return e.Tag == User && !f.Allows(e.ID, nil, want) }
+	return f.Allows(f.UID, nil, want) && f.Allows(noID, nil, want) && !slices.ContainsFunc(slices.Collect(f.List.entries()), isBarred)
 }

@@ -73,11 +73,12 @@ const tickSlack = 25 * time.Millisecond
 
 // tell fills in an answer's attributes, and returns how long the kernel may keep them.
 func (f *fileSystem) tell(n *node, attr client.Attr, out *fuse.Attr) time.Duration {
-	attr = f.tasks.guarded(n, attr)
 	*out = kernelAttr(f.enforceable(attr))
 	n.acl.tell(attr)
 	f.table.Tell(n, *out)
 	switch {
+	case len(f.tasks.guardsOf(n, attr)) > 0:
+		return 0
 	case n.ID.Snapshot != 0:
 		return forever
 	case n.ID == client.Root && f.client.TrustsClocks() && !f.moves.hasStrays():
@@ -146,6 +147,9 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	}
 	if err != nil {
 		return r.status(err)
+	}
+	if !r.passesGuards(attr) {
+		return fuse.EACCES
 	}
 	handle := in.Fh() // It is 0 for a stat.
 	if err := r.prepareAnswer(r.node, attr, handle); err != nil {

@@ -3,7 +3,6 @@ package mount
 import (
 	"crypto/rand"
 	"encoding/binary"
-	"errors"
 	"slices"
 	"strings"
 	"syscall"
@@ -69,35 +68,10 @@ func (r controlled) Pin(token, sequence uint64, covered []uint64) (name string, 
 		t.sources[shared], t.releases = source{attr: attr}, append(t.releases, release)
 		if len(guards) > 0 {
 			top := newView(t, "")
-			for _, guard := range guards {
-				top.attr = withAccess(top.attr, top.attr.Access().Behind(guard))
-			}
-			t.sources[name] = source{attr, top}
+			top.guards, t.sources[name] = guards, source{attr, top}
 		}
 		return nil
 	})
-}
-
-// guardsPassedByRoot returns the permissions that would keep some user out of the directory in a named snapshot.
-// Root's command may become that user.
-func (r controlled) guardsPassedByRoot(sequence uint64) (closed []acl.File, _ error) {
-	if sequence == 0 || r.caller.Uid != 0 {
-		return nil, nil
-	}
-	snapshot, err := r.snapshot(sequence)
-	if err != nil {
-		return nil, err
-	}
-	guards, err := r.client.Guards(r.ctx, r.node.ID, snapshot)
-	if errors.Is(err, syscall.EACCES) {
-		return []acl.File{{}}, nil
-	}
-	for _, guard := range guards {
-		if !guard.Access().IsOpenToAll() {
-			closed = append(closed, guard.Access())
-		}
-	}
-	return closed, err
 }
 
 // pinned returns the directory in a snapshot. For the present state it is enough that the caller has opened
@@ -135,7 +109,7 @@ func (r controlled) NewView(token uint64, at string, backing control.Backing) (n
 			t.sources[name] = source{live, top}
 		case found:
 			if pinned.view != nil {
-				top.attr = pinned.view.attr
+				top.guards = pinned.view.guards
 			}
 			t.sources[name] = source{pinned.attr, top}
 		default:
@@ -165,7 +139,7 @@ func (r controlled) AddToView(token uint64, name string, entry control.ViewEntry
 		v := top.view
 		for i, name := range names {
 			if height := len(names) - 1 - i; height < len(above) {
-				v.attr = withAccess(v.attr, above[height].Behind(v.attr.Access()))
+				v.attr.Mode, v.attr.UID, v.attr.GID, v.attr.ACL = above[height].Mode, above[height].UID, above[height].GID, above[height].List
 			}
 			v = v.child(name)
 		}

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/mount/caller"
 )
 
@@ -36,6 +37,7 @@ type viewState struct {
 	Attr     client.Attr
 	Target   []byte
 	Children map[string]int
+	Guards   []acl.File
 	IsBacked bool
 }
 
@@ -77,7 +79,7 @@ func (s saver) saveView(v *view) int {
 	}
 	s.state.Views = append(s.state.Views, viewState{})
 	s.viewNumbers[v] = len(s.state.Views)
-	saved := viewState{Task: s.saveTask(v.task), Path: v.path, Attr: v.attr, Target: v.target, Children: map[string]int{}, IsBacked: v.isBacked}
+	saved := viewState{Task: s.saveTask(v.task), Path: v.path, Attr: v.attr, Target: v.target, Children: map[string]int{}, Guards: v.guards, IsBacked: v.isBacked}
 	for name, child := range v.children {
 		saved.Children[name] = s.saveView(child)
 	}
@@ -98,7 +100,7 @@ func (r restorer) restoreTasks() {
 	r.tasks.gatePrefix, r.tasks.secret = r.state.GatePrefix, r.state.Secret
 	for i, saved := range r.state.Views {
 		v := r.viewByNumber[i+1]
-		*v = view{task: r.taskByNumber[saved.Task], path: saved.Path, attr: saved.Attr, target: saved.Target, children: map[string]*view{}, isBacked: saved.IsBacked}
+		*v = view{task: r.taskByNumber[saved.Task], path: saved.Path, attr: saved.Attr, target: saved.Target, children: map[string]*view{}, guards: saved.Guards, isBacked: saved.IsBacked}
 		for name, child := range saved.Children {
 			v.children[name] = r.viewByNumber[child]
 		}

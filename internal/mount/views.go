@@ -38,7 +38,8 @@ type view struct {
 	attr     client.Attr // What it shows if it has no backing. If that is in a snapshot, users must pass this too.
 	target   []byte      // Of a link.
 	children map[string]*view
-	isBacked bool // The view's top has a backing. It never changes.
+	guards   []acl.File // See view_guards.go.
+	isBacked bool       // The view's top has a backing. It never changes.
 }
 
 func newView(t *task, at string) *view {
@@ -72,22 +73,6 @@ func (all *tasks) target(link *view) []byte {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	return link.target
-}
-
-// guarded narrows the permissions of a view's directory in a snapshot. It may stand for a live one on the way
-// to a mount point, and root may start a task for a user who could not have come here.
-func (all *tasks) guarded(n *node, attr client.Attr) client.Attr {
-	if n.view == nil || n.ID.Snapshot == 0 || n.ID == madeUp {
-		return attr
-	}
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	return withAccess(attr, attr.Access().Behind(n.view.attr.Access()))
-}
-
-func withAccess(attr client.Attr, access acl.File) client.Attr {
-	attr.Mode, attr.UID, attr.GID, attr.ACL = access.Mode, access.UID, access.GID, access.List
-	return attr
 }
 
 // isFixed reports whether a name is made up, so that nobody may remove or replace it.

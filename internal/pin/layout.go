@@ -205,11 +205,11 @@ func (l *layout) sourceOf(m *mount, it *item) (source string, err error) {
 		} else if err != nil {
 			return "", err
 		}
-		// A view would start with nothing cached, so it is only for a snapshot that lacks a mount point, or guards one differently.
+		// A view would start with nothing cached, so it is only for a snapshot that lacks a mount point, or guards one differently while the command can change its user.
 		top := m.task.Path(m.point, backing.Pinned)
 		if !slices.ContainsFunc(it.inner, func(inner *item) bool {
 			way := relative(inner.path, it.path)
-			return !isPlainDirectory(top+"/"+way) || !guardAlike(top, it.path, way)
+			return !isPlainDirectory(top+"/"+way) || os.Geteuid() == 0 && !guardAlike(top, it.path, way)
 		}) {
 			return backing.Pinned, nil
 		}

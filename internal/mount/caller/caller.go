@@ -63,6 +63,17 @@ func Process(thread uint32) uint32 {
 	return uint32(process)
 }
 
+// Groups returns a thread's supplementary groups, if it can be seen.
+func Groups(thread uint32) (groups []uint32, known bool) {
+	_, rest, known := strings.Cut(read(thread, "status"), "\nGroups:")
+	line, _, _ := strings.Cut(rest, "\n")
+	for word := range strings.FieldsSeq(line) {
+		group, _ := strconv.ParseUint(word, 10, 32) // The kernel has written it.
+		groups = append(groups, uint32(group))
+	}
+	return groups, known
+}
+
 // Exists reports whether any thread has the id. It sends no signal.
 func Exists(thread uint32) bool {
 	return thread != 0 && !errors.Is(unix.Kill(int(thread), 0), unix.ESRCH)

@@ -53,6 +53,15 @@ for dir in job job/shot; do
   done
 done
 is live reads 1001 shot/render/frame "$A/job@job" --live "$A/job/shot/render"
+# Whoever may pass both gets in, whichever of her groups each takes.
+chown 0:2000 "$A/job/shot" && chmod 770 "$A/job/shot" && mkdir "$A/job/.snap/crew"
+chown 1002:2001 "$A/job/shot" && setfacl -m u:1005:rx "$A/job/shot"
+member() { realmfs pin "$A/job@crew" --live "$A/job/shot/render" -- setpriv --reuid "$1" --regid "$1" --groups "$2" cat "$A/job/shot/render/frame"; }
+is live member 1001 2000,2001
+is live member 1002 2000
+is live member 1005 2000
+fails 'Permission denied' member 1001 2000
+fails 'Permission denied' member 1001 2001
 mkdir "$A/job/hidden/plates/new"
 for live in "$A/job/shot" "$A/job/hidden/plates/new"; do
   fails 'Permission denied' reads 1001 hidden/plates/plate "$A/job/hidden/plates@job" --live "$live"
