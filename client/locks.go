@@ -123,13 +123,11 @@ func (f *File) askLocked(lock Lock, send func(*operation) error) error {
 }
 
 // doubtOpenFilesLocked makes the writes of a lock's last holder visible at once, in whichever files they were.
-// A file under a read lease still needs no call, and nobody else has written one whose write lease is ours.
+// A file under a read lease still needs no call. A write lease keeps others only from the bytes, and not from the attributes.
 func (c *Client) doubtOpenFilesLocked() {
 	for _, interest := range c.interests {
 		for _, n := range interest.inodes {
-			if n.lease.state != held {
-				c.tree.Doubt(n)
-			}
+			c.tree.Doubt(n)
 		}
 	}
 }

@@ -127,12 +127,12 @@ func (r *request) lock(in *fuse.LkIn, signalled <-chan struct{}) error {
 	return err
 }
 
-// refreshOtherFiles drops the outdated pages of the open files, since a mapping reads those without asking.
+// refreshOtherFiles gives the kernel the size of each open file, and drops its outdated pages. A mapping or a copy uses both without asking.
 func (r *request) refreshOtherFiles() {
 	var all errgroup.Group
 	all.SetLimit(refreshesAtOnce)
 	for n := range r.table.AllOpen() {
-		if n == r.node || n.ID.IsDir() || n.ID.ReadOnly() || !n.pages.MayHavePages() {
+		if n == r.node || n.ID.IsDir() || n.ID.ReadOnly() {
 			continue
 		}
 		r.kernel.Relieve()
