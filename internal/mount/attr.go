@@ -75,6 +75,7 @@ const tickSlack = 25 * time.Millisecond
 func (f *fileSystem) tell(n *node, attr client.Attr, out *fuse.Attr) time.Duration {
 	*out = kernelAttr(f.enforceable(attr))
 	n.acl.tell(attr)
+	n.permissions.tell(permissionsOf(*out))
 	f.table.Tell(n, *out)
 	switch {
 	case n.ID.Snapshot != 0:
@@ -152,6 +153,11 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	}
 	before := f.table.LastAttr(r.node)
 	f.answer(r.node, attr, out)
+	if handle == 0 { // The kernel names none before it checks permissions.
+		if err := r.settlePermissions(r.node); err != nil {
+			return r.status(err)
+		}
+	}
 	r.keepAttr(attr, before, out)
 	r.dropOvertakenACL(in.Unique, attr)
 	if handle == 0 {
@@ -229,6 +235,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 		r.refreshTwins(attr)
 	}
 	f.table.ForgetOwners(r.node)
+	r.node.permissions.impose(permissionsOf(kernelAttr(f.enforceable(attr))), in.Valid)
 	f.answer(r.node, attr, out)
 	r.node.impose(attr, resizes, &out.Attr)
 	return fuse.OK

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
@@ -32,7 +33,14 @@ func (k kernelInode) DroppingAll(drop func()) { k.node.mapped.DropAll(drop) }
 func (k kernelInode) Lengthen(size uint64) { k.fs.grow(k.node, size) }
 
 func (k kernelInode) Shorten(size uint64, stillWanted func() bool) {
-	fd, err := k.fs.self.lookUp(secret{k.node, func() (uint64, bool) { return size, stillWanted() }})
+	fd, err := k.fs.self.lookUp(secret{k.node, func(answer *fuse.Attr) bool {
+		wanted := stillWanted()
+		if wanted {
+			answer.Size = size
+			k.node.runs.noteSize(size)
+		}
+		return wanted
+	}})
 	if err == nil {
 		_ = unix.Close(fd) // It is only a path.
 	}
@@ -56,8 +64,7 @@ type gauge int
 
 // Size returns the size that the kernel has, for which that sends no request.
 func (g gauge) Size() (uint64, error) {
-	var stat unix.Statx_t
-	err := unix.Statx(int(g), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &stat)
+	stat, err := heldAttr(int(g), unix.AT_STATX_DONT_SYNC)
 	return stat.Size, err
 }
 

@@ -102,7 +102,7 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	switch {
 	case err != nil:
 		return err
-	case (len(lost) > 0 || r.hasOtherOwner(known, attr)) && r.table.RetireUnlessOpen(known):
+	case len(lost) > 0 && r.table.RetireUnlessOpen(known):
 		checked = inodes.LinkState{}
 	case len(lost) > 0 && !r.table.OutlivesLinks(at, known, lost):
 		r.enterStandIn(at, attr, &standIn{known, others}, out)

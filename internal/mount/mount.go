@@ -121,7 +121,7 @@ type fileSystem struct {
 	stalls   atomic.Int32  // The requests that may have directories locked, and have waited for killPoll.
 
 	whileLocked  sync.Map   // Has a func() for the name of each marker that is to keep its inode locked (kernel_inode.go).
-	pushingOwner sync.Mutex // Each push takes a thread, and Go ends a process that has 10,000 (owner.go).
+	pushingOwner sync.Mutex // Each push takes a thread, and Go ends a process that has 10,000 (permissions.go).
 
 	audiences sync.Map // Has an *audience for the number of each open file (fenced.go).
 	remounts  remounts

@@ -74,6 +74,7 @@ type guide struct {
 	taken   *node
 	offered place // Where the kernel has been given the node.
 	arrived bool
+	reached bool // Its latest request for attributes was about the node, whether that has had to move or not.
 
 	queued    *route // Set while it is in a rename of its own.
 	hasSource bool   // That has been given the node,
@@ -117,7 +118,7 @@ func (r *request) statInPlace(ctx context.Context) (client.Attr, error) {
 		var arrived bool
 		wasStalled := r.stalls.Load() > 0
 		if climbs {
-			arrived, err = r.follow(r.ctx, at, guidePatience, guides >= quickGuides)
+			arrived, err = r.follow(r.ctx, route{Place: at, queues: guides >= quickGuides}, guidePatience)
 		} else {
 			arrived, err = r.followBriefly(at)
 		}
@@ -140,7 +141,7 @@ func (r *request) statInPlace(ctx context.Context) (client.Attr, error) {
 func (r *request) followBriefly(to client.Place) (arrived bool, err error) {
 	ctx, cancel := context.WithTimeout(r.ctx, guidePatience)
 	defer cancel()
-	if arrived, err = r.follow(ctx, to, briefPatience, false); err != nil {
+	if arrived, err = r.follow(ctx, route{Place: to}, briefPatience); err != nil {
 		return false, errGuideStuck
 	}
 	return arrived, nil
@@ -150,20 +151,19 @@ var errGuideStuck = errors.New("the guide is getting nowhere")
 
 // follow sends a guide, or waits for the one that is under way. That one may have
 // set out before this request began, so its arrival does not count.
-func (r *request) follow(ctx context.Context, to client.Place, patience time.Duration, queues bool) (arrived bool, err error) {
-	way, err := r.wayTo(ctx, to.Dir)
+func (r *request) follow(ctx context.Context, to route, patience time.Duration) (arrived bool, err error) {
+	to.way, err = r.wayTo(ctx, to.Dir)
 	if isGone(err) {
 		return false, nil // It has moved again.
 	} else if err != nil {
 		return false, err
 	}
-	var wayBack []string
-	if queues {
-		wayBack, queues = r.wayToFormerParent(ctx)
+	if to.queues {
+		to.wayBack, to.queues = r.wayToFormerParent(ctx)
 	}
 	g, isNew := r.moves.guideFor(r.node)
 	if isNew {
-		go r.runGuide(g, route{to, way, wayBack, queues}) // It ends with the mount.
+		go r.runGuide(g, to) // It ends with the mount.
 	}
 	for before := -1; ; {
 		answered, asking := r.moves.progressOf(g)
@@ -197,11 +197,16 @@ func (r *request) wayTo(ctx context.Context, dir client.Node) (steps []string, _
 	if views[dir] != nil { // A task's directory must stay in its view.
 		names = append(names, r.table.NamesUpFrom(views[dir])...)
 	}
+	return stepsOf(names), nil
+}
+
+// stepsOf takes a directory's name, and then those of its ancestors.
+func stepsOf(names []string) (steps []string) {
 	slices.Reverse(names)
 	for some := range slices.Chunk(names, namesPerStep) {
 		steps = append(steps, "./"+path.Join(some...))
 	}
-	return steps, nil
+	return steps
 }
 
 // route is where a guide goes. The ways are results of wayTo.
@@ -210,6 +215,8 @@ type route struct {
 	way     []string // To the new parent.
 	wayBack []string // To the former parent, if the guide queues.
 	queues  bool
+	// visit, if set, is given a descriptor of the guide's node. It runs in device.Apart.
+	visit func(dir int)
 }
 
 func (f *fileSystem) runGuide(g *guide, to route) {
@@ -253,10 +260,25 @@ func (f *fileSystem) walk(g *guide, top string, to route) {
 		f.renameInto(g, dir, top, to)
 	}
 	for _, last := range []string{to.Name + "/.", g.alias() + "/.", g.alias()} { // The third lookup takes the alias away again.
-		if fd, err := unix.Openat2(dir, last, &walkHow); err == nil {
-			_ = unix.Close(fd)
+		fd, err := unix.Openat2(dir, last, &walkHow)
+		if err != nil {
+			continue
+		}
+		visits := to.visit != nil && f.moves.hasReached(g)
+		if visits {
+			to.visit(fd)
+			to.visit = nil
+		}
+		if _ = unix.Close(fd); visits && last == to.Name+"/." { // A new name takes the parent's lock, which the caller may hold.
+			return
 		}
 	}
+}
+
+func (m *moves) hasReached(g *guide) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return g.reached
 }
 
 // lookupForGuide gives the guide's node where that belongs. Otherwise it leaves the answer to the caller.
@@ -303,7 +325,7 @@ func (f *fileSystem) noteArrival(g *guide, n *node) {
 	f.moves.mu.Lock()
 	defer f.moves.mu.Unlock()
 	at := g.offered
-	if n != g.node || at.Dir == nil || g.arrived {
+	if g.reached = n == g.node; !g.reached || at.Dir == nil || g.arrived {
 		return
 	}
 	g.arrived = true

@@ -55,7 +55,9 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 	case isGone(err):
 		return fuse.ENOENT
 	case err == nil:
-		r.enter(at, attr, out).impose(attr, false, &out.Attr)
+		n := r.enter(at, attr, out)
+		n.permissions.impose(permissionsOf(out.Attr), 0)
+		n.impose(attr, false, &out.Attr)
 	}
 	return r.status(err)
 }
@@ -102,9 +104,18 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	r.beganWithLookupOf(at)
 	err := f.client.Remove(r.asRemover(victim), at.ByID(), dir)
 	if err == nil {
+		f.doubtLinks(victim)
 		f.table.Move(victim, place{})
 	}
 	return r.status(err)
+}
+
+// doubtLinks follows the removal of a name, which may be nil. The kernel lowers the link count that it holds, and refuses
+// to link a file that seems to have no name. That count can be old if the file is open, since writes cross the answers.
+func (f *fileSystem) doubtLinks(removed *dentry) {
+	if removed != nil && !removed.Node().ID.IsDir() && f.table.IsOpen(removed.Node()) && f.table.LastAttr(removed.Node()).Nlink > 1 {
+		removed.Node().permissions.doubt()
+	}
 }
 
 func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
@@ -132,6 +143,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	}
 	if flags != client.Exchange {
 		from = place{}
+		f.doubtLinks(target)
 	}
 	f.table.Move(target, from)
 	f.table.Move(source, to)

@@ -42,11 +42,13 @@ type node struct {
 	task    atomic.Pointer[task] // Set if only one task can reach the node (origins.go).
 	finders finders
 
+	permissions heldPermissions
+
 	acl       aclState
 	mapped    mapped.File
 	runs      runs
 	borrowing sync.Mutex  // Held while a read uses one of its handles (read_into_mapping.go).
-	pushing   atomic.Bool // Its owner (owner.go).
+	pushing   atomic.Bool // Its owner (permissions.go).
 
 	ownCalls atomic.Int32 // The mount's own system calls on it that are under way (remount.go).
 

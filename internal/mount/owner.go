@@ -13,10 +13,9 @@ import (
 
 // enterFresh answers a lookup, and makes sure that the kernel goes on with no older attributes.
 //
-// A new owner needs care. The kernel discards an answer that follows refreshAttr, and asks again
-// before most checks. But it judges chmod, chown and a removal from a sticky directory by the
-// owner that it has. So a file that is not open gets a new node (see found). Any other node gets
-// this answer without the refresh, which is left to the next lookup.
+// The kernel discards an answer that follows refreshAttr, and asks again before most checks. But it judges chmod, chown
+// and a removal from a sticky directory by the owner that it has, and link by the link count. So those are handed
+// over first (permissions.go). In case the mount cannot reach the node, a new owner's answer is not discarded either.
 func (r *request) enterFresh(at place, attr client.Attr, checked inodes.LinkState, out *fuse.EntryOut) {
 	newOwner := r.hasOtherOwner(r.table.Known(at, attr.Node), attr)
 	n := r.table.Enter(at, attr, checked)
@@ -27,54 +26,13 @@ func (r *request) enterFresh(at place, attr client.Attr, checked inodes.LinkStat
 	} else {
 		r.refreshAttr(n, attr)
 	}
+	if n.permissions.needsMoreThanALookup() {
+		_ = r.settlePermissions(n) // It fails only if the caller is dying or the mount is ending, and then so does the next request.
+	}
 }
 
 func (f *fileSystem) hasOtherOwner(n *node, attr client.Attr) bool {
 	return n != nil && f.table.LastAttr(n).Owner != fuse.Owner{Uid: attr.UID, Gid: attr.GID}
-}
-
-// pushOwner makes the kernel ask for the attributes of an open file or directory, if it has another
-// owner by now. Before fchmod it asks nothing, and would refuse the new owner by itself.
-func (r *request) pushOwner(n *node) {
-	attr, err := r.client.Stat(r.ctx, n.ID, client.Latest)
-	if err != nil || !r.isOpenWithOtherOwner(n, attr) {
-		return
-	}
-	var way []string
-	if n.ID.IsDir() {
-		way, err = r.wayTo(r.ctx, n.ID)
-	}
-	if err != nil || n.pushing.Swap(true) {
-		return
-	}
-	f := r.fileSystem
-	go func() { // It can wait for a directory's lock.
-		defer n.pushing.Store(false)
-		f.pushingOwner.Lock()
-		defer f.pushingOwner.Unlock()
-		if f.isOpenWithOtherOwner(n, attr) {
-			f.statOwn(n, way)
-		}
-	}()
-}
-
-// statOwn calls stat on a node. It reaches a directory by the way from the top, since the kernel
-// would move it to a secret name. It ignores errors, because the next poll tries again.
-func (f *fileSystem) statOwn(n *node, way []string) {
-	if !n.ID.IsDir() {
-		_ = f.self.call(n, func(path string) error { return unix.Stat(path, new(unix.Stat_t)) })
-		return
-	}
-	f.self.callAtTop(func(top string) {
-		if dir, err := openWay(top, way); err == nil {
-			_ = unix.Fstat(dir, new(unix.Stat_t))
-			_ = unix.Close(dir)
-		}
-	})
-}
-
-func (f *fileSystem) isOpenWithOtherOwner(n *node, attr client.Attr) bool {
-	return f.hasOtherOwner(n, attr) && f.table.IsOpen(n)
 }
 
 // setAttrIfAllowed has the shard check the owner again, if the kernel may have let the caller

@@ -152,6 +152,7 @@ func (n *node) resized(ctx context.Context, handle, size uint64, truncates bool)
 // noteLocked follows a request, other than a write, that the kernel has sent with the node locked.
 func (n *node) noteLocked() {
 	n.runs.end()
+	n.permissions.noteLocked()
 	if n.pages != nil {
 		n.pages.Locked()
 	}

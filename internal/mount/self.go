@@ -53,8 +53,8 @@ type self struct {
 // secret is what a lookup is to be answered with.
 type secret struct {
 	node *node
-	// If size is set and reports true, the kernel is to take that size. Otherwise it is to take no attributes.
-	size func() (uint64, bool)
+	// amend is given the latest answer's attributes. Unless it is set and reports true, the kernel is to take none.
+	amend func(*fuse.Attr) bool
 }
 
 func (f *fileSystem) newSelf() *self {
@@ -239,14 +239,9 @@ func (r *request) answerSecret(name string, out *fuse.EntryOut) fuse.Status {
 	if !r.enterSecret(s.node, out) {
 		return fuse.EACCES
 	}
-	if s.size != nil {
-		if size, wanted := s.size(); wanted {
-			out.Size = size
-			s.node.runs.noteSize(size)
-			return fuse.OK
-		}
+	if s.amend == nil || !s.amend(&out.Attr) {
+		r.forgetAttr(s.node)
 	}
-	r.forgetAttr(s.node)
 	return fuse.OK
 }
 

@@ -114,6 +114,9 @@ func (r restorer) restoreNode(n *node, saved *nodeState) {
 	n.claim, n.view = saved.Claim, r.viewByNumber[saved.View]
 	n.task.Store(r.taskByNumber[saved.Task])
 	n.preloading.Do(func() {}) // The file may be open.
+	if n.permissions.tell(permissionsOf(r.table.LastAttr(n))); saved.Pages != nil && r.table.IsOpen(n) {
+		n.permissions.doubt() // Writes may have crossed all of the earlier program's answers.
+	}
 	if saved.StandIn != nil {
 		n.standIn = &standIn{r.table.Find(saved.StandIn.Usual), saved.StandIn.FormerNames}
 	}
