@@ -35,7 +35,7 @@ type PendingWrite struct {
 func (f *File) BeginWrite(w Write) *PendingWrite {
 	p := &PendingWrite{write: w, piece: writelog.Piece{
 		Inode: f.inode, Handle: f, Caller: w.Caller, Offset: uint64(w.Offset), Bytes: len(w.Data),
-		Append: w.Append, More: w.More, Call: w.Call, Patience: w.Patience,
+		Append: w.Append, More: w.More, Part: w.Part, Call: w.Call, Patience: w.Patience,
 	}}
 	p.admission = admission{file: f, write: &p.write, sizeAfter: p.write.sizeAfter}
 	if len(w.Data) >= smallWrite {

@@ -45,6 +45,8 @@ type Write struct {
 	// Until it has, or clearly won't, none of it is committed and the lease stays. Any
 	// other write to the file, a truncation or a Sync of it shows that it won't.
 	More bool
+	// Part says that it may continue, but that only the lease has to stay. It needs a Call that is a Run.
+	Part bool
 	// Call, if set, shows whether it will. Without that, all other commits wait to find out.
 	Call Call
 	// Patience is the silence after which it clearly won't, if nothing else tells. Zero means 100 ms.

@@ -3,7 +3,6 @@ package mount
 import (
 	"context"
 	"errors"
-	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -16,39 +15,45 @@ import (
 // pwritev2 can make one call an append, or no append, and FUSE does not pass that on. The kernel turns an append into
 // a write at its own idea of the file's end. That matters only if another client has moved the end.
 //
-// If the mount cannot see a call's flags, it refuses a write that may be such an append and would cover another client's bytes.
-// It tells the kernel the true end, and answers EINTR. Most programs then repeat the call by themselves, and either kind goes to its right place.
+// All pieces of an append follow the first, whatever size the kernel is told meanwhile. So a piece that continues a possible append is one too.
+//
+// If the mount cannot see a call's flags, it refuses a write that may be such an append and would not land at the true end.
+// It tells the kernel that end, and answers EINTR. Most programs then repeat the call by themselves, and either kind goes to its right place.
 
 var errMayAppend = errors.New("a write that may be an append would cover another mount's bytes")
 
 // appendCheck returns what decides whether a piece that has just come is an append, or nil if it is surely none.
 func (r *request) appendCheck(in *fuse.WriteIn, end endEstimate, mayBeginCall bool) func() (bool, error) {
 	const opWrite = 16 // From linux/fuse.h. A copy's pieces have another, and never append.
-	byDescriptor := in.Flags&syscall.O_APPEND != 0
+	byDescriptor, follows := in.Flags&syscall.O_APPEND != 0, in.Offset != 0 && in.Offset == end.ofAppend
 	atEnd := in.Offset >= end.low && (in.Offset <= end.latest || r.node.pages.MayExceed(in.Offset-1))
-	if !atEnd && !end.resized && !byDescriptor || in.Opcode != opWrite {
+	if !atEnd && !end.resized && !byDescriptor && !follows || in.Opcode != opWrite {
 		return nil
 	}
-	return func() (bool, error) {
+	r.node.runs.noteAppend(in.Offset + uint64(in.Size))
+	judge := func() (bool, error) {
 		if flags, known := r.systemCall().WriteFlags(); known {
 			return flags&unix.RWF_APPEND != 0 || byDescriptor && flags&unix.RWF_NOAPPEND == 0, nil
 		}
 		isOwn := in.Offset < end.own.end && end.own.basis == r.files.get(in.Fh).Basis()
-		if byDescriptor || !atEnd || !mayBeginCall || isOwn {
+		if byDescriptor || mayBeginCall && !atEnd || !mayBeginCall && !follows || isOwn {
 			return byDescriptor, nil
 		}
 		return false, r.refuseIfItCovers(in)
 	}
+	return func() (bool, error) {
+		appends, err := judge()
+		if !appends {
+			r.node.runs.noteAppend(0)
+		}
+		return appends, err
+	}
 }
 
-// refuseIfItCovers judges a piece that may be an append at a former end.
+// refuseIfItCovers judges a piece that may be an append at a former end. Zeros there are no excuse, since they may be another mount's record.
 func (r *request) refuseIfItCovers(in *fuse.WriteIn) error {
-	covered := make([]byte, in.Size)
-	if _, err := r.files.get(in.Fh).ReadAt(r.ctx, covered, int64(in.Offset)); err != nil {
+	if attr, err := r.client.Stat(r.ctx, r.node.ID, client.Recent); err != nil || attr.Size <= in.Offset {
 		return err
-	}
-	if slices.Max(covered) == 0 { // Zeros are a gap, as programs leave that write adjoining ranges.
-		return nil
 	}
 	if r.kernel.Relieve(); caller.IsVisible(in.Pid) || !r.host.ShowsAll() || !r.host.IsPlainWrite(inodeNumber(r.node.ID), in.Offset, lookLimit) {
 		return errMayAppend

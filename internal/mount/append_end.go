@@ -33,18 +33,26 @@ type endEstimate struct {
 	low, latest uint64 // They differ during a growth.
 	resized     bool   // The kernel has been told another size since the piece before.
 	own         ownWrites
+	ofAppend    uint64 // Where the piece before has ended, if that may have been an append's. Otherwise it is 0.
 }
 
 // endBefore also notes where a piece ends.
 func (all *runs) endBefore(pieceEnd uint64) endEstimate {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	end := endEstimate{low: all.size, latest: all.size, resized: all.resized, own: all.own}
+	end := endEstimate{low: all.size, latest: all.size, resized: all.resized, own: all.own, ofAppend: all.appendEnd}
 	if all.growth != nil {
 		end.low = min(end.low, all.growth.from)
 	}
-	all.size, all.resized = max(all.size, pieceEnd), false
+	all.size, all.resized, all.appendEnd = max(all.size, pieceEnd), false, 0
 	return end
+}
+
+// noteAppend takes the end of the present piece if that may be an append's, and otherwise 0.
+func (all *runs) noteAppend(pieceEnd uint64) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.appendEnd = pieceEnd
 }
 
 // noteShortOf takes back what endBefore has noted, for a piece that fails or is cut short. The kernel's size stays

@@ -104,6 +104,7 @@ func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
 	if synchronous && direct {
 		// No fsync follows, and if a later piece fails, the kernel gives its caller
 		// the count of the earlier ones. So each is confirmed as if it were the last.
+		piece.Part = len(data) >= minScattered
 		return piece
 	}
 	switch size := uint64(len(data)); {
@@ -124,8 +125,8 @@ func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
 // If the file is open as several nodes, each has pages of its own.
 func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, err error) {
 	piece := r.pieceOf(in, data)
-	run := r.beginPiece(in, piece.Patience == 0)
-	defer func() { run.endPiece(!piece.More || err != nil) }()
+	run := r.beginPiece(in, piece.Patience == 0 && len(data) < device.MaxWrite)
+	defer func() { run.endPiece(!piece.More && !piece.Part || err != nil) }()
 	end := r.node.runs.endBefore(in.Offset + uint64(in.Size))
 	defer func() { err = r.settleEnd(in, end, taken, err) }()
 	appends := r.appendCheck(in, end, !run.expectsPiece())

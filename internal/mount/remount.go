@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/level"
@@ -246,7 +245,7 @@ func (h *holdFilter) passes(request device.Request, heldFor time.Duration) bool 
 	case n.runs.unfinished() != nil:
 		return true
 	case heldFor == 0:
-		return request.Thread != 0 && unix.Tgkill(os.Getpid(), int(request.Thread), 0) == nil // It is the mount's own.
+		return isOwnThread(request.Thread)
 	}
 	return heldFor >= ownCallTime && (n.awaitsKernel() || request.IsRead && h.hasBusyNodes.Load())
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -40,6 +41,8 @@ type runs struct {
 	resized bool    // It has been told another size since the last piece came.
 	growth  *growth // Nil as a rule.
 	own     ownWrites
+
+	appendEnd uint64 // See endEstimate.ofAppend.
 }
 
 // run is the pieces of one or more write() calls in a row. It implements client.Run.
@@ -61,6 +64,12 @@ type run struct {
 	lengthens       bool
 	toldSize        uint64 // The greatest size that the mount has given the kernel since.
 
+	// synchronous says that an fsync will end the first call, so that it is the only one.
+	synchronous bool
+	// overtaken says that the kernel's size was beyond the latest piece that has been answered, which may have been
+	// an append's and was probably not its last. Another append cannot begin where that piece ends.
+	overtaken bool
+
 	marker marker
 }
 
@@ -80,6 +89,7 @@ func (r *request) beginPiece(in *fuse.WriteIn, short bool) *run {
 	} else if c == nil || c.handle != in.Fh || c.thread != in.Pid || c.end != in.Offset {
 		c = &run{fs: r.fileSystem, node: r.node, handle: in.Fh, thread: in.Pid, start: in.Offset, firstEnd: end}
 		c.lengthens = !r.node.pages.MayExceed(end - 1)
+		c.synchronous = in.Flags&syscall.O_DSYNC != 0 && in.WriteFlags&fuse.WRITE_LOCKOWNER == 0
 		all.current = c
 	}
 	if len(c.pieces) == 2*maxPieces {
@@ -97,6 +107,7 @@ func (c *run) endPiece(isLast bool) {
 	defer all.mu.Unlock()
 	c.inFlight--
 	c.answered = time.Now()
+	c.overtaken = all.appendEnd == c.end && c.expectsPieceLocked() && c.node.pages.Reaches(c.end+1)
 	all.endGrowthLocked()
 	if isLast && all.current == c {
 		all.current = nil
@@ -109,15 +120,49 @@ func (c *run) hasEarlierPiece() (has bool) {
 	return has
 }
 
-// startOfPresentCall returns the offset at which that piece's call began. It is slow for a hidden caller.
+// startOfPresentCall returns the offset at which that piece's call began, or any before the piece's own if it began earlier.
+// It is slow for a hidden caller.
 func (c *run) startOfPresentCall() (start uint64, found bool) {
+	var offset uint64
+	c.locked(func() { offset, found = c.pieces[len(c.pieces)-1].offset, c.synchronous || c.overtaken })
+	if found {
+		return c.start, true
+	}
 	inode := inodeNumber(c.node.ID)
 	call, found := caller.CurrentWrite(c.thread)
 	if !caller.IsVisible(c.thread) && c.fs.host.ShowsAll() {
 		call, found = c.fs.host.CurrentWrite(inode)
 	}
-	c.locked(func() { found = found && call.Inode == inode && c.endsWithLocked(call) })
-	return call.Offset, found
+	c.locked(func() {
+		if found = found && call.Inode == inode; found && call.Appends && !c.endsWithLocked(call) {
+			call.Offset = c.afterShortPieceLocked() // A descriptor's position shows where an append began only if another came just before.
+		}
+		found = found && c.endsWithLocked(call)
+	})
+	if found {
+		return call.Offset, true
+	}
+	return c.start, c.isBeyondKernelSize(offset)
+}
+
+// afterShortPieceLocked returns the offset that follows the latest piece which has probably ended its call.
+func (c *run) afterShortPieceLocked() uint64 {
+	i := len(c.pieces) - 1
+	for i > 0 && !c.pieces[i-1].short {
+		i--
+	}
+	return c.pieces[i].offset
+}
+
+// isBeyondKernelSize shows that no call has ended at an offset, since the kernel would have raised its size to that.
+func (c *run) isBeyondKernelSize(offset uint64) bool {
+	gauge, err := kernelInode{c.fs, c.node}.OpenGauge()
+	if err != nil {
+		return false
+	}
+	defer gauge.Close()
+	size, err := gauge.Size()
+	return err == nil && size < offset
 }
 
 // restartRun makes that piece the first of a new run, since it is known to begin a call.

@@ -72,6 +72,8 @@ type Log struct {
 	queue []*Entry
 	// splitWrites has the write() calls that may continue. Their pieces are all in the open stretch.
 	splitWrites map[Handle]*splitWrite
+	// cutCalls has those that go on, though some of their pieces are not held back (cut_call.go).
+	cutCalls map[Inode]*cutCall
 	// turn is nil unless a file has it (turn.go).
 	turn *turn
 	line []Inode // The files that wait for it, in order. Each has a caller.
@@ -94,7 +96,7 @@ type Log struct {
 // New returns an empty log that takes about maxDirty bytes of uncommitted writes.
 func New(host Host, maxDirty int64) *Log {
 	return &Log{
-		host: host, splitWrites: map[Handle]*splitWrite{}, abandoned: map[realm.Shard]uint64{},
+		host: host, splitWrites: map[Handle]*splitWrite{}, cutCalls: map[Inode]*cutCall{}, abandoned: map[realm.Shard]uint64{},
 		backlog: backlog{maxDirty: maxDirty, window: window{bytes: initialWindow}},
 	}
 }
@@ -256,6 +258,7 @@ func (l *Log) End(unknown, unsent error) {
 	if l.tender != nil {
 		l.tender.Stop()
 	}
+	clear(l.cutCalls)
 	l.EndSplitWrites()
 	for ch := range l.Changes() {
 		*ch.Inode.Uncommitted() = nil

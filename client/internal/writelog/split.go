@@ -73,6 +73,8 @@ type Piece struct {
 	Bytes  int
 	Append bool // The piece goes to the file's end, wherever Offset points.
 	More   bool // The write may continue in the handle's next request.
+	// Part says that it may too, but that this piece may be committed without the rest.
+	Part bool
 	// Patience is the silence after which a hidden write clearly won't. It is zero if this piece is probably the last.
 	Patience time.Duration
 }
@@ -150,6 +152,9 @@ func (w *splitWrite) continuedBy(p Piece) bool {
 // PieceArrived must precede any wait for room. A piece that continues no split write shows
 // that those of its file are over, since the kernel lets a file have one write() at a time.
 func (l *Log) PieceArrived(p Piece) {
+	if c := l.cutCalls[p.Inode]; c != nil && c.run != p.Call {
+		l.endCutCall(p.Inode, c)
+	}
 	if w := l.splitWrites[p.Call]; w != nil { // See WriteBack.
 		delete(l.splitWrites, p.Call)
 		if l.InSplitWrite(p.Handle) {
@@ -168,6 +173,9 @@ func (l *Log) PieceArrived(p Piece) {
 // WritePiece is Write for a piece that has arrived. The offset is where it truly goes.
 func (l *Log) WritePiece(p Piece, offset uint64, data []byte, copies [][]byte) *Change {
 	l.offerTurn(p)
+	if p.Part {
+		l.keepLeaseFor(p.Inode, p.Call, 0)
+	}
 	w, patience := l.splitWrites[p.Handle], cmp.Or(p.Patience, defaultPatience)
 	if w == nil && !p.More {
 		return l.Write(p.Inode, p.Handle, offset, data, copies)
@@ -237,7 +245,12 @@ func (l *Log) review(handle Handle, w *splitWrite) {
 		w.cutDelay += w.pause
 	}
 	silent := progress == Hidden && !w.busy && w.silence >= w.patience
-	if progress == Returned || silent || w.isOverdue() {
+	if overdue := w.isOverdue(); progress == Returned || silent || overdue || w.cutDelay >= max(maxCutDelay, w.patience) {
+		if progress != Returned && !silent && !overdue {
+			l.keepLeaseFor(w.inode, w.call, w.delay)
+		} else if overdue {
+			delete(l.cutCalls, w.inode)
+		}
 		l.EndSplitWrite(handle)
 		return
 	}
@@ -263,13 +276,17 @@ func (l *Log) ReviewRun(run Run) {
 			l.Cut()
 		}
 	}
+	for inode, c := range l.cutCalls {
+		if c.run == run {
+			l.reviewCutCall(inode, c)
+		}
+	}
 }
 
-// isOverdue reports whether others have waited too long for the write. As a rule only time in which
+// isOverdue reports whether others have waited too long for the write's file or memory. As a rule only time in which
 // its caller was awaited counts. But the stores alone can make a long one outlast a recall.
 func (w *splitWrite) isOverdue() bool {
-	return w.cutDelay >= max(maxCutDelay, w.patience) || w.delay >= maxDelay ||
-		w.next-w.start >= longWrite && !w.recalled.IsZero() && time.Since(w.recalled) >= maxDelay
+	return w.delay >= maxDelay || w.next-w.start >= longWrite && !w.recalled.IsZero() && time.Since(w.recalled) >= maxDelay
 }
 
 func (w *splitWrite) reviewAfter(pause time.Duration) {
@@ -367,7 +384,7 @@ func (l *Log) FindEnd(inode Inode) bool {
 			return true
 		}
 	}
-	return false
+	return l.awaitsCutCall(inode)
 }
 
 // Starve notes that the next piece of a handle's split write has waited for room at the stores.
@@ -392,5 +409,5 @@ func (l *Log) KeepsLease(inode Inode, recalled bool) (keeps bool) {
 			keeps = true
 		}
 	}
-	return keeps
+	return l.awaitsCutCall(inode) || keeps
 }

@@ -42,7 +42,7 @@ func writesTo(inode uint64, threads []hostThread) (found []hostWrite) {
 // The limit is for a caller that has yet to fall asleep.
 func (h Host) IsPlainWrite(inode, offset uint64, limit time.Duration) bool {
 	threads := h.possibleCallers()
-	fits := func(w hostWrite) bool { return w.splices || w.Offset == offset || w.Offset < offset && w.Buffers > 1 }
+	fits := func(w hostWrite) bool { return w.splices || w.Offset <= offset && offset-w.Offset < w.MaxBytes }
 	for deadline := time.Now().Add(limit); time.Now().Before(deadline); time.Sleep(reviewPause) {
 		if all := writesTo(inode, threads); slices.ContainsFunc(all, func(w hostWrite) bool { return w.appends }) {
 			return false

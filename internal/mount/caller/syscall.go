@@ -176,6 +176,7 @@ type Write struct {
 	Offset   uint64
 	Buffers  uint64
 	MaxBytes uint64 // Its length, if it has one buffer.
+	Appends  bool   // By its own flags or its descriptor's.
 }
 
 // CurrentWrite reports false if the thread is running, is in another call, or cannot be seen.
@@ -194,6 +195,9 @@ func (c SystemCall) asWrite(read func(name string) string) (Write, bool) {
 		return w, false
 	}
 	w.Offset, w.Inode = c.place(read, c.Number == unix.SYS_WRITE || c.Number == unix.SYS_WRITEV || int64(c.Offset) == -1)
+	own, _ := c.WriteFlags()
+	opened, _ := field(read(fmt.Sprint("fdinfo/", c.Descriptor)), "flags:", 8)
+	w.Appends = own&unix.RWF_APPEND != 0 || opened&unix.O_APPEND != 0 && own&unix.RWF_NOAPPEND == 0
 	return w, w.Inode != 0
 }
 

@@ -41,6 +41,7 @@ func TestWritesInAContainer(t *testing.T) {
 		scenario{"a write-back waits for a write that is being copied", testWriteBackBesideCachedWrite},
 		scenario{"an append that cannot be recognised covers no bytes", testUnseenAppend},
 		scenario{"nor in a file that was empty when it was opened", testUnseenAppendToAnEmptyFile},
+		scenario{"nor any that are zeros", testUnseenAppendAfterZeros},
 		scenario{"nor beside a stat", testUnseenAppendBesideAStat},
 		scenario{"a frame can be saved beside another mount's save", testSaveBesideAnotherSave},
 		scenario{"a plain write at the old end is taken for no append", testPlainWriteAtOldEnd},

@@ -1,0 +1,67 @@
+package mounts
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
+)
+
+// It runs alone, since a program that another test starts would wait to close its copy of a file whose write has stalled.
+func TestAnAppendStaysInOnePiece(t *testing.T) {
+	needProcfs(t)
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	playOn(t, cluster,
+		scenario{"beside a stat", testAppendBesideAStat},
+		scenario{"if each piece is confirmed", func(t *testing.T, d dirs) { testStalledAppend(t, d, unix.RWF_DSYNC) }},
+		scenario{"if a commit cannot wait for it", func(t *testing.T, d dirs) { testStalledAppend(t, d, 0) }},
+	)
+}
+
+// The stat gives the kernel the true size, which lies beyond the offsets of all the later pieces.
+func testAppendBesideAStat(t *testing.T, d dirs) {
+	file, theirs := open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY|os.O_SYNC), random(5<<20)
+	write(t, d.b+"/log", theirs)
+	source, play := stallingWrite(t)
+	play(func() error { return appendByFlag(file, source) }, func() error { return syscall.Stat(d.a+"/log", new(syscall.Stat_t)) })
+	wantFile(t, d.b+"/log", theirs+string(source))
+}
+
+// The append has found another end than the kernel did, so the mount cannot leave it out of a commit.
+func testStalledAppend(t *testing.T, d dirs, flags int) {
+	write(t, d.a+"/log", "first ")
+	file, other := afterAnotherMountsAppend(t, d, os.O_APPEND), open(t, d.b+"/log", os.O_WRONLY|os.O_APPEND|os.O_SYNC)
+	source, play := stallingWrite(t)
+	appended := make(chan error, 1)
+	play(func() error {
+		_, err := unix.Pwritev2(int(file.Fd()), [][]byte{source}, -1, flags)
+		return err
+	}, func() error {
+		go func() {
+			_, err := other.WriteString("theirs")
+			appended <- err
+		}()
+		err := os.WriteFile(d.a+"/done", nil, 0o644)
+		time.Sleep(500 * time.Millisecond) // This is the other mount's chance.
+		return err
+	})
+	check(t, errors.Join(<-appended, file.Close()))
+	if got := read(t, d.b+"/log"); got != "first second "+string(source)+"theirs" {
+		t.Errorf("the other mount's record is at %d of %d", strings.Index(got, "theirs"), len(got))
+	}
+}
+
+func testUnseenAppendAfterZeros(t *testing.T, d dirs) {
+	file, zeros := open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY), string(make([]byte, 100))
+	write(t, d.b+"/log", zeros)
+	wantErrno(t, appendByFlag(file, []byte("ours")), syscall.EINTR)
+	check(t, errors.Join(appendByFlag(file, []byte("ours")), file.Sync()))
+	wantFile(t, d.b+"/log", zeros+"ours")
+}
