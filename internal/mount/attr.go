@@ -132,6 +132,11 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	if status := r.checkWay(r.node); !status.Ok() {
 		return status
 	}
+	if in.Fh() != 0 && !r.node.ID.IsDir() { // A cached read may follow.
+		if err := r.awaitUsualNode(); err != nil {
+			return r.status(err)
+		}
+	}
 	attr, err := r.stat(in.Fh())
 	if errors.Is(err, errWalkAgain) {
 		return r.stale()

@@ -31,6 +31,9 @@ const lockedPageLimit = 250 * time.Millisecond
 func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	if err := r.awaitUsualNode(); err != nil {
+		return nil, r.status(err)
+	}
 	file, buffer := f.files.get(in.Fh), buffer[:in.Size]
 	var n int
 	var err error

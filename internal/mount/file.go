@@ -64,7 +64,7 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 		f.client.Returned(uint64(in.Pid))
 	}
 	r.prepareUnlockAll(file, in.LockOwner)
-	err := file.Flush(r.ctx)
+	err := cmp.Or(r.awaitUsualNode(), file.Flush(r.ctx))
 	if unlockErr := r.unlockAll(file, in.LockOwner); err == nil {
 		err = unlockErr
 	}
@@ -81,7 +81,7 @@ func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Sta
 	defer r.end()
 	file := f.files.get(in.Fh)
 	r.finishCachedWrites()
-	return r.status(file.Sync(r.ctx))
+	return r.status(cmp.Or(r.awaitUsualNode(), file.Sync(r.ctx)))
 }
 
 func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {

@@ -86,15 +86,19 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 		r.enterStandIn(at, attr, &standIn{}, out)
 		return nil
 	}
-	if r.mayBeSecondWalk(attr.Node) { // This walk is for an open, which has no try left.
-		return r.enterFile(at, attr, inodes.LinkState{}, out)
-	}
+	isSecond := r.mayBeSecondWalk(attr.Node) // This walk is for an open, which has no try left.
 	// The kernel keeps a node locked while a write to it waits. Whoever removes or renames
 	// that node then waits too, with the directory locked, and so holds up every snapshot
 	// and every save there (P5). A node of its own keeps this caller out of that queue.
-	if r.client.AwaitsOtherWriter(r.ctx, attr.Node) {
+	switch waits := r.client.AwaitsOtherWriter(r.ctx, attr.Node); {
+	case waits && (isSecond || r.systemCall().Opens()):
+		r.enterFresh(at, attr, inodes.LinkState{}, out) // The write may have a page locked, for which only the open should wait.
+		return nil
+	case waits:
 		r.enterStandIn(at, attr, &standIn{}, out)
 		return nil
+	case isSecond:
+		return r.enterFile(at, attr, inodes.LinkState{}, out)
 	}
 	known, others, checked := r.table.UncheckedNames(at, attr, maxOtherNames+1)
 	lost, simultaneous, err := r.lostNames(attr, others)
@@ -102,6 +106,8 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	switch {
 	case err != nil:
 		return err
+	case len(lost) > 0 && len(others) <= maxOtherNames && !r.systemCall().MayRename():
+		checked = inodes.LinkState{} // The node may be in use without a handle: by O_PATH, or as a socket or a FIFO.
 	case len(lost) > 0 && r.table.RetireUnlessOpen(known):
 		checked = inodes.LinkState{}
 	case len(lost) > 0 && !r.table.OutlivesLinks(at, known, lost):
@@ -123,9 +129,7 @@ func (r *request) enterFile(at place, attr client.Attr, checked inodes.LinkState
 	return nil
 }
 
-// standIn marks a node that only one lookup gives. It has pages of its own, and two mappings with
-// different pages would lose each other's stores. So an open that could lead to that is sent
-// back to look the name up again, and that lookup gives the usual node.
+// standIn marks a node that only one lookup gives. An open of it is sent back (twins.go).
 type standIn struct {
 	// If the file has moved, these are its usual node and that node's former names. Otherwise
 	// a write to the file is waiting for another client.

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,11 +46,11 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 }
 
 func (r *request) open(in *fuse.OpenIn, out *fuse.OpenOut) error {
-	mode := in.Flags & syscall.O_ACCMODE
-	// An open by way of /proc makes no lookup, and so comes back with the same stand-in.
-	if s := r.node.standIn; s != nil && s.usual != nil && (mode == syscall.O_RDWR || !r.reopens.has(r.caller.Pid)) {
-		// The kernel has taken the directory's lock to install the stand-in, so no rename into it still holds a former name.
-		r.table.ForgetNames(s.usual, s.formerNames)
+	if r.isSentBack(in.Flags) {
+		if s := r.node.standIn; s != nil && s.usual != nil {
+			// The kernel has taken the directory's lock to install the stand-in, so no rename into it still holds a former name.
+			r.table.ForgetNames(s.usual, s.formerNames)
+		}
 		return errWalkAgain
 	}
 	if in.Flags&syscall.O_TRUNC != 0 {
@@ -72,12 +71,8 @@ func (r *request) open(in *fuse.OpenIn, out *fuse.OpenOut) error {
 	if err != nil {
 		return err
 	}
-	mappableStandIn := mode == syscall.O_RDWR && r.node.standIn != nil
-	if mode == syscall.O_WRONLY || mappableStandIn {
+	if in.Flags&syscall.O_ACCMODE == syscall.O_WRONLY {
 		_ = file.AwaitOtherWriter(r.ctx) // The first write meets the same error.
-	}
-	if mappableStandIn {
-		return cmp.Or(file.Close(r.ctx), errWalkAgain)
 	}
 	return r.opened(file, in.Flags, out)
 }

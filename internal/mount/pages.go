@@ -43,7 +43,7 @@ func (r *request) prefersPages(flags uint32, attr client.Attr) bool {
 // admit sets up the cache for a new handle, and returns the flags for the kernel.
 func (r *request) admit(handle uint64, flags uint32, attr client.Attr) (uint32, error) {
 	n, how := r.node, r.accessFor(flags, attr)
-	if !r.table.Open(n, how.Mappable) {
+	if !r.countHandle(how) {
 		return 0, errWalkAgain
 	}
 	n.pages.Open(handle, how)

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/mount/caller"

@@ -135,6 +135,21 @@ func (c SystemCall) MayOpenPath() bool {
 	return c.Number == Unknown.Number || c.Number == unix.SYS_OPENAT2 || c.Number == unix.SYS_OPEN_TREE
 }
 
+// Opens reports whether the call is known to be one that keeps what it finds, as a descriptor or a mount.
+func (c SystemCall) Opens() bool {
+	_, isOpen := c.openFlags()
+	return isOpen || c.Number == unix.SYS_OPENAT2 || c.Number == unix.SYS_OPEN_TREE || c.Number == unix.SYS_MOUNT
+}
+
+// MayRename is false only of the calls that are known to be no rename. A 32-bit program has other numbers.
+func (c SystemCall) MayRename() bool {
+	switch c.Number {
+	case unix.SYS_CONNECT, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG, unix.SYS_EXECVE, unix.SYS_NEWFSTATAT, unix.SYS_STATX:
+		return false
+	}
+	return !c.Opens() && !c.ChecksEveryStep()
+}
+
 // ChangesByPath reports whether the call is known to change what a path leads to.
 // All such calls but bind walk their path a second time after ESTALE, and that one is left out.
 func (c SystemCall) ChangesByPath() bool {

@@ -187,6 +187,33 @@ func (t *Table[N]) retireLocked(i *Inode[N]) {
 func (t *Table[N]) Open(n N, mappable bool) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	return t.openLocked(n, mappable)
+}
+
+// OpenUsual is Open that makes the node its file's usual one, though it may have been retired. It reports false if the file is open elsewhere.
+func (t *Table[N]) OpenUsual(n N, mappable bool) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.isOpenElsewhereLocked(n) || !t.openLocked(n, mappable) {
+		return false
+	}
+	t.usual[n.inode().ID] = n
+	return true
+}
+
+// IsOpenElsewhere reports whether another node is the file's usual one, and has handles.
+func (t *Table[N]) IsOpenElsewhere(n N) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.isOpenElsewhereLocked(n)
+}
+
+func (t *Table[N]) isOpenElsewhereLocked(n N) bool {
+	usual, found := t.usual[n.inode().ID]
+	return found && usual != n && usual.inode().opens > 0
+}
+
+func (t *Table[N]) openLocked(n N, mappable bool) bool {
 	i := n.inode()
 	if mappable {
 		if slices.ContainsFunc(t.open[i.ID], func(other N) bool { return other != n && other.inode().mappable > 0 }) {

@@ -2,6 +2,7 @@ package mounts
 
 import (
 	"errors"
+	"io"
 	"os"
 	"strings"
 	"syscall"
@@ -34,10 +35,12 @@ func testAppendBesideAStat(t *testing.T, d dirs) {
 	wantFile(t, d.b+"/log", theirs+string(source))
 }
 
-// The append has found another end than the kernel did, so the mount cannot leave it out of a commit.
+// Neither the kernel's size nor the descriptor's position shows where the append began, so the mount cannot leave it out of a commit.
 func testStalledAppend(t *testing.T, d dirs, flags int) {
 	write(t, d.a+"/log", "first ")
 	file, other := afterAnotherMountsAppend(t, d, os.O_APPEND), open(t, d.b+"/log", os.O_WRONLY|os.O_APPEND|os.O_SYNC)
+	_, err := file.Seek(1, io.SeekStart)
+	check(t, err)
 	source, play := stallingWrite(t)
 	appended := make(chan error, 1)
 	play(func() error {

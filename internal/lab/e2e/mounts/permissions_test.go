@@ -126,7 +126,7 @@ func testModeOfABusyDir(t *testing.T, d dirs, name string) {
 
 // The kernel finds a socket's listener by its inode.
 func testSocketOfANewGroup(t *testing.T, d dirs) {
-	path := fmt.Sprint("/proc/self/fd/", open(t, d.a, unix.O_PATH).Fd(), "/socket") // A socket's path must be short.
+	path := reopen(open(t, d.a, unix.O_PATH)) + "/socket" // A socket's path must be short.
 	listener, err := net.Listen("unix", path)
 	check(t, err)
 	defer listener.Close()
