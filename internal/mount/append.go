@@ -25,7 +25,7 @@ var errMayAppend = errors.New("a write that may be an append would cover another
 // appendCheck returns what decides whether a piece that has just come is an append, or nil if it is surely none.
 func (r *request) appendCheck(in *fuse.WriteIn, end endEstimate, mayBeginCall bool) func() (bool, error) {
 	const opWrite = 16 // From linux/fuse.h. A copy's pieces have another, and never append.
-	byDescriptor, follows := in.Flags&syscall.O_APPEND != 0, in.Offset != 0 && in.Offset == end.ofAppend
+	byDescriptor, follows := in.Flags&syscall.O_APPEND != 0, end.isContinuedBy(in)
 	atEnd := in.Offset >= end.low && (in.Offset <= end.latest || r.node.pages.MayExceed(in.Offset-1))
 	if !atEnd && !end.resized && !byDescriptor && !follows || in.Opcode != opWrite {
 		return nil

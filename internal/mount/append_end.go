@@ -1,7 +1,11 @@
 package mount
 
 import (
+	"sync"
+	"syscall"
 	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
 )
@@ -34,6 +38,15 @@ type endEstimate struct {
 	resized     bool   // The kernel has been told another size since the piece before.
 	own         ownWrites
 	ofAppend    uint64 // Where the piece before has ended, if that may have been an append's. Otherwise it is 0.
+}
+
+// isUncovered is for delivery.isUncovered.
+func (end endEstimate) isUncovered(in *fuse.WriteIn) bool {
+	return in.Offset < end.latest && (in.Flags&syscall.O_APPEND != 0 || in.Offset >= end.low || end.isContinuedBy(in))
+}
+
+func (end endEstimate) isContinuedBy(in *fuse.WriteIn) bool {
+	return in.Offset != 0 && in.Offset == end.ofAppend
 }
 
 // endBefore also notes where a piece ends.
@@ -101,6 +114,10 @@ func (all *runs) noteResized(size uint64, truncates bool) {
 
 // grow raises the kernel's size of a node. It sends a marker if nothing else will end the growth.
 func (f *fileSystem) grow(n *node, size uint64) {
+	uncovers := n.runs.mayUncoverAppend(size)
+	if uncovers {
+		defer f.excludeCachedWrites(n)()
+	}
 	all, hasWriter := &n.runs, n.pages.HasPlainWriter()
 	all.mu.Lock()
 	if hasWriter && (size > all.size || all.isWritingLocked()) && all.growth == nil { // A piece that has no answer yet may fail.
@@ -113,6 +130,9 @@ func (f *fileSystem) grow(n *node, size uint64) {
 	all.mu.Unlock()
 
 	all.noteSize(size)
+	if copied := all.cachedPiece(); uncovers && !copied.IsEmpty() { // Later pieces drop their pages as they come (delivery.go).
+		n.pages.Drop(f.ctx, copied)
+	}
 	f.kernel.Lengthen(n.Number, size)
 	if g == nil {
 		return
@@ -125,6 +145,44 @@ func (f *fileSystem) grow(n *node, size uint64) {
 		g.hasMarker = true
 		go f.endGrowth(n, g) // It ends with the connection at the latest.
 	}
+}
+
+// mayUncoverAppend reports whether a greater size is for another client's bytes, and a cached append may be under way. The kernel
+// copies that into its pages at the former end, where nobody can read it for as long as the size stays.
+func (all *runs) mayUncoverAppend(size uint64) bool {
+	copied := all.cachedPiece()
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return len(all.cachedWriters) > 0 && size > all.size || !copied.IsEmpty() && all.appendEnd != 0 && size > max(copied.Start, all.own.end)
+}
+
+// excludeCachedWrites waits until the node's lock is held by a marker, or by a request that is no such write and may be waiting for the caller.
+func (f *fileSystem) excludeCachedWrites(n *node) (admit func()) {
+	all, locked, over := &n.runs, make(chan struct{}), make(chan struct{})
+	isHeld := func() bool {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		return all.lockHolders > 0 || all.isWritingLocked() && !all.current.cached
+	}
+	if isHeld() {
+		return func() {}
+	}
+	proceed := sync.OnceFunc(func() { close(locked) })
+	go func() { // It ends with the kernel's connection at the latest.
+		defer proceed()
+		kernelInode{f, n}.WhileLocked(func() {
+			proceed()
+			<-over
+		})
+	}()
+	for began := time.Now(); !isHeld() && time.Since(began) < growthPatience; {
+		select {
+		case <-locked:
+			return func() { close(over) }
+		case <-time.After(time.Millisecond):
+		}
+	}
+	return func() { close(over) }
 }
 
 // endGrowth sends markers until one has followed the latest rise.

@@ -141,7 +141,7 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, err error) {
 		r.noteMapper()
 	}
 	r.node.pages.BeginChange()
-	d := delivery{r: r, in: in, piece: piece, appends: appends}
+	d := delivery{r: r, in: in, piece: piece, appends: appends, isUncovered: end.isUncovered(in)}
 	at, err := d.run()
 	data, nodes, basis := d.piece.Data, d.nodes, d.basis
 	r.node.pages.EndChange()

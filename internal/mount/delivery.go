@@ -16,6 +16,8 @@ type delivery struct {
 	in      *fuse.WriteIn
 	piece   client.Write         // A refusal may shorten its data.
 	appends func() (bool, error) // See appendCheck.
+	// isUncovered says that it may be an append, and that the kernel's size has risen over its offset since the call began.
+	isUncovered bool
 
 	nodes []*node      // Those whose write-backs are being held back.
 	basis client.Basis // The file's, since then.
@@ -25,6 +27,9 @@ type delivery struct {
 func (d *delivery) run() (offset int64, err error) {
 	r := d.r
 	d.holdWriteBacks()
+	if d.isUncovered && d.isCached() {
+		r.beginDropping(r.node, spans.At(d.in.Offset, d.piece.Data))
+	}
 	offset, err = d.write()
 	// A killed caller gains nothing if its write is given up here: its close would wait for the write-back.
 	if d.isCached() && client.Errno(err) == syscall.EINTR && r.coversStores(d.nodes, spans.At(d.in.Offset, d.piece.Data), false) {

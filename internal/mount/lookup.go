@@ -91,7 +91,7 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	// that node then waits too, with the directory locked, and so holds up every snapshot
 	// and every save there (P5). A node of its own keeps this caller out of that queue.
 	switch waits := r.client.AwaitsOtherWriter(r.ctx, attr.Node); {
-	case waits && (isSecond || r.systemCall().Opens()):
+	case waits && (isSecond || r.keepsUsualNode(attr.Node)):
 		r.enterFresh(at, attr, inodes.LinkState{}, out) // The write may have a page locked, for which only the open should wait.
 		return nil
 	case waits:
@@ -115,6 +115,12 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 		return nil
 	}
 	return r.enterFile(at, attr, checked, out)
+}
+
+// keepsUsualNode spares an open its second walk, and is the only chance for one with O_PATH. A reader may have to do with a twin.
+func (r *request) keepsUsualNode(file client.Node) bool {
+	call := r.systemCall()
+	return call.OpensPath() || call.Opens() && !r.table.Usual(file).hasCachedPiece()
 }
 
 // enterFile gives the kernel a live file's usual node.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/caller"
+	"github.com/realmfs/realmfs/internal/mount/spans"
 )
 
 // The kernel sends a write() in pieces, and does not mark the last. But it keeps the inode locked for the whole
@@ -64,6 +65,7 @@ type run struct {
 	lengthens       bool
 	toldSize        uint64 // The greatest size that the mount has given the kernel since.
 
+	cached bool // The kernel copies each piece into its pages before it sends that.
 	// synchronous says that an fsync will end the first call, so that it is the only one.
 	synchronous bool
 	// overtaken says that the kernel's size was beyond the latest piece that has been answered, which may have been
@@ -89,9 +91,10 @@ func (r *request) beginPiece(in *fuse.WriteIn, short bool) *run {
 	} else if c == nil || c.handle != in.Fh || c.thread != in.Pid || c.end != in.Offset {
 		c = &run{fs: r.fileSystem, node: r.node, handle: in.Fh, thread: in.Pid, start: in.Offset, firstEnd: end}
 		c.lengthens = !r.node.pages.MayExceed(end - 1)
-		c.synchronous = in.Flags&syscall.O_DSYNC != 0 && in.WriteFlags&fuse.WRITE_LOCKOWNER == 0
 		all.current = c
 	}
+	c.cached = in.WriteFlags&fuse.WRITE_LOCKOWNER == 0
+	c.synchronous = c.cached && in.Flags&syscall.O_DSYNC != 0
 	if len(c.pieces) == 2*maxPieces {
 		c.pieces = slices.Delete(c.pieces, 0, maxPieces)
 	}
@@ -112,6 +115,16 @@ func (c *run) endPiece(isLast bool) {
 	if isLast && all.current == c {
 		all.current = nil
 	}
+}
+
+// cachedPiece returns the offsets of a cached write's piece that awaits its answer, if there is one.
+func (all *runs) cachedPiece() spans.Span {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if c := all.current; all.isWritingLocked() && c.cached {
+		return spans.Of(c.pieces[len(c.pieces)-1].offset, c.end)
+	}
+	return spans.Span{}
 }
 
 // hasEarlierPiece reports whether the piece that awaits its answer follows another.

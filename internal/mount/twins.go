@@ -2,34 +2,58 @@ package mount
 
 import (
 	"syscall"
+	"time"
 
 	"github.com/realmfs/realmfs/internal/mount/pagecache"
+	"github.com/realmfs/realmfs/internal/wire"
 )
 
 // Each node of a file has its own lock and its own pages. Two writers would mix their pieces, and two mappings would miss each
 // other's stores. So a file is opened only through its usual node, and an open of any other is sent back to look the name up again.
 //
-// An open by way of /proc makes no lookup, and comes back with the same node. That takes an O_PATH descriptor from a caller whom
-// the mount cannot trace (lookup.go). Such a twin cannot be opened for writing. If it is read, the usual node's stores go first.
+// Another node that is opened all the same is a twin. The usual node's stores go first when that is read, synced or closed,
+// but a mapping of it sees them only as it sees another mount's. It takes one of these:
+//
+//   - An open for reading by way of /proc, which makes no lookup and so comes back with the same node. The node is from an
+//     O_PATH open by a caller whom the mount cannot trace (lookup.go).
+//   - An open for reading while a cached write waits long for another client. That write may have a page locked, which the open would have to drop.
+//   - A task that has failed, on a mount that cannot see its callers (origins.go).
+
+// twinPatience is how long a reader waits for such a write.
+const twinPatience = 2 * time.Second
 
 // isSentBack reports whether an open must start again.
 func (r *request) isSentBack(flags uint32) bool {
-	if n := r.node; n.ID.ReadOnly() || n.standIn == nil && !r.table.IsOpenElsewhere(n) {
+	n := r.node
+	if n.ID.ReadOnly() || n.standIn == nil && !r.table.IsOpenElsewhere(n) || r.origin.HasFailed() {
 		return false
 	}
-	if flags&openFlags == syscall.O_RDONLY {
-		return !r.reopens.has(r.caller.Pid)
+	usual := r.table.Usual(n.ID)
+	if flags&syscall.O_ACCMODE != syscall.O_RDWR && usual != nil && usual.finders.hasFailed() {
+		return false
 	}
-	return !r.origin.HasFailed() // A failed task has only stand-ins, and is about to get its own error.
+	return flags&openFlags != syscall.O_RDONLY || !r.reopens.has(r.caller.Pid) && !r.staysHeldUp(usual)
 }
+
+func (r *request) staysHeldUp(usual *node) bool {
+	for began := time.Now(); usual.hasCachedPiece() && r.client.AwaitsOtherWriter(r.ctx, usual.ID); {
+		if time.Since(began) >= twinPatience || wire.Sleep(r.ctx, guidePause) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// hasCachedPiece may be called on nil.
+func (n *node) hasCachedPiece() bool { return n != nil && !n.runs.cachedPiece().IsEmpty() }
 
 // countHandle reports false if the open must start again after all, since another node has been opened meanwhile.
 func (r *request) countHandle(how pagecache.Access) bool {
 	n := r.node
-	if n.standIn == nil && !n.ID.ReadOnly() && r.table.OpenUsual(n, how.Mappable) {
-		return true
+	if n.standIn != nil || n.ID.ReadOnly() {
+		return r.table.Open(n, how.Mappable)
 	}
-	return (n.ID.ReadOnly() || !how.Writes && (n.standIn != nil || r.reopens.has(r.caller.Pid))) && r.table.Open(n, false)
+	return r.table.OpenUsual(n, how.Mappable) || !how.Writes && r.reopens.has(r.caller.Pid) && r.table.Open(n, false)
 }
 
 // awaitUsualNode precedes a read, an fsync or a close, for which the kernel writes back only the pages of their own node.

@@ -175,6 +175,16 @@ func (t *Table[N]) RetireUnlessOpen(n N) bool {
 	return true
 }
 
+// RetireUnlessMappable is RetireUnlessOpen for a node whose other handles may keep it for themselves.
+func (t *Table[N]) RetireUnlessMappable(n N) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if n.inode().mappable == 0 {
+		t.retireLocked(n.inode())
+	}
+	return n.inode().mappable == 0
+}
+
 func (t *Table[N]) retireLocked(i *Inode[N]) {
 	if t.usual[i.ID] == i.self {
 		delete(t.usual, i.ID)

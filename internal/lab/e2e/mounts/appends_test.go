@@ -68,3 +68,56 @@ func testUnseenAppendAfterZeros(t *testing.T, d dirs) {
 	check(t, errors.Join(appendByFlag(file, []byte("ours")), file.Sync()))
 	wantFile(t, d.b+"/log", zeros+"ours")
 }
+
+// The append has taken its offset when the stat learns the true size. It then waits for the lease, with its bytes in the kernel's pages.
+func TestAReaderSeesNoAppendAtAFormerEnd(t *testing.T) {
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	d, theirs := dirs{cluster.MountPath(0), cluster.MountPath(1)}, random(2*page)
+	file, other := open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY|os.O_APPEND|os.O_SYNC), open(t, d.b+"/log", os.O_WRONLY|os.O_SYNC)
+	reader, copied := open(t, d.a+"/log", os.O_RDONLY), open(t, t.TempDir()+"/copy", os.O_CREATE|os.O_RDWR)
+	source, play := stallingWrite(t)
+	sent := make(chan error, 1)
+	play(func() error {
+		_, err := file.Write(source[len(source)/2:][:2*page])
+		return err
+	}, func() error {
+		writeAt(t, other, 0, theirs[:page])
+		writeAt(t, other, int64(page), theirs[page:]) // Only the first confirmation gives up the lease.
+		go func() {
+			_, err := os.Stat(d.a + "/log")
+			_, statErr := reader.Stat()
+			time.Sleep(time.Second) // If the append does not wait by then, the test only shows less.
+			_, sendErr := unix.Sendfile(int(copied.Fd()), int(reader.Fd()), nil, 2*page)
+			sent <- errors.Join(err, statErr, sendErr, cluster.Resume(secondMount))
+		}()
+		err := cluster.Pause(secondMount)
+		time.Sleep(300 * time.Millisecond)
+		return err
+	})
+	check(t, <-sent)
+	wantAt(t, copied, 0, theirs)
+}
+
+// The kernel keeps the last page of such a write locked, so that nobody can bring its inode up to date.
+func TestAReaderWaitsForNoSynchronousAppend(t *testing.T) {
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	d := dirs{cluster.MountPath(0), cluster.MountPath(1)}
+	file, other := open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY|os.O_APPEND|os.O_SYNC), open(t, d.b+"/log", os.O_WRONLY|os.O_APPEND|os.O_SYNC)
+	for _, writer := range []*os.File{file, other, other} {
+		_, err := writer.WriteString("line ")
+		check(t, err)
+	}
+	check(t, cluster.Pause(secondMount))
+	together(t, func() error {
+		_, err := file.WriteString("last")
+		return err
+	}, func() error {
+		time.Sleep(time.Second) // If the append does not wait by then, the test only shows less.
+		text, err := os.ReadFile(d.a + "/log")
+		if string(text) != "line line line " && string(text) != "line line line last" {
+			t.Errorf("the log has %q", text)
+		}
+		return errors.Join(err, cluster.Resume(secondMount))
+	})
+	check(t, other.Close()) // It fails if the reader has waited for a fence.
+}

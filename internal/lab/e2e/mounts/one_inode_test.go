@@ -63,14 +63,7 @@ func TestAFileThatIsOpenedWhileAWriteWaitsHasOneInode(t *testing.T) {
 func TestARenameOnAnotherMountKeepsAnInode(t *testing.T) {
 	t.Parallel()
 	needProcfs(t)
-	playAll(t, scenario{"of a path descriptor", func(t *testing.T, d dirs) {
-		write(t, d.a+"/file", "old")
-		path := open(t, d.a+"/file", unix.O_PATH)
-		check(t, os.Rename(d.b+"/file", d.b+"/moved"))
-		memory := mapShared(t, open(t, d.a+"/moved", os.O_RDWR), page)
-		copy(memory, "new")
-		wantAt(t, open(t, reopen(path), os.O_RDWR), 0, "new")
-	}}, scenario{"of a socket", func(t *testing.T, d dirs) {
+	playAll(t, scenario{"of a socket", func(t *testing.T, d dirs) {
 		dir := reopen(open(t, d.a, unix.O_PATH)) // A socket's path must be short.
 		listener, err := net.Listen("unix", dir+"/socket")
 		check(t, err)
@@ -86,5 +79,12 @@ func TestARenameOnAnotherMountKeepsAnInode(t *testing.T) {
 		defer unix.Close(reader)
 		check(t, os.Rename(d.b+"/fifo", d.b+"/moved"))
 		check(t, openAndClose(unix.AT_FDCWD, d.a+"/moved", unix.O_WRONLY|unix.O_NONBLOCK)) // It fails without a reader.
+	}}, scenario{"of a path descriptor", func(t *testing.T, d dirs) {
+		write(t, d.a+"/file", "old")
+		path := open(t, d.a+"/file", unix.O_PATH)
+		check(t, os.Rename(d.b+"/file", d.b+"/moved"))
+		memory := mapShared(t, open(t, d.a+"/moved", os.O_RDWR), page)
+		copy(memory, "new")
+		wantAt(t, open(t, reopen(path), os.O_RDWR), 0, "new")
 	}})
 }
