@@ -394,7 +394,7 @@ func (f *File) dropLocked() {
 	delete(c.writers, f)
 	n.mappers = slices.DeleteFunc(n.mappers, func(other *File) bool { return other == f })
 	if f.fencedLocked() {
-		n.fenced--
+		n.fenced, n.wasFenced = n.fenced-1, true
 	} else if f.writable {
 		n.writers--
 	}

@@ -36,6 +36,7 @@ type inode struct {
 	locks      fileLocks
 	changed    signal // The lease or the changes have moved on.
 
+	wasFenced bool // One of the fenced handles has been closed.
 	contended bool // This client has waited for another's write lease, or another for ours.
 }
 

@@ -144,6 +144,8 @@ func (c *Client) Link(ctx context.Context, node Node, at Place) (Attr, error) {
 		return Attr{}, syscall.EXDEV
 	case c.checkNode(c.ctx, node) != nil:
 		return Attr{}, syscall.ENOENT
+	case c.isLostAndNameless(node):
+		return Attr{}, syscall.ESTALE
 	}
 	step := &pb.Step{Op: &pb.Step_Link{Link: &pb.Link{Ino: node.Ino, Place: at.encode()}}}
 	err := c.submit(ctx, c.operation(step,
@@ -153,6 +155,14 @@ func (c *Client) Link(ctx context.Context, node Node, at Place) (Attr, error) {
 		return Attr{}, err
 	}
 	return c.statChanged(ctx, node)
+}
+
+// isLostAndNameless keeps a file that may have lost writes from being published before its shard has reaped it. It takes Client.mu.
+func (c *Client) isLostAndNameless(node Node) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n := c.tree.Known(node.id())
+	return n != nil && (n.fenced > 0 || n.wasFenced) && n.Record().GetLinks() == 0
 }
 
 // statChanged returns the attributes of a node after a change that succeeded. If
