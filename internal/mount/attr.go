@@ -192,7 +192,13 @@ func (r *request) stat(handle uint64) (client.Attr, error) {
 		// This may precede a read at the end, which must see as much as a direct one would.
 		return r.client.Stat(ctx, r.node.ID, client.Latest)
 	}
-	return withinMaxAge(r, func(fresh client.Freshness) (client.Attr, error) { return r.client.Stat(ctx, r.node.ID, fresh) })
+	attr, err := withinMaxAge(r, func(fresh client.Freshness) (client.Attr, error) { return r.client.Stat(ctx, r.node.ID, fresh) })
+	if err == nil && handle == 0 && r.mayBeJudgedByLag(attr) {
+		if latest, err := r.client.Stat(ctx, r.node.ID, client.Latest); !isGone(err) {
+			return latest, err
+		}
+	}
+	return attr, err
 }
 
 // withinMaxAge reads attributes of the request's node that are at most client.MaxAge old. A mount
@@ -254,9 +260,9 @@ func (r *request) setAttr(in *fuse.SetAttrIn) (attr client.Attr, err error) {
 		defer r.node.pages.EndChange()
 	}
 	handle, byHandle := in.GetFh()
-	// Before a fallocate or a cached write, the kernel asks for this by asking for nothing.
-	onlyDrop := in.Valid&^fuse.FATTR_FH == 0
-	if onlyDrop || in.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
+	if in.Valid&^fuse.FATTR_FH == 0 {
+		return r.setNothing()
+	} else if in.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
 		r.dropPrivileges()
 	}
 	if file := r.files.get(handle); byHandle && file != nil && change.Size != nil {
@@ -265,7 +271,7 @@ func (r *request) setAttr(in *fuse.SetAttrIn) (attr client.Attr, err error) {
 		}
 		change.Size = nil
 	}
-	if change == (client.AttrChange{}) && !onlyDrop && !r.node.ID.ReadOnly() {
+	if change == (client.AttrChange{}) && !r.node.ID.ReadOnly() {
 		return r.client.Stat(r.ctx, r.node.ID, client.Recent)
 	}
 	return r.setAttrIfAllowed(capabilitiesFor(in), change)

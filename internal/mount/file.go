@@ -116,11 +116,16 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	r.attribute(in.Fh)
-	if in.Mode == unix.FALLOC_FL_KEEP_SIZE {
-		return r.status(f.files.get(in.Fh).Err())
-	}
-	if in.Uid != 0 { // The kernel has no flag for this.
+	if err := f.files.get(in.Fh).Err(); err != nil && in.Mode == unix.FALLOC_FL_KEEP_SIZE {
+		return r.status(err)
+	} else if err == nil && in.Uid != 0 { // The kernel has no flag for this.
 		r.dropPrivileges()
+		if err := r.dropPrivilegesNow(); err != nil {
+			return r.status(err)
+		}
+	}
+	if in.Mode == unix.FALLOC_FL_KEEP_SIZE {
+		return fuse.OK
 	}
 	if in.Mode&zeroing != 0 {
 		return r.status(r.punch(in))

@@ -50,7 +50,7 @@ func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.L
 	}
 	conflict, err := f.files.get(in.Fh).TestLock(r.ctx, lockOf(in))
 	if err == nil && conflict.Kind != client.Unlocked {
-		out.Lk = fuse.FileLock{Start: conflict.Start, End: conflict.End, Pid: conflict.PID, Typ: syscall.F_RDLCK}
+		out.Lk = fuse.FileLock{Start: conflict.Start, End: min(conflict.End, math.MaxInt64), Pid: conflict.PID, Typ: syscall.F_RDLCK}
 		if conflict.Kind == client.Exclusive {
 			out.Lk.Typ = syscall.F_WRLCK
 		}

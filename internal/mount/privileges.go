@@ -1,9 +1,13 @@
 package mount
 
 import (
+	"syscall"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
 )
 
 // dropPrivileges makes the request's change clear setuid and setgid too. The kernel
@@ -15,6 +19,42 @@ func (r *request) dropPrivileges() {
 		group = &r.caller.Gid
 	}
 	r.ctx = client.DropPrivileges(r.ctx, group)
+}
+
+// hasPrivileges reports whether dropPrivileges would change a file.
+func (r *request) hasPrivileges(attr client.Attr) bool {
+	dropsGroup := attr.Mode&syscall.S_IXGRP != 0 || r.caller.Uid != 0 && r.caller.Gid != attr.GID
+	return !attr.IsDir() && (attr.Mode&syscall.S_ISUID != 0 || attr.Mode&syscall.S_ISGID != 0 && dropsGroup)
+}
+
+// setNothing is for a setattr without any field, which asks to clear setuid and setgid. The kernel sends it for
+// chown(-1, -1), and checks no permission. It also sends it before a write or a fallocate, but those clear the bits by themselves.
+func (r *request) setNothing() (client.Attr, error) {
+	attr, err := r.client.Stat(r.ctx, r.node.ID, client.Latest)
+	switch who := r.caller; {
+	case err != nil:
+		return attr, err
+	case !r.hasPrivileges(attr): // It only sets the ctime.
+	case who.Uid == attr.UID, who.Uid == 0 && !caller.IsVisible(who.Pid), caller.IsCapable(who.Pid, 1<<unix.CAP_FOWNER, attr.UID, attr.GID):
+		r.dropPrivileges()
+	case r.node.pages.HasAppender() || r.node.pages.HasPlainWriter():
+		if call := r.systemCall(); !call.ChangesByPath() && call.Number != unix.SYS_FCHOWN {
+			return attr, nil
+		}
+		fallthrough
+	default:
+		return attr, syscall.EPERM
+	}
+	return r.client.SetAttr(r.ctx, r.node.ID, client.AttrChange{})
+}
+
+// dropPrivilegesNow follows dropPrivileges, for a fallocate that may change nothing else.
+func (r *request) dropPrivilegesNow() error {
+	attr, err := r.client.Stat(r.ctx, r.node.ID, client.Latest)
+	if err == nil && r.hasPrivileges(attr) {
+		_, err = r.client.SetAttr(r.ctx, r.node.ID, client.AttrChange{})
+	}
+	return err
 }
 
 // dropPrivilegesAtOpen heeds the kernel's flags for an open that truncates.

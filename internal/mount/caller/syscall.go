@@ -135,6 +135,12 @@ func (c SystemCall) MayOpenPath() bool {
 	return c.Number == Unknown.Number || c.Number == unix.SYS_OPENAT2 || c.Number == unix.SYS_OPEN_TREE
 }
 
+// IsStat reports whether the call is known to show a file's attributes, and to judge nothing by them.
+func (c SystemCall) IsStat() bool {
+	isOld := (c.Number == oldStat || c.Number == oldLstat) && runtime.GOARCH == "amd64"
+	return isOld || c.Number == unix.SYS_FSTAT || c.Number == unix.SYS_NEWFSTATAT || c.Number == unix.SYS_STATX
+}
+
 // Opens reports whether the call is known to be one that keeps what it finds, as a descriptor or a mount.
 func (c SystemCall) Opens() bool {
 	_, isOpen := c.openFlags()
@@ -144,10 +150,10 @@ func (c SystemCall) Opens() bool {
 // MayRename is false only of the calls that are known to be no rename. A 32-bit program has other numbers.
 func (c SystemCall) MayRename() bool {
 	switch c.Number {
-	case unix.SYS_CONNECT, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG, unix.SYS_EXECVE, unix.SYS_NEWFSTATAT, unix.SYS_STATX:
+	case unix.SYS_CONNECT, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG, unix.SYS_EXECVE:
 		return false
 	}
-	return !c.Opens() && !c.ChecksEveryStep()
+	return !c.IsStat() && !c.Opens() && !c.ChecksEveryStep()
 }
 
 // ChangesByPath reports whether the call is known to change what a path leads to.

@@ -30,6 +30,9 @@ func TestNoCallIsJudgedByOldPermissions(t *testing.T) {
 			{"the mode of a busy directory", func(t *testing.T, d dirs) { testModeOfABusyDir(t, d, "/shot") }},
 			{"which has been renamed", func(t *testing.T, d dirs) { testModeOfABusyDir(t, d, "/renamed") }},
 			{"a socket keeps its listener", testSocketOfANewGroup},
+			{"a call by descriptor", testCallByDescriptor},
+			{"a chown that names nobody", testEmptyChown},
+			{"an allocation within a file", testAllocationClearsSetuid},
 		} {
 			name := fmt.Sprint(s.name, ", leases ", leases)
 			t.Run(name, func(t *testing.T) {
@@ -134,4 +137,52 @@ func testSocketOfANewGroup(t *testing.T, d dirs) {
 	connection, err := net.Dial("unix", path)
 	check(t, err)
 	check(t, connection.Close())
+}
+
+func testCallByDescriptor(t *testing.T, d dirs) {
+	write(t, d.a+"/file", "")
+	file := open(t, d.a+"/file", os.O_RDONLY)
+	for name, call := range map[string]func() error{
+		"fsetxattr": func() error { return unix.Fsetxattr(int(file.Fd()), "user.note", nil, 0) },
+		"access": func() error {
+			return unix.Faccessat2(int(file.Fd()), "", unix.W_OK, unix.AT_EACCESS|unix.AT_EMPTY_PATH)
+		},
+	} {
+		check(t, errors.Join(
+			os.Chmod(d.a+"/file", 0o666), os.Chmod(d.b+"/file", 0o600), wantAsUser(syscall.EACCES, name, call),
+			os.Chmod(d.b+"/file", 0o666), wantAsUser(nil, name, call)))
+	}
+}
+
+func wantMode(t *testing.T, path string, want uint32) {
+	t.Helper()
+	var stat unix.Stat_t
+	if check(t, unix.Stat(path, &stat)); stat.Mode&0o7777 != want {
+		t.Errorf("%s has the mode %o, want %o", path, stat.Mode&0o7777, want)
+	}
+}
+
+func testEmptyChown(t *testing.T, d dirs) {
+	write(t, d.a+"/tool", "")
+	dir := int(open(t, d.a, os.O_RDONLY).Fd())
+	chown := func() error { return unix.Fchownat(dir, "tool", -1, -1, 0) }
+	check(t, errors.Join(wantAsUser(nil, "a plain file", chown), unix.Chmod(d.a+"/tool", 0o6777)))
+	check(t, wantAsUser(syscall.EPERM, "another's file", chown))
+	file := open(t, d.a+"/tool", os.O_WRONLY|os.O_SYNC)
+	check(t, wantAsUser(syscall.EPERM, "another's open file", chown))
+	wantMode(t, d.b+"/tool", 0o6777)
+	check(t, wantAsUser(nil, "a write", func() error { _, err := file.WriteString("x"); return err }))
+	wantMode(t, d.b+"/tool", 0o777)
+	check(t, errors.Join(os.Chown(d.a+"/tool", formerOwner, 0), unix.Chmod(d.a+"/tool", 0o6777), wantAsUser(nil, "her own file", chown)))
+	wantMode(t, d.b+"/tool", 0o777)
+}
+
+func testAllocationClearsSetuid(t *testing.T, d dirs) {
+	write(t, d.a+"/tool", "long enough")
+	fd := int(open(t, d.a+"/tool", os.O_WRONLY).Fd())
+	for _, mode := range []uint32{0, unix.FALLOC_FL_KEEP_SIZE} {
+		check(t, unix.Chmod(d.b+"/tool", 0o4777))
+		check(t, wantAsUser(nil, "fallocate", func() error { return unix.Fallocate(fd, mode, 0, 1) }))
+		wantMode(t, d.b+"/tool", 0o777)
+	}
 }
