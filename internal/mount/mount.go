@@ -108,7 +108,7 @@ type fileSystem struct {
 
 	walkers     walkers
 	reopens     expectedCalls[uint32]      // By their threads (open.go).
-	renewals    expectedCalls[client.Node] // By their files (origins.go).
+	renewals    expectedCalls[client.Node] // By their files (origins.go, twins.go).
 	secondWalks secondWalks
 	lockedOpens atomic.Int32 // See excludeAppends.
 	relinks     expectedCalls[linkCall]

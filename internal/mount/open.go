@@ -40,19 +40,14 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		r.attribute(0)
 		if in.Flags&openFlags != syscall.O_RDONLY && r.renewIfAmbiguous() {
 			return fuse.Status(syscall.ESTALE)
+		} else if r.isSentBack(in.Flags) {
+			return r.sendBack()
 		}
 	}
 	return r.endOpen(r.open(in, out))
 }
 
 func (r *request) open(in *fuse.OpenIn, out *fuse.OpenOut) error {
-	if r.isSentBack(in.Flags) {
-		if s := r.node.standIn; s != nil && s.usual != nil {
-			// The kernel has taken the directory's lock to install the stand-in, so no rename into it still holds a former name.
-			r.table.ForgetNames(s.usual, s.formerNames)
-		}
-		return errWalkAgain
-	}
 	if in.Flags&syscall.O_TRUNC != 0 {
 		if err := r.awaitMappedWrites(); err != nil {
 			return err

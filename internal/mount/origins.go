@@ -201,5 +201,5 @@ func (r *request) needsOwnNode(at place, file client.Node) bool {
 		return false
 	}
 	usual := r.table.Usual(file)
-	return usual != nil && usual.finders.hasFailed() && !r.table.RetireUnlessMappable(usual) && !r.reopens.has(r.caller.Pid)
+	return usual != nil && usual.finders.hasFailed() && !r.table.RetireUnlessMappable(usual) && !r.mayBeSecondWalk(file)
 }

@@ -4,6 +4,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/realmfs/realmfs/internal/mount/pagecache"
 	"github.com/realmfs/realmfs/internal/wire"
 )
@@ -22,17 +24,28 @@ import (
 // twinPatience is how long a reader waits for such a write.
 const twinPatience = 2 * time.Second
 
-// isSentBack reports whether an open must start again.
+// isSentBack reports whether an open of a live file must start again.
 func (r *request) isSentBack(flags uint32) bool {
 	n := r.node
-	if n.ID.ReadOnly() || n.standIn == nil && !r.table.IsOpenElsewhere(n) || r.origin.HasFailed() {
+	if n.standIn == nil && !r.table.IsOpenElsewhere(n) || r.origin.HasFailed() {
 		return false
 	}
 	usual := r.table.Usual(n.ID)
 	if flags&syscall.O_ACCMODE != syscall.O_RDWR && usual != nil && usual.finders.hasFailed() {
 		return false
 	}
-	return flags&openFlags != syscall.O_RDONLY || !r.reopens.has(r.caller.Pid) && !r.staysHeldUp(usual)
+	return flags&openFlags != syscall.O_RDONLY || !r.mayBeSecondWalk(n.ID) && !r.staysHeldUp(usual)
+}
+
+func (r *request) sendBack() fuse.Status {
+	if s := r.node.standIn; s != nil && s.usual != nil {
+		// The kernel has taken the directory's lock to install the stand-in, so no rename into it still holds a former name.
+		r.table.ForgetNames(s.usual, s.formerNames)
+	} else if r.caller.Pid == 0 { // Or every hidden caller's lookup, of any file, would pass for a second walk.
+		r.renewals.add(r.node.ID)
+		return fuse.Status(syscall.ESTALE)
+	}
+	return r.endOpen(errWalkAgain)
 }
 
 func (r *request) staysHeldUp(usual *node) bool {
@@ -53,7 +66,7 @@ func (r *request) countHandle(how pagecache.Access) bool {
 	if n.standIn != nil || n.ID.ReadOnly() {
 		return r.table.Open(n, how.Mappable)
 	}
-	return r.table.OpenUsual(n, how.Mappable) || !how.Writes && r.reopens.has(r.caller.Pid) && r.table.Open(n, false)
+	return r.table.OpenUsual(n, how.Mappable) || !how.Writes && r.mayBeSecondWalk(n.ID) && r.table.Open(n, false)
 }
 
 // awaitUsualNode precedes a read, an fsync or a close, for which the kernel writes back only the pages of their own node.

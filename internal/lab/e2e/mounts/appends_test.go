@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 )
@@ -120,4 +121,21 @@ func TestAReaderWaitsForNoSynchronousAppend(t *testing.T) {
 		return errors.Join(err, cluster.Resume(secondMount))
 	})
 	check(t, other.Close()) // It fails if the reader has waited for a fence.
+}
+
+func TestAnUnseenAppendFollowsAnotherMountsTruncation(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	known.Bug(t, "unseen-append-after-a-truncation", func(t *testing.T) {
+		playInContainers(t, scenario{"append", func(t *testing.T, d dirs) {
+			file := open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY)
+			check(t, errors.Join(appendByFlag(file, []byte("old")), file.Sync(), os.Truncate(d.b+"/log", 0)))
+			err := appendByFlag(file, []byte("new"))
+			for errors.Is(err, syscall.EINTR) {
+				err = appendByFlag(file, []byte("new"))
+			}
+			check(t, errors.Join(err, file.Close()))
+			wantFile(t, d.b+"/log", "new")
+		}})
+	})
 }
