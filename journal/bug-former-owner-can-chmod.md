@@ -31,3 +31,5 @@ Outside the mount's pid namespace it is still trusted, or every root there could
 The mount's own `stat` [took a thread for each file](bug-mount-new-owners-take-a-thread-each.md), which is fixed. By the code, the poll's second look at a file is answered from what the first has just fetched.
 
 **Since then** All that stays open for half a second is polled, directories and files that are only written too. The mount reaches a directory by its path, since the kernel would move it to a secret name. `TestANewOwnerCanChmodThroughAnOldDescriptor` has both, and fails without that. What is left is a refusal by the kernel, which sends no request, and capabilities that FUSE does not pass on.
+
+**Later** A new owner is [handed over](handing-over-permissions.md), by path and by the poll, so a file keeps its node and no crossing answer matters.

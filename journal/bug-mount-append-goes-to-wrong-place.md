@@ -53,4 +53,9 @@ so an append that was repeated at once had the old offset, was no longer at the 
 The refusal is now EINTR, and not ESTALE. It means "nothing was done, call again", and most languages' libraries do so. A requeued task that saves a frame beside its first run therefore succeeds on any mount, unless it writes with C's `stdio`.
 Both cases of `TestWritesInAContainerWithoutTheHostsProcfs` are for this.
 
-**Why the rest is a limit** The offset is set by the kernel, as shown above. An unseen `RWF_APPEND` that would cover only zeros goes there and not to the end, since programs that write adjoining ranges send that very request all the time.
+**Zeros are no longer spared.** An unseen `RWF_APPEND` overwrote another mount's confirmed bytes if they were all zeros, which the mount took for a gap. An independent check (a model) had refused to call that a limit.
+Every such write below the true end now gets EINTR, unless the host's procfs shows a plain one. A note of gaps in the inode was weighed: it changes a format, and an append into a gap is in the wrong place too.
+The cost falls on programs that fill adjoining ranges from several machines, where the mount can see neither the caller nor the host's procfs. They can now get EINTR as well.
+"nor any that are zeros" in `TestWritesInAContainer` fails without this. [An append after a truncation](bug-unseen-append-after-a-truncation.md) is still open.
+
+**Why the rest is a limit** The offset is set by the kernel, as shown above.

@@ -99,8 +99,8 @@ func TestAReaderSeesNoAppendAtAFormerEnd(t *testing.T) {
 	wantAt(t, copied, 0, theirs)
 }
 
-// The kernel keeps the last page of such a write locked, so that nobody can bring its inode up to date.
-func TestAReaderWaitsForNoSynchronousAppend(t *testing.T) {
+// openBesideAWaitingAppend returns a reader. The kernel keeps the last page of such a write locked, so that nobody can bring its inode up to date.
+func openBesideAWaitingAppend(t *testing.T) (reader *os.File) {
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
 	d := dirs{cluster.MountPath(0), cluster.MountPath(1)}
 	file, other := open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY|os.O_APPEND|os.O_SYNC), open(t, d.b+"/log", os.O_WRONLY|os.O_APPEND|os.O_SYNC)
@@ -114,13 +114,29 @@ func TestAReaderWaitsForNoSynchronousAppend(t *testing.T) {
 		return err
 	}, func() error {
 		time.Sleep(time.Second) // If the append does not wait by then, the test only shows less.
-		text, err := os.ReadFile(d.a + "/log")
-		if string(text) != "line line line " && string(text) != "line line line last" {
-			t.Errorf("the log has %q", text)
-		}
-		return errors.Join(err, cluster.Resume(secondMount))
+		reader = open(t, d.a+"/log", os.O_RDONLY)
+		wantAt(t, reader, 0, "line line line ")
+		return cluster.Resume(secondMount)
 	})
 	check(t, other.Close()) // It fails if the reader has waited for a fence.
+	return reader
+}
+
+func TestAReaderWaitsForNoSynchronousAppend(t *testing.T) {
+	reader := openBesideAWaitingAppend(t)
+	mapShared(t, open(t, reader.Name(), os.O_RDWR), page)[0] = 'L'
+	wantAt(t, reader, 0, "Line line line last")
+}
+
+func TestThatReadersMappingSeesAStoreAtOnce(t *testing.T) {
+	known.RacyBug(t, "second-inode-of-a-reader", func(t *testing.T) {
+		reader := openBesideAWaitingAppend(t)
+		memory, shown := mapShared(t, open(t, reader.Name(), os.O_RDWR), page), mapToRead(t, reader, page)
+		wantLoad(t, memory, 0, 'l')
+		wantLoad(t, shown, 0, 'l')
+		memory[0] = 'L'
+		wantLoad(t, shown, 0, 'L')
+	})
 }
 
 func TestAnUnseenAppendFollowsAnotherMountsTruncation(t *testing.T) {
@@ -136,6 +152,34 @@ func TestAnUnseenAppendFollowsAnotherMountsTruncation(t *testing.T) {
 			}
 			check(t, errors.Join(err, file.Close()))
 			wantFile(t, d.b+"/log", "new")
+		}})
+	})
+}
+
+func TestAMappingShowsNoStalledAppendAtAFormerEnd(t *testing.T) {
+	known.RacyBug(t, "stalled-append-shows-at-a-former-end", func(t *testing.T) {
+		playAll(t, scenario{"append", func(t *testing.T, d dirs) {
+			file := open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY|os.O_APPEND|os.O_SYNC)
+			source, play := stallingWrite(t)
+			var shown []byte
+			mapped := make(chan struct{})
+			beside(t, func() error {
+				play(func() error {
+					_, err := file.Write(source[len(source)/2:][:page])
+					return err
+				}, func() error {
+					defer close(mapped)
+					write(t, d.b+"/log", strings.Repeat("b", page))
+					shown = mapToRead(t, open(t, d.a+"/log", os.O_RDONLY), page)
+					return nil
+				})
+				return nil
+			}, func() error {
+				if <-mapped; shown[0] != 'b' {
+					return errors.New("the mapping shows the append in place of the other mount's bytes")
+				}
+				return nil
+			})
 		}})
 	})
 }
