@@ -46,7 +46,7 @@ func TestNoCallIsJudgedByOldPermissions(t *testing.T) {
 // wantAsUser makes a call without root's rights.
 func wantAsUser(want error, what string, call func() error) error {
 	if err := asFormerOwner(0, call); !errors.Is(err, want) {
-		return fmt.Errorf("%s gave %v, want %v", what, err, want)
+		return fmt.Errorf("%s gave %s", what, fmt.Sprint(err, ", want ", want))
 	}
 	return nil
 }
