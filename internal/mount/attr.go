@@ -75,6 +75,7 @@ const tickSlack = 25 * time.Millisecond
 func (f *fileSystem) tell(n *node, attr client.Attr, out *fuse.Attr) time.Duration {
 	*out = kernelAttr(f.enforceable(attr))
 	n.acl.tell(attr)
+	n.permissions.tell(permissionsOf(*out))
 	f.table.Tell(n, *out)
 	switch {
 	case len(f.tasks.guardsOf(n, attr)) > 0:
@@ -133,6 +134,11 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	if status := r.checkWay(r.node); !status.Ok() {
 		return status
 	}
+	if in.Fh() != 0 && !r.node.ID.IsDir() { // A cached read may follow.
+		if err := r.awaitUsualNode(); err != nil {
+			return r.status(err)
+		}
+	}
 	attr, err := r.stat(in.Fh())
 	if errors.Is(err, errWalkAgain) {
 		return r.stale()
@@ -157,6 +163,11 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	}
 	before := f.table.LastAttr(r.node)
 	f.answer(r.node, attr, out)
+	if handle == 0 { // The kernel names none before it checks permissions.
+		if err := r.settlePermissions(r.node); err != nil {
+			return r.status(err)
+		}
+	}
 	r.keepAttr(attr, before, out)
 	r.dropOvertakenACL(in.Unique, attr)
 	if handle == 0 {
@@ -185,7 +196,13 @@ func (r *request) stat(handle uint64) (client.Attr, error) {
 		// This may precede a read at the end, which must see as much as a direct one would.
 		return r.client.Stat(ctx, r.node.ID, client.Latest)
 	}
-	return withinMaxAge(r, func(fresh client.Freshness) (client.Attr, error) { return r.client.Stat(ctx, r.node.ID, fresh) })
+	attr, err := withinMaxAge(r, func(fresh client.Freshness) (client.Attr, error) { return r.client.Stat(ctx, r.node.ID, fresh) })
+	if err == nil && handle == 0 && r.mayBeJudgedByLag(attr) {
+		if latest, err := r.client.Stat(ctx, r.node.ID, client.Latest); !isGone(err) {
+			return latest, err
+		}
+	}
+	return attr, err
 }
 
 // withinMaxAge reads attributes of the request's node that are at most client.MaxAge old. A mount
@@ -234,6 +251,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 		r.refreshTwins(attr)
 	}
 	f.table.ForgetOwners(r.node)
+	r.node.permissions.impose(permissionsOf(kernelAttr(f.enforceable(attr))), in.Valid)
 	f.answer(r.node, attr, out)
 	r.node.impose(attr, resizes, &out.Attr)
 	return fuse.OK
@@ -246,9 +264,9 @@ func (r *request) setAttr(in *fuse.SetAttrIn) (attr client.Attr, err error) {
 		defer r.node.pages.EndChange()
 	}
 	handle, byHandle := in.GetFh()
-	// Before a fallocate or a cached write, the kernel asks for this by asking for nothing.
-	onlyDrop := in.Valid&^fuse.FATTR_FH == 0
-	if onlyDrop || in.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
+	if in.Valid&^fuse.FATTR_FH == 0 {
+		return r.setNothing()
+	} else if in.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
 		r.dropPrivileges()
 	}
 	if file := r.files.get(handle); byHandle && file != nil && change.Size != nil {
@@ -257,7 +275,7 @@ func (r *request) setAttr(in *fuse.SetAttrIn) (attr client.Attr, err error) {
 		}
 		change.Size = nil
 	}
-	if change == (client.AttrChange{}) && !onlyDrop && !r.node.ID.ReadOnly() {
+	if change == (client.AttrChange{}) && !r.node.ID.ReadOnly() {
 		return r.client.Stat(r.ctx, r.node.ID, client.Recent)
 	}
 	return r.setAttrIfAllowed(capabilitiesFor(in), change)

@@ -50,7 +50,7 @@ func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.L
 	}
 	conflict, err := f.files.get(in.Fh).TestLock(r.ctx, lockOf(in))
 	if err == nil && conflict.Kind != client.Unlocked {
-		out.Lk = fuse.FileLock{Start: conflict.Start, End: conflict.End, Pid: conflict.PID, Typ: syscall.F_RDLCK}
+		out.Lk = fuse.FileLock{Start: conflict.Start, End: min(conflict.End, math.MaxInt64), Pid: conflict.PID, Typ: syscall.F_RDLCK}
 		if conflict.Kind == client.Exclusive {
 			out.Lk.Typ = syscall.F_WRLCK
 		}
@@ -127,12 +127,12 @@ func (r *request) lock(in *fuse.LkIn, signalled <-chan struct{}) error {
 	return err
 }
 
-// refreshOtherFiles drops the outdated pages of the open files, since a mapping reads those without asking.
+// refreshOtherFiles gives the kernel the size of each open file, and drops its outdated pages. A mapping or a copy uses both without asking.
 func (r *request) refreshOtherFiles() {
 	var all errgroup.Group
 	all.SetLimit(refreshesAtOnce)
 	for n := range r.table.AllOpen() {
-		if n == r.node || n.ID.IsDir() || n.ID.ReadOnly() || !n.pages.MayHavePages() {
+		if n == r.node || n.ID.IsDir() || n.ID.ReadOnly() {
 			continue
 		}
 		r.kernel.Relieve()

@@ -1,0 +1,94 @@
+package mount
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/internal/mount/pagecache"
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+// Each node of a file has its own lock and its own pages. Two writers would mix their pieces, and two mappings would miss each
+// other's stores. So a file is opened only through its usual node, and an open of any other is sent back to look the name up again.
+//
+// Another node that is opened all the same is a twin. The usual node's stores go first when that is read, synced or closed,
+// but a mapping of it sees them only as it sees another mount's. It takes one of these:
+//
+//   - An open for reading by way of /proc, which makes no lookup and so comes back with the same node. The node is from an
+//     O_PATH open by a caller whom the mount cannot trace (lookup.go).
+//   - An open for reading while a cached write waits long for another client. That write may have a page locked, which the open would have to drop.
+//   - A task that has failed, on a mount that cannot see its callers (origins.go).
+
+// twinPatience is how long a reader waits for such a write.
+const twinPatience = 2 * time.Second
+
+// isSentBack reports whether an open of a live file must start again.
+func (r *request) isSentBack(flags uint32) bool {
+	n := r.node
+	if n.standIn == nil && !r.table.IsOpenElsewhere(n) || r.origin.HasFailed() {
+		return false
+	}
+	usual := r.table.Usual(n.ID)
+	if flags&syscall.O_ACCMODE != syscall.O_RDWR && usual != nil && usual.finders.hasFailed() {
+		return false
+	}
+	return flags&openFlags != syscall.O_RDONLY || !r.mayBeSecondWalk(n.ID) && !r.staysHeldUp(usual)
+}
+
+func (r *request) sendBack() fuse.Status {
+	if s := r.node.standIn; s != nil && s.usual != nil {
+		// The kernel has taken the directory's lock to install the stand-in, so no rename into it still holds a former name.
+		r.table.ForgetNames(s.usual, s.formerNames)
+	} else if r.caller.Pid == 0 { // Or every hidden caller's lookup, of any file, would pass for a second walk.
+		r.renewals.add(r.node.ID)
+		return fuse.Status(syscall.ESTALE)
+	}
+	return r.endOpen(errWalkAgain)
+}
+
+func (r *request) staysHeldUp(usual *node) bool {
+	for began := time.Now(); usual.hasCachedPiece() && r.client.AwaitsOtherWriter(r.ctx, usual.ID); {
+		if time.Since(began) >= twinPatience || wire.Sleep(r.ctx, guidePause) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// hasCachedPiece may be called on nil.
+func (n *node) hasCachedPiece() bool { return n != nil && !n.runs.cachedPiece().IsEmpty() }
+
+// countHandle reports false if the open must start again after all, since another node has been opened meanwhile.
+func (r *request) countHandle(how pagecache.Access) bool {
+	n := r.node
+	if n.standIn != nil || n.ID.ReadOnly() {
+		return r.table.Open(n, how.Mappable)
+	}
+	return r.table.OpenUsual(n, how.Mappable) || !how.Writes && r.mayBeSecondWalk(n.ID) && r.table.Open(n, false)
+}
+
+// awaitUsualNode precedes a read, an fsync or a close, for which the kernel writes back only the pages of their own node.
+func (r *request) awaitUsualNode() error {
+	if r.node.ID.ReadOnly() {
+		return nil
+	}
+	usual := r.table.Usual(r.node.ID)
+	if usual == nil || usual == r.node || !usual.mapped.MayHaveWrites() {
+		return nil
+	}
+	pages, saved := mappedNode{r.fileSystem, usual}, make(chan struct{})
+	go func() { // It ends with the kernel's connection at the latest.
+		defer close(saved)
+		if pages.Sync() != nil {
+			pages.DropPages()
+		}
+	}()
+	select {
+	case <-saved:
+		return nil
+	case <-r.ctx.Done():
+		return syscall.EINTR
+	}
+}
