@@ -32,6 +32,9 @@ func hasMajority(leader *pb.Allegiance, i int, term uint64, replies []*pb.RenewA
 	var seats []uint32
 	for _, reply := range replies {
 		a := reply.GetAllegiance()
+		if a.GetRuns() != 0 && leader.Runs != 0 && a.Runs != leader.Runs {
+			continue // One of the two may have been replaced in its seat.
+		}
 		if i < len(a.GetTerms()) && a.Terms[i] == term && a.RosterVersion == leader.RosterVersion && a.Era == leader.Era && !slices.Contains(seats, a.Seat) {
 			seats = append(seats, a.Seat)
 		}

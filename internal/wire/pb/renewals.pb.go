@@ -136,6 +136,7 @@ type Allegiance struct {
 	Era           uint64 `protobuf:"varint,3,opt,name=era,proto3" json:"era,omitempty"`
 	Seat          uint32 `protobuf:"varint,4,opt,name=seat,proto3" json:"seat,omitempty"`
 	Majority      uint32 `protobuf:"varint,5,opt,name=majority,proto3" json:"majority,omitempty"` // How many seats make one.
+	Runs          uint64 `protobuf:"fixed64,470,opt,name=runs,proto3" json:"runs,omitempty"`      // Sums up the latest run that it knows of each seat, and must be equal too. 0 from a release before level 3.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +202,13 @@ func (x *Allegiance) GetSeat() uint32 {
 func (x *Allegiance) GetMajority() uint32 {
 	if x != nil {
 		return x.Majority
+	}
+	return 0
+}
+
+func (x *Allegiance) GetRuns() uint64 {
+	if x != nil {
+		return x.Runs
 	}
 	return 0
 }
@@ -281,14 +289,15 @@ const file_renewals_proto_rawDesc = "" +
 	"\aRenewal\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12'\n" +
-	"\x06leases\x18\x03 \x01(\v2\x0f.realmfs.LeasesR\x06leases\"\x8b\x01\n" +
+	"\x06leases\x18\x03 \x01(\v2\x0f.realmfs.LeasesR\x06leases\"\xa0\x01\n" +
 	"\n" +
 	"Allegiance\x12\x14\n" +
 	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x10\n" +
 	"\x03era\x18\x03 \x01(\x04R\x03era\x12\x12\n" +
 	"\x04seat\x18\x04 \x01(\rR\x04seat\x12\x1a\n" +
-	"\bmajority\x18\x05 \x01(\rR\bmajorityB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\bmajority\x18\x05 \x01(\rR\bmajority\x12\x13\n" +
+	"\x04runs\x18\xd6\x03 \x01(\x06R\x04runsB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_renewals_proto_rawDescOnce sync.Once

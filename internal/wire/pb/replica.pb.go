@@ -40,7 +40,8 @@ type MetaIdentity struct {
 	// The format version with which the crew was founded, if that stored no level. It comes with `cluster`.
 	FirstFormat uint32 `protobuf:"varint,110,opt,name=first_format,json=firstFormat,proto3" json:"first_format,omitempty"`
 	// The directory was filled from a backup, and has yet to get a roster from the restored timeline.
-	Restored      bool `protobuf:"varint,380,opt,name=restored,proto3" json:"restored,omitempty"`
+	Restored      bool       `protobuf:"varint,380,opt,name=restored,proto3" json:"restored,omitempty"`
+	Runs          []*SeatRun `protobuf:"bytes,470,rep,name=runs,proto3" json:"runs,omitempty"` // As of the last poll. Stored from level 3 on.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +139,74 @@ func (x *MetaIdentity) GetRestored() bool {
 	return false
 }
 
+func (x *MetaIdentity) GetRuns() []*SeatRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+// SeatRun names the latest run that is known of a seat. It alone may speak for that seat.
+type SeatRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenure        uint64                 `protobuf:"varint,1,opt,name=tenure,proto3" json:"tenure,omitempty"`
+	Rank          uint64                 `protobuf:"varint,2,opt,name=rank,proto3" json:"rank,omitempty"` // Above that of every earlier run that has taken part. The run breaks a tie.
+	Run           uint64                 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeatRun) Reset() {
+	*x = SeatRun{}
+	mi := &file_replica_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeatRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeatRun) ProtoMessage() {}
+
+func (x *SeatRun) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeatRun.ProtoReflect.Descriptor instead.
+func (*SeatRun) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SeatRun) GetTenure() uint64 {
+	if x != nil {
+		return x.Tenure
+	}
+	return 0
+}
+
+func (x *SeatRun) GetRank() uint64 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
+func (x *SeatRun) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
 // Era names a crew's latest forced recovery. What a member holds from an earlier era may
 // contradict the present one, unless it was kept.
 type Era struct {
@@ -153,7 +222,7 @@ type Era struct {
 
 func (x *Era) Reset() {
 	*x = Era{}
-	mi := &file_replica_proto_msgTypes[1]
+	mi := &file_replica_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -165,7 +234,7 @@ func (x *Era) String() string {
 func (*Era) ProtoMessage() {}
 
 func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[1]
+	mi := &file_replica_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -178,7 +247,7 @@ func (x *Era) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Era.ProtoReflect.Descriptor instead.
 func (*Era) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{1}
+	return file_replica_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Era) GetNumber() uint64 {
@@ -227,13 +296,14 @@ type RaftBatch struct {
 	Hitches       uint64                 `protobuf:"varint,13,opt,name=hitches,proto3" json:"hitches,omitempty"`           // How often batches of the receiver have come late.
 	Stalls        bool                   `protobuf:"varint,14,opt,name=stalls,proto3" json:"stalls,omitempty"`             // The sender's disk hangs, or lately did, so even one that limps is a better leader.
 	Outvoted      []uint32               `protobuf:"varint,190,rep,packed,name=outvoted,proto3" json:"outvoted,omitempty"` // The groups that the sender must not lead: see Disagreement.
+	Runs          []*SeatRun             `protobuf:"bytes,470,rep,name=runs,proto3" json:"runs,omitempty"`                 // Empty from a release before level 3.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftBatch) Reset() {
 	*x = RaftBatch{}
-	mi := &file_replica_proto_msgTypes[2]
+	mi := &file_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +315,7 @@ func (x *RaftBatch) String() string {
 func (*RaftBatch) ProtoMessage() {}
 
 func (x *RaftBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[2]
+	mi := &file_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +328,7 @@ func (x *RaftBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftBatch.ProtoReflect.Descriptor instead.
 func (*RaftBatch) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{2}
+	return file_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RaftBatch) GetCluster() uint64 {
@@ -366,6 +436,13 @@ func (x *RaftBatch) GetOutvoted() []uint32 {
 	return nil
 }
 
+func (x *RaftBatch) GetRuns() []*SeatRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
 // RaftMessage is the part of an etcd raft message that a peer may set.
 type RaftMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -386,7 +463,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_replica_proto_msgTypes[3]
+	mi := &file_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +475,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[3]
+	mi := &file_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +488,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{3}
+	return file_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RaftMessage) GetGroup() uint32 {
@@ -504,7 +581,7 @@ type ReplayRequest struct {
 
 func (x *ReplayRequest) Reset() {
 	*x = ReplayRequest{}
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +593,7 @@ func (x *ReplayRequest) String() string {
 func (*ReplayRequest) ProtoMessage() {}
 
 func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +606,7 @@ func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayRequest.ProtoReflect.Descriptor instead.
 func (*ReplayRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{4}
+	return file_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplayRequest) GetCluster() uint64 {
@@ -570,7 +647,7 @@ type ReplayReply struct {
 
 func (x *ReplayReply) Reset() {
 	*x = ReplayReply{}
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +659,7 @@ func (x *ReplayReply) String() string {
 func (*ReplayReply) ProtoMessage() {}
 
 func (x *ReplayReply) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +672,7 @@ func (x *ReplayReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayReply.ProtoReflect.Descriptor instead.
 func (*ReplayReply) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{5}
+	return file_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplayReply) GetCommitted() uint64 {
@@ -621,13 +698,14 @@ type PollRequest struct {
 	Forced        bool                   `protobuf:"varint,4,opt,name=forced,proto3" json:"forced,omitempty"`   // The era's kept members are to make do with each other.
 	Relayed       bool                   `protobuf:"varint,5,opt,name=relayed,proto3" json:"relayed,omitempty"` // It has been passed on once, and is not again.
 	Forcing       bool                   `protobuf:"varint,6,opt,name=forcing,proto3" json:"forcing,omitempty"` // The asker will begin an era with those that answer.
+	Runs          []*SeatRun             `protobuf:"bytes,470,rep,name=runs,proto3" json:"runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +717,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +730,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{6}
+	return file_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PollRequest) GetAsker() *MetaIdentity {
@@ -697,18 +775,28 @@ func (x *PollRequest) GetForcing() bool {
 	return false
 }
 
+func (x *PollRequest) GetRuns() []*SeatRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
 type PollReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Identity      *MetaIdentity          `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	Groups        []*PollReply_Group     `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`                      // In the order of the crew's.
 	SetAside      bool                   `protobuf:"varint,3,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"` // It has a damaged-N directory that may hold a cluster's data.
+	Runs          []*SeatRun             `protobuf:"bytes,470,rep,name=runs,proto3" json:"runs,omitempty"`                        // They include the request's.
+	Run           uint64                 `protobuf:"fixed64,471,opt,name=run,proto3" json:"run,omitempty"`                        // 0 from a release before level 3.
+	Unproven      bool                   `protobuf:"varint,472,opt,name=unproven,proto3" json:"unproven,omitempty"`               // It has yet to catch up and see a leader of every group, so its disk may be an old one.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PollReply) Reset() {
 	*x = PollReply{}
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +808,7 @@ func (x *PollReply) String() string {
 func (*PollReply) ProtoMessage() {}
 
 func (x *PollReply) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +821,7 @@ func (x *PollReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReply.ProtoReflect.Descriptor instead.
 func (*PollReply) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7}
+	return file_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PollReply) GetIdentity() *MetaIdentity {
@@ -753,6 +841,27 @@ func (x *PollReply) GetGroups() []*PollReply_Group {
 func (x *PollReply) GetSetAside() bool {
 	if x != nil {
 		return x.SetAside
+	}
+	return false
+}
+
+func (x *PollReply) GetRuns() []*SeatRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *PollReply) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *PollReply) GetUnproven() bool {
+	if x != nil {
+		return x.Unproven
 	}
 	return false
 }
@@ -777,7 +886,7 @@ type StateChunk struct {
 
 func (x *StateChunk) Reset() {
 	*x = StateChunk{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +898,7 @@ func (x *StateChunk) String() string {
 func (*StateChunk) ProtoMessage() {}
 
 func (x *StateChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +911,7 @@ func (x *StateChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChunk.ProtoReflect.Descriptor instead.
 func (*StateChunk) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8}
+	return file_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StateChunk) GetCluster() uint64 {
@@ -886,7 +995,7 @@ type LegacyRequest struct {
 
 func (x *LegacyRequest) Reset() {
 	*x = LegacyRequest{}
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +1007,7 @@ func (x *LegacyRequest) String() string {
 func (*LegacyRequest) ProtoMessage() {}
 
 func (x *LegacyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1020,7 @@ func (x *LegacyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyRequest.ProtoReflect.Descriptor instead.
 func (*LegacyRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{9}
+	return file_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LegacyRequest) GetRoster() *Cluster {
@@ -939,7 +1048,7 @@ type Legacy struct {
 
 func (x *Legacy) Reset() {
 	*x = Legacy{}
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1060,7 @@ func (x *Legacy) String() string {
 func (*Legacy) ProtoMessage() {}
 
 func (x *Legacy) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1073,7 @@ func (x *Legacy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Legacy.ProtoReflect.Descriptor instead.
 func (*Legacy) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{10}
+	return file_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Legacy) GetFiles() []*Legacy_File {
@@ -1002,7 +1111,7 @@ type LegacyPieceRequest struct {
 
 func (x *LegacyPieceRequest) Reset() {
 	*x = LegacyPieceRequest{}
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1123,7 @@ func (x *LegacyPieceRequest) String() string {
 func (*LegacyPieceRequest) ProtoMessage() {}
 
 func (x *LegacyPieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1136,7 @@ func (x *LegacyPieceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPieceRequest.ProtoReflect.Descriptor instead.
 func (*LegacyPieceRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{11}
+	return file_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LegacyPieceRequest) GetRun() uint64 {
@@ -1081,7 +1190,7 @@ type LegacyPiece struct {
 
 func (x *LegacyPiece) Reset() {
 	*x = LegacyPiece{}
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1202,7 @@ func (x *LegacyPiece) String() string {
 func (*LegacyPiece) ProtoMessage() {}
 
 func (x *LegacyPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1215,7 @@ func (x *LegacyPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPiece.ProtoReflect.Descriptor instead.
 func (*LegacyPiece) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{12}
+	return file_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LegacyPiece) GetData() []byte {
@@ -1137,7 +1246,7 @@ type MetaStatus struct {
 
 func (x *MetaStatus) Reset() {
 	*x = MetaStatus{}
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1258,7 @@ func (x *MetaStatus) String() string {
 func (*MetaStatus) ProtoMessage() {}
 
 func (x *MetaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1271,7 @@ func (x *MetaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaStatus.ProtoReflect.Descriptor instead.
 func (*MetaStatus) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{13}
+	return file_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MetaStatus) GetAddress() string {
@@ -1246,7 +1355,7 @@ type ForceRecoveryRequest struct {
 
 func (x *ForceRecoveryRequest) Reset() {
 	*x = ForceRecoveryRequest{}
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1367,7 @@ func (x *ForceRecoveryRequest) String() string {
 func (*ForceRecoveryRequest) ProtoMessage() {}
 
 func (x *ForceRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1380,7 @@ func (x *ForceRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ForceRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{14}
+	return file_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ForceRecoveryRequest) GetAcceptDataLoss() bool {
@@ -1292,7 +1401,7 @@ type ForceRecoveryReply struct {
 
 func (x *ForceRecoveryReply) Reset() {
 	*x = ForceRecoveryReply{}
-	mi := &file_replica_proto_msgTypes[15]
+	mi := &file_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1413,7 @@ func (x *ForceRecoveryReply) String() string {
 func (*ForceRecoveryReply) ProtoMessage() {}
 
 func (x *ForceRecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[15]
+	mi := &file_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1426,7 @@ func (x *ForceRecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoveryReply.ProtoReflect.Descriptor instead.
 func (*ForceRecoveryReply) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{15}
+	return file_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ForceRecoveryReply) GetKept() []string {
@@ -1351,7 +1460,7 @@ type RaftMessage_Entry struct {
 
 func (x *RaftMessage_Entry) Reset() {
 	*x = RaftMessage_Entry{}
-	mi := &file_replica_proto_msgTypes[16]
+	mi := &file_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1472,7 @@ func (x *RaftMessage_Entry) String() string {
 func (*RaftMessage_Entry) ProtoMessage() {}
 
 func (x *RaftMessage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[16]
+	mi := &file_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1485,7 @@ func (x *RaftMessage_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage_Entry.ProtoReflect.Descriptor instead.
 func (*RaftMessage_Entry) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{3, 0}
+	return file_replica_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *RaftMessage_Entry) GetTerm() uint64 {
@@ -1404,7 +1513,7 @@ type PollReply_Group struct {
 
 func (x *PollReply_Group) Reset() {
 	*x = PollReply_Group{}
-	mi := &file_replica_proto_msgTypes[17]
+	mi := &file_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1525,7 @@ func (x *PollReply_Group) String() string {
 func (*PollReply_Group) ProtoMessage() {}
 
 func (x *PollReply_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[17]
+	mi := &file_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1538,7 @@ func (x *PollReply_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReply_Group.ProtoReflect.Descriptor instead.
 func (*PollReply_Group) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7, 0}
+	return file_replica_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *PollReply_Group) GetTerm() uint64 {
@@ -1463,7 +1572,7 @@ type Legacy_File struct {
 
 func (x *Legacy_File) Reset() {
 	*x = Legacy_File{}
-	mi := &file_replica_proto_msgTypes[18]
+	mi := &file_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1584,7 @@ func (x *Legacy_File) String() string {
 func (*Legacy_File) ProtoMessage() {}
 
 func (x *Legacy_File) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[18]
+	mi := &file_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1597,7 @@ func (x *Legacy_File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Legacy_File.ProtoReflect.Descriptor instead.
 func (*Legacy_File) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{10, 0}
+	return file_replica_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Legacy_File) GetName() string {
@@ -1524,7 +1633,7 @@ type MetaStatus_Group struct {
 
 func (x *MetaStatus_Group) Reset() {
 	*x = MetaStatus_Group{}
-	mi := &file_replica_proto_msgTypes[19]
+	mi := &file_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1645,7 @@ func (x *MetaStatus_Group) String() string {
 func (*MetaStatus_Group) ProtoMessage() {}
 
 func (x *MetaStatus_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[19]
+	mi := &file_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1658,7 @@ func (x *MetaStatus_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaStatus_Group.ProtoReflect.Descriptor instead.
 func (*MetaStatus_Group) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{13, 0}
+	return file_replica_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *MetaStatus_Group) GetGroup() uint32 {
@@ -1633,7 +1742,7 @@ var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
 	"\n" +
-	"\rreplica.proto\x12\arealmfs\x1a\rcompare.proto\x1a\vtypes.proto\"\x99\x02\n" +
+	"\rreplica.proto\x12\arealmfs\x1a\rcompare.proto\x1a\vtypes.proto\"\xc0\x02\n" +
 	"\fMetaIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12(\n" +
 	"\x06roster\x18\x02 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x18\n" +
@@ -1644,12 +1753,17 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"offered_by\x18\a \x01(\x06R\tofferedBy\x12!\n" +
 	"\ffirst_format\x18n \x01(\rR\vfirstFormat\x12\x1b\n" +
-	"\brestored\x18\xfc\x02 \x01(\bR\brestored\"b\n" +
+	"\brestored\x18\xfc\x02 \x01(\bR\brestored\x12%\n" +
+	"\x04runs\x18\xd6\x03 \x03(\v2\x10.realmfs.SeatRunR\x04runs\"G\n" +
+	"\aSeatRun\x12\x16\n" +
+	"\x06tenure\x18\x01 \x01(\x04R\x06tenure\x12\x12\n" +
+	"\x04rank\x18\x02 \x01(\x04R\x04rank\x12\x10\n" +
+	"\x03run\x18\x03 \x01(\x06R\x03run\"b\n" +
 	"\x03Era\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
 	"\bprevious\x18\x8c\x01 \x01(\x04R\bprevious\x12\x12\n" +
 	"\x04kept\x18\x02 \x01(\x04R\x04kept\x12\x12\n" +
-	"\x04runs\x18\x03 \x03(\x06R\x04runs\"\x96\x03\n" +
+	"\x04runs\x18\x03 \x03(\x06R\x04runs\"\xbd\x03\n" +
 	"\tRaftBatch\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1e\n" +
 	"\x03era\x18\x02 \x01(\v2\f.realmfs.EraR\x03era\x12\x16\n" +
@@ -1666,7 +1780,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x05clock\x18\f \x01(\x03R\x05clock\x12\x18\n" +
 	"\ahitches\x18\r \x01(\x04R\ahitches\x12\x16\n" +
 	"\x06stalls\x18\x0e \x01(\bR\x06stalls\x12\x1b\n" +
-	"\boutvoted\x18\xbe\x01 \x03(\rR\boutvoted\"\xf5\x02\n" +
+	"\boutvoted\x18\xbe\x01 \x03(\rR\boutvoted\x12%\n" +
+	"\x04runs\x18\xd6\x03 \x03(\v2\x10.realmfs.SeatRunR\x04runs\"\xf5\x02\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -1693,18 +1808,22 @@ const file_replica_proto_rawDesc = "" +
 	"\x06append\x18\x04 \x01(\v2\x14.realmfs.RaftMessageR\x06append\"A\n" +
 	"\vReplayReply\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\x04R\tcommitted\x12\x14\n" +
-	"\x05empty\x18\x02 \x01(\bR\x05empty\"\xb0\x01\n" +
+	"\x05empty\x18\x02 \x01(\bR\x05empty\"\xd7\x01\n" +
 	"\vPollRequest\x12+\n" +
 	"\x05asker\x18\x01 \x01(\v2\x15.realmfs.MetaIdentityR\x05asker\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x16\n" +
 	"\x06target\x18\x03 \x01(\rR\x06target\x12\x16\n" +
 	"\x06forced\x18\x04 \x01(\bR\x06forced\x12\x18\n" +
 	"\arelayed\x18\x05 \x01(\bR\arelayed\x12\x18\n" +
-	"\aforcing\x18\x06 \x01(\bR\aforcing\"\xe6\x01\n" +
+	"\aforcing\x18\x06 \x01(\bR\aforcing\x12%\n" +
+	"\x04runs\x18\xd6\x03 \x03(\v2\x10.realmfs.SeatRunR\x04runs\"\xbd\x02\n" +
 	"\tPollReply\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.realmfs.MetaIdentityR\bidentity\x120\n" +
 	"\x06groups\x18\x02 \x03(\v2\x18.realmfs.PollReply.GroupR\x06groups\x12\x1b\n" +
-	"\tset_aside\x18\x03 \x01(\bR\bsetAside\x1aW\n" +
+	"\tset_aside\x18\x03 \x01(\bR\bsetAside\x12%\n" +
+	"\x04runs\x18\xd6\x03 \x03(\v2\x10.realmfs.SeatRunR\x04runs\x12\x11\n" +
+	"\x03run\x18\xd7\x03 \x01(\x06R\x03run\x12\x1b\n" +
+	"\bunproven\x18\xd8\x03 \x01(\bR\bunproven\x1aW\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -1787,54 +1906,59 @@ func file_replica_proto_rawDescGZIP() []byte {
 	return file_replica_proto_rawDescData
 }
 
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_replica_proto_goTypes = []any{
 	(*MetaIdentity)(nil),         // 0: realmfs.MetaIdentity
-	(*Era)(nil),                  // 1: realmfs.Era
-	(*RaftBatch)(nil),            // 2: realmfs.RaftBatch
-	(*RaftMessage)(nil),          // 3: realmfs.RaftMessage
-	(*ReplayRequest)(nil),        // 4: realmfs.ReplayRequest
-	(*ReplayReply)(nil),          // 5: realmfs.ReplayReply
-	(*PollRequest)(nil),          // 6: realmfs.PollRequest
-	(*PollReply)(nil),            // 7: realmfs.PollReply
-	(*StateChunk)(nil),           // 8: realmfs.StateChunk
-	(*LegacyRequest)(nil),        // 9: realmfs.LegacyRequest
-	(*Legacy)(nil),               // 10: realmfs.Legacy
-	(*LegacyPieceRequest)(nil),   // 11: realmfs.LegacyPieceRequest
-	(*LegacyPiece)(nil),          // 12: realmfs.LegacyPiece
-	(*MetaStatus)(nil),           // 13: realmfs.MetaStatus
-	(*ForceRecoveryRequest)(nil), // 14: realmfs.ForceRecoveryRequest
-	(*ForceRecoveryReply)(nil),   // 15: realmfs.ForceRecoveryReply
-	(*RaftMessage_Entry)(nil),    // 16: realmfs.RaftMessage.Entry
-	(*PollReply_Group)(nil),      // 17: realmfs.PollReply.Group
-	(*Legacy_File)(nil),          // 18: realmfs.Legacy.File
-	(*MetaStatus_Group)(nil),     // 19: realmfs.MetaStatus.Group
-	(*Cluster)(nil),              // 20: realmfs.Cluster
-	(*Disagreement)(nil),         // 21: realmfs.Disagreement
+	(*SeatRun)(nil),              // 1: realmfs.SeatRun
+	(*Era)(nil),                  // 2: realmfs.Era
+	(*RaftBatch)(nil),            // 3: realmfs.RaftBatch
+	(*RaftMessage)(nil),          // 4: realmfs.RaftMessage
+	(*ReplayRequest)(nil),        // 5: realmfs.ReplayRequest
+	(*ReplayReply)(nil),          // 6: realmfs.ReplayReply
+	(*PollRequest)(nil),          // 7: realmfs.PollRequest
+	(*PollReply)(nil),            // 8: realmfs.PollReply
+	(*StateChunk)(nil),           // 9: realmfs.StateChunk
+	(*LegacyRequest)(nil),        // 10: realmfs.LegacyRequest
+	(*Legacy)(nil),               // 11: realmfs.Legacy
+	(*LegacyPieceRequest)(nil),   // 12: realmfs.LegacyPieceRequest
+	(*LegacyPiece)(nil),          // 13: realmfs.LegacyPiece
+	(*MetaStatus)(nil),           // 14: realmfs.MetaStatus
+	(*ForceRecoveryRequest)(nil), // 15: realmfs.ForceRecoveryRequest
+	(*ForceRecoveryReply)(nil),   // 16: realmfs.ForceRecoveryReply
+	(*RaftMessage_Entry)(nil),    // 17: realmfs.RaftMessage.Entry
+	(*PollReply_Group)(nil),      // 18: realmfs.PollReply.Group
+	(*Legacy_File)(nil),          // 19: realmfs.Legacy.File
+	(*MetaStatus_Group)(nil),     // 20: realmfs.MetaStatus.Group
+	(*Cluster)(nil),              // 21: realmfs.Cluster
+	(*Disagreement)(nil),         // 22: realmfs.Disagreement
 }
 var file_replica_proto_depIdxs = []int32{
-	20, // 0: realmfs.MetaIdentity.roster:type_name -> realmfs.Cluster
-	1,  // 1: realmfs.MetaIdentity.era:type_name -> realmfs.Era
-	1,  // 2: realmfs.RaftBatch.era:type_name -> realmfs.Era
-	3,  // 3: realmfs.RaftBatch.messages:type_name -> realmfs.RaftMessage
-	16, // 4: realmfs.RaftMessage.entries:type_name -> realmfs.RaftMessage.Entry
-	1,  // 5: realmfs.ReplayRequest.era:type_name -> realmfs.Era
-	3,  // 6: realmfs.ReplayRequest.append:type_name -> realmfs.RaftMessage
-	0,  // 7: realmfs.PollRequest.asker:type_name -> realmfs.MetaIdentity
-	0,  // 8: realmfs.PollReply.identity:type_name -> realmfs.MetaIdentity
-	17, // 9: realmfs.PollReply.groups:type_name -> realmfs.PollReply.Group
-	1,  // 10: realmfs.StateChunk.era:type_name -> realmfs.Era
-	20, // 11: realmfs.LegacyRequest.roster:type_name -> realmfs.Cluster
-	18, // 12: realmfs.Legacy.files:type_name -> realmfs.Legacy.File
-	0,  // 13: realmfs.Legacy.identity:type_name -> realmfs.MetaIdentity
-	19, // 14: realmfs.MetaStatus.groups:type_name -> realmfs.MetaStatus.Group
-	20, // 15: realmfs.MetaStatus.roster:type_name -> realmfs.Cluster
-	21, // 16: realmfs.MetaStatus.Group.disagreement:type_name -> realmfs.Disagreement
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	21, // 0: realmfs.MetaIdentity.roster:type_name -> realmfs.Cluster
+	2,  // 1: realmfs.MetaIdentity.era:type_name -> realmfs.Era
+	1,  // 2: realmfs.MetaIdentity.runs:type_name -> realmfs.SeatRun
+	2,  // 3: realmfs.RaftBatch.era:type_name -> realmfs.Era
+	4,  // 4: realmfs.RaftBatch.messages:type_name -> realmfs.RaftMessage
+	1,  // 5: realmfs.RaftBatch.runs:type_name -> realmfs.SeatRun
+	17, // 6: realmfs.RaftMessage.entries:type_name -> realmfs.RaftMessage.Entry
+	2,  // 7: realmfs.ReplayRequest.era:type_name -> realmfs.Era
+	4,  // 8: realmfs.ReplayRequest.append:type_name -> realmfs.RaftMessage
+	0,  // 9: realmfs.PollRequest.asker:type_name -> realmfs.MetaIdentity
+	1,  // 10: realmfs.PollRequest.runs:type_name -> realmfs.SeatRun
+	0,  // 11: realmfs.PollReply.identity:type_name -> realmfs.MetaIdentity
+	18, // 12: realmfs.PollReply.groups:type_name -> realmfs.PollReply.Group
+	1,  // 13: realmfs.PollReply.runs:type_name -> realmfs.SeatRun
+	2,  // 14: realmfs.StateChunk.era:type_name -> realmfs.Era
+	21, // 15: realmfs.LegacyRequest.roster:type_name -> realmfs.Cluster
+	19, // 16: realmfs.Legacy.files:type_name -> realmfs.Legacy.File
+	0,  // 17: realmfs.Legacy.identity:type_name -> realmfs.MetaIdentity
+	20, // 18: realmfs.MetaStatus.groups:type_name -> realmfs.MetaStatus.Group
+	21, // 19: realmfs.MetaStatus.roster:type_name -> realmfs.Cluster
+	22, // 20: realmfs.MetaStatus.Group.disagreement:type_name -> realmfs.Disagreement
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1850,7 +1974,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
