@@ -86,6 +86,8 @@ type farm struct {
 	reshelving bool
 	// With rebooting, stores are away for over a minute.
 	rebooting bool
+	// With standingIn, metas are given up for dead, and come back.
+	standingIn bool
 	// With crowded, there are twice as many renderers, and all share one mount.
 	crowded bool
 

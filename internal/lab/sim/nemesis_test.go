@@ -83,6 +83,9 @@ func (n *nemesis) run(ctx context.Context) {
 	if n.reshelving {
 		kinds = append(kinds, storeChanges(n.random, len(kinds))...)
 	}
+	if n.standingIn {
+		kinds = append(kinds, returns(n.random, len(kinds))...)
+	}
 	if n.rebooting {
 		kinds = append(kinds, absences(n.random, len(kinds))...)
 	}

@@ -15,6 +15,7 @@
 //   - No member trusts the disk that it starts on (R15): see recovery.go. Nobody
 //     counts what an earlier run of a member promised: see link.go.
 //   - A node that has lost its seat has no vote, even before it hears of that: see seat.go.
+//     Nor has a process whose address another has had meanwhile: see runs.go.
 //   - A seat's data outlasts its occupant, and a drain passes it on whole: see drain_target.go.
 //   - Corruption is not mistaken for a torn write (stamp.go), and a scrub looks for it (repair.go).
 //   - A member whose disk hangs hands over its leadership, and an unreadable block counts as corruption: see disk_watchdog.go.
@@ -129,6 +130,9 @@ type Host struct {
 	crew     atomic.Pointer[pb.Crew]
 	byID     atomic.Pointer[map[realm.Shard]*Group]
 	reformed atomic.Uint64 // The roster's version.
+
+	runs   atomic.Pointer[seatRuns] // Only the loop replaces them.
+	proven atomic.Bool              // See checkProven.
 
 	life      context.Context // Ends when the host stops, with the reason.
 	stop      context.CancelCauseFunc
@@ -271,6 +275,7 @@ func (h *Host) loadGroups() (err error) {
 	if err := h.takeRoster(h.identity()); err != nil {
 		return err
 	}
+	h.claimSeat(h.identity().Runs)
 	return h.checkShape()
 }
 

@@ -26,6 +26,7 @@ import (
 //  2. On such news, or on being polled, a member forgets the promises that it has
 //     counted, and draws a new challenge.
 //  3. It hears only batches that echo its challenge, which no dead run can know.
+//     A run that is still alive could, and is shut out by its rank (runs.go).
 
 const (
 	batchBytes = 1 << 20
@@ -178,6 +179,7 @@ func (h *Host) flushLink(l *link, tick bool) {
 			Cluster: id.Cluster, Era: id.Era, Tenure: id.Tenure, Run: h.run, Number: l.sent,
 			Polls: h.polls, Challenge: h.challenge, Echo: l.challenge, Messages: l.outbox[:n:n], Outvoted: h.outvotedIn,
 			Limps: h.limps(), Stalls: h.stalls(), Padding: h.pad(l), Clock: time.Since(h.born).Milliseconds(), Hitches: l.flow.hitches,
+			Runs: h.knownRuns(),
 		}
 		if l.outbox = l.outbox[n:]; len(l.outbox) == 0 {
 			l.outbox, l.urgency = nil, routine
@@ -274,6 +276,13 @@ func (h *Host) skipGaps() {
 }
 
 func (h *Host) takeBatch(l *link, batch *pb.RaftBatch) {
+	if h.mergeRuns(batch.Runs); h.life.Err() != nil {
+		return
+	}
+	if !h.isLatest(l.tenure, batch.Run, batch.Runs) {
+		l.urgency = urgent // Any batch tells it so.
+		return
+	}
 	if batch.Run != l.run {
 		l.flow, l.goneUntil = flow{}, 0
 	}

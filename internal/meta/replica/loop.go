@@ -167,6 +167,7 @@ func (h *Host) tick() {
 	if !h.started {
 		return
 	}
+	h.checkProven()
 	h.resignWhereOutvoted()
 	for _, g := range h.groups {
 		g.tick()

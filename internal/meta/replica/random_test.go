@@ -92,7 +92,8 @@ type faults struct {
 	*cluster
 	random   *rand.Rand
 	backups  []*vfs.MemFS
-	amnesiac int // The last member to lose its disk.
+	amnesiac int   // The last member to lose its disk.
+	returned *node // The last process to be plugged in again.
 }
 
 func (f *faults) inject() {
@@ -112,8 +113,7 @@ func (f *faults) inject() {
 	case 5:
 		f.backups[m] = f.disks[m].CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: f.random})
 	case 6, 7, 8:
-		if last := f.amnesiac; last < 0 || last == m || f.node(last) != nil && !f.status(last).Recovering {
-			f.amnesiac = m
+		if f.mayForget(m) {
 			f.replaceDisk(m, f.backups[m])
 			f.backups[m] = nil
 		}
@@ -123,6 +123,18 @@ func (f *faults) inject() {
 		f.net.Heal()
 	}
 }
+
+// mayForget makes a member the one that has lost its disk, if the last has caught up.
+func (f *faults) mayForget(m int) bool {
+	if last := f.amnesiac; last >= 0 && last != m && (f.node(last) == nil || f.status(last).Recovering || f.replaced(last)) {
+		return false
+	}
+	f.amnesiac = m
+	return true
+}
+
+// replaced reports whether a member's process has come back after a stand-in, and has yet to notice.
+func (f *faults) replaced(m int) bool { return f.node(m) == f.returned }
 
 func (f *faults) startAll() {
 	for m := range f.names {

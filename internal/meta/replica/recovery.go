@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
 	"strings"
 	"sync"
@@ -25,6 +24,9 @@ import (
 // adopts the newest term, and takes the newest log as its floor: it votes only
 // for candidates that reach the floor, and campaigns only once it does so itself.
 // That is as good as holding that log, and Raft does the copying.
+//
+// Until it has caught up and seen a leader of every group it is unproven, and vouches for
+// nobody: see outweighsSilence.
 
 const (
 	pollTimeout = time.Second
@@ -39,6 +41,7 @@ const (
 // poll is the outcome of asking all other members.
 type poll struct {
 	own     *pb.MetaIdentity
+	claim   *pb.SeatRun     // This run, with the rank that the others were told.
 	cluster uint64          // 0 if neither this member nor any that replied has joined the crew.
 	replies []*pb.PollReply // From members of that cluster, or of none yet.
 	trusted uint64          // The members that suffice, if this poll told them that recovery is forced.
@@ -97,20 +100,24 @@ func (h *Host) recoverOnce() (done bool, err error) {
 	if err := h.removeRequestToFound(); err != nil {
 		return false, err
 	}
+	if err := h.disk.changeIdentity(h.noteRuns); err != nil {
+		return false, err
+	}
 	h.announce(h.identity().Cluster)
 	return false, h.post(h.life, func() { h.adopt(p) })
 }
 
 // pollOthers also asks a set of members, which is usually empty, to offer their disks to a new era.
 func (h *Host) pollOthers(ctx context.Context, forcing uint64) *poll {
-	p := &poll{own: h.identity(), heard: h.self.bit()}
+	runs := h.knownRuns()
+	p := &poll{own: h.identity(), claim: runs.of(h.identity().Tenure), heard: h.self.bit()}
 	if trusted := h.trusted.Load(); trusted == p.own.Era.GetKept() {
 		p.trusted = trusted
 	}
 	replies, errs := make([]*pb.PollReply, h.seats), make([]error, h.seats)
 	var calls sync.WaitGroup
 	for m := range h.others {
-		request := &pb.PollRequest{Asker: p.own, Run: h.run, Target: uint32(m), Forced: p.trusted != 0, Forcing: forcing != 0}
+		request := &pb.PollRequest{Asker: p.own, Run: h.run, Target: uint32(m), Forced: p.trusted != 0, Forcing: forcing != 0, Runs: runs}
 		if request.Forcing && forcing&m.bit() == 0 {
 			errs[m] = wire.Unavailable("it is left out")
 			continue
@@ -139,6 +146,18 @@ func (h *Host) pollOthers(ctx context.Context, forcing uint64) *poll {
 				return p
 			}
 		}
+	}
+	// Likewise, one answer may show that another comes from a run that has been replaced.
+	if _, err := inLoop(ctx, h, func() bool {
+		for m, reply := range replies {
+			if errs[m] == nil {
+				h.mergeRuns(reply.GetRuns())
+			}
+		}
+		return true
+	}); err != nil {
+		p.silent = []string{err.Error()}
+		return p
 	}
 	p.cluster = p.own.Cluster
 	for m := range h.others {
@@ -207,6 +226,8 @@ func (h *Host) checkReply(p *poll, m member, reply *pb.PollReply) error {
 		return wire.Unavailable("it has yet to take its seat")
 	case len(reply.Groups) > len(h.crew.Load().Groups) || slices.ContainsFunc(reply.Groups, absurd):
 		return wire.Malformed("its answer makes no sense")
+	case !h.isLatest(seat.Tenure, reply.Run, reply.Runs):
+		return wire.Unavailable("another process has had its seat since it started")
 	case p.own.Cluster != 0 && other.Cluster != 0:
 		err := h.meetEra(other.Era)
 		if errors.Is(err, errLeftOut) {
@@ -230,19 +251,13 @@ func (h *Host) awaited(p *poll) string {
 	if len(p.replies)+1 < h.majority() { // That would be refused.
 		override = "start empty ones at their addresses, and ask again"
 	}
-	whole := 0 // Those that are not known to have lost their disks.
-	for _, reply := range p.replies {
-		if !reply.Identity.Blank {
-			whole++
-		}
-	}
-	blank := len(p.replies) - whole
+	blank := len(p.replies) - p.count(isNotBlank)
 	if p.own.Blank {
 		blank++
 	}
-	if len(p.silent) == 1 && blank == 0 && p.own.Cluster != 0 && len(p.replies) == h.seats-2 { // Unlike force, this remedy ends no session.
-		absent := h.address(member(bits.TrailingZeros64(^p.heard)))
-		override = "and all the others have their latest disks, start an empty meta node at " + absent + "; otherwise " + override
+	// Unlike force, this remedy ends no session.
+	if absent := h.absent(p); len(absent) == len(p.silent) && len(absent)+blank < h.majority() && p.cluster != 0 {
+		override = "and all the others have their latest disks, start an empty meta node at " + strings.Join(absent, " and at ") + "; otherwise " + override
 	}
 	silent := strings.Join(p.silent, "; ")
 	switch trusted := p.trusted; {
@@ -261,7 +276,7 @@ func (h *Host) awaited(p *poll) string {
 			"Only to found a new one, create the file " + h.foundFile() + " at " + h.config.Self
 	case p.cluster == 0 && h.self != 0:
 		return h.address(0) + ", which is founding the crew"
-	case trusted != 0 && p.heard&trusted == trusted, trusted == 0 && whole >= h.majority():
+	case trusted != 0 && p.heard&trusted == trusted, trusted == 0 && h.outweighsSilence(p):
 		return ""
 	case silent != "":
 		return "an answer from " + silent + ". This node may have lost changes that only they hold. " +
@@ -271,6 +286,46 @@ func (h *Host) awaited(p *poll) string {
 			"Put their directories back; if those are gone for good, %s", blank, h.seats, override)
 	}
 	return ""
+}
+
+func isNotBlank(reply *pb.PollReply) bool { return !reply.Identity.Blank }
+
+func isProven(reply *pb.PollReply) bool { return isNotBlank(reply) && !reply.Unproven }
+
+func (p *poll) count(counts func(*pb.PollReply) bool) (n int) {
+	for _, reply := range p.replies {
+		if counts(reply) {
+			n++
+		}
+	}
+	return n
+}
+
+// outweighsSilence reports whether a poll can do without the members that have not answered. That takes
+// a majority of proven others. After a power cut there can be no proof, so there it takes one disk more
+// than a majority, this member's among them: any one of those may then be old.
+func (h *Host) outweighsSilence(p *poll) bool {
+	proven := p.count(isProven)
+	return proven >= h.majority() || proven == 0 && !p.own.Blank && p.count(isNotBlank) >= h.majority()
+}
+
+// checkProven runs in the loop. It asks for leaders too, since the first member to catch up after a
+// power cut would otherwise shut out the rest, whose logs the crew may need to elect any.
+func (h *Host) checkProven() bool {
+	if !h.proven.Load() && !slices.ContainsFunc(h.groups, func(g *Group) bool { return g.recovering || g.leader.Load() == 0 }) {
+		h.proven.Store(true)
+	}
+	return h.proven.Load()
+}
+
+// absent returns the members whose answers a poll lacks.
+func (h *Host) absent(p *poll) (addresses []string) {
+	for m := range h.others {
+		if p.heard&m.bit() == 0 {
+			addresses = append(addresses, h.address(m))
+		}
+	}
+	return addresses
 }
 
 // hasSetDataAside reports whether this node shows that there has been a cluster before.
@@ -326,6 +381,9 @@ func (h *Host) noteAwaits(awaits string) {
 
 // adopt takes each group's floor, and at first its term, from a sufficient poll.
 func (h *Host) adopt(p *poll) {
+	if h.ownRun() != p.claim {
+		return // Somebody knew of a higher rank, so the others have yet to hear the new one.
+	}
 	h.awaits = ""
 	for i, g := range h.groups {
 		var term uint64
@@ -389,7 +447,7 @@ func (h *Host) answerPoll(ctx context.Context, request *pb.PollRequest) (*pb.Pol
 	}
 	from, ok := h.fellow(asker.GetTenure())
 	if !ok || h.address(from) != asker.Address || asker.Roster.GetVersion() > h.Roster().Version {
-		return &pb.PollReply{Identity: h.identity()}, nil
+		return &pb.PollReply{Identity: h.identity(), Unproven: !h.proven.Load()}, nil
 	}
 	if target := member(request.Target); target != h.self && target < member(h.seats) {
 		if request.Relayed {
@@ -412,12 +470,15 @@ func (h *Host) answerPoll(ctx context.Context, request *pb.PollRequest) (*pb.Pol
 	}
 	var reply *pb.PollReply
 	err := h.disk.changeIdentity(func(id *pb.MetaIdentity) (err error) {
-		reply, err = inLoop(ctx, h, func() *pb.PollReply { return h.describe(from, request.Run) })
-		if err == nil && request.Forcing {
+		reply, err = inLoop(ctx, h, func() *pb.PollReply { h.mergeRuns(request.Runs); return h.describe(from, request.Run) })
+		if err != nil {
+			return err
+		}
+		if request.Forcing {
 			// It is on the disk before the answer leaves, so a restart does not cost this disk its place.
 			id.OfferedBy, reply.Identity.OfferedBy = h.run, h.run
 		}
-		return err
+		return h.noteRuns(id)
 	})
 	return reply, err
 }
@@ -429,6 +490,7 @@ func (h *Host) describe(asker member, run uint64) *pb.PollReply {
 		h.forgetPromises()
 	}
 	reply := &pb.PollReply{Identity: proto.CloneOf(h.identity()), SetAside: h.hasSetDataAside()}
+	reply.Runs, reply.Run, reply.Unproven = h.knownRuns(), h.run, !h.checkProven()
 	reply.Identity.Blank = reply.Identity.Blank && h.recovering() || awaitsEra(reply.Identity)
 	for _, g := range h.groups {
 		last := g.log.last()

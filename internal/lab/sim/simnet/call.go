@@ -224,10 +224,10 @@ func (n *Net) absence(node *Node) error {
 // leave waits while the sender is paused, and reports whether it has survived that.
 func (n *Net) leave(node *Node) bool {
 	n.mu.Lock()
-	resumed := node.resumed
+	resumed, unplugged := node.resumed, node.unplugged
 	n.mu.Unlock()
-	if resumed == nil {
-		return true
+	if resumed == nil || unplugged {
+		return !unplugged
 	}
 	select {
 	case <-resumed:

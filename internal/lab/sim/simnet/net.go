@@ -183,6 +183,9 @@ type Node struct {
 	death    Death
 	resumed  chan struct{} // Nil unless paused.
 	onHangup func(address string)
+
+	unplugged bool
+	addresses map[string]*listener // What it listens on.
 }
 
 var _ wire.Network = (*Node)(nil)
@@ -195,7 +198,7 @@ func (n *Net) Node(name string) *Node {
 	if node := n.nodes[name]; node != nil && node.alive.Err() == nil {
 		return node
 	}
-	node := &Node{net: n, name: name}
+	node := &Node{net: n, name: name, addresses: map[string]*listener{}}
 	node.alive, node.die = context.WithCancel(n.open)
 	n.nodes[name] = node
 	return node
@@ -216,12 +219,14 @@ func (node *Node) Listen(address string, handler wire.Handler) (stop func(), err
 	if node.alive.Err() != nil {
 		return nil, errDead
 	}
-	if old := n.listeners[address]; old != nil && old.serving.Err() == nil {
+	if old := n.listeners[address]; old != nil && old.serving.Err() == nil && !node.unplugged {
 		return nil, fmt.Errorf("address %s is in use", address)
 	}
 	serving, cancel := context.WithCancel(node.alive)
 	l := &listener{node: node, handler: handler, serving: serving}
-	n.listeners[address] = l
+	if node.addresses[address] = l; !node.unplugged {
+		n.listeners[address] = l
+	}
 	return func() {
 		n.mu.Lock()
 		cancel()
