@@ -124,7 +124,7 @@ func (n *node) serve(ctx context.Context, founding *pb.Cluster) (err error) {
 	shards := shard.Serve(n.router, n.outage, n.Log)
 	n.host, err = replica.Open(replica.Config{
 		Node: endpoint, FS: n.FS, Dir: n.Dir, Self: n.Advertise, Founding: founding, Latest: n.router.Refresh, Contacts: n.Metas,
-		KeepLogBytes: n.KeepLogBytes, ReplaceAfter: n.ReplaceAfter, Restart: n.Restart, Log: n.Log,
+		KeepLogBytes: n.KeepLogBytes, ReplaceAfter: n.ReplaceAfter, Restart: n.Restart, SharedEra: n.sharedEra, Log: n.Log,
 		Machine: func(group *replica.Group) replica.Machine {
 			if group.ID() == realm.Timeline {
 				return line.Attach(group)
@@ -184,7 +184,8 @@ func (n *node) keepReporting(ctx context.Context) error {
 		began, before := time.Now(), n.host.Roster()
 		n.router.Learn(before)
 		listed := slices.Contains(before.Metas, n.Advertise)
-		if n.listed && !listed {
+		// A restore, or the loss of its directory, also leaves it off its roster. It then joins again.
+		if n.listed && !listed && slices.Contains(before.Removed, n.Advertise) {
 			return ErrRemoved
 		}
 		if n.listed = listed; listed {
@@ -254,4 +255,17 @@ func (n *node) outage() bool {
 		e, ok := errors.AsType[*wire.Error](group.Leading())
 		return ok && e.Leader == ""
 	})
+}
+
+// sharedEra is that of replica.Config.
+func (n *node) sharedEra(ctx context.Context, id realm.Shard) (uint64, error) {
+	status, err := wire.TimelineStatus.Ask(ctx, n.router, realm.Timeline, &pb.Empty{})
+	if err != nil {
+		return 0, err
+	}
+	standing, err := wire.Standing.Ask(ctx, n.router, id, &pb.StandingRequest{Header: &pb.Header{Shard: uint32(id)}})
+	if err != nil || standing.Position < status.Recovery.GetEra() {
+		return 0, err
+	}
+	return status.Recovery.GetEra(), nil
 }

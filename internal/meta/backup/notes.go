@@ -66,15 +66,16 @@ func storesOf(status *pb.TimelineStatus) (addresses []string) {
 	return addresses
 }
 
-// AwaitNoted returns nil once no restore can undo the revocation of a credential: either no
-// backup is kept, or most stores have it on their disks, and a restore needs to hear from most.
+// AwaitNoted returns nil once no restore can undo the revocation of a credential: either there has
+// never been a backup, or most stores have it on their disks, and a restore needs to hear from most.
+// One that has expired can still be restored, and a recovery may have made the timeline forget some.
 func AwaitNoted(ctx context.Context, network wire.Network, metas []string, serial uint64) error {
 	router, err := connect(ctx, network, metas)
 	if err != nil {
 		return err
 	}
 	status, err := askTimeline(ctx, router, wire.TimelineStatus, &pb.Empty{})
-	if err != nil || len(status.Backups.GetKept()) == 0 {
+	if err != nil || status.Backups.GetPosition() == 0 && status.Recovery == nil {
 		return err
 	}
 	noted := func(note *pb.StoreNote) bool { return slices.Contains(note.Revoked, serial) }

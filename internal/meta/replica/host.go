@@ -87,6 +87,8 @@ type Config struct {
 	Founding *pb.Cluster
 	// Latest asks the timeline for the roster. A crew is founded only on its word.
 	Latest func(context.Context) (*pb.Cluster, error)
+	// SharedEra returns the timeline's era if a shard is in it too, and otherwise 0.
+	SharedEra func(context.Context, realm.Shard) (uint64, error)
 	// Contacts are meta nodes that may know the roster while the timeline is down.
 	Contacts []string
 	// Machine makes what a group replicates, and may call the group's OnLead. It
@@ -152,6 +154,8 @@ type Host struct {
 	ahead      atomic.Pointer[pb.Seat] // What this spare is to copy.
 	copied     atomic.Uint64           // The tenure that it has copied.
 	stranded   atomic.Bool
+
+	otherHistory chan struct{} // Says that somebody has a roster from the other side of a restore.
 
 	scrubTurn chan struct{} // Holds a token while nobody scrubs.
 	rot       atomic.Pointer[scrub.Rot]
@@ -236,8 +240,9 @@ func open(config Config, w *watchdog) (*Host, error) {
 		scrubTurn: make(chan struct{}, 1),
 		rotten:    make(chan struct{}),
 
-		newEra:     make(chan struct{}, 1),
-		succession: make(chan struct{}, 1),
+		newEra:       make(chan struct{}, 1),
+		otherHistory: make(chan struct{}, 1),
+		succession:   make(chan struct{}, 1),
 	}
 	h.scrubTurn <- struct{}{}
 	h.life, h.stop = context.WithCancelCause(context.Background())
@@ -294,6 +299,7 @@ func (h *Host) Run(ctx context.Context) error {
 	if h.seats > 0 {
 		h.workers.Go(h.recoverGroups)
 		h.workers.Go(h.watchEras)
+		h.workers.Go(h.watchHistories)
 		h.workers.Go(h.keepComparing)
 	}
 	for _, g := range h.groups {

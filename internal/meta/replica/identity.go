@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -33,7 +34,8 @@ import (
 //	raft/inherited/ a copy of another node's, until it takes their place (drain_target.go)
 //	raft/DAMAGED    if present: why the next start must set raft/ aside
 //	raft/UNREADABLE the same after a refused read, but only if the others have their data (refill.go)
-//	damaged-N/      a former raft/, which only an operator removes
+//	raft/LEFT-OUT   the same for sound data, and removed as that is set aside (left_out.go)
+//	damaged-N/      a former raft/, which only an operator removes or puts back
 //	replaced-N/     likewise, from before a backup was restored (rebuild.go)
 //	restoring/      the next raft/, while a backup is being restored
 //	FOUND           if present: a new cluster may be founded (founding.go)
@@ -50,6 +52,7 @@ const (
 	identityFile   = "identity"
 	damagedFile    = "DAMAGED"
 	unreadableFile = "UNREADABLE"
+	leftOutFile    = "LEFT-OUT"
 	incomingDir    = "incoming"
 	archiveDir     = "archive"
 
@@ -143,13 +146,12 @@ func (d *disk) loadIdentity(want *pb.MetaIdentity) error {
 	if id.Address != want.Address {
 		return fmt.Errorf("it belongs to meta node %s, not %s: give each node its own directory", id.Address, want.Address)
 	}
-	if slices.Contains(names, damagedFile) {
-		reason, _ := d.readFile(damagedFile) // Only for the log.
-		return damaged("an earlier run found that %s", reason)
+	if err := cmp.Or(d.checkDamagedMark(names), d.takeLeftOutMark(names)); err != nil {
+		return err
 	}
 	if slices.Contains(names, unreadableFile) {
 		d.watchdog.refused.Store(true)
-		reason, _ := d.readFile(unreadableFile) // Likewise.
+		reason, _ := d.readFile(unreadableFile) // Only for the log.
 		return damaged("an earlier run found that %s", reason)
 	}
 	d.identity.Store(id)
@@ -258,8 +260,11 @@ func setAside(config Config, reason error) error {
 		return fmt.Errorf("%w; there is no other meta node to recover from, so restore the directory from a backup", reason)
 	}
 	aside, err := moveAside(config.FS, config.Dir, "damaged-")
-	config.Log.Error("setting this node's data aside, to recover from the others; remove it when that is done",
-		"reason", reason, "aside", aside)
+	advice := "remove it when that is done"
+	if errors.Is(reason, errLeftOutDisk) {
+		advice = "it is sound, and may have changes that they lack: keep it until the recovery is accepted"
+	}
+	config.Log.Error("setting this node's data aside, to recover from the others; "+advice, "reason", reason, "aside", aside)
 	return err
 }
 

@@ -151,6 +151,9 @@ func (h *Host) standIn(forced *pb.MetaIdentity) error {
 	return h.disk.changeIdentity(func(id *pb.MetaIdentity) error {
 		if id.Cluster == 0 && forced.Cluster != 0 && slices.Contains(forced.Era.Runs, id.OfferedBy) {
 			id.Cluster, id.Roster.Id, id.Era, id.FirstFormat = forced.Cluster, forced.Cluster, forced.Era, forced.FirstFormat
+			if id.Roster.RestoredFrom != forced.Roster.RestoredFrom { // A roster says which history the data is of.
+				id.Roster = forced.Roster
+			}
 		}
 		return nil
 	})

@@ -47,6 +47,7 @@ type poll struct {
 	trusted uint64          // The members that suffice, if this poll told them that recovery is forced.
 	heard   uint64          // The set of those, and this member.
 	silent  []string        // The others, each with the reason.
+	apart   []string        // Those of them whose disks are from the other side of a recovery or a restore.
 	foreign []error         // Of those that belong elsewhere.
 }
 
@@ -159,6 +160,13 @@ func (h *Host) pollOthers(ctx context.Context, forcing uint64) *poll {
 		p.silent = []string{err.Error()}
 		return p
 	}
+	h.sortReplies(p, replies, errs)
+	return p
+}
+
+// sortReplies notes who counts, and why the others do not.
+func (h *Host) sortReplies(p *poll, replies []*pb.PollReply, errs []error) {
+	var later []*pb.PollReply
 	p.cluster = p.own.Cluster
 	for m := range h.others {
 		err := errs[m]
@@ -173,9 +181,16 @@ func (h *Host) pollOthers(ctx context.Context, forcing uint64) *poll {
 		p.silent = append(p.silent, fmt.Sprintf("%s (%v)", h.address(m), err))
 		if wire.Is(err, pb.Failure_WRONG_CLUSTER) {
 			p.foreign = append(p.foreign, fmt.Errorf("%s: %w", h.address(m), err))
+		} else if areApart(h.identity(), replies[m].GetIdentity()) {
+			p.apart = append(p.apart, h.address(m))
+		}
+		if errs[m] == nil && errors.Is(err, errLeftOut) {
+			later = append(later, replies[m])
 		}
 	}
-	return p
+	if h.goesOnWithout(p, later) {
+		_ = h.disk.leaveOut(leftOutOfEra) // That stops the host.
+	}
 }
 
 // others yields the crew's other members.
@@ -229,11 +244,7 @@ func (h *Host) checkReply(p *poll, m member, reply *pb.PollReply) error {
 	case !h.isLatest(seat.Tenure, reply.Run, reply.Runs):
 		return wire.Unavailable("another process has had its seat since it started")
 	case p.own.Cluster != 0 && other.Cluster != 0:
-		err := h.meetEra(other.Era)
-		if errors.Is(err, errLeftOut) {
-			return h.disk.condemnAs(damagedFile, "an operator has forced a recovery without this disk")
-		}
-		return err
+		return h.meetEra(other.Era)
 	}
 	return nil
 }
@@ -256,7 +267,7 @@ func (h *Host) awaited(p *poll) string {
 		blank++
 	}
 	// Unlike force, this remedy ends no session.
-	if absent := h.absent(p); len(absent) == len(p.silent) && len(absent)+blank < h.majority() && p.cluster != 0 {
+	if absent := h.absent(p); len(absent) == len(p.silent) && len(p.apart) == 0 && len(absent)+blank < h.majority() && p.cluster != 0 {
 		override = "and all the others have their latest disks, start an empty meta node at " + strings.Join(absent, " and at ") + "; otherwise " + override
 	}
 	silent := strings.Join(p.silent, "; ")
@@ -278,6 +289,10 @@ func (h *Host) awaited(p *poll) string {
 		return h.address(0) + ", which is founding the crew"
 	case trusted != 0 && p.heard&trusted == trusted, trusted == 0 && h.outweighsSilence(p):
 		return ""
+	case len(p.apart) > 0:
+		return "an operator: a recovery or a restore lies between this node's data and that of " + strings.Join(p.apart, ", ") +
+			". Choose one side, and give every meta node its directory from that side; keep the others until you have accepted the outcome. " +
+			"To go on from this node's side without them, " + override
 	case silent != "":
 		return "an answer from " + silent + ". This node may have lost changes that only they hold. " +
 			"Start them, or mend the network; if they are gone for good, " + override
@@ -353,6 +368,9 @@ func (h *Host) join(p *poll, polls uint64) error {
 	err := h.disk.changeIdentity(func(id *pb.MetaIdentity) error {
 		if quiet, err := inLoop(h.life, h, func() bool { return h.polls == polls }); !quiet || id.Cluster != 0 {
 			return err
+		}
+		if p.count(func(reply *pb.PollReply) bool { return mayBeOfAnotherHistory(reply.Identity, id.Roster) }) > 0 {
+			return nil // Their data would pass for that of this member's roster.
 		}
 		// Nothing can have been forgotten before the first election.
 		id.Cluster, id.Roster.Id, id.Blank = cluster, cluster, !p.pristine()

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"context"
 	"slices"
 	"strings"
 
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"
 )
@@ -36,7 +39,7 @@ func (h *Host) awaitedAfterRestore(p *poll) string {
 		return h.address(0) + ", which is starting the restored crew"
 	}
 	return strings.Join(others, ", ") + ", which must be restored from the same backup as this node, and started. " +
-		"If this node was restored by mistake, start it on an empty directory"
+		"If this node was restored by mistake, stop it, move its directory " + dataDir + " away, and put back the one that it had, if any"
 }
 
 // beginRestoredEra does nothing if some member fails to answer a second time. The next poll tries again.
@@ -49,14 +52,48 @@ func (h *Host) beginRestoredEra(p *poll) error {
 	return h.beginEra(offers)
 }
 
-// mayBeOfLostHistory reports whether a restored member must ignore a roster with a higher version than
-// its own. One from after the backup may have seats and shards that the restored cluster lacks.
-func mayBeOfLostHistory(id *pb.MetaIdentity, news *pb.Cluster) bool {
-	return awaitsEra(id) || id.Restored && news.RestoredFrom != id.Roster.RestoredFrom
+// mayBeOfAnotherHistory reports whether a member must ignore a roster with a higher version than its own.
+// One from the other side of a restore may have other seats and shards, and anybody may have kept one.
+func mayBeOfAnotherHistory(id *pb.MetaIdentity, news *pb.Cluster) bool {
+	return awaitsEra(id) || id.Cluster != 0 && news.RestoredFrom != id.Roster.RestoredFrom
 }
 
-// predatesRestore reports whether a newer roster shows that a disk's data is of a history which a
-// restore has ended. Eras cannot tell that to a crew none of whose members has been restored.
-func predatesRestore(id *pb.MetaIdentity, news *pb.Cluster) bool {
-	return id.Cluster != 0 && !id.Restored && news.RestoredFrom != id.Roster.RestoredFrom
+// watchHistories asks the timeline what to make of such rosters. Only one that runs can tell which history goes on.
+func (h *Host) watchHistories() {
+	for {
+		if _, err := wait(h.life, h, h.otherHistory); err != nil {
+			return
+		}
+		h.compareHistories()
+		_ = wire.Sleep(h.life, pollPause)
+	}
+}
+
+func (h *Host) compareHistories() {
+	ctx, cancel := context.WithTimeout(h.life, 2*pollTimeout)
+	defer cancel()
+	latest, err := h.config.Latest(ctx)
+	switch id := h.identity(); {
+	case err != nil || awaitsEra(id) || !mayBeOfAnotherHistory(id, latest) || !roster.Supersedes(latest, id.Roster):
+	case !id.Restored && roster.Tenure(latest, id.Address) != id.Tenure:
+		// One that has its seat in both is left out by its crew's era, or its whole crew awaits an operator (timeline/histories.go).
+		_ = h.disk.leaveOut(leftOutOfRestore) // That stops the host.
+	case id.Restored && h.isInTimelinesEra(ctx, id):
+		h.log.Warn("this crew was restored from another backup than the timeline's, and an earlier release has let it serve: "+
+			"its files may be older than the rest", "backup", id.Roster.RestoredFrom)
+		if h.disk.changeIdentity(func(id *pb.MetaIdentity) error { id.Roster, id.Restored = latest, false; return nil }) == nil {
+			_ = h.Learn(ctx, latest) // A failure stops the host.
+		}
+	}
+}
+
+// isInTimelinesEra reports whether a recovery has made this restored crew a part of the timeline's history. None
+// does so any more unless both come from one backup, but those of the releases before level 3 did.
+func (h *Host) isInTimelinesEra(ctx context.Context, id *pb.MetaIdentity) bool {
+	groups := h.crew.Load().Groups
+	if len(groups) == 0 || slices.Contains(groups, uint32(realm.Timeline)) {
+		return false
+	}
+	era, err := h.config.SharedEra(ctx, realm.Shard(groups[0]))
+	return err == nil && era > id.Roster.RestoredFrom
 }

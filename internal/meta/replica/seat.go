@@ -40,11 +40,10 @@ func (h *Host) Learn(ctx context.Context, news *pb.Cluster) error {
 			h.stop(err)
 			return err
 		}
-		if predatesRestore(h.identity(), news) {
-			return h.disk.condemnAs(damagedFile, "the cluster has been restored from a backup without this disk")
-		}
 		if err := h.disk.changeIdentity(func(id *pb.MetaIdentity) error {
-			if roster.Supersedes(news, id.Roster) && !mayBeOfLostHistory(id, news) {
+			if mayBeOfAnotherHistory(id, news) {
+				ring(h.otherHistory)
+			} else if roster.Supersedes(news, id.Roster) {
 				id.Roster, id.Restored = news, false
 			}
 			return nil

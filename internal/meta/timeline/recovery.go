@@ -285,7 +285,7 @@ func (l *leader) advanceRecovery() error {
 		stage, position, restores = m.totals.Recovery.GetStage(), m.totals.Position, len(m.restores)
 	})
 	if stage == pb.Recovery_HALTED {
-		if err := l.adoptNewestRoster(); err != nil {
+		if err := l.agreeOnHistory(); err != nil {
 			return err
 		}
 	}
@@ -300,31 +300,15 @@ func (l *leader) advanceRecovery() error {
 	case err != nil || stage == pb.Recovery_OVER:
 		return err
 	case stage == pb.Recovery_HALTED:
+		if err := l.checkCut(standings); err != nil {
+			return err
+		}
 		return l.beginEra(standings)
 	case restores > 0:
 		l.driveRestores()
 		return errors.New("the end of the rollbacks and clones that were under way")
 	}
 	return l.mendGroups(standings)
-}
-
-// adoptNewestRoster finds the shards that were added in a history that the timeline has lost.
-func (l *leader) adoptNewestRoster() error {
-	ctx, cancel := context.WithTimeout(l.ctx, wire.HeartbeatEvery)
-	defer cancel()
-	var calls sync.WaitGroup
-	for _, address := range l.router.Cluster().Metas {
-		calls.Go(func() {
-			theirs, _ := wire.Hello.Call(ctx, l.router.Node, address, &pb.Empty{}) // Some nodes are gone.
-			l.router.Learn(theirs)
-		})
-	}
-	calls.Wait()
-	current, _ := l.crews()
-	if newest := l.router.Cluster(); newest.Version > current.Version {
-		return l.changeRoster(l.ctx, newest, nil)
-	}
-	return nil
 }
 
 // standings asks all the shards that serve, once they have reached a position. Those
