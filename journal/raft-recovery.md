@@ -55,7 +55,7 @@ A member that knows that it started empty says so until it has caught up, and it
 not count towards the three of five. If a majority is empty, a committed entry may have been
 on them alone, so the group waits for an operator even though everybody has answered.
 
-Two *old* disks at once cannot be told from two current ones. That is outside P4.
+A member that has not caught up vouches for nobody either, and a seat has [one voter at a time](one-voter-for-a-seat.md).
 
 ## Founding
 

@@ -120,6 +120,14 @@ func (f *FS) Remove(path string) error {
 	return f.FS.Remove(path)
 }
 
+// RemoveAll implements vfs.FS.
+func (f *FS) RemoveAll(path string) error {
+	f.mu.Lock()
+	maps.DeleteFunc(f.files, func(file string, _ *tracked) bool { return file == path || strings.HasPrefix(file, path+"/") })
+	f.mu.Unlock()
+	return f.FS.RemoveAll(path)
+}
+
 // CheckWritten returns a *Rot for the first file that has changed behind its back.
 func (f *FS) CheckWritten(ctx context.Context) error {
 	f.mu.Lock()
