@@ -8,8 +8,8 @@
 
 **Cause** Backups were compared only within a crew. Overwritten files need no mending, so the recovery noticed nothing.
 
-**Fix** A recovery begins no era until a majority of every crew is of the timeline's history (`timeline/histories.go`), and `status` names the crew and both backups. After a restore, no shard may be beyond the cut either, which finds a crew that is left from an earlier restore of the same backup.
+**Fix** A recovery begins no era until a majority of every crew is of the timeline's history (`timeline/histories.go`), and `status` names the crew and both backups. Two restores of one backup are [two histories](bug-operator-second-restore-deletes-a-later-crew.md) as well.
 
-**Test** `TestRunbookARestoreWaitsUntilEveryCrewHasTheSameBackup` in `internal/lab/sim`, with six mistakes. The reproducer says "right".
+**Test** `TestRunbookARestoreWaitsUntilEveryCrewHasTheSameBackup` in `internal/lab/sim`, with seven mistakes. The reproducer says "right".
 
 **Cost** The timeline's leader must reach a majority of every crew directly before an era begins.

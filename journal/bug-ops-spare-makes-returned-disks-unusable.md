@@ -17,4 +17,4 @@ A spare that a restored roster does not list now joins again. It used to exit as
 **Cost** A crew with disks of two histories waits for an operator where it used to choose.
 
 **What failed** At first a whole crew still set itself aside on the timeline's word. Its members did so one by one, and each refilled from the rest under the new roster, so the old data passed for restored.
-Such a crew now waits, and an empty member joins nobody whose data is of another history than its own roster.
+Such a crew now waits, and an empty member takes the roster of the data that it gets.

@@ -124,7 +124,7 @@ func (n *node) serve(ctx context.Context, founding *pb.Cluster) (err error) {
 	shards := shard.Serve(n.router, n.outage, n.Log)
 	n.host, err = replica.Open(replica.Config{
 		Node: endpoint, FS: n.FS, Dir: n.Dir, Self: n.Advertise, Founding: founding, Latest: n.router.Refresh, Contacts: n.Metas,
-		KeepLogBytes: n.KeepLogBytes, ReplaceAfter: n.ReplaceAfter, Restart: n.Restart, SharedEra: n.sharedEra, Log: n.Log,
+		KeepLogBytes: n.KeepLogBytes, ReplaceAfter: n.ReplaceAfter, Restart: n.Restart, Era: n.era, Log: n.Log,
 		Machine: func(group *replica.Group) replica.Machine {
 			if group.ID() == realm.Timeline {
 				return line.Attach(group)
@@ -257,15 +257,12 @@ func (n *node) outage() bool {
 	})
 }
 
-// sharedEra is that of replica.Config.
-func (n *node) sharedEra(ctx context.Context, id realm.Shard) (uint64, error) {
+// era is that of replica.Config.
+func (n *node) era(ctx context.Context, id realm.Shard) (era uint64, shared bool, err error) {
 	status, err := wire.TimelineStatus.Ask(ctx, n.router, realm.Timeline, &pb.Empty{})
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	standing, err := wire.Standing.Ask(ctx, n.router, id, &pb.StandingRequest{Header: &pb.Header{Shard: uint32(id)}})
-	if err != nil || standing.Position < status.Recovery.GetEra() {
-		return 0, err
-	}
-	return status.Recovery.GetEra(), nil
+	return status.Recovery.GetEra(), standing.GetPosition() >= status.Recovery.GetEra(), err
 }

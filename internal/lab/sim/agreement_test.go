@@ -25,15 +25,7 @@ func TestAMetaWithOtherRecordsIsFoundAndAnswersNoMore(t *testing.T) {
 			must(c.Connect("render").FS().WriteFile(ctx, "/frame", []byte("pixels")))
 			time.Sleep(time.Second) // The followers apply it.
 			victim, network := c.Metas[m], c.Net.Node("admin")
-			victim.Stop()
-			db, err := pebble.Open("/data/raft/state", &pebble.Options{FS: victim.Disk(), Logger: durable.Logger{Log: slog.New(slog.DiscardHandler)}})
-			must(err)
-			entries := kv.Key(replica.Prefix(realm.Root.Shard())).Bytes([]byte("re"))
-			must(db.DeleteRange(entries, entries.End(), pebble.Sync))
-			must(db.Flush())
-			must(db.Close())
-			victim.Start()
-			must(Await(ctx, c.Healthy))
+			c.loseRootsEntries(ctx, victim, must)
 			time.Sleep(20 * time.Second) // It gets its groups back.
 
 			wantNamed := func(problems []string) {
@@ -59,6 +51,38 @@ func TestAMetaWithOtherRecordsIsFoundAndAnswersNoMore(t *testing.T) {
 				err = fmt.Errorf("after the refill: %q", checked.Problems)
 			}
 			must(err)
+		})
+	}
+}
+
+// loseRootsEntries does to one replica what bad memory might.
+func (c *Cluster) loseRootsEntries(ctx context.Context, victim *Server, must func(error)) {
+	victim.Stop()
+	db, err := pebble.Open("/data/raft/state", &pebble.Options{FS: victim.Disk(), Logger: durable.Logger{Log: slog.New(slog.DiscardHandler)}})
+	must(err)
+	entries := kv.Key(replica.Prefix(realm.Root.Shard())).Bytes([]byte("re"))
+	must(db.DeleteRange(entries, entries.End(), pebble.Sync))
+	must(db.Flush())
+	must(db.Close())
+	victim.Start()
+	must(Await(ctx, c.Healthy))
+}
+
+// Nobody has compared the replicas yet.
+func TestABackupHasNoRecordsThatOnlyOneReplicaHas(t *testing.T) {
+	t.Parallel()
+	for m := range 3 {
+		directed(t, Options{Shards: 1}, func(ctx context.Context, c *Cluster, must func(error)) {
+			must(c.Connect("render").FS().WriteFile(ctx, "/frame", []byte("pixels")))
+			time.Sleep(time.Second)
+			c.loseRootsEntries(ctx, c.Metas[m], must)
+			time.Sleep(20 * time.Second)
+			vault := simdisk.New(DiskCapacity)
+			_, err := c.createBackup(ctx, vault, "/vault", 1)
+			must(err)
+			c.destroyMetas()
+			must(c.restoreBackup(ctx, vault, "/vault"))
+			must(holds(ctx, c.Connect("viewer").FS(), "/frame", "pixels"))
 		})
 	}
 }

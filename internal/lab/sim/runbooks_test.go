@@ -271,7 +271,14 @@ func TestRunbookARestoreWaitsUntilEveryCrewHasTheSameBackup(t *testing.T) {
 			err = errors.Join(err, s.awaitRestored(ctx), s.Connect("early").FS().Mkdir(ctx, "/undone", 0o755))
 			stopAll(s.Metas)
 			return errors.Join(err, s.restoreAside(ctx, s.vault, s.newer, s.first))
-		}, "the data of meta3, meta4, meta5 is from an earlier restore"},
+		}, "the data of meta3, meta4, meta5 is not yet known to be from this restore"},
+		"only the second crew, the second time": {func(ctx context.Context, s scene) error {
+			err := s.restoreAside(ctx, s.vault, s.newer, s.Metas)
+			startAll(s.Metas)
+			err = errors.Join(err, s.awaitRestored(ctx), s.Connect("early").FS().Mkdir(ctx, "/undone", 0o755))
+			stopAll(s.Metas)
+			return errors.Join(err, s.restoreAside(ctx, s.vault, s.newer, s.second))
+		}, "the data of meta3, meta4, meta5 is not yet known to be from this restore"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
@@ -316,6 +323,71 @@ func TestRevocationWaitsForTheStoresThoughNoBackupIsListed(t *testing.T) {
 				if backups.AwaitNoted(ctx, c.Net.Node("operator"), Names(c.Metas), 7) == nil {
 					t.Error("the revocation is called safe, and no store has it")
 				}
+			})
+		})
+	}
+}
+
+// The history of the first restore gains a crew, or moves a seat. Its rosters name the same backup as the second's.
+func TestRunbookTheSameBackupIsRestoredTwice(t *testing.T) {
+	t.Parallel()
+	for _, spares := range []int{1, 3} {
+		t.Run(fmt.Sprint(spares, " spares"), func(t *testing.T) {
+			directed(t, Options{Shards: 1}, func(ctx context.Context, c *Cluster, must func(error)) {
+				s, backedUp := newBackupScene(ctx, c, must)
+				known, operator := c.Metas, c.Net.Node("operator")
+				loseDisks(known)
+				must(errors.Join(c.restoreBackup(ctx, s.vault, "/vault"), c.awaitRestored(ctx), c.acceptRecovery(ctx)))
+				c.addSpares(spares)
+				must(Await(ctx, c.Healthy))
+				if spares == 1 {
+					must(admin.DrainMeta(ctx, operator, Names(c.Metas), "meta2", false))
+				}
+				_, _, err := admin.AddShard(ctx, operator, Names(c.Metas))
+				must(err)
+				want, err := s.saveShots(ctx, "/late")
+				must(err)
+				lost := copyDisks(c.Metas)
+				loseDisks(known)
+				startAll(c.Metas[3:])
+				must(errors.Join(c.restoreOn(ctx, s.vault, "/vault", known...), c.awaitRestored(ctx), s.shows(ctx, backedUp)))
+
+				stopAll(c.Metas)
+				putBack(known, lost)
+				for _, server := range c.Metas[3:] {
+					must(putBackWhatWasSetAside(server))
+				}
+				startAll(c.Metas)
+				_, err = c.awaitRecovery(ctx)
+				must(err)
+				must(s.goesOn(ctx, want))
+			})
+		})
+	}
+}
+
+// The operator has restored one meta before seeing that another still has its disk.
+func TestRunbookARecoveryIsForcedBesideARestoredMeta(t *testing.T) {
+	t.Parallel()
+	for _, at := range []string{"meta1", "meta2"} {
+		t.Run(at, func(t *testing.T) {
+			directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+				s, _ := newBackupScene(ctx, c, must)
+				want, err := s.saveShots(ctx, "/late")
+				time.Sleep(time.Second)
+				stopAll(c.Metas)
+				loseDisks(c.Metas[:2])
+				must(errors.Join(err, c.restoreOn(ctx, s.vault, "/vault", c.Metas[0])))
+				startAll(c.Metas)
+				time.Sleep(5 * time.Second)
+				if _, err := admin.ForceRecovery(ctx, c.Net.Node("operator"), "meta0", true); err == nil {
+					t.Error("the restored meta has been forced")
+				}
+				_, err = admin.ForceRecovery(ctx, c.Net.Node("operator"), at, true)
+				must(err)
+				_, err = c.awaitRecovery(ctx)
+				must(errors.Join(err, nothingIsSetAside(c.Metas[1:])))
+				must(s.goesOn(ctx, want))
 			})
 		})
 	}

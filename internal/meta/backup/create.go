@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"compress/gzip"
 	"context"
@@ -250,11 +251,12 @@ func (s *source) next(ctx context.Context) (*pb.CutPage, error) {
 		if err := s.renew(ctx); err != nil {
 			return nil, err
 		}
-		call, cancel := wire.WithSilenceLimit(ctx, callLimit)
-		page, err := wire.ReadCut.Call(call, s.router.Node, s.members[0], s.request)
-		cancel()
+		page, err := s.ask(ctx, s.members[0], s.request)
 		if err == nil {
-			s.request.Resume = page.Resume
+			err = s.confirm(ctx, page)
+		}
+		if err == nil {
+			s.request.Resume, page.Hash = page.Resume, nil
 			return page, nil
 		}
 		if time.Now().After(deadline) {
@@ -265,6 +267,28 @@ func (s *source) next(ctx context.Context) (*pb.CutPage, error) {
 		}
 		s.members = append(s.members[1:], s.members[0])
 	}
+}
+
+func (s *source) ask(ctx context.Context, member string, request *pb.CutRequest) (*pb.CutPage, error) {
+	call, cancel := wire.WithSilenceLimit(ctx, callLimit)
+	defer cancel()
+	return wire.ReadCut.Call(call, s.router.Node, member, request)
+}
+
+// confirm returns nil once a second member has the records of the first one's page. Bad memory can
+// change a replica's without failing a checksum, and nobody may have compared them yet.
+func (s *source) confirm(ctx context.Context, page *pb.CutPage) error {
+	if len(s.members) == 1 || len(page.Hash) == 0 { // A release before level 3 gives no hash.
+		return nil
+	}
+	request := &pb.CutRequest{Group: s.request.Group, Backup: s.request.Backup, Resume: s.request.Resume, Check: true, Until: page.Resume}
+	for i := 1; i < len(s.members); i++ {
+		if theirs, err := s.ask(ctx, s.members[i], request); err == nil && (len(theirs.Hash) == 0 || bytes.Equal(theirs.Hash, page.Hash)) {
+			s.members[1], s.members[i] = s.members[i], s.members[1] // So a silent member is waited for only once.
+			return nil
+		}
+	}
+	return fmt.Errorf("no other meta node confirms the records of %s; if all are up, run 'realmfs fsck'", s.members[0])
 }
 
 // renew is called between pages, so a writer whose disk hangs does not hold space for ever.

@@ -205,3 +205,23 @@ func TestRotThatAComparisonMeetsWaitsUntilTheOthersAreSound(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOutvotedMemberGivesItsArchiveToTheOnlyOneThatCanLead(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		c.archiveBytes = 1 << 30
+		c.diverge("", "", "x")
+		c.compare()
+		c.wantVerdicts("sso")
+		c.net.Isolate("A")
+		for range 4 {
+			c.fill(0, 10, replayBytes/8)
+			time.Sleep(time.Second)
+		}
+		c.crash(b)
+		c.net.Heal()
+		c.await("A to lead", func() bool { return c.try(a, 0, "after the replay", 200*time.Millisecond) == nil })
+		if c.node(a).ledgers[0].loads != 1 {
+			c.t.Error("A has taken the outvoted state")
+		}
+	})
+}

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -86,7 +87,10 @@ func (h *Host) readCut(ctx context.Context, request *pb.CutRequest) (*pb.CutPage
 		return nil, lacking
 	}
 	defer func() { c.frozen <- frozen }()
-	page, err := c.page(frozen, Prefix(g.id), request.Resume)
+	page, err := c.page(frozen, Prefix(g.id), request)
+	if err == nil {
+		page.Hash = hashRecords(g.machine.Schema(), frozen, Prefix(g.id), request.Resume, page.Resume)
+	}
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	if !g.stillHas(c.of) { // A state transfer removes keys even from a frozen state.
@@ -95,12 +99,16 @@ func (h *Host) readCut(ctx context.Context, request *pb.CutRequest) (*pb.CutPage
 	return page, err
 }
 
-func (c *cut) page(frozen *kv.State, prefix, from kv.Key) (*pb.CutPage, error) {
+func (c *cut) page(frozen *kv.State, prefix kv.Key, request *pb.CutRequest) (*pb.CutPage, error) {
+	from := kv.Key(request.Resume)
 	if len(from) == 0 {
 		from = prefix
 	}
 	if !bytes.HasPrefix(from, prefix) {
 		return nil, wire.Malformed("the key is of another group")
+	}
+	if request.Check {
+		return &pb.CutPage{Term: c.applied.term, Index: c.applied.index, Resume: request.Until}, nil
 	}
 	page := &pb.CutPage{Term: c.applied.term, Index: c.applied.index, Records: make([]byte, 0, cutPageBytes+cutPageBytes/8)}
 	for key, value := range kv.Range(frozen, from, prefix.End()) {
@@ -111,4 +119,16 @@ func (c *cut) page(frozen *kv.State, prefix, from kv.Key) (*pb.CutPage, error) {
 		page.Records = protowire.AppendBytes(protowire.AppendBytes(page.Records, key), value)
 	}
 	return page, nil
+}
+
+// hashRecords is equal at members that agree on the records from one key until another, which is empty for the end.
+func hashRecords(schema kv.Schema, frozen *kv.State, prefix kv.Key, from, until []byte) []byte {
+	hash := sha256.New()
+	for key, record := range schema.Records(frozen, prefix, bytes.TrimPrefix(from, prefix)) {
+		if len(until) > 0 && bytes.Compare(key, bytes.TrimPrefix(until, prefix)) >= 0 {
+			break
+		}
+		hash.Write(record)
+	}
+	return hash.Sum(nil)
 }

@@ -87,8 +87,8 @@ type Config struct {
 	Founding *pb.Cluster
 	// Latest asks the timeline for the roster. A crew is founded only on its word.
 	Latest func(context.Context) (*pb.Cluster, error)
-	// SharedEra returns the timeline's era if a shard is in it too, and otherwise 0.
-	SharedEra func(context.Context, realm.Shard) (uint64, error)
+	// Era returns the timeline's era, and whether a shard is in it too.
+	Era func(context.Context, realm.Shard) (era uint64, shared bool, err error)
 	// Contacts are meta nodes that may know the roster while the timeline is down.
 	Contacts []string
 	// Machine makes what a group replicates, and may call the group's OnLead. It

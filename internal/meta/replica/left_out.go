@@ -7,6 +7,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/process/durable"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // A disk that a recovery or a restore has left out is sound, and an operator may yet prefer it. So it is set
@@ -70,5 +71,5 @@ func (h *Host) goesOnWithout(p *poll, later []*pb.PollReply) bool {
 
 // areApart reports whether a recovery or a restore lies between two disks.
 func areApart(a, b *pb.MetaIdentity) bool {
-	return a.Cluster != 0 && b.GetCluster() == a.Cluster && (!sameEra(a.Era, b.Era) || a.Roster.RestoredFrom != b.Roster.GetRestoredFrom())
+	return a.Cluster != 0 && b.GetCluster() == a.Cluster && (!sameEra(a.Era, b.Era) || !roster.SameHistory(a.Roster, b.Roster))
 }

@@ -44,7 +44,7 @@ func TestARestoredCrewTakesTheRosterOfATimelineWhoseEraItIsIn(t *testing.T) {
 		c.adjust = func(_ int, config *Config) {
 			config.Founding = first
 			config.Latest = func(context.Context) (*pb.Cluster, error) { return latest, nil }
-			config.SharedEra = func(context.Context, realm.Shard) (uint64, error) { return era.Load(), nil }
+			config.Era = func(context.Context, realm.Shard) (uint64, bool, error) { return era.Load(), true, nil }
 		}
 		c.start(d)
 		h := c.node(d).Host

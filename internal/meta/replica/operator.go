@@ -87,6 +87,8 @@ func (h *Host) forceRecovery(ctx context.Context, request *pb.ForceRecoveryReque
 	switch {
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
+	case awaitsEra(p.own):
+		return nil, refusal("%s has been restored from a backup, and awaits %s", h.config.Self, h.awaited(p))
 	case h.awaited(p) == "":
 		return nil, refusal("%s is recovering by itself", h.config.Self)
 	case len(p.replies)+1 < h.majority():
@@ -133,6 +135,9 @@ func (h *Host) beginEra(p *poll) error {
 		for _, other := range p.replies {
 			number, runs = max(number, other.Identity.Era.GetNumber()), append(runs, other.Identity.OfferedBy)
 			id.FirstFormat = cmp.Or(id.FirstFormat, other.Identity.FirstFormat)
+			if id.Cluster == 0 {
+				takeHistory(id, other.Identity)
+			}
 		}
 		slices.Sort(runs)
 		id.OfferedBy = h.run
@@ -151,9 +156,7 @@ func (h *Host) standIn(forced *pb.MetaIdentity) error {
 	return h.disk.changeIdentity(func(id *pb.MetaIdentity) error {
 		if id.Cluster == 0 && forced.Cluster != 0 && slices.Contains(forced.Era.Runs, id.OfferedBy) {
 			id.Cluster, id.Roster.Id, id.Era, id.FirstFormat = forced.Cluster, forced.Cluster, forced.Era, forced.FirstFormat
-			if id.Roster.RestoredFrom != forced.Roster.RestoredFrom { // A roster says which history the data is of.
-				id.Roster = forced.Roster
-			}
+			takeHistory(id, forced)
 		}
 		return nil
 	})

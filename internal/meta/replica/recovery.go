@@ -243,6 +243,8 @@ func (h *Host) checkReply(p *poll, m member, reply *pb.PollReply) error {
 		return wire.Malformed("its answer makes no sense")
 	case !h.isLatest(seat.Tenure, reply.Run, reply.Runs):
 		return wire.Unavailable("another process has had its seat since it started")
+	case awaitsEra(other) && !p.own.Restored:
+		return wire.Unavailable("it has been restored from a backup, and this node has not")
 	case p.own.Cluster != 0 && other.Cluster != 0:
 		return h.meetEra(other.Era)
 	}
@@ -369,12 +371,10 @@ func (h *Host) join(p *poll, polls uint64) error {
 		if quiet, err := inLoop(h.life, h, func() bool { return h.polls == polls }); !quiet || id.Cluster != 0 {
 			return err
 		}
-		if p.count(func(reply *pb.PollReply) bool { return mayBeOfAnotherHistory(reply.Identity, id.Roster) }) > 0 {
-			return nil // Their data would pass for that of this member's roster.
-		}
 		// Nothing can have been forgotten before the first election.
 		id.Cluster, id.Roster.Id, id.Blank = cluster, cluster, !p.pristine()
 		for _, reply := range p.replies {
+			takeHistory(id, reply.Identity)
 			id.FirstFormat = cmp.Or(id.FirstFormat, reply.Identity.FirstFormat)
 			if era := reply.Identity.Era; era.GetNumber() > id.Era.GetNumber() {
 				id.Era = era
@@ -458,8 +458,8 @@ func (h *Host) answerPoll(ctx context.Context, request *pb.PollRequest) (*pb.Pol
 		return &pb.PollReply{Identity: h.identity()}, nil // The asker will see why.
 	}
 	// An empty node cannot tell a stranger, and finds its cluster by asking.
-	if theirs := asker.GetRoster(); h.Roster().Id != 0 {
-		if err := h.Learn(ctx, theirs); err != nil {
+	if h.Roster().Id != 0 {
+		if err := h.learnFromFellow(ctx, asker); err != nil {
 			return nil, err
 		}
 	}

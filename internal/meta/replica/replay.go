@@ -23,17 +23,17 @@ const replayBytes = 256 << 10
 
 // replay returns nil once the follower is within reach of the log. It fails with
 // archive.ErrMissing if the follower needs the whole state.
-func (g *Group) replay(r *reign, to member) error {
+func (g *Group) replay(ctx context.Context, r *reign, to member) error {
 	h := g.host
 	if h.config.archiveBytes == 0 {
 		return archive.ErrMissing
 	}
-	committed, err := g.sendRun(r, to, archive.Run{}) // This only asks how far it is.
+	committed, err := g.sendRun(ctx, r, to, archive.Run{}) // This only asks how far it is.
 	if err != nil {
 		return err
 	}
 	for first := committed; ; {
-		base, err := inLoop(r.ctx, h, func() uint64 { return g.log.base })
+		base, err := inLoop(ctx, h, func() uint64 { return g.log.base })
 		if err != nil {
 			return err
 		}
@@ -47,7 +47,7 @@ func (g *Group) replay(r *reign, to member) error {
 		if err != nil {
 			return err
 		}
-		if committed, err = g.sendRun(r, to, run); err != nil {
+		if committed, err = g.sendRun(ctx, r, to, run); err != nil {
 			return err
 		}
 		if committed <= run.After {
@@ -57,7 +57,7 @@ func (g *Group) replay(r *reign, to member) error {
 }
 
 // sendRun returns the follower's commit index afterwards.
-func (g *Group) sendRun(r *reign, to member, run archive.Run) (committed uint64, err error) {
+func (g *Group) sendRun(ctx context.Context, r *reign, to member, run archive.Run) (committed uint64, err error) {
 	h := g.host
 	m := &pb.RaftMessage{
 		Group: uint32(g.id), Type: int32(raftpb.MsgApp), Term: r.term,
@@ -67,7 +67,7 @@ func (g *Group) sendRun(r *reign, to member, run archive.Run) (committed uint64,
 		m.Entries = append(m.Entries, &pb.RaftMessage_Entry{Term: e.Term, Command: e.Command})
 	}
 	id := h.identity()
-	reply, err := deliver(r.ctx, h, sendReplay, h.address(to), &pb.ReplayRequest{Cluster: id.Cluster, Era: id.Era, Tenure: id.Tenure, Append: m})
+	reply, err := deliver(ctx, h, sendReplay, h.address(to), &pb.ReplayRequest{Cluster: id.Cluster, Era: id.Era, Tenure: id.Tenure, Append: m})
 	if reply.GetEmpty() {
 		return 0, fmt.Errorf("%w: the member is empty", archive.ErrMissing) // The state is the shorter way.
 	}

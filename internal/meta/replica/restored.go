@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -52,10 +54,47 @@ func (h *Host) beginRestoredEra(p *poll) error {
 	return h.beginEra(offers)
 }
 
-// mayBeOfAnotherHistory reports whether a member must ignore a roster with a higher version than its own.
-// One from the other side of a restore may have other seats and shards, and anybody may have kept one.
+// mayBeOfAnotherHistory reports whether a member must ignore a roster with a higher version than its own. One from
+// the other side of a restore may have other seats and shards, and anybody may have kept one. A restored member does
+// not know its own history before its timeline has named that, since the same backup may have been restored before.
 func mayBeOfAnotherHistory(id *pb.MetaIdentity, news *pb.Cluster) bool {
-	return awaitsEra(id) || id.Cluster != 0 && news.RestoredFrom != id.Roster.RestoredFrom
+	return id.Restored || id.Cluster != 0 && !roster.SameHistory(news, id.Roster)
+}
+
+// enterHistory gives a restored member its first roster from the timeline.
+func (h *Host) enterHistory(ctx context.Context, news *pb.Cluster) error {
+	if err := roster.Level(news).Check(); err != nil {
+		h.stop(err)
+		return err
+	}
+	if err := h.disk.changeIdentity(func(id *pb.MetaIdentity) error {
+		if id.Restored && roster.Supersedes(news, id.Roster) {
+			id.Roster, id.Restored = news, false
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	return h.Learn(ctx, news)
+}
+
+// learnFromFellow is Learn for the roster of one who polls. One of the same era has the same history.
+func (h *Host) learnFromFellow(ctx context.Context, asker *pb.MetaIdentity) error {
+	if id := h.identity(); id.Restored && id.Era != nil && !asker.GetRestored() && sameEra(asker.GetEra(), id.Era) {
+		return h.enterHistory(ctx, asker.Roster)
+	}
+	return h.Learn(ctx, asker.GetRoster())
+}
+
+// takeHistory is for an empty member that is about to get another's data. A roster says which history the data is of.
+func takeHistory(id, other *pb.MetaIdentity) {
+	if other.Cluster == 0 {
+		return
+	}
+	if !roster.SameHistory(id.Roster, other.Roster) {
+		id.Roster = proto.CloneOf(other.Roster)
+	}
+	id.Restored = other.Restored
 }
 
 // watchHistories asks the timeline what to make of such rosters. Only one that runs can tell which history goes on.
@@ -78,22 +117,25 @@ func (h *Host) compareHistories() {
 	case !id.Restored && roster.Tenure(latest, id.Address) != id.Tenure:
 		// One that has its seat in both is left out by its crew's era, or its whole crew awaits an operator (timeline/histories.go).
 		_ = h.disk.leaveOut(leftOutOfRestore) // That stops the host.
-	case id.Restored && h.isInTimelinesEra(ctx, id):
-		h.log.Warn("this crew was restored from another backup than the timeline's, and an earlier release has let it serve: "+
-			"its files may be older than the rest", "backup", id.Roster.RestoredFrom)
-		if h.disk.changeIdentity(func(id *pb.MetaIdentity) error { id.Roster, id.Restored = latest, false; return nil }) == nil {
-			_ = h.Learn(ctx, latest) // A failure stops the host.
+	case id.Restored && h.belongsWith(ctx, id, latest):
+		if latest.RestoredFrom != id.Roster.RestoredFrom {
+			h.log.Warn("this crew was restored without the timeline's, and an earlier release has let it serve: "+
+				"its files may be older than the rest", "backup", id.Roster.RestoredFrom)
 		}
+		_ = h.enterHistory(ctx, latest) // A failure stops the host.
 	}
 }
 
-// isInTimelinesEra reports whether a recovery has made this restored crew a part of the timeline's history. None
-// does so any more unless both come from one backup, but those of the releases before level 3 did.
-func (h *Host) isInTimelinesEra(ctx context.Context, id *pb.MetaIdentity) bool {
-	groups := h.crew.Load().Groups
+// belongsWith reports whether a restored crew is of the history of the timeline that has a roster: if that has just been restored from
+// the same backup, or if the crew is in its era already. Otherwise it keeps its own roster, by which the timeline knows to wait.
+func (h *Host) belongsWith(ctx context.Context, id *pb.MetaIdentity, latest *pb.Cluster) bool {
+	groups, backup := h.crew.Load().Groups, id.Roster.RestoredFrom
 	if len(groups) == 0 || slices.Contains(groups, uint32(realm.Timeline)) {
-		return false
+		return latest.RestoredFrom == backup
 	}
-	era, err := h.config.SharedEra(ctx, realm.Shard(groups[0]))
-	return err == nil && era > id.Roster.RestoredFrom
+	era, shared, err := h.config.Era(ctx, realm.Shard(groups[0]))
+	if era < backup { // A backup's number is a position.
+		return err == nil && latest.RestoredFrom == backup
+	}
+	return err == nil && shared
 }

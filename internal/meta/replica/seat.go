@@ -44,7 +44,7 @@ func (h *Host) Learn(ctx context.Context, news *pb.Cluster) error {
 			if mayBeOfAnotherHistory(id, news) {
 				ring(h.otherHistory)
 			} else if roster.Supersedes(news, id.Roster) {
-				id.Roster, id.Restored = news, false
+				id.Roster = news
 			}
 			return nil
 		}); err != nil {

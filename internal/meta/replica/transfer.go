@@ -38,7 +38,7 @@ const (
 
 func (g *Group) startTransfer(to member) {
 	h, r := g.host, g.reign
-	if r == nil || r.transfers&to.bit() != 0 || g.outvoted() {
+	if r == nil || r.transfers&to.bit() != 0 {
 		return
 	}
 	r.transfers |= to.bit()
@@ -62,8 +62,12 @@ func (g *Group) startTransfer(to member) {
 
 func (g *Group) bringUpToDate(r *reign, to member) error {
 	h := g.host
-	err := g.replay(r, to)
-	if !errors.Is(err, archive.ErrMissing) {
+	ctx := r.ctx
+	if g.outvoted() { // That has ended its work as a leader. But its log is sound, and its heir may need it.
+		ctx = h.life
+	}
+	err := g.replay(ctx, r, to)
+	if !errors.Is(err, archive.ErrMissing) || g.outvoted() {
 		return err
 	}
 	h.log.Info("sending the whole state", "group", g.id, "to", h.address(to), "reason", err)

@@ -10,15 +10,13 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
-// A restore begins another history, whose rosters name the backup. An operator may go back and forth between
+// A restore begins another history, which its rosters name. An operator may go back and forth between
 // histories until one is accepted, so the meta nodes may have rosters and data of several. The timeline's disks
 // decide. A recovery begins no era before every crew is of their history, since it would mend the difference away.
 
@@ -29,7 +27,7 @@ type rosters map[string]*pb.Cluster
 func (r rosters) mostAreOf(crew *pb.Crew, history *pb.Cluster) bool {
 	count := 0
 	for _, seat := range crew.GetSeats() {
-		if theirs := r[seat.Address]; theirs != nil && theirs.RestoredFrom == history.RestoredFrom {
+		if theirs := r[seat.Address]; theirs != nil && roster.SameHistory(theirs, history) {
 			count++
 		}
 	}
@@ -61,9 +59,9 @@ func (l *leader) agreeOnHistory() error {
 	stored := l.askRosters(current)
 	own, other := current, current
 	for _, theirs := range append(slices.Collect(maps.Values(stored)), l.router.Cluster()) {
-		if theirs.RestoredFrom == current.RestoredFrom && roster.Supersedes(theirs, own) {
+		if roster.SameHistory(theirs, current) && roster.Supersedes(theirs, own) {
 			own = theirs
-		} else if theirs.RestoredFrom != current.RestoredFrom && roster.Supersedes(theirs, other) {
+		} else if !roster.SameHistory(theirs, current) && roster.Supersedes(theirs, other) {
 			other = theirs
 		}
 	}
@@ -83,8 +81,8 @@ func (l *leader) agreeOnHistory() error {
 			continue
 		}
 		for _, address := range roster.Addresses(crew) {
-			if theirs := stored[address]; theirs != nil && theirs.RestoredFrom != current.RestoredFrom {
-				return errMixed(crew, origin(theirs), current)
+			if theirs := stored[address]; theirs != nil && !roster.SameHistory(theirs, current) {
+				return errMixed(crew, theirs, current)
 			}
 		}
 		return fmt.Errorf("an answer from shard %d", shard+1)
@@ -94,19 +92,6 @@ func (l *leader) agreeOnHistory() error {
 
 var errRosterChanged = errors.New("the meta nodes' answers to a new roster")
 
-// checkCut is for a timeline that has just been restored. A crew that an earlier
-// restore of the same backup has filled has the right rosters, but has gone on since.
-func (l *leader) checkCut(standings []*pb.ShardStanding) (err error) {
-	l.group.View(func(pebble.Reader) {
-		m := l.machine
-		ahead := slices.IndexFunc(standings, func(shard *pb.ShardStanding) bool { return shard.Position > m.totals.Position })
-		if m.restoredBackup() != 0 && ahead >= 0 {
-			err = errMixed(roster.CrewOf(m.roster, realm.Shard(ahead+1)), "from an earlier restore", m.roster)
-		}
-	})
-	return err
-}
-
 func origin(history *pb.Cluster) string {
 	if history.RestoredFrom == 0 {
 		return "from no backup"
@@ -114,8 +99,12 @@ func origin(history *pb.Cluster) string {
 	return fmt.Sprint("from backup ", history.RestoredFrom)
 }
 
-func errMixed(crew *pb.Crew, theirs string, current *pb.Cluster) error {
+func errMixed(crew *pb.Crew, theirs, current *pb.Cluster) error {
+	from := origin(theirs)
+	if theirs.RestoredFrom == current.RestoredFrom {
+		from = "not yet known to be from this restore"
+	}
 	return fmt.Errorf("an operator: the data of %s is %s, but the timeline's is %s. Stop every meta node, and either restore "+
 		"the same backup on all, with --set-aside where data is left, or give each its former directory",
-		strings.Join(roster.Addresses(crew), ", "), theirs, origin(current))
+		strings.Join(roster.Addresses(crew), ", "), from, origin(current))
 }

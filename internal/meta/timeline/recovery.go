@@ -300,9 +300,6 @@ func (l *leader) advanceRecovery() error {
 	case err != nil || stage == pb.Recovery_OVER:
 		return err
 	case stage == pb.Recovery_HALTED:
-		if err := l.checkCut(standings); err != nil {
-			return err
-		}
 		return l.beginEra(standings)
 	case restores > 0:
 		l.driveRestores()

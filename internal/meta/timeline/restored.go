@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,7 +22,7 @@ func (l *leader) adoptRestoredRoster() error {
 	if stored.RestoredFrom == current.GetRestoredFrom() {
 		return nil
 	}
-	return l.changeRoster(l.ctx, roster.Outranking(stored, time.Now()), nil)
+	return l.changeRoster(l.ctx, roster.Outranking(stored, time.Now(), rand.Uint64()|1), nil)
 }
 
 // restoredBackup returns the backup that this state has just been restored from, or 0. The

@@ -303,10 +303,13 @@ func (*BackupRequest_Abandon) isBackupRequest_What() {}
 
 // CutRequest asks any member of a group for a page of its state in a backup.
 type CutRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Backup        uint64                 `protobuf:"varint,2,opt,name=backup,proto3" json:"backup,omitempty"`
-	Resume        []byte                 `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"` // From the page before.
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Group  uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Backup uint64                 `protobuf:"varint,2,opt,name=backup,proto3" json:"backup,omitempty"`
+	Resume []byte                 `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"` // From the page before.
+	// Asks for no records, but only for the hash of those that another member's page had.
+	Check         bool   `protobuf:"varint,470,opt,name=check,proto3" json:"check,omitempty"`
+	Until         []byte `protobuf:"bytes,471,opt,name=until,proto3" json:"until,omitempty"` // That page's resume.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,12 +365,27 @@ func (x *CutRequest) GetResume() []byte {
 	return nil
 }
 
+func (x *CutRequest) GetCheck() bool {
+	if x != nil {
+		return x.Check
+	}
+	return false
+}
+
+func (x *CutRequest) GetUntil() []byte {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
 type CutPage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`    // In the group's Raft log, of the last command that the state has applied.
 	Records       []byte                 `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"` // Keys and values in turn, each after its length as a varint.
 	Resume        []byte                 `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"`   // The key at which the next page starts. Empty at the end.
 	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`      // Of that command.
+	Hash          []byte                 `protobuf:"bytes,470,opt,name=hash,proto3" json:"hash,omitempty"`     // Of the decoded records. A backup's files lack it, and so does the answer of a release before level 3.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +446,13 @@ func (x *CutPage) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *CutPage) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
 }
 
 // BackupManifest describes the files of a backup.
@@ -775,17 +800,20 @@ const file_backup_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12 \n" +
 	"\vdestination\x18\x03 \x01(\tR\vdestinationB\x06\n" +
-	"\x04what\"R\n" +
+	"\x04what\"\x80\x01\n" +
 	"\n" +
 	"CutRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x04R\x06backup\x12\x16\n" +
-	"\x06resume\x18\x03 \x01(\fR\x06resume\"e\n" +
+	"\x06resume\x18\x03 \x01(\fR\x06resume\x12\x15\n" +
+	"\x05check\x18\xd6\x03 \x01(\bR\x05check\x12\x15\n" +
+	"\x05until\x18\xd7\x03 \x01(\fR\x05until\"z\n" +
 	"\aCutPage\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x16\n" +
 	"\x06resume\x18\x03 \x01(\fR\x06resume\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\xe5\x01\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x13\n" +
+	"\x04hash\x18\xd6\x03 \x01(\fR\x04hash\"\xe5\x01\n" +
 	"\x0eBackupManifest\x12'\n" +
 	"\x06backup\x18\x01 \x01(\v2\x0f.realmfs.BackupR\x06backup\x12(\n" +
 	"\x06roster\x18\x02 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x16\n" +

@@ -1892,12 +1892,14 @@ type Cluster struct {
 	Crews    []*Crew                `protobuf:"bytes,5,rep,name=crews,proto3" json:"crews,omitempty"`
 	Draining []string               `protobuf:"bytes,6,rep,name=draining,proto3" json:"draining,omitempty"` // To give up their seats, and take no others.
 	// The shards that get new directories: all but one that is being added.
-	Open          uint32   `protobuf:"varint,7,opt,name=open,proto3" json:"open,omitempty"`
-	Tenures       uint64   `protobuf:"varint,8,opt,name=tenures,proto3" json:"tenures,omitempty"`                                 // The last one given out.
-	Revoked       []uint64 `protobuf:"fixed64,60,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`                        // The serial numbers of credentials, sorted.
-	Removed       []string `protobuf:"bytes,120,rep,name=removed,proto3" json:"removed,omitempty"`                                // Meta nodes that have left, oldest first. Mounts may still be given their addresses.
-	RestoredFrom  uint64   `protobuf:"varint,380,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"` // The number of the last backup that was restored, or 0.
-	Levels        *Levels  `protobuf:"bytes,270,opt,name=levels,proto3" json:"levels,omitempty"`
+	Open         uint32   `protobuf:"varint,7,opt,name=open,proto3" json:"open,omitempty"`
+	Tenures      uint64   `protobuf:"varint,8,opt,name=tenures,proto3" json:"tenures,omitempty"`                                 // The last one given out.
+	Revoked      []uint64 `protobuf:"fixed64,60,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`                        // The serial numbers of credentials, sorted.
+	Removed      []string `protobuf:"bytes,120,rep,name=removed,proto3" json:"removed,omitempty"`                                // Meta nodes that have left, oldest first. Mounts may still be given their addresses.
+	RestoredFrom uint64   `protobuf:"varint,380,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"` // The number of the last backup that was restored, or 0.
+	// Tells restores of one backup apart. The restored timeline draws it for its first roster, from level 3 on.
+	RestoreId     uint64  `protobuf:"fixed64,470,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	Levels        *Levels `protobuf:"bytes,270,opt,name=levels,proto3" json:"levels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2005,6 +2007,13 @@ func (x *Cluster) GetRemoved() []string {
 func (x *Cluster) GetRestoredFrom() uint64 {
 	if x != nil {
 		return x.RestoredFrom
+	}
+	return 0
+}
+
+func (x *Cluster) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
 	}
 	return 0
 }
@@ -3085,7 +3094,7 @@ const file_types_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12&\n" +
 	"\x06stores\x18\x02 \x03(\v2\x0e.realmfs.StoreR\x06stores\x12&\n" +
 	"\x06groups\x18\x03 \x03(\v2\x0e.realmfs.GroupR\x06groups\x12(\n" +
-	"\x06coding\x18\x86\x03 \x01(\v2\x0f.realmfs.CodingR\x06coding\"\xd4\x02\n" +
+	"\x06coding\x18\x86\x03 \x01(\v2\x0f.realmfs.CodingR\x06coding\"\xf4\x02\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05metas\x18\x02 \x03(\tR\x05metas\x12\x16\n" +
@@ -3097,7 +3106,9 @@ const file_types_proto_rawDesc = "" +
 	"\atenures\x18\b \x01(\x04R\atenures\x12\x18\n" +
 	"\arevoked\x18< \x03(\x06R\arevoked\x12\x18\n" +
 	"\aremoved\x18x \x03(\tR\aremoved\x12$\n" +
-	"\rrestored_from\x18\xfc\x02 \x01(\x04R\frestoredFrom\x12(\n" +
+	"\rrestored_from\x18\xfc\x02 \x01(\x04R\frestoredFrom\x12\x1e\n" +
+	"\n" +
+	"restore_id\x18\xd6\x03 \x01(\x06R\trestoreId\x12(\n" +
 	"\x06levels\x18\x8e\x02 \x01(\v2\x0f.realmfs.LevelsR\x06levels\"\xc1\x02\n" +
 	"\bRecovery\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12-\n" +
