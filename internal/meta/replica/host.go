@@ -15,6 +15,7 @@
 //   - No member trusts the disk that it starts on (R15): see recovery.go. Nobody
 //     counts what an earlier run of a member promised: see link.go.
 //   - A node that has lost its seat has no vote, even before it hears of that: see seat.go.
+//     Nor has a process whose address another has had meanwhile: see runs.go.
 //   - A seat's data outlasts its occupant, and a drain passes it on whole: see drain_target.go.
 //   - Corruption is not mistaken for a torn write (stamp.go), and a scrub looks for it (repair.go).
 //   - A member whose disk hangs hands over its leadership, and an unreadable block counts as corruption: see disk_watchdog.go.
@@ -86,6 +87,8 @@ type Config struct {
 	Founding *pb.Cluster
 	// Latest asks the timeline for the roster. A crew is founded only on its word.
 	Latest func(context.Context) (*pb.Cluster, error)
+	// Era returns the timeline's era, and whether a shard is in it too.
+	Era func(context.Context, realm.Shard) (era uint64, shared bool, err error)
 	// Contacts are meta nodes that may know the roster while the timeline is down.
 	Contacts []string
 	// Machine makes what a group replicates, and may call the group's OnLead. It
@@ -130,6 +133,9 @@ type Host struct {
 	byID     atomic.Pointer[map[realm.Shard]*Group]
 	reformed atomic.Uint64 // The roster's version.
 
+	runs   atomic.Pointer[seatRuns] // Only the loop replaces them.
+	proven atomic.Bool              // See checkProven.
+
 	life      context.Context // Ends when the host stops, with the reason.
 	stop      context.CancelCauseFunc
 	announced sync.Once
@@ -148,6 +154,8 @@ type Host struct {
 	ahead      atomic.Pointer[pb.Seat] // What this spare is to copy.
 	copied     atomic.Uint64           // The tenure that it has copied.
 	stranded   atomic.Bool
+
+	otherHistory chan struct{} // Says that somebody has a roster from the other side of a restore.
 
 	scrubTurn chan struct{} // Holds a token while nobody scrubs.
 	rot       atomic.Pointer[scrub.Rot]
@@ -232,8 +240,9 @@ func open(config Config, w *watchdog) (*Host, error) {
 		scrubTurn: make(chan struct{}, 1),
 		rotten:    make(chan struct{}),
 
-		newEra:     make(chan struct{}, 1),
-		succession: make(chan struct{}, 1),
+		newEra:       make(chan struct{}, 1),
+		otherHistory: make(chan struct{}, 1),
+		succession:   make(chan struct{}, 1),
 	}
 	h.scrubTurn <- struct{}{}
 	h.life, h.stop = context.WithCancelCause(context.Background())
@@ -271,6 +280,7 @@ func (h *Host) loadGroups() (err error) {
 	if err := h.takeRoster(h.identity()); err != nil {
 		return err
 	}
+	h.claimSeat(h.identity().Runs)
 	return h.checkShape()
 }
 
@@ -289,6 +299,7 @@ func (h *Host) Run(ctx context.Context) error {
 	if h.seats > 0 {
 		h.workers.Go(h.recoverGroups)
 		h.workers.Go(h.watchEras)
+		h.workers.Go(h.watchHistories)
 		h.workers.Go(h.keepComparing)
 	}
 	for _, g := range h.groups {
