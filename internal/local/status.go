@@ -65,7 +65,8 @@ func (c *Cluster) explain(report *admin.Report) {
 func (c *Cluster) Trouble(node Node) string {
 	switch pid, paused := c.Process(node); {
 	case pid == 0 && node.Kind == Store && c.wasRemoved(node):
-		return fmt.Sprintf("%s has been removed from the cluster: if you empty %s, 'realmfs up' starts it as a new store", node, c.DataDir(node))
+		return fmt.Sprintf("%s has been removed from the cluster: if you empty %s, 'realmfs up' starts it as a new store; "+
+			"but keep that while data is lost, or a recovery has not been accepted", node, c.DataDir(node))
 	case pid == 0:
 		return fmt.Sprintf("%s is not running: 'realmfs up --dir %s --detach' starts it", node, c.Dir)
 	case paused:
