@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/replica"
 	"github.com/realmfs/realmfs/internal/meta/saved"
@@ -19,10 +20,12 @@ func (u *update) seed(page *pb.Seed) {
 		return
 	case len(page.From.Key) == 0:
 		kv.DeleteUnder(u.state, replica.Prefix(u.id))
+		if level.Level(page.Level) >= level.Three {
+			u.reload()
+		}
 	case page.From.Position != at.GetPosition() || !bytes.Equal(page.From.Key, at.GetKey()):
 		return
 	}
-	// Memory is left alone until the end, so that beginning again has nothing to undo.
 	u.Now = realm.Position(page.To.Position)
 	u.raise(page.Level)
 	for _, move := range page.Dirs {
@@ -45,7 +48,16 @@ func (u *update) seed(page *pb.Seed) {
 		u.totals.Joined = page.To.Position
 		u.totals.Era, u.totals.Serial = page.Era, page.Era
 		u.totals.Lost, u.totals.Intact = false, nil // It had nothing to lose.
-		kv.Put(u.state, u.keys.totals, u.totals)
-		u.load(u.state)
+		u.reload()
 	}
+}
+
+// reload makes all memory agree with keys that have been changed past it, as a restart
+// would. Otherwise a replica that has restarted would apply the next command differently.
+func (u *update) reload() {
+	kv.Put(u.state, u.keys.totals, u.totals)
+	u.load(u.state)
+	u.Writer = u.records.Write(u.state, u.Now)
+	u.followLevel()
+	u.summer, u.Watch = u.sums.Write(u.state, &u.Reader), u.inodeChanged
 }
