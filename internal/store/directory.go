@@ -138,7 +138,7 @@ func (d *directory) readStamp() error {
 	}
 	if d.stamp.Format != engine.Format {
 		return fmt.Errorf("%s has format %d, and this version of realmfs knows only format %d: "+
-			"run the release that wrote it, or empty the directory and let repair fill it",
+			"run the release that wrote it, since it may have the last copy of some data",
 			d.path, d.stamp.Format, engine.Format)
 	}
 	return nil

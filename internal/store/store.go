@@ -233,7 +233,7 @@ func discover(ctx context.Context, node *wire.Node, config Config, dir *director
 	router, err := wire.Discover(ctx, node, config.Metas)
 	if own.Cluster != 0 && wire.Is(err, pb.Failure_WRONG_CLUSTER) && ctx.Err() == nil {
 		return nil, fmt.Errorf("%s belongs to another cluster (%016x) than its metas: give that cluster's metas, "+
-			"or if these are they, put their directories back; only to join a new cluster, give the store an empty directory (%w)",
+			"or if these are they, put their directories back; only to join a new cluster, give the store another, empty directory (%w)",
 			config.Dir, own.Cluster, err)
 	}
 	return router, err

@@ -38,7 +38,7 @@ func (u update) join(request *pb.JoinRequest) any {
 	}
 	old := u.cluster.Store(id)
 	if old.GetRemoved() {
-		return errRemoved(id)
+		return errRemoved(id, u.totals.Recovery)
 	}
 	if key := joinKeys.Uint(uint64(id)); old == nil || kv.GetUint(u.state, key) != request.Nonce {
 		kv.PutUint(u.state, key, request.Nonce)
@@ -95,6 +95,10 @@ func (l *leader) join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinRep
 		l.log.Warn("a disk has the id of a store that runs at another address, and joins under another", "store", request.Id, "address", request.Address)
 		request.Id = 0
 	}
+	if l.inheritedRemovedID(request) {
+		l.log.Warn("a disk has got a removed store's id in a history that was undone, and joins under another", "store", request.Id, "address", request.Address)
+		request.Id = 0
+	}
 	reply, err := propose[pb.JoinReply](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Join{Join: request}})
 	if err != nil {
 		return nil, err
@@ -118,6 +122,18 @@ func (l *leader) runsElsewhere(ctx context.Context, request *pb.JoinRequest) boo
 	defer cancel()
 	status, _ := wire.StoreStatus.Call(call, l.router.Node, known.Address, &pb.Empty{})
 	return status.GetId() == request.Id
+}
+
+// inheritedRemovedID tells the disk that was removed from one that only has its id. An id means nothing outside the
+// history that gave it: while an older backup is served, a disk gets the id of its predecessor at the same address.
+// The removed disk has last heard from a leader whose reign this log knows.
+func (l *leader) inheritedRemovedID(request *pb.JoinRequest) (inherited bool) {
+	l.group.View(func(state pebble.Reader) {
+		m, seen := l.machine, request.Seen
+		knownReign := seen.GetEra() == request.Era && seen.GetReign() != 0 && kv.GetUint(state, reignKeys.Uint(seen.Reign)) != 0
+		inherited = m.cluster.Store(request.Id).GetRemoved() && request.Era != m.era() && !knownReign
+	})
+	return inherited
 }
 
 // callBack tries more than once, since a connection may be left from the store's last run.
@@ -268,7 +284,11 @@ func (l *leader) replan(ctx context.Context, base *placement.Map, change *pb.Map
 	return nil
 }
 
-func errRemoved(id uint32) error {
-	return wire.Denied(syscall.EIDRM,
-		"store %d has been removed from the cluster, which needs nothing that it holds: empty its data directory, and it will join as a new store", id)
+func errRemoved(id uint32, recovery *pb.Recovery) error {
+	if recovery.GetPending() {
+		return wire.Denied(syscall.EIDRM, "store %d has been removed from the cluster: keep its data until the recovery is accepted, "+
+			"since another backup, or a better disk of a meta, may need it", id)
+	}
+	return wire.Denied(syscall.EIDRM, "store %d has been removed from the cluster: if 'realmfs fsck' lists no file as lost or given up, "+
+		"empty its data directory, and it will join as a new store", id)
 }
