@@ -4686,10 +4686,15 @@ func (x *StripeTotals) GetBackupBytes() int64 {
 
 // CodingStatus is how far a shard has got with coding.
 type CodingStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Totals        *StripeTotals          `protobuf:"bytes,1,opt,name=totals,proto3" json:"totals,omitempty"`
-	Backlog       uint64                 `protobuf:"varint,2,opt,name=backlog,proto3" json:"backlog,omitempty"`                            // Bytes that are to be coded, or coded again. At least 1 while that is unknown.
-	SharedBytes   uint64                 `protobuf:"varint,3,opt,name=shared_bytes,json=sharedBytes,proto3" json:"shared_bytes,omitempty"` // Of cold versions that take less room as copies, one copy counted.
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Totals      *StripeTotals          `protobuf:"bytes,1,opt,name=totals,proto3" json:"totals,omitempty"`
+	Backlog     uint64                 `protobuf:"varint,2,opt,name=backlog,proto3" json:"backlog,omitempty"`                            // Bytes that are to be coded, or coded again. At least 1 while that is unknown.
+	SharedBytes uint64                 `protobuf:"varint,3,opt,name=shared_bytes,json=sharedBytes,proto3" json:"shared_bytes,omitempty"` // Of cold versions that take less room as copies, one copy counted.
+	// Bytes that can still be read, in stripes of which a piece has been given up. At least 1 while that is unknown.
+	ExposedBytes uint64 `protobuf:"varint,4,opt,name=exposed_bytes,json=exposedBytes,proto3" json:"exposed_bytes,omitempty"`
+	// The sets that may have stripes from which anything can be read. It is known only once a pass has looked.
+	Sets          []uint32 `protobuf:"varint,5,rep,packed,name=sets,proto3" json:"sets,omitempty"`
+	SetsKnown     bool     `protobuf:"varint,6,opt,name=sets_known,json=setsKnown,proto3" json:"sets_known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4743,6 +4748,27 @@ func (x *CodingStatus) GetSharedBytes() uint64 {
 		return x.SharedBytes
 	}
 	return 0
+}
+
+func (x *CodingStatus) GetExposedBytes() uint64 {
+	if x != nil {
+		return x.ExposedBytes
+	}
+	return 0
+}
+
+func (x *CodingStatus) GetSets() []uint32 {
+	if x != nil {
+		return x.Sets
+	}
+	return nil
+}
+
+func (x *CodingStatus) GetSetsKnown() bool {
+	if x != nil {
+		return x.SetsKnown
+	}
+	return false
 }
 
 type GlanceReply_File struct {
@@ -5626,11 +5652,15 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"dead_bytes\x18\x04 \x01(\x03R\tdeadBytes\x12!\n" +
 	"\fparity_bytes\x18\x05 \x01(\x03R\vparityBytes\x12!\n" +
-	"\fbackup_bytes\x18\x06 \x01(\x03R\vbackupBytes\"z\n" +
+	"\fbackup_bytes\x18\x06 \x01(\x03R\vbackupBytes\"\xd2\x01\n" +
 	"\fCodingStatus\x12-\n" +
 	"\x06totals\x18\x01 \x01(\v2\x15.realmfs.StripeTotalsR\x06totals\x12\x18\n" +
 	"\abacklog\x18\x02 \x01(\x04R\abacklog\x12!\n" +
-	"\fshared_bytes\x18\x03 \x01(\x04R\vsharedBytesB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\fshared_bytes\x18\x03 \x01(\x04R\vsharedBytes\x12#\n" +
+	"\rexposed_bytes\x18\x04 \x01(\x04R\fexposedBytes\x12\x12\n" +
+	"\x04sets\x18\x05 \x03(\rR\x04sets\x12\x1d\n" +
+	"\n" +
+	"sets_known\x18\x06 \x01(\bR\tsetsKnownB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_shard_proto_rawDescOnce sync.Once

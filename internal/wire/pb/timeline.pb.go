@@ -2076,6 +2076,7 @@ type ArrangeStoresRequest struct {
 	MapPosition uint64 `protobuf:"varint,3,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
 	// The caller has found that these groups hold nothing, so their stores may be drained though all are down.
 	EmptyGroups            []uint32 `protobuf:"varint,150,rep,packed,name=empty_groups,json=emptyGroups,proto3" json:"empty_groups,omitempty"`
+	GivenUp                bool     `protobuf:"varint,151,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`                                              // The caller has found that some data has been given up. Its stripes move to no other code.
 	MaintenanceNanoseconds int64    `protobuf:"varint,200,opt,name=maintenance_nanoseconds,json=maintenanceNanoseconds,proto3" json:"maintenance_nanoseconds,omitempty"` // How long the maintenance lasts that is to begin.
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
@@ -2137,6 +2138,13 @@ func (x *ArrangeStoresRequest) GetEmptyGroups() []uint32 {
 		return x.EmptyGroups
 	}
 	return nil
+}
+
+func (x *ArrangeStoresRequest) GetGivenUp() bool {
+	if x != nil {
+		return x.GivenUp
+	}
+	return false
 }
 
 func (x *ArrangeStoresRequest) GetMaintenanceNanoseconds() int64 {
@@ -2628,12 +2636,13 @@ const file_timeline_proto_rawDesc = "" +
 	"\x05drain\x18\x02 \x01(\tH\x00R\x05drain\x12\x18\n" +
 	"\x06forget\x18\x03 \x01(\tH\x00R\x06forget\x12\x18\n" +
 	"\x06revoke\x18< \x01(\x06H\x00R\x06revokeB\x06\n" +
-	"\x04what\"\xc1\x02\n" +
+	"\x04what\"\xdd\x02\n" +
 	"\x14ArrangeStoresRequest\x126\n" +
 	"\x04what\x18\x01 \x01(\x0e2\".realmfs.ArrangeStoresRequest.WhatR\x04what\x12\x16\n" +
 	"\x06stores\x18\x02 \x03(\rR\x06stores\x12!\n" +
 	"\fmap_position\x18\x03 \x01(\x04R\vmapPosition\x12\"\n" +
-	"\fempty_groups\x18\x96\x01 \x03(\rR\vemptyGroups\x128\n" +
+	"\fempty_groups\x18\x96\x01 \x03(\rR\vemptyGroups\x12\x1a\n" +
+	"\bgiven_up\x18\x97\x01 \x01(\bR\agivenUp\x128\n" +
 	"\x17maintenance_nanoseconds\x18\xc8\x01 \x01(\x03R\x16maintenanceNanoseconds\"X\n" +
 	"\x04What\x12\t\n" +
 	"\x05DRAIN\x10\x00\x12\v\n" +
