@@ -491,7 +491,7 @@ func (l *leader) judge(_ context.Context, request *pb.JudgeRequest) (*pb.JudgeRe
 	if request.Sourceless {
 		l.sourceless.Store(new(time.Now()))
 	}
-	l.coder.NoteBroken(request.BrokenStripes)
+	l.coder.NoteBroken(request)
 	reply := &pb.JudgeReply{}
 	for versions := range slices.Chunk(request.Versions, trimBudget) { // Commits get their turn in between.
 		l.group.View(func(state pebble.Reader) {
