@@ -120,7 +120,7 @@ type fsck struct {
 // Fsck checks a running cluster, busy or not: that every meta node's copy of the
 // metadata is up to date and sound, that the shards' records agree
 // with each other, that every version they name is on all three of its stores, or has all the pieces
-// of its stripe, with the right checksums, that those are in as many failure domains as can be,
+// of its stripe, with the right checksums, that those survive the promised loss of failure domains,
 // and that the stores hold nothing else. It changes
 // nothing, though a store repairs whatever it finds damaged. An error means
 // that the check could not be finished.
@@ -165,7 +165,7 @@ func Fsck(ctx context.Context, network wire.Network, metas []string, options Fsc
 		return nil, err
 	}
 	f.convict()
-	if err := f.checkDomains(ctx); err != nil {
+	if err := f.checkMargins(ctx, patience); err != nil {
 		return nil, err
 	}
 	if err := f.explainLosses(ctx); err != nil {
@@ -211,21 +211,6 @@ func (f *fsck) firstPass(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
-}
-
-func (f *fsck) checkDomains(ctx context.Context) error {
-	view, err := f.look(ctx)
-	for _, group := range view.Groups {
-		if view.Narrow(group) {
-			f.problem("replica group %d spans too few failure domains: it is %s", group.Id, whereIs(view.Map, group))
-		}
-	}
-	for _, set := range view.Sets {
-		if slices.ContainsFunc(set, view.Narrow) {
-			f.problem("set %d of coded data spans too few failure domains: it is %s", set.ID(), whereIs(view.Map, set[0]))
-		}
-	}
-	return err
 }
 
 // recheck drops the suspicions that a fresh listing does not repeat.

@@ -89,22 +89,27 @@ func (r *Report) crewsAtRisk(stopping map[string]bool) (reasons []string) {
 func (r *Report) groupsAtRisk(stopping map[string]bool) []string {
 	risk := r.newRisk(stopping)
 	for _, group := range r.cluster.Groups {
-		risk.weigh(placement.Quorum, group)
+		risk.weigh(group)
 	}
-	return risk.reasons(fmt.Sprintf("%d replica groups would have fewer than %d stores that are up and caught up", len(r.cluster.Groups), placement.Quorum))
+	return risk.reasons(fmt.Sprintf("%d replica groups would have fewer than %d stores that are up and caught up, or all in one failure domain", len(r.cluster.Groups), placement.Quorum))
 }
 
 // setsAtRisk likewise wants one column more than a stripe can be read from.
 func (r *Report) setsAtRisk(stopping map[string]bool) []string {
-	risk := r.newRisk(stopping)
-	for _, set := range r.cluster.Sets {
-		risk.weigh(set.Width().Data+1, set...)
+	risk, sets := r.newRisk(stopping), r.setsInUse(r.cluster)
+	for _, set := range sets {
+		risk.weigh(set[0])
 	}
-	return risk.reasons(fmt.Sprintf("%d sets of coded data would have no parity to spare", len(r.cluster.Sets)))
+	reasons := risk.reasons(fmt.Sprintf("%d sets of coded data would have no parity to spare", len(sets)))
+	if r.Erasure.ExposedBytes > 0 && slices.ContainsFunc(r.Stores, func(store StoreReport) bool { return stopping[store.Address] && store.Groups > 0 }) {
+		reasons = append(reasons, "some coded data may have no parity left, and has yet to move to new stripes")
+	}
+	return reasons
 }
 
 // risk counts the replica groups, or the sets, that stopping some stores would leave with too few.
 type risk struct {
+	cluster  *placement.Map
 	stores   map[uint32]StoreReport
 	stopping map[string]bool // By address.
 	count    int
@@ -112,30 +117,25 @@ type risk struct {
 }
 
 func (r *Report) newRisk(stopping map[string]bool) *risk {
-	found := &risk{stores: map[uint32]StoreReport{}, stopping: stopping, unwell: map[string]bool{}}
-	for _, store := range r.Stores {
-		found.stores[store.ID] = store
-	}
-	return found
+	return &risk{cluster: r.cluster, stores: r.storesByID(), stopping: stopping, unwell: map[string]bool{}}
 }
 
 func (r *risk) stops(id uint32) bool { return r.stopping[r.stores[id].Address] }
 
-// weigh takes one replica group or the columns of one set, and how many members it needs.
-func (r *risk) weigh(needed int, groups ...*pb.Group) {
-	var lagging []uint32
-	concerned := false
-	for _, group := range groups {
-		concerned = concerned || slices.ContainsFunc(placement.Holders(group), r.stops)
-		for _, id := range slices.DeleteFunc(slices.Clone(group.Members), r.stops) {
-			if r.stores[id].holdsAll(group) {
-				needed--
-			} else {
-				lagging = append(lagging, id)
-			}
-		}
+// weigh takes a replica group, or any column of a set.
+func (r *risk) weigh(group *pb.Group) {
+	if !slices.ContainsFunc(r.cluster.Sources(group), r.stops) {
+		return
 	}
-	if needed <= 0 || !concerned {
+	var lagging []uint32
+	left := r.cluster.Margin(group, func(kin *pb.Group, id uint32) bool {
+		if !r.stops(id) && !r.stores[id].holdsAll(kin) {
+			lagging = append(lagging, id)
+			return false
+		}
+		return !r.stops(id)
+	})
+	if left.Covers(r.cluster.LeastMargin()) {
 		return
 	}
 	r.count++

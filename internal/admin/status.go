@@ -99,7 +99,8 @@ type Report struct {
 	Stores []StoreReport `json:"stores"`
 
 	roster  *pb.Cluster
-	cluster *placement.Map // Nil unless the timeline and all shards have answered.
+	stripes []*pb.CodingStatus // Of the shards that have answered.
+	cluster *placement.Map     // Nil unless the timeline and all shards have answered.
 }
 
 // ExpiringCredential is one that a running node uses, and that must soon be renewed.

@@ -44,6 +44,14 @@ type StoreReport struct {
 // Drained reports whether the cluster has no more use for the store.
 func (r StoreReport) Drained() bool { return r.Draining && r.Groups == 0 }
 
+func (r *Report) storesByID() map[uint32]StoreReport {
+	stores := map[uint32]StoreReport{}
+	for _, store := range r.Stores {
+		stores[store.ID] = store
+	}
+	return stores
+}
+
 // storesToAsk returns those of the map, and those that are expected and were never in it.
 func (s *survey) storesToAsk(cluster *placement.Map) []*pb.Store {
 	stores, known := cluster.Present(), map[string]bool{}

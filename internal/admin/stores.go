@@ -137,7 +137,7 @@ func (s *Stores) askUntil(ctx context.Context, request *pb.ArrangeStoresRequest,
 	for slices.ContainsFunc(s.IDs, func(id uint32) bool { return !done(s.cluster.Store(id)) }) {
 		request.Stores, request.MapPosition, request.EmptyGroups = s.IDs, uint64(s.cluster.Position), nil
 		if request.What == pb.ArrangeStoresRequest_DRAIN {
-			if err := s.findEmptyGroups(ctx, request); err != nil {
+			if err := errors.Join(s.findEmptyGroups(ctx, request), s.findLosses(ctx, request)); err != nil {
 				return err
 			}
 		}
@@ -150,21 +150,36 @@ func (s *Stores) askUntil(ctx context.Context, request *pb.ArrangeStoresRequest,
 	return nil
 }
 
-// findEmptyGroups lets a drain go ahead where all of a group's stores are down, but no
+// findEmptyGroups lets a drain go ahead where all of a group's or a column's stores are down, but no
 // shard names anything in it: it never held anything, or all of that has been given up.
 func (s *Stores) findEmptyGroups(ctx context.Context, request *pb.ArrangeStoresRequest) error {
-	for _, group := range s.cluster.Groups {
-		empty := s.cluster.Stranded(group, s.IDs)
-		for shard := uint32(1); empty && shard <= s.router.Cluster().Shards; shard++ {
-			named, err := ask(ctx, s.router, wire.Named, realm.Shard(shard), &pb.NamedRequest{Header: &pb.Header{Shard: shard}, Group: group.Id, Limit: 1})
-			if err != nil {
-				return err
-			}
-			empty = len(named.Versions) == 0
+	up := func(_ *pb.Group, id uint32) bool { return !s.cluster.Store(id).GetDown() }
+	for _, group := range s.cluster.GroupsAndColumns() {
+		concerned := slices.ContainsFunc(s.cluster.Sources(group), func(id uint32) bool { return slices.Contains(s.IDs, id) })
+		if !concerned || s.cluster.Up(group) > 0 || s.cluster.Margin(group, up).Stores >= 0 {
+			continue
 		}
-		if empty {
+		if empty, err := namesNothing(ctx, s.router, group); err != nil {
+			return err
+		} else if empty {
 			request.EmptyGroups = append(request.EmptyGroups, group.Id)
 		}
+	}
+	return nil
+}
+
+// findLosses is for a drain that would have to wait until the sets of an earlier code are empty.
+func (s *Stores) findLosses(ctx context.Context, request *pb.ArrangeStoresRequest) error {
+	width := s.cluster.CodeWidth()
+	if s.cluster.Up(&pb.Group{Members: s.IDs}) == 0 || !slices.ContainsFunc(s.cluster.Sets, func(set placement.Set) bool { return set.Width() != width }) {
+		return nil
+	}
+	for shard := uint32(1); shard <= s.router.Cluster().Shards; shard++ {
+		status, err := ask(ctx, s.router, wire.ShardStatus, realm.Shard(shard), &pb.ShardStatusRequest{Header: &pb.Header{Shard: shard}})
+		if err != nil {
+			return err
+		}
+		request.GivenUp = request.GivenUp || status.GivenUp > 0
 	}
 	return nil
 }

@@ -45,8 +45,8 @@ for repair: 3+2 with 6 domains, up to 6+2 with 9, and then 6+3 with 10, up to 10
 The second number is how many domains can be lost. Enable it again to change the age, or
 to take a wider code after adding domains. All coded data then moves to the new width.
 
-Coded data never goes back to three copies, so the cluster will always need stores in at
-least five failure domains. Mounts of earlier releases cannot read coded data.`,
+If failure domains die and too few are left for the code, the data moves to a narrower one
+that survives as many losses, and takes more space. Mounts of earlier releases cannot read coded data.`,
 		Example: `  realmfs erasure enable
   realmfs erasure enable --after 7d --metas meta1:7100`,
 		Args: cobra.NoArgs,
@@ -111,6 +111,7 @@ func (f *erasureFlags) newStatus() *cobra.Command {
 			say, flush := newTable(cmd.OutOrStdout())
 			if say("%s", describeErasurePolicy(e.ErasurePolicy)); e.DataPieces > 0 {
 				say("\nCoded\t%s, in %s", formatBytes(e.CodedBytes), count(int(e.Stripes), "stripe"))
+				say("Survives\tthe loss of any %s, as its pieces lie now", count(e.Survives, "failure domain"))
 				say("Parity\t%s", formatBytes(e.ParityBytes))
 				say("Deleted\t%s that stripes still need", formatBytes(e.DeadBytes))
 				say("To code\t%s", formatBytes(report.CodingBacklog))
@@ -127,8 +128,12 @@ func describeErasurePolicy(p admin.ErasurePolicy) string {
 		text = fmt.Sprintf("Erasure coding is on, for data that has been unchanged for %v.", time.Duration(p.AfterSeconds*float64(time.Second)))
 	}
 	if width := p.Width(); width.Data > 0 {
-		text += fmt.Sprintf("\nThe code is %v. It takes %.2f bytes for each byte, and survives the loss of any %d failure domains.",
-			width, float64(width.Columns())/float64(width.Data), width.Parity)
+		text += fmt.Sprintf("\nThe code is %v. It takes %.2f bytes for each byte.", width, float64(width.Columns())/float64(width.Data))
+		if p.NarrowedTo == "" {
+			text += fmt.Sprintf(" Data that has moved to it survives the loss of any %d failure domains.", width.Parity)
+		} else {
+			text += fmt.Sprintf("\nToo few failure domains are left for it, so coded data is kept at %s until there are more.", p.NarrowedTo)
+		}
 	}
 	switch {
 	case p.BestWidth == "":

@@ -33,6 +33,7 @@ const (
 type Policy struct {
 	OutAfter time.Duration // The silence after which a store is out.
 	Now      time.Time     // A maintenance ends by this clock.
+	Backups  bool          // Only for Arrange: there are backups, which keep stripes after their data has moved.
 }
 
 // CheckOutAfter refuses a value that Policy.OutAfter must not have.
@@ -115,7 +116,7 @@ func (s *store) unreliable() bool { return s.starts >= maxStarts || s.Down && s.
 // left with one sound copy and takes no writes, or its set has no parity to spare.
 // Of several, that is the one least likely to return.
 func (p *planner) cannotWaitFor(g *group, member *store) bool {
-	if !member.absent() {
+	if !member.absent() || g.idle {
 		return false
 	}
 	var absent []*store

@@ -22,7 +22,7 @@ func newPatientRacks(t *testing.T, racks, each int) *farm {
 func (f *farm) beginMaintenance(length time.Duration, stores ...uint32) error {
 	change, err := Arrange(f.Map, f.health(), &pb.ArrangeStoresRequest{
 		What: pb.ArrangeStoresRequest_BEGIN_MAINTENANCE, Stores: stores, MapPosition: uint64(f.Position), MaintenanceNanoseconds: int64(length),
-	}, f.policy.Now)
+	}, f.policy)
 	if err == nil {
 		f.apply(change)
 	}

@@ -72,7 +72,7 @@ func Arranged(store *pb.Store, what pb.ArrangeStoresRequest_What) bool {
 
 // Arrange returns the change that an operator asks for, nil if there is nothing to
 // do, or why it must not be made.
-func Arrange(m *Map, health map[uint32]Health, request *pb.ArrangeStoresRequest, now time.Time) (*pb.MapChange, error) {
+func Arrange(m *Map, health map[uint32]Health, request *pb.ArrangeStoresRequest, policy Policy) (*pb.MapChange, error) {
 	change, duties, wanting := &pb.MapChange{}, dutiesAfterRecall(m, health), wantingGroup(m, health)
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(request.Stores))) {
 		store := proto.CloneOf(m.Store(id))
@@ -94,9 +94,9 @@ func Arrange(m *Map, health map[uint32]Health, request *pb.ArrangeStoresRequest,
 			if err := CheckMaintenance(length); err != nil {
 				return nil, err
 			}
-			store.MaintenanceUntil = now.Add(length).UnixNano()
+			store.MaintenanceUntil = policy.Now.Add(length).UnixNano()
 		case request.What == pb.ArrangeStoresRequest_END_MAINTENANCE:
-			endMaintenance(store, now)
+			endMaintenance(store, policy.Now)
 		case request.What != pb.ArrangeStoresRequest_REMOVE:
 			return nil, fmt.Errorf("%d is nothing that can be done to a store", request.What)
 		case !store.Draining:
@@ -118,56 +118,9 @@ func Arrange(m *Map, health map[uint32]Health, request *pb.ArrangeStoresRequest,
 		return nil, nil
 	}
 	if request.What == pb.ArrangeStoresRequest_DRAIN {
-		if err := checkDrain(m, health, request.Stores, request.EmptyGroups); err != nil {
+		if err := checkDrain(m, health, request, policy); err != nil {
 			return nil, err
 		}
 	}
 	return change, nil
-}
-
-// Stranded reports whether all of a group's members are down, and one is among the given stores.
-// A group is not stranded while a quorum of former members is up. A restored backup has such groups
-// if their data has moved since it was made.
-func (m *Map) Stranded(group *pb.Group, stores []uint32) bool {
-	return m.Up(group) == 0 && m.Up(&pb.Group{Members: group.Former}) < Quorum &&
-		slices.ContainsFunc(group.Members, func(id uint32) bool { return slices.Contains(stores, id) })
-}
-
-// checkDrain refuses what could not be finished. Data is safe without it, since a
-// store is removed only once its groups are whole elsewhere.
-func checkDrain(m *Map, health map[uint32]Health, leavers, emptyGroups []uint32) error {
-	for _, group := range m.Groups {
-		if m.Stranded(group, leavers) && !slices.Contains(emptyGroups, group.Id) {
-			return fmt.Errorf("that would lose data: stores %v hold the only copies of replica group %d, and all are down; "+
-				"bring one of them back, or if they are gone for good: realmfs fsck --give-up",
-				group.Members, group.Id)
-		}
-	}
-	var before, working, after []*pb.Store
-	var toMove, room uint64
-	for _, store := range m.Present() {
-		status := health[store.Id].Status
-		if store.Draining || slices.Contains(leavers, store.Id) {
-			toMove += status.GetStoredBytes()
-		} else if !store.Down {
-			after, room = append(after, store), room+status.GetFreeBytes()+status.GetGarbageBytes()
-		}
-		if !store.Draining {
-			if before = append(before, store); !store.Down {
-				working = append(working, store)
-			}
-		}
-	}
-	switch need := min(Replicas, countDomains(before)); {
-	case len(after) < Replicas:
-		return fmt.Errorf("that would leave %d working stores, and three copies need %d: add a store first", len(after), Replicas)
-	case countDomains(after) < need:
-		return fmt.Errorf("that would leave working stores in %d failure domains instead of %d: add a store in another domain first", countDomains(after), need)
-	case countDomains(after) < min(WidthOf(m.Coding).Columns(), countDomains(working)): // Dead stores may go: that makes nothing worse.
-		return fmt.Errorf("that would leave working stores in %d failure domains, and the %v code needs %d: add a store in another domain first",
-			countDomains(after), WidthOf(m.Coding), WidthOf(m.Coding).Columns())
-	case toMove > room:
-		return fmt.Errorf("%d MiB would have to move, and the other stores have room for %d: add a store first", toMove>>20, room>>20)
-	}
-	return nil
 }

@@ -29,7 +29,7 @@ func newRacks(t *testing.T, racks, each int) *farm {
 // arrange wants a refusal with the given words, or none.
 func (f *farm) arrange(refusal string, what pb.ArrangeStoresRequest_What, stores ...uint32) {
 	f.t.Helper()
-	change, err := Arrange(f.Map, f.health(), &pb.ArrangeStoresRequest{What: what, Stores: stores, MapPosition: uint64(f.Position)}, f.policy.Now)
+	change, err := Arrange(f.Map, f.health(), &pb.ArrangeStoresRequest{What: what, Stores: stores, MapPosition: uint64(f.Position)}, f.policy)
 	if (err == nil) != (refusal == "") || !strings.Contains(fmt.Sprint(err), refusal) {
 		f.t.Fatalf("%v of %v gave %v, want %q", what, stores, err, refusal)
 	}
@@ -174,7 +174,7 @@ func TestALateRepeatOfADrainDoesNothing(t *testing.T) {
 	late := &pb.ArrangeStoresRequest{What: drain, Stores: []uint32{1}, MapPosition: uint64(f.Position)}
 	f.arrange("", drain, 1)
 	f.arrange("", undrain, 1)
-	if change, err := Arrange(f.Map, f.health(), late, f.policy.Now); change != nil || err != nil {
+	if change, err := Arrange(f.Map, f.health(), late, f.policy); change != nil || err != nil {
 		t.Errorf("it gave %v, %v", change, err)
 	}
 }

@@ -43,7 +43,9 @@ func (m *Map) Narrow(group *pb.Group) bool {
 		shares := func(other *pb.Group) bool {
 			return other.Id != group.Id && m.Store(other.Members[0]).GetDomain() == m.Store(group.Members[0]).GetDomain()
 		}
-		return slices.ContainsFunc(set, shares) && m.domainsUpTo(len(set)) == len(set)
+		// With fewer domains than columns its data moves to a narrower code, if there is one.
+		domains := m.domainsUpTo(len(set))
+		return slices.ContainsFunc(set, shares) && (domains == len(set) || group.DataColumns == 1 && len(m.Domains(group)) < domains)
 	}
 	span := len(m.Domains(group))
 	return span < Replicas && span < m.domainsWanted()

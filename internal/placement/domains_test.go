@@ -98,7 +98,7 @@ func TestAStoreThatMayHaveTheLastCopyIsListedAgainAndCannotBeRemoved(t *testing.
 	f.settle()
 	health := f.health()
 	health[id].Status.Groups = []*pb.GroupStatus{{Id: 1, Bytes: 1000}}
-	if _, err := Arrange(f.Map, health, &pb.ArrangeStoresRequest{What: remove, Stores: []uint32{id}, MapPosition: uint64(f.Position)}, f.policy.Now); err == nil {
+	if _, err := Arrange(f.Map, health, &pb.ArrangeStoresRequest{What: remove, Stores: []uint32{id}, MapPosition: uint64(f.Position)}, f.policy); err == nil {
 		t.Error("the store can be removed")
 	}
 	if change := Plan(f.Map, health, f.policy); change == nil || !slices.Contains(Holders(change.Groups[0]), id) {
@@ -116,7 +116,7 @@ func TestAStoreThatIsDownIsNotRemovedWhileAGroupLacksItsData(t *testing.T) {
 	health := f.health()
 	lacking := health[f.Groups[0].Members[0]].with(1)
 	lacking.Behind, lacking.Stalled, lacking.Missing, lacking.Sourceless = true, true, 1, 1
-	if _, err := Arrange(f.Map, health, &pb.ArrangeStoresRequest{What: remove, Stores: []uint32{replaced}, MapPosition: uint64(f.Position)}, f.policy.Now); err == nil {
+	if _, err := Arrange(f.Map, health, &pb.ArrangeStoresRequest{What: remove, Stores: []uint32{replaced}, MapPosition: uint64(f.Position)}, f.policy); err == nil {
 		t.Error("the store can be removed while a version has no source")
 	}
 
@@ -140,7 +140,7 @@ func TestAStoreThatIsDownIsNotRemovedBeforeAGroupKnowsWhatItLacks(t *testing.T) 
 	health := f.health()
 	for i, id := range f.Groups[0].Members {
 		health[id].with(1).Behind = true
-		_, err := Arrange(f.Map, health, &pb.ArrangeStoresRequest{What: remove, Stores: []uint32{replaced}, MapPosition: uint64(f.Position)}, f.policy.Now)
+		_, err := Arrange(f.Map, health, &pb.ArrangeStoresRequest{What: remove, Stores: []uint32{replaced}, MapPosition: uint64(f.Position)}, f.policy)
 		if refused := err != nil; refused != (i+1 == Replicas) {
 			t.Errorf("with %d members behind, removal gives %v", i+1, err)
 		}

@@ -265,13 +265,21 @@ func (p *planner) drain() {
 			if !leaver.leaving() || slices.ContainsFunc(rest, func(id uint32) bool { return !p.store(id).hasAllItCan(g.Group) }) {
 				continue
 			}
-			newcomer := p.choose(g, member, p.open, (*store).freeBytes)
-			if newcomer != nil && (p.neighbours(newcomer, rest) <= p.neighbours(leaver, rest) || p.disused(g)) {
+			if newcomer := p.heir(g, member); newcomer != nil {
 				p.move(g, member, newcomer)
 				break
 			}
 		}
 	}
+}
+
+// heir returns the store that is to take a leaver's place, or nil if none may.
+func (p *planner) heir(g *group, leaver uint32) *store {
+	rest, newcomer := g.beside(leaver), p.choose(g, leaver, p.open, (*store).freeBytes)
+	if newcomer != nil && !g.idle && p.neighbours(newcomer, rest) > p.neighbours(p.store(leaver), rest) {
+		return nil
+	}
+	return newcomer
 }
 
 // widen gives each narrow group a member in another failure domain. A former
@@ -353,6 +361,9 @@ func (p *planner) choose(g *group, leaver uint32, among []*store, room func(*sto
 		// A former member that is full has most likely been replaced for that.
 		if !better || slices.Contains(g.Members, s.Id) || s.Full && slices.Contains(g.Former, s.Id) {
 			continue
+		}
+		if g.DataColumns == 1 && slices.Contains(rest, s.Id) {
+			continue // There is no narrower code for its data to move to.
 		}
 		if s.coming+s.needs(g) <= room(s) {
 			best, fewest = s, neighbours

@@ -12,7 +12,7 @@ import (
 const columnsPerStore = 24
 
 // surveySet gives all columns of a set one size. They are filled alike, and nobody can measure one whose store is dead.
-func (p *planner) surveySet(set Set) {
+func (p *planner) surveySet(set Set, idle bool) {
 	var bytes uint64
 	var measured bool
 	for _, column := range set {
@@ -21,7 +21,7 @@ func (p *planner) surveySet(set Set) {
 	}
 	columns := make([]*group, len(set))
 	for i, column := range set {
-		columns[i] = &group{Group: column, bytes: bytes, measured: measured, set: columns}
+		columns[i] = &group{Group: column, bytes: bytes, measured: measured, set: columns, idle: idle}
 		p.charge(columns[i])
 	}
 	p.all = append(p.all, columns...)
@@ -59,15 +59,10 @@ func (g *group) safeWith() int {
 	return int(g.DataColumns) + 1
 }
 
-// disused reports whether a column holds nothing, and will get nothing because its set has an earlier width.
-func (p *planner) disused(g *group) bool {
-	return g.set != nil && g.measured && g.bytes == 0 && p.SetOf(g.Id).Width() != WidthOf(p.Coding)
-}
-
 // newColumns forms the sets that the stores call for. Shards fill all sets alike, so columns are dealt out by count.
 // Like groups, further sets wait until the old ones are spread out.
 func (p *planner) newColumns(calm bool) (columns []*pb.Group) {
-	width, have, counts := WidthOf(p.Coding), 0, map[uint32]float64{}
+	width, have, counts := p.CodeWidth(), 0, map[uint32]float64{}
 	for _, set := range p.Sets {
 		if set.Width() == width {
 			have++
@@ -76,18 +71,24 @@ func (p *planner) newColumns(calm bool) (columns []*pb.Group) {
 			}
 		}
 	}
-	if width.Data == 0 || have > 0 && !calm || countDomains(records(p.working)) < width.Columns() {
+	span := width.Columns()
+	if span == Replicas {
+		span = p.domainsWanted() // Like copies, it makes do with the domains that there are.
+	}
+	if width.Data == 0 || have > 0 && !calm || len(p.working) < width.Columns() || countDomains(records(p.working)) < span {
 		return nil
 	}
 	for n := range max(columnsPerStore*len(p.working)/width.Columns()-have, 0) {
 		candidates := slices.Clone(p.working)
 		rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+		taken := map[string]int{}
 		for index := range width.Columns() {
 			best := slices.MinFunc(candidates, func(a, b *store) int {
-				return cmp.Compare((counts[a.Id]+0.5)/a.capacity(), (counts[b.Id]+0.5)/b.capacity())
+				return cmp.Or(taken[a.Domain]-taken[b.Domain], cmp.Compare((counts[a.Id]+0.5)/a.capacity(), (counts[b.Id]+0.5)/b.capacity()))
 			})
 			counts[best.Id]++
-			candidates = slices.DeleteFunc(candidates, func(s *store) bool { return s.Domain == best.Domain })
+			taken[best.Domain]++
+			candidates = slices.DeleteFunc(candidates, func(s *store) bool { return s == best })
 			columns = append(columns, &pb.Group{Id: columnID(uint32(len(p.Sets)+n+1), index), Members: []uint32{best.Id}, DataColumns: uint32(width.Data)})
 		}
 	}

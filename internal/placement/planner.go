@@ -44,6 +44,7 @@ type group struct {
 	measured bool     // Some store of the group is up, and has reported.
 	moving   bool     // It counts in planner.moving.
 	set      []*group // Only of a column: all columns of its set.
+	idle     bool     // Only of a column: see Map.Idle.
 }
 
 // edit gives the group a record of its own, and returns it. The map's records never change.
@@ -72,8 +73,9 @@ func newPlanner(m *Map, health map[uint32]Health) *planner {
 		p.charge(g)
 		p.groups, p.all = append(p.groups, g), append(p.all, g)
 	}
+	idle := m.Idle(func(id uint32) *pb.StoreStatus { return health[id].Status })
 	for _, set := range m.Sets {
-		p.surveySet(set)
+		p.surveySet(set, idle[set.ID()])
 	}
 	for _, s := range p.stores {
 		// One that has groups may hold anything until it has reported.

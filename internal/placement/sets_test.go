@@ -67,7 +67,7 @@ func TestColumnsStayApartAndEvenThroughALossADrainAndGrowth(t *testing.T) {
 	d.settle()
 	drain, err := Arrange(d.Map, d.health(), &pb.ArrangeStoresRequest{
 		What: pb.ArrangeStoresRequest_DRAIN, Stores: []uint32{4}, MapPosition: uint64(d.Position),
-	}, d.policy.Now)
+	}, d.policy)
 	if err != nil {
 		t.Fatal(err)
 	}

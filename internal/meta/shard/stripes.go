@@ -98,3 +98,7 @@ func (h codingHost) View(use func(coding.State)) {
 func (h codingHost) Propose(ctx context.Context, command *pb.StripeCommand) error {
 	return h.run(ctx, &pb.ShardCommand{What: &pb.ShardCommand_Stripes{Stripes: command}})
 }
+
+func (h codingHost) GiveUp(ctx context.Context, pieces []*pb.Version) error {
+	return h.run(ctx, &pb.ShardCommand{What: &pb.ShardCommand_GiveUp{GiveUp: &pb.LossRequest{Versions: pieces}}})
+}

@@ -241,7 +241,9 @@ func (l *leader) arrangeStores(ctx context.Context, request *pb.ArrangeStoresReq
 	if slices.ContainsFunc(cluster.Stores, func(store *pb.Store) bool { return !store.Down && health[store.Id].Status == nil }) {
 		return nil, wire.Unavailable("the timeline's leader has yet to hear which stores are up")
 	}
-	change, refusal := placement.Arrange(cluster, health, request, time.Now())
+	policy := l.policy()
+	l.group.View(func(pebble.Reader) { policy.Backups = len(l.machine.totals.Backups.GetKept()) > 0 })
+	change, refusal := placement.Arrange(cluster, health, request, policy)
 	return l.grant(ctx, cluster, change, refusal)
 }
 

@@ -36,6 +36,7 @@ type Shard interface {
 	// View keeps commands waiting until use has returned.
 	View(use func(State))
 	Propose(context.Context, *pb.StripeCommand) error
+	GiveUp(ctx context.Context, pieces []*pb.Version) error
 }
 
 // State is a shard at one moment. Its Reader and Committable work only during the View.
@@ -57,23 +58,24 @@ type Coder struct {
 	lastStripe uint64      // The last id that was given out. Only Run uses it.
 	busy       atomic.Bool // Clients were writing when the last stripe was made.
 
-	mu      sync.Mutex
-	staged  uint64          // The newest stripe of which a store has a staged piece.
-	broken  map[uint64]bool // Stripes of which a store cannot rebuild its piece.
-	refused time.Time       // When a store last had no room for a write.
-	done    outcome         // Of the last pass that has ended.
-	left    int64           // The bytes that the present pass has yet to code, or that the last one could not.
+	mu       sync.Mutex
+	staged   uint64                   // The newest stripe of which a store has a staged piece.
+	broken   map[uint64][]*pb.Version // By stripe: pieces that their stores cannot rebuild.
+	exposure exposure
+	refused  time.Time // When a store last had no room for a write.
+	done     outcome   // Of the last pass that has ended.
+	left     int64     // The bytes that the present pass has yet to code, or that the last one could not.
 }
 
 // New returns a coder that does nothing until Run.
 func New(id realm.Shard, shard Shard, node *wire.Node, log *slog.Logger) *Coder {
-	return &Coder{id: id, shard: shard, node: node, log: log, broken: map[uint64]bool{}}
+	return &Coder{id: id, shard: shard, node: node, log: log, broken: map[uint64][]*pb.Version{}}
 }
 
 // Run returns when the context ends, which must be no later than the leadership does.
 func (c *Coder) Run(ctx context.Context) {
 	for due := time.Now(); wire.Sleep(ctx, minRest) == nil; {
-		if c.heedStores(ctx); time.Now().Before(due) {
+		if c.heedStores(ctx); time.Now().Before(due) && !c.pressed() {
 			continue
 		}
 		if p := c.nextPass(); p != nil {
@@ -84,6 +86,16 @@ func (c *Coder) Run(ctx context.Context) {
 			due = time.Now().Add(max(rest, restPerScan*p.scanning-time.Since(p.began)))
 		}
 	}
+}
+
+// pressed reports whether data may have lost some of its protection since the last pass.
+func (c *Coder) pressed() (yes bool) {
+	c.shard.View(func(s State) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		yes = s.Losses() != c.done.causes.givenUp || s.Cluster.CodeWidth() != c.done.causes.width
+	})
+	return yes
 }
 
 func (c *Coder) seal(ctx context.Context, id uint64, encoded *pb.EncodeReply) error {
@@ -113,6 +125,7 @@ func (c *Coder) Status() (status *pb.CodingStatus) {
 		defer c.mu.Unlock()
 		if inUse(s) {
 			status = &pb.CodingStatus{Totals: s.StripeTotals(), Backlog: uint64(c.backlogLocked(s)), SharedBytes: uint64(c.done.shared)}
+			c.exposure.describe(s, status)
 		}
 	})
 	return status
@@ -161,6 +174,7 @@ type outcome struct {
 // causes holds all that can make work, apart from new data.
 type causes struct {
 	policy, givenUp     uint64
+	width               placement.Width
 	stripes, live, dead int64
 	backups             realm.Position // The sum of their cuts.
 	full                bool           // No replica group has room, or a write has lately found none.
@@ -169,6 +183,7 @@ type causes struct {
 func (c *Coder) causesLocked(s State) causes {
 	totals := s.StripeTotals()
 	found := causes{policy: s.Cluster.Coding.Changed, givenUp: s.Losses(), stripes: totals.Stripes, live: totals.LiveBytes, dead: totals.DeadBytes}
+	found.width = s.Cluster.CodeWidth()
 	refused := time.Since(c.refused) < fullFor || c.refused.After(c.done.began)
 	found.full = refused || !slices.ContainsFunc(s.Cluster.Groups, s.Cluster.HasRoom)
 	for _, cut := range s.Backups() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -42,12 +43,18 @@ func newIdleShard(t testing.TB, files uint64) *idleShard {
 		w.Put(file)
 	}
 	policy := &pb.Coding{Enabled: true, AfterNanoseconds: int64(time.Hour), DataColumns: 10, ParityColumns: 3, Changed: 1}
+	cluster := &placement.Map{Coding: policy}
+	for domain := range width.Columns() {
+		cluster.Stores = append(cluster.Stores, &pb.Store{Domain: strconv.Itoa(domain)})
+	}
 	return &idleShard{State{
-		Reader: all.Read(state), Cluster: &placement.Map{Coding: policy}, Serving: true, Committable: func(*pb.Version) bool { return false },
+		Reader: all.Read(state), Cluster: cluster, Serving: true, Committable: func(*pb.Version) bool { return false },
 	}}
 }
 
-func (s *idleShard) View(use func(State))                           { use(s.State) }
+func (s *idleShard) View(use func(State))                      { use(s.State) }
+func (*idleShard) GiveUp(context.Context, []*pb.Version) error { return nil }
+
 func (*idleShard) Propose(context.Context, *pb.StripeCommand) error { return nil }
 
 // There are no stores, so all that is cold must stay in the backlog.

@@ -47,7 +47,7 @@ func (p *pass) findings(ctx context.Context) iter.Seq[finding] {
 			return finding{}, false
 		case r.IsCoded(version):
 			return finding{ObjectRecord: record, mislabelled: true}, true
-		case !p.policy.Enabled || r.IsGivenUp(version):
+		case !p.policy.Enabled || p.width.Data == 1 || r.IsGivenUp(version): // The narrowest code saves nothing.
 			return finding{}, false
 		case record.Key.Ino != fileOf.Key.GetIno() || record.Born != fileOf.Born:
 			file, fileOf = r.FileOf(record), record

@@ -49,7 +49,7 @@ func (p *pass) cluster() (cluster *placement.Map) {
 // nextSet returns the present map, and the set for a new stripe, or nil if none is to be made now.
 func (p *pass) nextSet() (*placement.Map, placement.Set) {
 	cluster := p.cluster()
-	if cluster.Coding.GetChanged() != p.policy.Changed || time.Now().After(p.turnEnds) {
+	if cluster.Coding.GetChanged() != p.policy.Changed || cluster.CodeWidth() != p.width || time.Now().After(p.turnEnds) {
 		return cluster, nil
 	}
 	return cluster, p.sets.choose(cluster, p.width)
@@ -103,6 +103,7 @@ func (c *Coder) newID() uint64 {
 }
 
 func (p *pass) newStripe(set placement.Set, entries []*pb.Stripe_Entry) *pb.Stripe {
+	p.noteUse(set.ID())
 	return &pb.Stripe{
 		Id: p.newID(), Shard: uint32(p.id), Set: set.ID(), Rotation: rand.Uint32N(uint32(len(set))),
 		DataColumns: uint32(p.width.Data), ParityColumns: uint32(p.width.Parity), Entries: entries,
@@ -123,19 +124,18 @@ type setChooser struct {
 	fit     []placement.Set
 }
 
-// choose returns nil unless some set has all its columns up, in different failure domains. It avoids
+// choose returns nil unless some set has all its columns up, and is not exposed. It avoids
 // stores that are full or leaving while it can. Coding makes room, so a full cluster must not stop it.
 func (c *setChooser) choose(cluster *placement.Map, width placement.Width) placement.Set {
 	if cluster != c.cluster {
 		var good, possible []placement.Set
 		for _, set := range cluster.Sets {
-			domains, avoided := map[string]bool{}, false
+			down, avoided := false, false
 			for _, column := range set {
-				if store := cluster.Store(column.Members[0]); !store.Down {
-					domains[store.Domain], avoided = true, avoided || store.Full || store.Draining
-				}
+				store := cluster.Store(column.Members[0])
+				down, avoided = down || store.Down, avoided || store.Full || store.Draining
 			}
-			if set.Width() != width || len(domains) < len(set) {
+			if set.Width() != width || down || cluster.Exposed(set[0]) {
 				continue
 			}
 			if possible = append(possible, set); !avoided {

@@ -28,7 +28,7 @@ type pass struct {
 	width   placement.Width
 	backups []realm.Position
 	newest  uint64 // Stripes from this id on are the pass's own.
-	urgent  bool   // It only rescues versions, and gives way to nothing.
+	urgent  bool   // It is rescuing versions, and gives way to nothing.
 
 	scanning time.Duration // How long it has read records.
 	turnEnds time.Time
@@ -39,7 +39,7 @@ type pass struct {
 func newPass(c *Coder, s State) *pass {
 	p := &pass{
 		Coder: c, outcome: outcome{began: time.Now(), index: s.Index, causes: c.causesLocked(s)},
-		policy: s.Cluster.Coding, width: placement.WidthOf(s.Cluster.Coding), backups: s.Backups(), newest: s.StripeTotals().Next,
+		policy: s.Cluster.Coding, width: s.Cluster.CodeWidth(), backups: s.Backups(), newest: s.StripeTotals().Next,
 	}
 	c.lastStripe = max(c.lastStripe, p.newest)
 	p.young.step = time.Duration(p.policy.AfterNanoseconds) / time.Duration(len(p.young.bytes))
@@ -48,7 +48,9 @@ func newPass(c *Coder, s State) *pass {
 
 // run returns the bytes that are left for the next pass.
 func (p *pass) run(ctx context.Context) (left int64) {
-	stripes, cold := p.surveyStripes(ctx), p.surveyObjects(ctx)
+	stripes := p.surveyStripes(ctx)
+	p.noteExposure(stripes.exposed, stripes.sets)
+	cold := p.surveyObjects(ctx)
 	p.mu.Lock()
 	p.left = stripes.toMove() + max(cold-p.done.shared, 0)
 	p.done.young = ripening{} // Those that are cold by now have just been counted.
@@ -58,6 +60,7 @@ func (p *pass) run(ctx context.Context) (left int64) {
 	turn := max(minTurn, restPerScan*p.scanning)
 	p.turnEnds = time.Now().Add(turn)
 	p.tendStripes(ctx, stripes)
+	p.noteExposure(0, stripes.sets)
 	if cold > 0 {
 		p.turnEnds = time.Now().Add(turn)
 		p.codeCold(ctx)

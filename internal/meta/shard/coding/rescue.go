@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -44,13 +45,15 @@ func (c *Coder) abandonStaged(ctx context.Context) {
 	}
 }
 
-// NoteBroken takes stripes that have too few pieces left for a rebuild.
-func (c *Coder) NoteBroken(stripes []uint64) {
+// NoteBroken takes a store's question, which names the stripes that have too few pieces left to rebuild its own.
+func (c *Coder) NoteBroken(request *pb.JudgeRequest) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, id := range stripes {
-		if len(c.broken) < maxBroken {
-			c.broken[id] = true
+	for _, piece := range request.Versions {
+		id := placement.StripeOf(piece)
+		known := slices.ContainsFunc(c.broken[id], func(other *pb.Version) bool { return other.Group == piece.Group })
+		if placement.IsColumn(piece.Group) && !known && len(c.broken) < maxBroken && slices.Contains(request.BrokenStripes, id) {
+			c.broken[id] = append(c.broken[id], piece)
 		}
 	}
 }
@@ -61,10 +64,10 @@ const maxBroken = 1 << 16
 // A broken stripe keeps all its pieces while any version is left in it, so a store that returns still completes it.
 func (c *Coder) rescue(ctx context.Context) {
 	c.mu.Lock()
-	broken := slices.Sorted(maps.Keys(c.broken))
+	broken := maps.Clone(c.broken)
 	clear(c.broken)
 	c.mu.Unlock()
-	for ids := range slices.Chunk(broken, stripesPerWindow) {
+	for ids := range slices.Chunk(slices.Sorted(maps.Keys(broken)), stripesPerWindow) {
 		var p *pass
 		c.shard.View(func(s State) {
 			c.mu.Lock()
@@ -80,7 +83,31 @@ func (c *Coder) rescue(ctx context.Context) {
 		if _, set := p.nextSet(); set != nil {
 			p.code(ctx, arrange(p.survivors(ctx, ids), p.width))
 		}
+		var useless []*pb.Version
+		for _, id := range ids {
+			c.shard.View(func(s State) { useless = append(useless, uselessAmong(s, s.Stripe(id), broken[id])...) })
+		}
+		for pieces := range slices.Chunk(useless, relabelAtOnce) {
+			_ = c.shard.GiveUp(ctx, pieces) // After a failure the stores ask again.
+		}
 	}
+}
+
+// uselessAmong returns those of some missing pieces for which repair should not wait: an operator has given
+// their stripe up, and nothing is read from them. Like the rest, they count again if a store turns up with them.
+func uselessAmong(s State, stripe *pb.Stripe, missing []*pb.Version) (useless []*pb.Version) {
+	if stripe == nil || len(givenUpSlots(s.Reader, stripe)) <= int(stripe.ParityColumns) {
+		return nil
+	}
+	backedUp := slices.ContainsFunc(s.Backups(), func(cut realm.Position) bool { return uint64(cut) > stripe.Born })
+	for slot, piece := range placement.Pieces(stripe) {
+		// A version that has been deleted, and not rescued, may be lost to a backup. That is for an operator to see.
+		read := slot < len(stripe.Entries) && (!stripe.Entries[slot].Dead || backedUp && s.VersionOf(piece) == nil)
+		if !read && slices.ContainsFunc(missing, func(other *pb.Version) bool { return other.Group == piece.Group }) {
+			useless = append(useless, piece)
+		}
+	}
+	return useless
 }
 
 // survivors returns the live entries of some stripes whose own pieces are sound.

@@ -25,11 +25,14 @@ const (
 // weighed is a stripe as a pass has found it.
 type weighed struct {
 	id                 uint64
+	set                uint32
 	live, dead, parity int64
 	movable            []*pb.Stripe_Entry // The live entries that can be read, with their labels.
 
+	kept    bool // It is to be left alone: only backups need it, or it is the pass's own.
 	expired bool // Only backups have needed it, and they are gone.
-	unfit   bool // It has another width than new stripes, or lacks a piece for good.
+	exposed bool // It lacks a piece for good.
+	unfit   bool // It is exposed, or has another width than new stripes.
 	loose   bool
 }
 
@@ -37,23 +40,32 @@ func (w weighed) grade() int { return int(min(w.dead*grades/(w.live+w.dead), gra
 
 func (p *pass) weighedStripes(ctx context.Context) iter.Seq[weighed] {
 	return scan(ctx, p, records.Reader.Stripes, func(r records.Reader, stripe *pb.Stripe) (weighed, bool) {
-		if stripe.Ended != 0 || stripe.Id >= p.newest {
-			return weighed{id: stripe.Id, expired: true}, !records.IsNeeded(stripe, p.backups)
-		}
 		var givenUp []int
-		for slot, piece := range placement.Pieces(stripe) {
-			if p.causes.givenUp > 0 && r.IsGivenUp(piece) {
-				givenUp = append(givenUp, slot)
-			}
+		if p.causes.givenUp > 0 {
+			givenUp = givenUpSlots(r, stripe)
+		}
+		if stripe.Ended != 0 || stripe.Id >= p.newest {
+			w := weighed{id: stripe.Id, set: stripe.Set, expired: !records.IsNeeded(stripe, p.backups)}
+			w.kept = !w.expired
+			return w, w.expired || len(givenUp) <= int(stripe.ParityColumns)
 		}
 		w := weigh(stripe, givenUp, p.width)
 		return w, len(w.movable) > 0
 	})
 }
 
+func givenUpSlots(r records.Reader, stripe *pb.Stripe) (slots []int) {
+	for slot, piece := range placement.Pieces(stripe) {
+		if r.IsGivenUp(piece) {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
 // weigh takes the slots whose pieces have been given up, and the width of new stripes.
 func weigh(stripe *pb.Stripe, givenUp []int, width placement.Width) weighed {
-	w := weighed{id: stripe.Id, unfit: len(givenUp) > 0 || placement.WidthOf(stripe) != width}
+	w := weighed{id: stripe.Id, set: stripe.Set, exposed: len(givenUp) > 0, unfit: len(givenUp) > 0 || placement.WidthOf(stripe) != width}
 	w.live, w.dead, w.parity = records.Weigh(stripe)
 	data := w.live + w.dead
 	w.loose = float64(w.parity-data*int64(width.Parity)/int64(width.Data)) > maxSlack*float64(data+w.parity)
@@ -69,16 +81,20 @@ func weigh(stripe *pb.Stripe, givenUp []int, width placement.Width) weighed {
 // stripeSurvey sums up a shard's stripes, and chooses those whose versions are to move.
 type stripeSurvey struct {
 	live, dead [grades]int64
-	unfit      int64 // Live bytes.
-	chores     int   // Stripes that are loose or expired.
+	unfit      int64           // Live bytes.
+	exposed    int64           // A part of those.
+	sets       map[uint32]bool // Those that the stripes are in.
+	chores     int             // Stripes that are loose or expired.
 
 	quota [grades]int64 // The dead bytes that are to be freed in each grade.
 }
 
 func (p *pass) surveyStripes(ctx context.Context) *stripeSurvey {
-	s := &stripeSurvey{}
+	s := &stripeSurvey{sets: map[uint32]bool{}}
 	for w := range p.weighedStripes(ctx) {
-		s.add(w)
+		if s.sets[w.set] = true; !w.kept {
+			s.add(w)
+		}
 	}
 	if p.causes.full {
 		s.setQuotas(0)
@@ -91,6 +107,9 @@ func (p *pass) surveyStripes(ctx context.Context) *stripeSurvey {
 func (s *stripeSurvey) add(w weighed) {
 	if w.expired || w.loose {
 		s.chores++
+	}
+	if w.exposed {
+		s.exposed += sum(w.movable)
 	}
 	if w.unfit {
 		s.unfit += sum(w.movable)
@@ -137,17 +156,26 @@ func (p *pass) tendStripes(ctx context.Context, s *stripeSurvey) {
 		return
 	}
 	moving := batch[*pb.Stripe_Entry]{size: stripesPerWindow * p.width.Data, use: func(entries []*pb.Stripe_Entry) { p.code(ctx, arrange(entries, p.width)) }}
+	exposed := batch[*pb.Stripe_Entry]{size: moving.size, use: func(entries []*pb.Stripe_Entry) {
+		p.urgent = true
+		moving.use(entries)
+		p.urgent = false
+	}}
 	loose := batch[weighed]{size: stripesPerWindow, use: func(stripes []weighed) { p.code(ctx, merge(stripes, p.width)) }}
 	for w := range p.weighedStripes(ctx) {
 		switch {
+		case w.kept:
 		case w.expired:
 			p.propose(ctx, &pb.StripeCommand{What: &pb.StripeCommand_Drop{Drop: w.id}})
+		case w.exposed:
+			exposed.add(w.movable...)
 		case s.choose(w):
 			moving.add(w.movable...)
 		case w.loose:
 			loose.add(w)
 		}
 	}
+	exposed.flush()
 	moving.flush()
 	loose.flush()
 }
