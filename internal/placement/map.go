@@ -102,15 +102,24 @@ func (m *Map) Durable(staged *pb.Staged) bool {
 	return m.countHolders(staged.GetObject().GetVersion().GetGroup(), staged.GetHolders()) >= Quorum
 }
 
+// Dispersed is Durable, but those holders must also be in enough failure domains.
+func (m *Map) Dispersed(staged *pb.Staged) bool {
+	return m.Quorate(m.Group(staged.GetObject().GetVersion().GetGroup()), func(member uint32) bool { return m.vouches(member, staged.GetHolders()) })
+}
+
 func (m *Map) countHolders(group uint32, holders []*pb.Staged_Holder) (count int) {
 	for _, member := range m.Group(group).GetMembers() {
-		if slices.ContainsFunc(holders, func(h *pb.Staged_Holder) bool {
-			return h.GetStore() == member && h.GetIncarnation() == m.Store(member).GetIncarnation()
-		}) {
+		if m.vouches(member, holders) {
 			count++
 		}
 	}
 	return count
+}
+
+func (m *Map) vouches(member uint32, holders []*pb.Staged_Holder) bool {
+	return slices.ContainsFunc(holders, func(h *pb.Staged_Holder) bool {
+		return h.GetStore() == member && h.GetIncarnation() == m.Store(member).GetIncarnation()
+	})
 }
 
 // Holders returns the stores that may have versions of a group: its members, and then its former ones.
@@ -125,6 +134,11 @@ func (m *Map) Up(group *pb.Group) int {
 		}
 	}
 	return count
+}
+
+// Writable reports whether enough members of a group are up to confirm a write.
+func (m *Map) Writable(group *pb.Group) bool {
+	return m.Quorate(group, func(member uint32) bool { return !m.Store(member).GetDown() })
 }
 
 // HasRoom reports whether a group takes new objects: none of its members is full.

@@ -66,6 +66,19 @@ func (m *Map) LeastMargin() Margin {
 	return Margin{Stores: 1, Domains: max(m.domainsWanted()-2, 0)}
 }
 
+// Quorate reports whether copies on some members of a replica group would have the LeastMargin. It does
+// without Margin's maps, since every save asks. A shard's results depend on it, so it changes only with a level.
+func (m *Map) Quorate(group *pb.Group, holds func(member uint32) bool) bool {
+	count, last, apart := 0, "", false
+	for _, id := range group.GetMembers() {
+		if holds(id) {
+			domain := m.Store(id).GetDomain()
+			count, last, apart = count+1, domain, apart || count > 0 && domain != last
+		}
+	}
+	return count >= Quorum && (apart || m.domainsWanted() < Replicas)
+}
+
 // Exposed reports whether a replica group, or the set of a column, lies so that it would not survive what
 // is promised even with all its stores sound.
 func (m *Map) Exposed(group *pb.Group) bool {

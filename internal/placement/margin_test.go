@@ -42,6 +42,10 @@ func TestMarginsAgreeWithTryingEveryLoss(t *testing.T) {
 			change.Groups = append(change.Groups, &pb.Group{Id: columnID(1, i), Members: []uint32{1 + random.Uint32N(12)}, DataColumns: uint32(width.Data)})
 		}
 		f.apply(change)
+		some := func(id uint32) bool { return id%4 != 0 }
+		if left := f.Margin(f.Groups[0], func(_ *pb.Group, id uint32) bool { return some(id) }); f.Quorate(f.Groups[0], some) != left.Covers(f.LeastMargin()) {
+			t.Fatalf("a quorum and the margin %+v disagree, of %v on %v", left, f.Groups[0], f.Stores)
+		}
 		itself := func(id uint32) uint32 { return id }
 		domainOf := func(id uint32) uint32 { return uint32(f.Store(id).Domain[0] - 'a') }
 		for group, promised := range map[*pb.Group]int{f.Groups[0]: 2, f.Sets[0][0]: width.Parity} {

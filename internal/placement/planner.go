@@ -163,7 +163,7 @@ func (p *planner) calm() bool {
 
 // writable reports whether some group can take new data.
 func (p *planner) writable() bool {
-	return slices.ContainsFunc(p.groups, func(g *group) bool { return p.Up(g.Group) >= Quorum && p.HasRoom(g.Group) })
+	return slices.ContainsFunc(p.groups, func(g *group) bool { return p.Writable(g.Group) && p.HasRoom(g.Group) })
 }
 
 // neighbours counts the members in a store's failure domain.
