@@ -92,7 +92,7 @@ func (c *Client) judgeHolders(ctx context.Context, refusals int) (durable func(*
 		// The map cannot tell which holders the shard rejects, so all are replaced.
 		return func(*pb.Staged) bool { return false }
 	}
-	return c.stores.Map().Durable
+	return c.stores.Map().Dispersed
 }
 
 // committedLocked moves the inodes on as a Changes step moved their records.

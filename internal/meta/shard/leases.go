@@ -215,7 +215,8 @@ func (l *leader) tendGuests() {
 		overdue = l.guests.tend(l.machine, func() bool {
 			// Any group may hold the base of a write that the client has to finish.
 			broken := func(group *pb.Group) bool { return cluster.Up(group) < placement.Quorum }
-			return outage || slices.ContainsFunc(cluster.Groups, broken) || !slices.ContainsFunc(cluster.Groups, cluster.HasRoom)
+			return outage || slices.ContainsFunc(cluster.Groups, broken) ||
+				!slices.ContainsFunc(cluster.Groups, cluster.Writable) || !slices.ContainsFunc(cluster.Groups, cluster.HasRoom)
 		}, func() bool {
 			// If another member has lost its disk, the one that is away may alone have that base.
 			return slices.ContainsFunc(cluster.Groups, func(group *pb.Group) bool { return cluster.MayWaitForStore(group, time.Now()) })

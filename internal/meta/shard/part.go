@@ -72,7 +72,7 @@ func (u *update) checkLink(edit *pb.Part_LinkEdit) error {
 }
 
 // checkChanges is R13 and R10: the lease is held, the base is as the client
-// thinks, and two stores that count hold each version.
+// thinks, and two stores that count hold each version, in two failure domains if there are three.
 func (u *update) checkChanges(session realm.Session, changes *pb.Changes) error {
 	files, numbers := map[uint64]bool{}, map[uint64]bool{}
 	durable := true
@@ -101,7 +101,7 @@ func (u *update) checkChanges(session realm.Session, changes *pb.Changes) error 
 				return syscall.EINVAL
 			}
 			numbers[version.Number] = true
-			durable = durable && u.cluster.Durable(staged)
+			durable = durable && (u.cluster.Dispersed(staged) || u.Level < level.Three && u.cluster.Durable(staged))
 		}
 	}
 	if !durable {
