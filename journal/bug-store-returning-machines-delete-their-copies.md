@@ -13,7 +13,7 @@ Refusing a third copy in one domain was the other way, but leaves two copies for
 **Test** `TestRacksThatWereAwayStayListedAndAreTakenBack` in `internal/placement`, `TestAStoreThatHasLeftKeepsTheOnlyCopyOutsideOneDomain` in `internal/store`.
 Each was seen to fail without the fix, and the original reproducer now passes.
 
-**Cost** A narrow group has up to five copies. What is written while only one domain is up is in that domain alone until the others are back, and `status` says so.
+**Cost** A narrow group has up to five copies. What was written while only one domain was up lay in that domain alone, until [commits came to need two](bug-commit-in-one-domain.md).
 
 **Attack** A second reader reran the reproducer, and ran [random histories](bug-store-three-copies-on-one-machine.md) against the planner. Once all stores were back and had room,
 no former member and no narrow group was left. By the code, machines that come back full stay listed and keep their copies, but are not members again until they have room.

@@ -153,6 +153,14 @@ func (s *survey) explainDomains(cluster *placement.Map) {
 			narrow = append(narrow, fmt.Sprintf("group %d (%s)", group.Id, whereIs(cluster, group)))
 		}
 	}
+	quorum := func(group *pb.Group) bool { return cluster.Up(group) >= placement.Quorum }
+	if slices.ContainsFunc(cluster.Groups, quorum) && !slices.ContainsFunc(cluster.Groups, cluster.Writable) {
+		s.Ill(Trouble{
+			What:     "no replica group has stores up in two failure domains",
+			Response: "writes wait, since the loss of one domain would lose them; reading and deleting still work",
+			Advice:   "start or add stores in another domain",
+		})
+	}
 	if len(narrow) > 0 {
 		s.Ill(Trouble{
 			What:     fmt.Sprintf("%d of %d replica groups span too few failure domains: %s", len(narrow), len(cluster.Groups), Abridge(narrow)),

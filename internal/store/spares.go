@@ -72,17 +72,17 @@ func (l *ledger) inherit(held []uint32) {
 // handOver reports whether a spare may go. Every store that is up must have its part of
 // the successor's copies or stripe, and that must be enough to outlast one more failure.
 func (s *store) handOver(ctx context.Context, one spare) bool {
-	cluster, holders, failed := s.ledger.currentMap(), 0, false
-	for _, id := range cluster.Group(one.successor.Group).GetMembers() {
+	cluster, failed := s.ledger.currentMap(), false
+	group := cluster.Group(one.successor.Group)
+	for _, id := range group.GetMembers() {
 		if member := cluster.Store(id); !member.Down {
-			holders++
 			failed = s.supply(ctx, member, one) != nil || failed
 		}
 	}
-	if failed || holders < placement.QuorumOf(one.successor.Group) {
-		return false
+	if !placement.IsColumn(one.successor.Group) {
+		return !failed && cluster.Writable(group)
 	}
-	return !placement.IsColumn(one.successor.Group) || s.hasParity(ctx, one.successor)
+	return !failed && cluster.Up(group) > 0 && s.hasParity(ctx, one.successor)
 }
 
 // hasParity reports whether a piece's stripe has more pieces than it needs, and lacks none at a store that is up.

@@ -189,24 +189,19 @@ type fitness int
 
 const (
 	crammed  fitness = iota // A member is full.
-	broken                  // Too few members seem to work.
+	broken                  // Too few members seem to work, or those are all in one failure domain.
 	degraded                // A write should succeed, with a copy missing.
 	healthy
 )
 
 func (p *Pool) fitness(v *view, group *pb.Group, now time.Time) fitness {
-	working := 0
-	for _, id := range group.GetMembers() {
-		if p.working(v, id, now) && p.behind[id] < slowBytes {
-			working++
-		}
-	}
+	keepsUp := func(id uint32) bool { return p.working(v, id, now) && p.behind[id] < slowBytes }
 	switch {
 	case !v.hasRoom(group):
 		return crammed
-	case working < placement.Quorum:
+	case !v.Quorate(group, keepsUp):
 		return broken
-	case working < placement.Replicas:
+	case slices.ContainsFunc(group.Members, func(id uint32) bool { return !keepsUp(id) }):
 		return degraded
 	}
 	return healthy
@@ -221,9 +216,9 @@ func (p *Pool) canDoWithout(stores []uint32) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	v, now := p.current.Load(), time.Now()
-	useless := func(store uint32) bool { return slices.Contains(stores, store) || !p.working(v, store, now) }
+	useful := func(store uint32) bool { return !slices.Contains(stores, store) && p.working(v, store, now) }
 	return slices.ContainsFunc(v.ranked, func(group *pb.Group) bool {
-		return v.hasRoom(group) && len(slices.DeleteFunc(slices.Clone(group.Members), useless)) >= placement.Quorum
+		return v.hasRoom(group) && v.Quorate(group, useful)
 	})
 }
 

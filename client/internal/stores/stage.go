@@ -176,6 +176,9 @@ func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, group *p
 	if group == nil {
 		return nil, errors.New("the cluster has no replica group yet")
 	}
+	if !v.Quorate(group, func(uint32) bool { return true }) {
+		return nil, fmt.Errorf("replica group %d is all in one failure domain", group.Id)
+	}
 	if err := p.probe(ctx, v, group.Members, placement.Quorum, patience); err != nil {
 		if ctx.Err() == nil {
 			p.noteStuck(group.Id)
@@ -205,7 +208,9 @@ func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, group *p
 		Object: &pb.Object{Index: w.Index, Version: request.Version, Length: request.Length, Sequence: request.Context.GetSequence()},
 		ended:  make(map[uint32]chan struct{}, placement.Replicas),
 	}
-	out := &sending{pool: p, transfer: transfer, staged: staged, earlier: plan.Earlier, request: request, bulk: bulk, bytes: plan.Extents.Bytes(), awaited: w.Awaited}
+	out := &sending{
+		pool: p, cluster: v.Map, transfer: transfer, staged: staged, earlier: plan.Earlier, request: request, bulk: bulk, bytes: plan.Extents.Bytes(), awaited: w.Awaited,
+	}
 	return out, out.run(ctx, v, group, patience)
 }
 
@@ -280,6 +285,7 @@ func (w *Write) encode() (*pb.WriteRequest, [][]byte) {
 // sending is one version on its way to the members of a group.
 type sending struct {
 	pool     *Pool
+	cluster  *placement.Map
 	transfer *wire.Transfer
 	staged   *Staged
 	earlier  *Staged
@@ -294,8 +300,8 @@ type sending struct {
 	cancel  context.CancelFunc // Ends the calls.
 	answers chan answer
 	silent  []uint32 // Who has yet to answer.
-	acks    int
-	lingers bool // It has run out of patience, and its calls go on: see race.
+	failed  []uint32 // Who has answered, and does not have it.
+	lingers bool     // It has run out of patience, and its calls go on: see race.
 	// ample is when the other members have had ample time, going by the first to acknowledge.
 	ample atomic.Pointer[time.Time]
 }
@@ -391,21 +397,24 @@ func (s *sending) call(ctx context.Context, store uint32, address string) error 
 	return err
 }
 
-// quorum waits for enough acknowledgements.
+// quorum waits for enough acknowledgements, from enough failure domains.
 func (s *sending) quorum(ctx context.Context, patience time.Duration) error {
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
-	failure := errStuck
-	for s.acks < placement.Quorum {
-		if s.acks+len(s.silent) < placement.Quorum {
+	failure, group := errStuck, s.cluster.Group(s.request.Version.Group)
+	mayHold := func(store uint32) bool { return !slices.Contains(s.failed, store) }
+	holds := func(store uint32) bool { return mayHold(store) && !slices.Contains(s.silent, store) }
+	for !s.cluster.Quorate(group, holds) {
+		if !s.cluster.Quorate(group, mayHold) {
 			return failure
 		}
 		select {
 		case a := <-s.answers:
 			s.silent = slices.DeleteFunc(s.silent, func(store uint32) bool { return store == a.store })
 			if a.err == nil {
-				s.acks++
-			} else if !wire.Is(failure, pb.Failure_NO_SPACE) || final(a.err) {
+				continue
+			}
+			if s.failed = append(s.failed, a.store); !wire.Is(failure, pb.Failure_NO_SPACE) || final(a.err) {
 				failure = a.err
 			}
 		case <-timer.C:

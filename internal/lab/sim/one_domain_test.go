@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+func inRacksOfThree(k int) (string, int64) { return fmt.Sprint("rack", k/3), 0 }
+
+func TestNoWriteIsConfirmedWhileOnlyOneOfThreeDomainsIsUp(t *testing.T) {
+	t.Parallel()
+	withColdStore(t, Options{Stores: 9, Shards: 1, Place: inRacksOfThree}, func(s *coldStore) {
+		s.fill("/a", 10, 100, 9000)
+		for _, store := range s.Stores[3:] {
+			store.Kill()
+		}
+		time.Sleep(90 * time.Second) // Repair gathers all three copies in the first rack.
+		s.files["/late"] = s.noise(5000)
+		saved := make(chan error, 1)
+		go func() { saved <- s.writer.FS().WriteFile(s.ctx, "/late", s.files["/late"]) }()
+		time.Sleep(time.Minute)
+		report, err := s.status(s.ctx)
+		if s.must(err); len(saved) > 0 || !strings.Contains(fmt.Sprint(report.Problems), "writes wait") {
+			s.t.Fatalf("%d saves have ended, and the problems are %q", len(saved), report.Problems)
+		}
+
+		for _, store := range s.Stores[3:6] {
+			store.Start()
+		}
+		s.must(<-saved)
+		for _, store := range s.Stores[:3] {
+			store.Kill()
+		}
+		data, err := s.Connect("viewer").FS().ReadFile(s.ctx, "/late")
+		if s.must(err); string(data) != string(s.files["/late"]) {
+			s.t.Error("the save reads otherwise")
+		}
+	})
+}
+
+// Once a rack has been replaced, each group has two members in one of the other two.
+func TestTwoCopiesInOneDomainAreNoQuorum(t *testing.T) {
+	t.Parallel()
+	withColdStore(t, Options{Stores: 9, Shards: 1, Place: inRacksOfThree}, func(s *coldStore) {
+		s.fill("/a", 1, 100, 100)
+		for _, store := range s.Stores[6:] {
+			store.Kill()
+		}
+		time.Sleep(90 * time.Second)
+		slow := make(chan struct{})
+		s.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
+			if call.Request.Method == wire.Write.ID && call.To >= "store3" {
+				fate.HoldRequest = slow
+			}
+			return fate
+		})
+		saved := make(chan error, 1)
+		go func() { saved <- s.writer.FS().WriteFile(s.ctx, "/late", []byte("frame")) }()
+		if time.Sleep(time.Minute); len(saved) > 0 {
+			s.t.Errorf("a save has ended while the second rack takes no writes: %v", <-saved)
+			saved <- nil
+		}
+		close(slow)
+		s.must(<-saved)
+	})
+}
+
+func TestWritesGoOnAsAClusterGrowsFromOneDomainToThree(t *testing.T) {
+	t.Parallel()
+	place := func(k int) (string, int64) { return fmt.Sprint("rack", max(k-2, 0)), 0 }
+	withColdStore(t, Options{Stores: 3, Shards: 1, Place: place}, func(s *coldStore) {
+		s.fill("/a", 20, 5000, 9000)
+		s.addStore()
+		s.addStore()
+		for began := time.Now(); time.Since(began) < 5*time.Second; time.Sleep(50 * time.Millisecond) {
+			before := time.Now()
+			if s.patch(fmt.Sprintf("/a/%03d", s.source.Uint64()%20), 10, 100); time.Since(before) > 3*time.Second {
+				s.t.Errorf("a save took %v", time.Since(before))
+			}
+		}
+		s.checkWhole()
+	})
+}
