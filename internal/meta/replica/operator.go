@@ -20,7 +20,7 @@ func (h *Host) Status(ctx context.Context, _ *pb.Empty) (*pb.MetaStatus, error) 
 	return inLoop(ctx, h, func() *pb.MetaStatus {
 		id := h.identity()
 		status := &pb.MetaStatus{Address: h.config.Self, Roster: id.Roster, Tenure: id.Tenure, Cluster: id.Roster.Id, Recovering: h.recovering() || id.Blank}
-		status.Hung, status.Empty = h.Hung(), id.Cluster == 0
+		status.Hung, status.Empty, status.Clock = h.Hung(), id.Cluster == 0, time.Now().Unix()
 		if rot := h.rot.Load(); rot != nil {
 			status.Rot = rot.Error()
 		}

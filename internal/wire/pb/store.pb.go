@@ -1052,6 +1052,7 @@ type StoreStatus struct {
 	// Pieces that it had when it joined, that no stripe names, and that it cannot yet let go.
 	// Each column that it has yet to compare with the shards adds 1.
 	UnsettledPieces uint64   `protobuf:"varint,390,opt,name=unsettled_pieces,json=unsettledPieces,proto3" json:"unsettled_pieces,omitempty"`
+	Clock           int64    `protobuf:"varint,470,opt,name=clock,proto3" json:"clock,omitempty"` // In seconds since 1970.
 	Program         *Program `protobuf:"bytes,270,opt,name=program,proto3" json:"program,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -1279,6 +1280,13 @@ func (x *StoreStatus) GetProxyReads() uint64 {
 func (x *StoreStatus) GetUnsettledPieces() uint64 {
 	if x != nil {
 		return x.UnsettledPieces
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetClock() int64 {
+	if x != nil {
+		return x.Clock
 	}
 	return 0
 }
@@ -1657,7 +1665,7 @@ const file_store_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12$\n" +
 	"\x04base\x18\x02 \x01(\v2\x10.realmfs.VersionR\x04base\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12#\n" +
-	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\xa7\a\n" +
+	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\xbe\a\n" +
 	"\vStoreStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1b\n" +
@@ -1694,7 +1702,8 @@ const file_store_proto_rawDesc = "" +
 	"\x05reads\x18\xc8\x01 \x01(\x04R\x05reads\x12 \n" +
 	"\vproxy_reads\x18\xc9\x01 \x01(\x04R\n" +
 	"proxyReads\x12*\n" +
-	"\x10unsettled_pieces\x18\x86\x03 \x01(\x04R\x0funsettledPieces\x12+\n" +
+	"\x10unsettled_pieces\x18\x86\x03 \x01(\x04R\x0funsettledPieces\x12\x15\n" +
+	"\x05clock\x18\xd6\x03 \x01(\x03R\x05clock\x12+\n" +
 	"\aprogram\x18\x8e\x02 \x01(\v2\x10.realmfs.ProgramR\aprogram\"\xb9\x01\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
