@@ -96,10 +96,13 @@ func (s *store) rebuild(ctx context.Context, flow *wire.Flow, stripe *pb.Stripe,
 		return nil, err
 	}
 	pieces, err := s.gatherPieces(ctx, flow, stripe, slot, slow)
-	if err != nil {
+	if errors.Is(err, errSourceless) {
+		piece, err := s.salvagePiece(ctx, stripe, slot, slow, err)
 		if errors.Is(err, errSourceless) {
 			s.doubtedSets.Store(stripe.Set, time.Now())
 		}
+		return piece, err
+	} else if err != nil {
 		return nil, err
 	} else if pieces[slot] != nil {
 		return pieces[slot], nil

@@ -18,20 +18,7 @@ type source func(engine.Range) (*pb.ReadReply, []byte, error)
 // salvage puts a version together from copies that are each damaged, the store's own among
 // them. If some byte is sound in none, it returns the failure to get a whole copy, or a graver one.
 func (s *store) salvage(ctx context.Context, id engine.ID, peers []*pb.Store, slow int, failure error) (*fetched, error) {
-	sources := []source{func(r engine.Range) (*pb.ReadReply, []byte, error) { return s.readOwn(id, r) }}
-	for _, peer := range peers {
-		sources = append(sources, func(r engine.Range) (*pb.ReadReply, []byte, error) { return s.readPeer(ctx, id, r, peer, slow) })
-	}
-	// A read of no bytes tells a damaged copy from none.
-	var copies []source
-	var about *pb.ReadReply
-	for _, read := range sources {
-		if reply, _, err := read(engine.Range{}); err == nil {
-			copies, about = append(copies, read), reply
-		} else {
-			failure = graver(failure, err)
-		}
-	}
+	copies, about, failure := s.copiesOf(ctx, id, peers, slow, failure)
 	if len(copies) < 2 {
 		return nil, failure
 	}
@@ -41,6 +28,23 @@ func (s *store) salvage(ctx context.Context, id engine.ID, peers []*pb.Store, sl
 	}
 	s.log.Info("put a version together from damaged copies", "version", id, "copies", len(copies))
 	return newFetched(id, about, data, wire.Checksums(data)), nil
+}
+
+// copiesOf finds the copies of a version, sound or damaged, here and at some peers. It also returns a failure, or a graver one.
+func (s *store) copiesOf(ctx context.Context, id engine.ID, peers []*pb.Store, slow int, failure error) (copies []source, about *pb.ReadReply, _ error) {
+	sources := []source{func(r engine.Range) (*pb.ReadReply, []byte, error) { return s.readOwn(id, r) }}
+	for _, peer := range peers {
+		sources = append(sources, func(r engine.Range) (*pb.ReadReply, []byte, error) { return s.readPeer(ctx, id, r, peer, slow) })
+	}
+	// A read of no bytes tells a damaged copy from none.
+	for _, read := range sources {
+		if reply, _, err := read(engine.Range{}); err == nil {
+			copies, about = append(copies, read), reply
+		} else {
+			failure = graver(failure, err)
+		}
+	}
+	return copies, about, failure
 }
 
 // gather fills a buffer from the first copy that is sound there, or else in two parts.

@@ -104,6 +104,40 @@ func Rebuild(stripe *pb.Stripe, pieces [][]byte, slots ...int) (rebuilt [][]byte
 	return rebuilt, nil
 }
 
+// RebuildByBlocks computes the piece of a slot from damaged ones, of which enough must be sound at each block.
+// It reads a part of a slot's piece with read, which reports whether that is there and sound.
+func RebuildByBlocks(stripe *pb.Stripe, wanted int, read func(slot int, into []byte, offset int) bool) ([]byte, error) {
+	width, piece := placement.WidthOf(stripe), make([]byte, Length(stripe, wanted))
+	code, err := newCode(width)
+	if err != nil {
+		return nil, err
+	}
+	for offset := 0; offset < len(piece); offset += wire.ChecksumBlock {
+		block := piece[offset:min(offset+wire.ChecksumBlock, len(piece))]
+		if read(wanted, block, offset) {
+			continue
+		}
+		shards := make([][]byte, width.Columns())
+		for slot, have := 0, 0; slot < len(shards) && have < width.Data; slot++ {
+			shard, stored := make([]byte, len(block)), 0
+			if slot < len(stripe.Entries) || slot >= width.Data {
+				stored = min(Length(stripe, slot)-offset, len(block))
+			}
+			if slot != wanted && (stored <= 0 || read(slot, shard[:stored], offset)) {
+				shards[slot], have = shard, have+1
+			}
+		}
+		if err := code.Reconstruct(shards); err != nil {
+			return nil, fmt.Errorf("decoding stripe %d at byte %d: %w", stripe.Id, offset, err)
+		}
+		copy(block, shards[wanted])
+	}
+	if err := Check(stripe, wanted, piece); err != nil {
+		return nil, err
+	}
+	return piece, nil
+}
+
 // Prove checks all pieces of a new stripe, and then decodes its longest versions
 // without their own pieces, so that every byte of parity is put to use.
 func Prove(stripe *pb.Stripe, pieces [][]byte) error {
@@ -141,6 +175,10 @@ func prepare(stripe *pb.Stripe, pieces [][]byte) (reedsolomon.Encoder, [][]byte,
 			copy(shards[slot], piece)
 		}
 	}
-	code, err := reedsolomon.New(width.Data, width.Parity, reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
+	code, err := newCode(width)
 	return code, shards, err
+}
+
+func newCode(width placement.Width) (reedsolomon.Encoder, error) {
+	return reedsolomon.New(width.Data, width.Parity, reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
 }

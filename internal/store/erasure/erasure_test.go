@@ -98,3 +98,26 @@ func TestProveUsesEveryByteOfParity(t *testing.T) {
 		}
 	}
 }
+
+func TestPiecesThatAreDamagedInDifferentBlocksMendEachOther(t *testing.T) {
+	const block = wire.ChecksumBlock
+	var versions [][]byte
+	for i, length := range []int{3*block + 5, 3 * block, block + 7} {
+		versions = append(versions, bytes.Repeat(noise(3)[i], 4*block)[:length])
+	}
+	stripe, pieces := encode(t, 4, 2, versions...)
+	for _, c := range []struct {
+		badBlock map[int]int // By slot.
+		mended   bool
+	}{{map[int]int{0: 0, 1: 1, 2: 1, 4: 2, 5: 0}, true}, {map[int]int{0: 1, 2: 1, 5: 1}, false}} {
+		for wanted := range c.badBlock {
+			piece, err := RebuildByBlocks(stripe, wanted, func(slot int, into []byte, offset int) bool {
+				bad, damaged := c.badBlock[slot]
+				return (!damaged || bad != offset/block) && copy(into, pieces[slot][offset:]) == len(into)
+			})
+			if (err == nil) != c.mended || c.mended && !bytes.Equal(piece, pieces[wanted]) {
+				t.Errorf("with the bad blocks %v, slot %d gives other bytes, or the error %v", c.badBlock, wanted, err)
+			}
+		}
+	}
+}
