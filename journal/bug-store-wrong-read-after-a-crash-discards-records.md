@@ -21,3 +21,6 @@ The limits of wariness apply here too.
 **Attack** A second reader filled three stores in the simulation, crashed them, and deleted everything. The space came back, also with one store dead for good, which brought out [an older bug](bug-store-died-full-keeps-the-cluster-full.md).
 With one lost file it does not until that is given up: [a new bug](bug-store-lost-file-holds-space-after-a-crash.md). The fix stays, since that needs a loss first, loses nothing more, and one command ends it.
 By reading: a store with no groups is reassured before its first report, and a start that fails leaves no `closed`. If an older `index` is put back beside `closed`, its replay is not wary; remove `closed` with it.
+
+**Later** That last case is fixed too. A reviewer of the known issues (a model) asked for it. `closed` now holds the head of the index that was closed, and a start with any other index is wary.
+Earlier releases ignore the contents, and leave the file empty, so the first start after an upgrade is wary once. `TestAnOlderIndexIsNotTakenForTheOneThatWasClosed` shows it.

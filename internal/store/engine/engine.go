@@ -59,6 +59,7 @@ const (
 	// waryFile is there for as long as Engine.wary is set.
 	waryFile = "wary"
 	// closedFile is there from a Close that left every record in the index, until the next Open.
+	// It holds the head of that index, so that an older one is not taken for it. Earlier releases leave it empty.
 	closedFile = "closed"
 	// pairedFile ties an index on another disk to the segments.
 	pairedFile = "paired"
@@ -213,7 +214,7 @@ func (e *Engine) Close() error {
 		// This only eases the next start, so a full disk need not hold it up.
 		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 		if e.checkpoint(ctx) == nil {
-			_ = e.mark(e.config.Dir, closedFile)
+			_ = e.mark(e.config.Dir, closedFile, e.head.encode()...)
 		}
 		cancel()
 	}

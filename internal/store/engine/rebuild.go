@@ -58,14 +58,17 @@ func (e *Engine) discardIndex() error {
 	return e.config.FS.RemoveAll(e.indexPath())
 }
 
-// mark makes an empty file, which even a full disk has room for once the ballast is gone.
-func (e *Engine) mark(dir, name string) error {
+// mark makes an empty or a tiny file, which even a full disk has room for once the ballast is gone.
+func (e *Engine) mark(dir, name string, contents ...byte) error {
 	create := func() error {
 		file, err := e.config.FS.Create(e.config.FS.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
-		return errors.Join(file.Sync(), file.Close(), durable.SyncDir(e.config.FS, dir))
+		if len(contents) > 0 {
+			_, err = file.Write(contents)
+		}
+		return errors.Join(err, file.Sync(), file.Close(), durable.SyncDir(e.config.FS, dir))
 	}
 	err := create()
 	if outOfSpace(err) && e.ranOut() {

@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"slices"
 
 	"github.com/realmfs/realmfs/internal/process/durable"
@@ -27,13 +29,24 @@ func (e *Engine) recallLastRun() error {
 		return err
 	}
 	e.wary.Store(slices.Contains(names, waryFile))
+	orderly := slices.Contains(names, closedFile) && e.closedWithThisIndex()
 	if slices.Contains(names, closedFile) {
-		return errors.Join(e.config.FS.Remove(e.path(closedFile)), durable.SyncDir(e.config.FS, e.config.Dir))
+		err = errors.Join(e.config.FS.Remove(e.path(closedFile)), durable.SyncDir(e.config.FS, e.config.Dir))
 	}
-	if len(e.segments) == 0 {
-		return nil
+	if err != nil || orderly || len(e.segments) == 0 {
+		return err
 	}
 	return e.beWary()
+}
+
+func (e *Engine) closedWithThisIndex() bool {
+	file, err := e.config.FS.Open(e.path(closedFile))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	closedAt, _ := io.ReadAll(io.LimitReader(file, 64)) // What cannot be read does not match.
+	return bytes.Equal(closedAt, e.head.encode())
 }
 
 // Wary reports whether the engine waits for Reassure. Only Open makes it so.

@@ -147,6 +147,29 @@ func TestAReplayThatReadWrongBytesDeletesNothing(t *testing.T) {
 	}
 }
 
+func TestAnOlderIndexIsNotTakenForTheOneThatWasClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var wrong atomic.Bool
+		disk := vfs.NewMem()
+		r := newRig(t, garbling{disk, &wrong}, "", 16<<20)
+		r.create(300 << 10)
+		index := r.indexPath()
+		r.close()
+		_, err := vfs.Clone(disk, disk, index, "/older")
+		must(t, err)
+		r.open()
+		r.create(5000)
+		r.close()
+		must(t, errors.Join(disk.RemoveAll(index), disk.Rename("/older", index)))
+		wrong.Store(true)
+		r.open()
+		wrong.Store(false)
+		r.idle(10 * time.Second)
+		r.loseIndex()
+		r.check()
+	})
+}
+
 func TestAnOrderlyRestartHoldsNoSpaceBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, vfs.NewMem(), "", 16<<20)
