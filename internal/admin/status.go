@@ -176,6 +176,7 @@ type survey struct {
 	target  Target
 	node    *wire.Node
 	settled bool // The timeline plans no change to the map.
+	clocks  []clock
 }
 
 // Status asks every node how it is doing. It fails only if no meta node answers.
@@ -196,6 +197,7 @@ func Status(ctx context.Context, network wire.Network, target Target) (*Report, 
 		s.cluster = cluster
 	}
 	s.askStores(ctx, cluster, uninformed)
+	s.explainClocks()
 	return &s.Report, ctx.Err()
 }
 
@@ -392,6 +394,7 @@ func (s *survey) askMetas(ctx context.Context) error {
 				s.awaits("%s %s", meta.Name, why)
 			}
 		}
+		s.noteClock(meta.Name, answers[i].reply.GetClock())
 		s.Metas = append(s.Metas, meta)
 	}
 	for _, trouble := range s.disagreements(answers) {

@@ -92,6 +92,7 @@ func (s *survey) askStores(ctx context.Context, cluster *placement.Map, uninform
 	for i, store := range stores {
 		status, err := answers[i].reply, answers[i].err
 		report := s.addStore(store, status)
+		s.noteClock(report.Name, status.GetClock())
 		report.Groups = duties[store.GetId()]
 		if placement.InMaintenance(store) {
 			report.MaintenanceUntil = time.Unix(0, store.MaintenanceUntil)

@@ -79,6 +79,21 @@ func (s *store) scrub(ctx context.Context, dir *directory, place *scrubPlace) er
 	return s.scrubDamaged(ctx, pace)
 }
 
+// scrubNow reads a segment that is known to be damaged, without a rest.
+func (s *store) scrubNow(ctx context.Context, segment engine.ScrubPlace) {
+	var pass engine.Pass
+	for scrubber := s.engine.NewScrubber(segment); !scrubber.Done() && ctx.Err() == nil; {
+		_, suspects, err := scrubber.Step(engine.MaxScrubStep)
+		if err != nil {
+			s.log.Warn("could not scrub", "error", err)
+			return
+		}
+		for _, held := range suspects {
+			_, _, _ = s.check(held, &pass) // The next pass tries again.
+		}
+	}
+}
+
 // scrubDamaged gives the versions that are marked as damaged another chance.
 func (s *store) scrubDamaged(ctx context.Context, pace *scrubPace) error {
 	for after := (engine.ID{}); ; {

@@ -6,20 +6,43 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// watchSegments restarts a store on a disk that takes so long for each read of a segment.
+// watchedDisk calls a function before each read of a segment, except those of one page, which the probe makes.
+type watchedDisk struct {
+	vfs.FS
+	reading func()
+}
+
+func (d watchedDisk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.Open(name, options...)
+	if err == nil && strings.HasSuffix(name, ".seg") {
+		return watchedFile{file, d.reading}, nil
+	}
+	return file, err
+}
+
+type watchedFile struct {
+	vfs.File
+	reading func()
+}
+
+func (f watchedFile) ReadAt(into []byte, offset int64) (int, error) {
+	if len(into) != 4096 {
+		f.reading()
+	}
+	return f.File.ReadAt(into, offset)
+}
+
+// watchSegments restarts a store on a disk that takes so long for each such read.
 // It returns the count of those reads.
 func (r *rig) watchSegments(id uint32, read time.Duration) *atomic.Int64 {
 	var reads atomic.Int64
-	r.restartOn(id, errorfs.Wrap(r.disks[id], errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".seg") {
-			reads.Add(1)
-			time.Sleep(read)
-		}
-		return nil
-	})))
+	r.restartOn(id, watchedDisk{r.disks[id], func() {
+		reads.Add(1)
+		time.Sleep(read)
+	}})
 	return &reads
 }
 

@@ -20,7 +20,7 @@ const (
 	// watchEvery is the unit in which that is counted. Counting, and not reading a clock,
 	// means that a pause of the whole process is not blamed on the disk.
 	watchEvery = time.Second
-	// probeEvery is how often a store that writes nothing else tests its disk.
+	// probeEvery is how often a store tests its disk with a read, and with a write unless it has made another.
 	probeEvery = 3 * time.Second
 	probeFile  = "probe"
 )
@@ -29,7 +29,7 @@ const (
 type watchdog struct {
 	probes atomic.Uint64 // Odd while a probe is under way, as with Engine.Appends.
 	waited atomic.Int64  // How long the oldest read or write has been under way, or probes have failed.
-	failed atomic.Bool   // The latest probe met a fault of the disk, and nothing has been written since.
+	failed atomic.Bool   // The latest probe met a fault of the disk.
 }
 
 // hung returns for how long the disk has not answered, or 0 if that is not too long.
@@ -79,19 +79,23 @@ func (s *store) watchLoop(ctx context.Context) {
 }
 
 func (s *store) probeLoop(ctx context.Context, dir *directory) {
+	prober := s.engine.NewProber()
 	for appends := s.engine.Appends(); wire.Sleep(ctx, probeEvery) == nil; appends = s.engine.Appends() {
-		if s.engine.Appends() != appends {
-			s.watchdog.failed.Store(false) // A write that meets a fault stops the engine.
-			continue
-		}
 		s.watchdog.probes.Add(1)
-		err := dir.probe()
+		short, err := prober.Probe()
+		if err == nil && s.engine.Appends() == appends { // A write that meets a fault stops the engine.
+			if err = dir.probe(); engine.DiskFault(err) {
+				_ = dir.fs.Remove(dir.fs.PathJoin(dir.path, probeFile)) // The fault may lie in this one file.
+			}
+		}
 		if s.watchdog.failed.Store(engine.DiskFault(err)); engine.DiskFault(err) {
 			s.damaged.Add(1)
-			s.log.Warn("could not write to the disk", "error", err)
-			_ = dir.fs.Remove(dir.fs.PathJoin(dir.path, probeFile)) // The fault may lie in this one file.
+			s.log.Warn("the disk has failed a probe", "error", err)
 		}
 		s.watchdog.probes.Add(1)
+		for _, place := range short {
+			s.scrubNow(ctx, place)
+		}
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 
 // alwaysMeasured is how many of the newest segments a start asks the disk about. It takes the sizes of
 // the others from the index, since each would cost a seek. If one of those has been cut short,
-// a read or the scrub finds out, as with any other rot.
+// the Prober finds out.
 const alwaysMeasured = 1024
 
 // findSegments learns which segments there are, how large they are, and what the index needs of them.
