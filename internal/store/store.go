@@ -245,7 +245,7 @@ func (s *store) join(ctx context.Context, config Config, dir *directory) error {
 	}
 	s.restores = dir.readNumber(restoresFile)
 	seen := s.witness.seen(timelineGroup)
-	reply, err := wire.Join.Ask(ctx, s.router, realm.Timeline, &pb.JoinRequest{
+	reply, err := s.askToJoin(ctx, &pb.JoinRequest{
 		Id: dir.stamp.Store, Address: config.Advertise, Domain: config.Domain, Nonce: s.nonce,
 		Capacity: uint64(s.engine.Stats().CapacityBytes), Era: dir.era(), Held: s.heldGroups(), Restores: s.restores, Seen: seen,
 	})

@@ -3,13 +3,17 @@ package sim
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/store"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 // remove takes a store out of the cluster. It comes back at once with an empty directory, at the same address.
@@ -66,4 +70,39 @@ func TestAnOlderBackupDoesNotMakeLiveStoresPassForRemovedOnes(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestGivenUpDataReturnsWithStoresThatWereRemoved(t *testing.T) {
+	t.Parallel()
+	for _, coded := range []bool{false, true} {
+		withColdStore(t, Options{Stores: 6, Shards: 2}, func(s *coldStore) {
+			if s.fill("/a", 150, 100, 2000); coded {
+				s.code()
+			}
+			// The members of one group go last in the list, and die.
+			timeline, err := wire.TimelineStatus.Ask(s.ctx, s.Router, realm.Timeline, &pb.Empty{})
+			s.must(err)
+			for _, id := range timeline.Map.Groups[0].Members {
+				i := slices.IndexFunc(s.Stores, func(store *Server) bool { return store.Name+":7200" == timeline.Map.Stores[id-1].Address })
+				s.Stores = slices.Concat(s.Stores[:i], s.Stores[i+1:], s.Stores[i:i+1])
+			}
+			dead := s.Stores[3:]
+			for _, store := range dead {
+				store.Kill()
+			}
+			time.Sleep(70 * time.Second)
+			s.giveUp()
+			time.Sleep(45 * time.Second)
+			if s.removeLast(3); s.atRest().GivenUp == 0 {
+				s.t.Fatal("nothing was lost")
+			}
+
+			for _, store := range dead {
+				store.Start()
+			}
+			s.Stores = append(s.Stores, dead...)
+			time.Sleep(time.Minute)
+			s.checkFiles()
+		})
+	}
 }
