@@ -168,10 +168,11 @@ func (s *Stores) findEmptyGroups(ctx context.Context, request *pb.ArrangeStoresR
 	return nil
 }
 
-// findLosses is for a drain that would have to wait until the sets of an earlier code are empty.
+// findLosses asks only where the answer matters: for coded data on stores that are out, or in sets of an earlier code.
 func (s *Stores) findLosses(ctx context.Context, request *pb.ArrangeStoresRequest) error {
 	width := s.cluster.CodeWidth()
-	if s.cluster.Up(&pb.Group{Members: s.IDs}) == 0 || !slices.ContainsFunc(s.cluster.Sets, func(set placement.Set) bool { return set.Width() != width }) {
+	out := slices.ContainsFunc(s.IDs, func(id uint32) bool { return s.cluster.Store(id).GetOut() })
+	if !slices.ContainsFunc(s.cluster.Sets, func(set placement.Set) bool { return out || set.Width() != width }) {
 		return nil
 	}
 	for shard := uint32(1); shard <= s.router.Cluster().Shards; shard++ {

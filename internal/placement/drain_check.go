@@ -27,7 +27,7 @@ func checkDrain(m *Map, health map[uint32]Health, request *pb.ArrangeStoresReque
 		proposed.Stores[id-1].Draining = true
 	}
 	p := newPlanner(proposed, health)
-	if err := cmp.Or(p.checkLastCopies(request.Stores, request.EmptyGroups), checkRest(m, health, request.Stores)); err != nil {
+	if err := cmp.Or(p.checkLastCopies(request), checkRest(m, health, request.Stores)); err != nil {
 		return err
 	}
 	// Repair replaces a dead store wherever it can, and the coded data then moves to a width that fits.
@@ -38,7 +38,8 @@ func checkDrain(m *Map, health map[uint32]Health, request *pb.ArrangeStoresReque
 }
 
 // checkLastCopies refuses to write off stores that are down, while some data cannot be read without them.
-func (p *planner) checkLastCopies(leavers, emptyGroups []uint32) error {
+func (p *planner) checkLastCopies(request *pb.ArrangeStoresRequest) error {
+	leavers, emptyGroups := request.Stores, request.EmptyGroups
 	const advice = "bring one of them back, or if they are gone for good: realmfs fsck --give-up"
 	for _, group := range p.Groups {
 		if p.stranded(group, leavers) && !slices.Contains(emptyGroups, group.Id) {
@@ -50,6 +51,8 @@ func (p *planner) checkLastCopies(leavers, emptyGroups []uint32) error {
 		s := p.store(member)
 		return !s.Down && s.with(column.Id).GetSourceless() == 0 || p.Up(&pb.Group{Members: column.Former}) > 0 || slices.Contains(emptyGroups, column.Id)
 	}
+	// The stores take a while to hear of a give-up. If it was of other data, the drain only waits: those that are out lose nothing by it.
+	guarded := func(id uint32) bool { return slices.Contains(leavers, id) && (!request.GivenUp || !p.store(id).Out) }
 	for _, set := range p.Sets {
 		var awaited []uint32
 		for _, column := range set {
@@ -61,7 +64,7 @@ func (p *planner) checkLastCopies(leavers, emptyGroups []uint32) error {
 			return !p.store(column.Members[0]).Down && p.store(column.Members[0]).with(column.Id).GetStalled()
 		}
 		lacking := p.Margin(set[0], readable).Stores < 0 || slices.ContainsFunc(set, stalled)
-		if lacking && slices.ContainsFunc(awaited, func(id uint32) bool { return slices.Contains(leavers, id) }) {
+		if lacking && slices.ContainsFunc(awaited, guarded) {
 			return fmt.Errorf("that would lose data: set %d of coded data cannot be rebuilt without the stores %v, which are down; %s",
 				set.ID(), slices.Compact(slices.Sorted(slices.Values(awaited))), advice)
 		}

@@ -113,7 +113,6 @@ func TestWhatIsLeftAfterAGiveUpGetsItsProtectionBack(t *testing.T) {
 			}
 		}
 		s.giveUp()
-		time.Sleep(45 * time.Second)
 		s.removeLast(3)
 		s.wantExposed("no parity left")
 

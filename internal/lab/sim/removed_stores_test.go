@@ -92,7 +92,6 @@ func TestGivenUpDataReturnsWithStoresThatWereRemoved(t *testing.T) {
 			}
 			time.Sleep(70 * time.Second)
 			s.giveUp()
-			time.Sleep(45 * time.Second)
 			if s.removeLast(3); s.atRest().GivenUp == 0 {
 				s.t.Fatal("nothing was lost")
 			}
