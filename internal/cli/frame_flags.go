@@ -25,6 +25,7 @@ type reviewFlags struct {
 	since  *string
 	mixed  bool
 	ignore frames.Patterns
+	trust  frames.Patterns
 }
 
 // addTo puts a prefix before the help of each flag.
@@ -38,20 +39,25 @@ func (f *reviewFlags) addTo(flags *pflag.FlagSet, prefix string) {
 		return nil
 	})
 	flags.BoolVar(&f.mixed, "mixed", false, prefix+"accept a sequence of which only some frames have been written again")
-	flags.Func("ignore", prefix+"leave out what matches this `PATTERN`; may be repeated", func(text string) error {
+	flags.Func("ignore", prefix+"leave out what matches this `PATTERN`; may be repeated", addPatternsTo(&f.ignore))
+	flags.Func("trust", prefix+"take closed files that match this `PATTERN` for whole, if their format cannot be checked; may be repeated", addPatternsTo(&f.trust))
+}
+
+func addPatternsTo(all *frames.Patterns) func(string) error {
+	return func(text string) error {
 		patterns, err := frames.ParsePatterns(text)
-		f.ignore = append(f.ignore, patterns...)
+		*all = append(*all, patterns...)
 		return err
-	})
+	}
 }
 
 func (f *reviewFlags) anyGiven() bool {
-	return f.wanted != nil || f.since != nil || f.mixed || f.ignore != nil
+	return f.wanted != nil || f.since != nil || f.mixed || f.ignore != nil || f.trust != nil
 }
 
 // options looks for --since among the snapshots of a directory, and otherwise reads it as a time.
 func (f *reviewFlags) options(dir string) (frames.Options, error) {
-	options := frames.Options{Range: f.wanted, Mixed: f.mixed, Ignore: f.ignore}
+	options := frames.Options{Range: f.wanted, Mixed: f.mixed, Ignore: f.ignore, Trust: f.trust}
 	if f.since == nil {
 		return options, nil
 	}
@@ -85,17 +91,35 @@ func parseMoment(text string, now time.Time) time.Time {
 	text = strings.ReplaceAll(strings.Replace(strings.ToUpper(text), " ", "T", 1), " ", "")
 	for _, clock := range []string{time.TimeOnly, "15:04"} {
 		for _, zone := range []string{"", "Z07:00", "Z0700"} {
-			layout := time.DateOnly + "T" + clock + zone
-			if moment, err := time.ParseInLocation(layout, text, now.Location()); err == nil {
+			parse := func(text string) (time.Time, error) {
+				moment, err := time.ParseInLocation(time.DateOnly+"T"+clock+zone, text, now.Location())
+				if zone == "" {
+					moment = latestLike(moment, now)
+				}
+				return moment, err
+			}
+			if moment, err := parse(text); err == nil {
 				return moment
 			}
-			if moment, err := time.ParseInLocation(layout, now.Format(time.DateOnly)+"T"+text, now.Location()); err == nil && moment.After(now) {
-				return moment.AddDate(0, 0, -1)
-			} else if err == nil {
+			if moment, err := parse(now.Format(time.DateOnly) + "T" + text); err == nil {
+				if moment.After(now) {
+					moment, _ = parse(now.AddDate(0, 0, -1).Format(time.DateOnly) + "T" + text)
+				}
 				return moment
 			}
 		}
 	}
 	day, _ := time.ParseInLocation(time.DateOnly, text, now.Location()) // It is zero on failure.
 	return day
+}
+
+// latestLike returns the last time until now at which clocks showed what they do at a moment, or
+// else that moment. When summer time ends they show it twice, and the earlier would let older frames pass.
+func latestLike(moment, now time.Time) time.Time {
+	for shift := time.Hour; shift >= -time.Hour; shift -= 30 * time.Minute {
+		if other := moment.Add(shift); !other.After(now) && other.Format(time.DateTime) == moment.Format(time.DateTime) {
+			return other
+		}
+	}
+	return moment
 }

@@ -108,18 +108,21 @@ type message struct {
 	Fingerprint []byte   `json:",omitzero"`
 	Earlier     snapshot `json:",omitzero"` // The one that was restored under the id.
 
-	// For sync and mirror.
-	Origin    uint64 `json:",omitzero"`
-	Exact     bool   `json:",omitzero"`
-	Abandoned bool   `json:",omitzero"`
-	Holder    uint32 `json:",omitzero"`
-	Cluster   uint64 `json:",omitzero"`
+	// For sync and mirror. The check of frames uses Exact too, which an older mount then passes over: it narrows opList
+	// to a directory's own and opFrameRule to what a snapshot keeps, and has opGivenUp probe the file at From.
+	Origin    uint64         `json:",omitzero"`
+	Exact     bool           `json:",omitzero"`
+	Abandoned bool           `json:",omitzero"`
+	Holder    uint32         `json:",omitzero"`
+	History   client.History `json:",omitzero"`
+	Cluster   uint64         `json:",omitzero"`
 
 	Numbers  []uint64        // Sequences, or their bytes.
 	Schedule client.Schedule `json:",omitzero"`
 	Path     []byte          // The schedule's, as is the pattern.
 	Pattern  []byte
 	Entries  []byte       // For the directory, and then each entry: | frames.Stat | length of the name | name |
+	Removals []byte       `json:",omitzero"` // For each of those: | client.Removals |
 	Quota    client.Quota `json:",omitzero"` // The limits to set, or in Dir where to go on.
 	Quotas   []quota
 	GivenUp  bool `json:",omitzero"`
@@ -204,12 +207,16 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		}
 	case opSetAbandoned:
 		err = dir.SetAbandoned(name, in.Abandoned)
+	case opSetHistory:
+		err = dir.SetHistory(name, in.History)
 	case opWarm:
 		err = serveWarm(in, &out, dir)
 	case opGivenUp:
-		out.GivenUp, err = dir.GivenUp(name)
+		if out.GivenUp, err = dir.GivenUp(name); err == nil && in.Exact && !out.GivenUp {
+			err = dir.Probe(name, in.From)
+		}
 	case opFrameRule:
-		out.Chunk, err = dir.FrameRule(name, in.From)
+		out.Chunk, err = dir.FrameRule(name, in.From, in.Exact)
 		out.Chunk = out.Chunk[:min(len(out.Chunk), maxRule)]
 	case opAddSchedule, opRemoveSchedule, opNextSchedule:
 		err = serveSchedules(in, &out, dir)
@@ -234,7 +241,11 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 }
 
 func serveList(in message, out *message, dir Directory) error {
-	page, more, err := dir.Snapshots(in.After, pageSize)
+	list := dir.Snapshots
+	if in.Exact {
+		list = dir.OwnSnapshots
+	}
+	page, more, err := list(in.After, pageSize)
 	out.More = more
 	for _, s := range page {
 		out.Snapshots = append(out.Snapshots, snapshot{s, []byte(s.Name)})
@@ -259,8 +270,11 @@ func CreateSnapshot(dir, name string, flush time.Duration) (client.Snapshot, err
 func Snapshots(dir string) ([]client.Snapshot, error) { return snapshotsAt(unix.AT_FDCWD, dir) }
 
 func snapshotsAt(base int, dir string) ([]client.Snapshot, error) {
-	var all []client.Snapshot
-	for in := (message{Operation: opList}); ; {
+	return listSnapshots(base, dir, message{Operation: opList})
+}
+
+func listSnapshots(base int, dir string, in message) (all []client.Snapshot, _ error) {
+	for {
 		var out message
 		if err := exchange(base, dir, in, &out); err != nil {
 			return nil, err

@@ -162,6 +162,7 @@ func (w *walk) visit(ctx context.Context, dir *directory) (err error) {
 		}
 		return err
 	})
+	w.keepHistory(ctx, dir)
 	return w.awaitCloses(ctx, dir, names)
 }
 
@@ -183,7 +184,7 @@ func (w *walk) removeExtra(ctx context.Context, dir *directory, wanted, present 
 			w.extra.Add(1)
 			return nil
 		}
-		return w.remove(ctx, dir.destination, name)
+		return w.remove(ctx, dir.destination, path.Join(dir.path, name))
 	})
 }
 

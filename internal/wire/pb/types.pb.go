@@ -597,6 +597,10 @@ type Inode struct {
 	// The index of the shard's command that last changed the contents under its name, or 0 if that is unknown.
 	// It orders the files of one shard, whatever their writers' clocks say.
 	WrittenIndex uint64 `protobuf:"varint,172,opt,name=written_index,json=writtenIndex,proto3" json:"written_index,omitempty"`
+	// From level 3 on: how often a file under its name was removed before another came, and the index of
+	// the command that removed the last. That is 0 if it is unknown. They too set replaced_size.
+	Removals     uint32 `protobuf:"varint,480,opt,name=removals,proto3" json:"removals,omitempty"`
+	RemovedIndex uint64 `protobuf:"varint,481,opt,name=removed_index,json=removedIndex,proto3" json:"removed_index,omitempty"`
 	// Of an orphan: the directories above its last link, which decide who may use it.
 	Ancestors []uint64 `protobuf:"varint,75,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
 	// Set for a file that was made without a name and has never had one: the Raft index
@@ -835,6 +839,20 @@ func (x *Inode) GetWrittenIndex() uint64 {
 	return 0
 }
 
+func (x *Inode) GetRemovals() uint32 {
+	if x != nil {
+		return x.Removals
+	}
+	return 0
+}
+
+func (x *Inode) GetRemovedIndex() uint64 {
+	if x != nil {
+		return x.RemovedIndex
+	}
+	return 0
+}
+
 func (x *Inode) GetAncestors() []uint64 {
 	if x != nil {
 		return x.Ancestors
@@ -1005,21 +1023,25 @@ func (x *Place) GetName() []byte {
 }
 
 type Snapshot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Dir           uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
-	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Created       int64                  `protobuf:"varint,4,opt,name=created,proto3" json:"created,omitempty"`
-	Uid           uint32                 `protobuf:"varint,5,opt,name=uid,proto3" json:"uid,omitempty"`
-	Hold          *Hold                  `protobuf:"bytes,50,opt,name=hold,proto3" json:"hold,omitempty"`                                       // While it is set, the snapshot cannot be deleted.
-	Schedule      uint64                 `protobuf:"varint,51,opt,name=schedule,proto3" json:"schedule,omitempty"`                              // The one that took it, and may let it expire, or 0.
-	Shards        []uint32               `protobuf:"varint,140,rep,packed,name=shards,proto3" json:"shards,omitempty"`                          // Those that may hold a part of it. A recovery needs to know.
-	LaterHolds    []*Hold                `protobuf:"bytes,270,rep,name=later_holds,json=laterHolds,proto3" json:"later_holds,omitempty"`        // Of other users. The first takes the place of a hold that is released.
-	Rescue        bool                   `protobuf:"varint,147,opt,name=rescue,proto3" json:"rescue,omitempty"`                                 // A recovery has moved saves out of the live tree and into it, so no recovery deletes it.
-	RescueOf      uint64                 `protobuf:"varint,330,opt,name=rescue_of,json=rescueOf,proto3" json:"rescue_of,omitempty"`             // The number of the rollback that the recovery then repeated.
-	RemainsSince  uint64                 `protobuf:"varint,331,opt,name=remains_since,json=remainsSince,proto3" json:"remains_since,omitempty"` // The era in which a recovery last found a part of this rescue lost.
-	Origin        uint64                 `protobuf:"fixed64,220,opt,name=origin,proto3" json:"origin,omitempty"`                                // Names the snapshot of which it is a copy, or is 0. Only clients read it.
-	Hidden        *Hidden                `protobuf:"bytes,320,opt,name=hidden,proto3" json:"hidden,omitempty"`                                  // Set if it is a pin, which no .snap shows.
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Sequence     uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Dir          uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
+	Name         []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Created      int64                  `protobuf:"varint,4,opt,name=created,proto3" json:"created,omitempty"`
+	Uid          uint32                 `protobuf:"varint,5,opt,name=uid,proto3" json:"uid,omitempty"`
+	Hold         *Hold                  `protobuf:"bytes,50,opt,name=hold,proto3" json:"hold,omitempty"`                                       // While it is set, the snapshot cannot be deleted.
+	Schedule     uint64                 `protobuf:"varint,51,opt,name=schedule,proto3" json:"schedule,omitempty"`                              // The one that took it, and may let it expire, or 0.
+	Shards       []uint32               `protobuf:"varint,140,rep,packed,name=shards,proto3" json:"shards,omitempty"`                          // Those that may hold a part of it. A recovery needs to know.
+	LaterHolds   []*Hold                `protobuf:"bytes,270,rep,name=later_holds,json=laterHolds,proto3" json:"later_holds,omitempty"`        // Of other users. The first takes the place of a hold that is released.
+	Rescue       bool                   `protobuf:"varint,147,opt,name=rescue,proto3" json:"rescue,omitempty"`                                 // A recovery has moved saves out of the live tree and into it, so no recovery deletes it.
+	RescueOf     uint64                 `protobuf:"varint,330,opt,name=rescue_of,json=rescueOf,proto3" json:"rescue_of,omitempty"`             // The number of the rollback that the recovery then repeated.
+	RemainsSince uint64                 `protobuf:"varint,331,opt,name=remains_since,json=remainsSince,proto3" json:"remains_since,omitempty"` // The era in which a recovery last found a part of this rescue lost.
+	Origin       uint64                 `protobuf:"fixed64,220,opt,name=origin,proto3" json:"origin,omitempty"`                                // Names the snapshot of which it is a copy, or is 0. Only clients read it.
+	Hidden       *Hidden                `protobuf:"bytes,320,opt,name=hidden,proto3" json:"hidden,omitempty"`                                  // Set if it is a pin, which no .snap shows.
+	// From level 3 on, of the snapshot that a rollback took first: the inode that was to be
+	// rolled back, and the sequence of the snapshot that it was to go back to. Only clients read them.
+	RolledBack    uint64 `protobuf:"varint,480,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	RolledBackTo  uint64 `protobuf:"varint,481,opt,name=rolled_back_to,json=rolledBackTo,proto3" json:"rolled_back_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1150,6 +1172,20 @@ func (x *Snapshot) GetHidden() *Hidden {
 		return x.Hidden
 	}
 	return nil
+}
+
+func (x *Snapshot) GetRolledBack() uint64 {
+	if x != nil {
+		return x.RolledBack
+	}
+	return 0
+}
+
+func (x *Snapshot) GetRolledBackTo() uint64 {
+	if x != nil {
+		return x.RolledBackTo
+	}
+	return 0
 }
 
 type Hidden struct {
@@ -2944,7 +2980,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xda\b\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x9d\t\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -2978,7 +3014,9 @@ const file_types_proto_rawDesc = "" +
 	"\tabandoned\x18\x8f\x02 \x01(\bR\tabandoned\x12\x1b\n" +
 	"\brewrites\x18\xaa\x01 \x01(\rR\brewrites\x12$\n" +
 	"\rreplaced_size\x18\xab\x01 \x01(\x04R\freplacedSize\x12$\n" +
-	"\rwritten_index\x18\xac\x01 \x01(\x04R\fwrittenIndex\x12\x1c\n" +
+	"\rwritten_index\x18\xac\x01 \x01(\x04R\fwrittenIndex\x12\x1b\n" +
+	"\bremovals\x18\xe0\x03 \x01(\rR\bremovals\x12$\n" +
+	"\rremoved_index\x18\xe1\x03 \x01(\x04R\fremovedIndex\x12\x1c\n" +
 	"\tancestors\x18K \x03(\x04R\tancestors\x12)\n" +
 	"\runnamed_since\x18\x9a\x02 \x01(\x04H\x00R\funnamedSince\x88\x01\x01\x12'\n" +
 	"\x04cuts\x18\xf0\x01 \x03(\v2\x12.realmfs.Inode.CutR\x04cuts\x12 \n" +
@@ -3004,7 +3042,7 @@ const file_types_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\"-\n" +
 	"\x05Place\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\xa1\x03\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\xea\x03\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
@@ -3020,7 +3058,10 @@ const file_types_proto_rawDesc = "" +
 	"\trescue_of\x18\xca\x02 \x01(\x04R\brescueOf\x12$\n" +
 	"\rremains_since\x18\xcb\x02 \x01(\x04R\fremainsSince\x12\x17\n" +
 	"\x06origin\x18\xdc\x01 \x01(\x06R\x06origin\x12(\n" +
-	"\x06hidden\x18\xc0\x02 \x01(\v2\x0f.realmfs.HiddenR\x06hidden\"X\n" +
+	"\x06hidden\x18\xc0\x02 \x01(\v2\x0f.realmfs.HiddenR\x06hidden\x12 \n" +
+	"\vrolled_back\x18\xe0\x03 \x01(\x04R\n" +
+	"rolledBack\x12%\n" +
+	"\x0erolled_back_to\x18\xe1\x03 \x01(\x04R\frolledBackTo\"X\n" +
 	"\x06Hidden\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\tR\n" +
