@@ -80,7 +80,7 @@ func TestMalformedMessagesCrashNothingAndLoseNothing(t *testing.T) {
 	}
 	router, err := wire.Discover(t.Context(), wire.NewNode(network), cluster.MetaAddresses())
 	check(t, err)
-	opened, err := wire.OpenSession.Ask(t.Context(), router, realm.Timeline, &pb.OpenSessionRequest{Client: "vandal", Nonce: 1})
+	opened, err := wire.OpenSession.Ask(t.Context(), router, realm.Timeline, &pb.OpenSessionRequest{Client: "vandal", Nonce: 1, Program: wire.ThisProgram()})
 	check(t, err)
 	go func() { // On a slow machine the assault outlasts a silent session.
 		for wire.Sleep(t.Context(), wire.HeartbeatEvery) == nil {

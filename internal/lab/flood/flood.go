@@ -154,7 +154,7 @@ func (f *flood) prepare(ctx context.Context) (opened []*session, err error) {
 }
 
 func (f *flood) open(ctx context.Context) (*session, error) {
-	return wire.OpenSession.Ask(ctx, f.router, realm.Timeline, &pb.OpenSessionRequest{Client: ClientName, Nonce: rand.Uint64() | 1})
+	return wire.OpenSession.Ask(ctx, f.router, realm.Timeline, &pb.OpenSessionRequest{Client: ClientName, Nonce: rand.Uint64() | 1, Program: wire.ThisProgram()})
 }
 
 func anyOf[T any](choices []T) T { return choices[rand.IntN(len(choices))] }

@@ -231,7 +231,7 @@ func TestACredentialHasABoundedNumberOfSessions(t *testing.T) {
 		for range 1024 {
 			openers.Go(func() {
 				for range most / 1024 {
-					_, err := askTimeline(a, wire.OpenSession, &pb.OpenSessionRequest{Client: strings.Repeat("n", 1024), Nonce: rand.Uint64() | 1})
+					_, err := askTimeline(a, wire.OpenSession, &pb.OpenSessionRequest{Client: strings.Repeat("n", 1024), Nonce: rand.Uint64() | 1, Program: wire.ThisProgram()})
 					if errors.Is(err, syscall.EUSERS) {
 						refused.Add(1)
 					}
@@ -266,7 +266,7 @@ func TestSayingStuckHidesNoHostAndNoCredential(t *testing.T) {
 	inStudio(t, func(s *studio) {
 		holder := s.holder(credential.Render)
 		a, operator := s.attacker("mallory", holder), s.attacker("operator", credential.Anyone())
-		opened, err := askTimeline(a, wire.OpenSession, &pb.OpenSessionRequest{Client: "node17", Nonce: 17})
+		opened, err := askTimeline(a, wire.OpenSession, &pb.OpenSessionRequest{Client: "node17", Nonce: 17, Program: wire.ThisProgram()})
 		s.ok(err)
 		listed := func(client string, stuck bool) {
 			t.Helper()

@@ -217,7 +217,7 @@ func TestAnothersSessionCannotBeUsed(t *testing.T) {
 func TestAPassServesOneCredential(t *testing.T) {
 	inStudio(t, func(s *studio) {
 		a, thief := s.render(), s.attacker("thief", s.holder(credential.Render))
-		opening := &pb.OpenSessionRequest{Nonce: 7}
+		opening := &pb.OpenSessionRequest{Nonce: 7, Program: wire.ThisProgram()}
 		s.ok(second(askTimeline(a, wire.OpenSession, opening)))
 		s.refused("repeating a nonce", second(askTimeline(thief, wire.OpenSession, opening)), syscall.EACCES)
 		thief.session, thief.pass = a.session, a.pass

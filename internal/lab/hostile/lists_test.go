@@ -30,7 +30,7 @@ func TestAnOperatorCanListAndFenceHoweverManySessionsThereAre(t *testing.T) {
 		for range openers {
 			opening.Go(func() {
 				for range each {
-					if _, err := askTimeline(a, wire.OpenSession, &pb.OpenSessionRequest{Client: strings.Repeat("n", 256), Nonce: rand.Uint64() | 1}); err != nil {
+					if _, err := askTimeline(a, wire.OpenSession, &pb.OpenSessionRequest{Client: strings.Repeat("n", 256), Nonce: rand.Uint64() | 1, Program: wire.ThisProgram()}); err != nil {
 						t.Error(err)
 					}
 				}

@@ -163,7 +163,7 @@ func (s *studio) attacker(node string, holder credential.Holder) *attacker {
 }
 
 func (a *attacker) open() {
-	opened, err := askTimeline(a, wire.OpenSession, &pb.OpenSessionRequest{Nonce: rand.Uint64() | 1})
+	opened, err := askTimeline(a, wire.OpenSession, &pb.OpenSessionRequest{Nonce: rand.Uint64() | 1, Program: wire.ThisProgram()})
 	a.ok(err)
 	a.session, a.pass = opened.Session, opened.Pass
 }

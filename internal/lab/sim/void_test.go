@@ -175,7 +175,7 @@ func TestARollbackOfANameThatClaimsADirectoryAboveItIsRefused(t *testing.T) {
 		s.write("x/shot/f", "old")
 		first := s.snapshot("x", "first")
 		file := s.dirty("x/g", []byte("new"))
-		opened, err := wire.OpenSession.Ask(s.ctx, s.Router, realm.Timeline, &pb.OpenSessionRequest{Nonce: 1})
+		opened, err := wire.OpenSession.Ask(s.ctx, s.Router, realm.Timeline, &pb.OpenSessionRequest{Nonce: 1, Program: wire.ThisProgram()})
 		s.must(err)
 		place := &pb.Place{Dir: s.dir("x/shot").Dir.Ino, Name: []byte("f")}
 		reply, err := wire.Restore.Ask(s.ctx, s.Router, realm.Timeline, &pb.RestoreRequest{

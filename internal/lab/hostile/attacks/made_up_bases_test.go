@@ -31,7 +31,7 @@ func TestRepairGoesOnBesideMadeUpBases(t *testing.T) {
 	for i := range 600 {
 		v.setUp(os.WriteFile(fmt.Sprint(v.MountPath(0), "/frame", i), make([]byte, 4096), 0o644))
 	}
-	s, err := wire.OpenSession.Ask(v.ctx, v.router, 0, &pb.OpenSessionRequest{Nonce: 1})
+	s, err := wire.OpenSession.Ask(v.ctx, v.router, 0, &pb.OpenSessionRequest{Nonce: 1, Program: wire.ThisProgram()})
 	v.setUp(err)
 	beat, err := wire.Heartbeat.Ask(v.ctx, v.router, 0, &pb.HeartbeatRequest{})
 	v.setUp(err)

@@ -23,7 +23,7 @@ func TestPinsHoldNoMoreThanABudget(t *testing.T) {
 	cluster := labtest.Start(t, local.Options{TLS: true, Stores: 3, Mounts: 1})
 	const files, sessions, mostMiB = 15360, 1400, 512 // The most that docs/resource-limits.md gives the calls of one credential.
 	open := func(v *vendor) (*pb.Header, error) {
-		s, err := wire.OpenSession.Ask(v.ctx, v.router, 0, &pb.OpenSessionRequest{Nonce: rand.Uint64() | 1})
+		s, err := wire.OpenSession.Ask(v.ctx, v.router, 0, &pb.OpenSessionRequest{Nonce: rand.Uint64() | 1, Program: wire.ThisProgram()})
 		return &pb.Header{Shard: uint32(v.shard), Session: s.GetSession(), Pass: s.GetPass()}, err
 	}
 	writer := newVendor(t, cluster, false) // It only furnishes the subtree.

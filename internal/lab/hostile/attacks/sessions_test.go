@@ -39,7 +39,7 @@ func TestSessionsHoldNoMoreThanABudget(t *testing.T) {
 	t.Cleanup(beats.Wait)
 	began, made, sent := time.Now(), 0, 0
 	for ; made < sessions && time.Since(began) < 3*time.Minute; made++ {
-		s, err := wire.OpenSession.Ask(v.ctx, v.router, 0, &pb.OpenSessionRequest{Nonce: rand.Uint64() | 1})
+		s, err := wire.OpenSession.Ask(v.ctx, v.router, 0, &pb.OpenSessionRequest{Nonce: rand.Uint64() | 1, Program: wire.ThisProgram()})
 		if err == nil {
 			beats.Go(func() {
 				for wire.Sleep(v.ctx, 10*time.Second) == nil {

@@ -23,7 +23,7 @@ func TestWritesThatAreFlattenedStayWithinTheBudget(t *testing.T) {
 	cluster := labtest.Start(t, local.Options{TLS: true, Stores: 3, Mounts: 1})
 	const writes, mostMiB = 1800, 512 // One address may have 64 + 128 MiB.
 	v := newVendor(t, cluster, false)
-	s, err := wire.OpenSession.Ask(v.ctx, v.router, 0, &pb.OpenSessionRequest{Nonce: 1})
+	s, err := wire.OpenSession.Ask(v.ctx, v.router, 0, &pb.OpenSessionRequest{Nonce: 1, Program: wire.ThisProgram()})
 	v.setUp(err)
 	beat, err := wire.Heartbeat.Ask(v.ctx, v.router, 0, &pb.HeartbeatRequest{})
 	v.setUp(err)
