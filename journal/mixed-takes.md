@@ -22,7 +22,7 @@ Some histories stay alike: a take, a mended last frame and a whole take leave th
 **`--mixed` does not excuse an emptied pass.** Whoever mends a few frames has not said that a pass may go.
 
 **A pass that a rollback removed is not emptied.** At first we went only by the directory's mtime, which a rollback restores. In a trial with oiiotool, the next take
-changed that mtime, and `--when-complete` then waited for a fog pass that had been rolled back. Now a pass is also excused if a rollback's own snapshot is the last to hold it, and an older one lacks it.
+changed that mtime, and `--when-complete` then waited for a fog pass that had been rolled back. So we also excused a pass if a rollback's own snapshot was the last to hold it, and an older one lacked it. [That excused too much](bug-field-unrelated-rollback-hides-an-emptied-pass.md).
 
 ## A snapshot from the middle of the first take
 
@@ -36,3 +36,17 @@ Without a snapshot of the first take, the counts need the order of the frames, a
 copied in with `cp -p`, then looked like a retry within the first, and was called safe. Every time in an inode comes from a client, the ctime too. So an inode now notes
 the index of the command that wrote it, and that orders the frames of a shard. A directory's files are on one shard, unless they were moved in. We did not
 add a time from the leader's clock, which would order all shards, since that only moves the trust to the metas' clocks.
+
+## Frames that are removed first
+
+| Where the evidence could be | Fate |
+|---|---|
+| A summary for each sequence in the directory's inode | Rejected on paper. A renderer that removes and writes one frame after another leaves the same summary after a whole take as after its last frame. |
+| A key for each removed name, which adds to the next file's count of rewrites | Rejected on paper. Test frames that are cleared out before a full render would make that mixed. Worse, overwriting the other frames would make the counts equal. |
+| The same, but void once a sequence's last frame has gone | Rejected on paper. To know that, each removal scans names, and passes over all that were deleted lately. |
+| A key for each removed name, with a count and an index of its own in the next file | Used. The old rule runs first, unchanged, so no verdict gets kinder for the new count. Removals are disregarded if all came before the oldest frame was written. |
+
+The keys form a ring of 262,144, so that nothing has to sweep them. A rename leaves one only if the new name contains the old, as for `.bak` or another directory. That keeps saves by rename off it.
+
+A copy gets the counts by one call for each file. Indexes mean nothing in another cluster, so each call also makes its file the last written, and the calls come in the originals' order.
+That order holds within a directory, so a sequence with a directory for each frame is not covered.
