@@ -69,7 +69,7 @@ const (
 func (op operation) changes() bool {
 	return !slices.Contains(taskOperations, op) && !slices.Contains([]operation{
 		opList, opCounters, opCluster, opReset, opFind, opDiff, opOffer, opProgress, opFetch,
-		opNextSchedule, opExclusive, opEntries, opFrameRule, opGivenUp, opQuotas, opQuotasBelow,
+		opNextSchedule, opExclusive, opEntries, opFrameRule, opKeptRule, opListOwn, opProbe, opGivenUp, opQuotas, opQuotasBelow,
 		opWarm, opRemount, opSizes, opOnlyInSnapshots, opExclusiveTogether,
 	}, op)
 }
@@ -108,8 +108,7 @@ type message struct {
 	Fingerprint []byte   `json:",omitzero"`
 	Earlier     snapshot `json:",omitzero"` // The one that was restored under the id.
 
-	// For sync and mirror. The check of frames uses Exact too, which an older mount then passes over: it narrows opList
-	// to a directory's own and opFrameRule to what a snapshot keeps, and has opGivenUp probe the file at From.
+	// For sync and mirror.
 	Origin    uint64         `json:",omitzero"`
 	Exact     bool           `json:",omitzero"`
 	Abandoned bool           `json:",omitzero"`
@@ -122,10 +121,13 @@ type message struct {
 	Path     []byte          // The schedule's, as is the pattern.
 	Pattern  []byte
 	Entries  []byte       // For the directory, and then each entry: | frames.Stat | length of the name | name |
-	Removals []byte       `json:",omitzero"` // For each of those: | client.Removals |
 	Quota    client.Quota `json:",omitzero"` // The limits to set, or in Dir where to go on.
 	Quotas   []quota
 	GivenUp  bool `json:",omitzero"`
+
+	// Removals has a client.Removals for each of the Entries, if the request was WithRemovals.
+	WithRemovals bool   `json:",omitzero"`
+	Removals     []byte `json:",omitzero"`
 
 	Subdirs int       `json:",omitzero"` // How many of their sizes to give.
 	Sizes   []dirSize `json:",omitzero"` // The directory's own comes first.
@@ -188,7 +190,7 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		out.Snapshot.Snapshot, err = dir.Release(name, in.From)
 	case opHoldFor, opReleaseFor:
 		err = dir.SetHoldOf(in.Holder, name, in.From, in.Operation == opHoldFor)
-	case opList:
+	case opList, opListOwn:
 		err = serveList(in, &out, dir)
 	case opCounters:
 		out.Counters = new(dir.Counters())
@@ -203,7 +205,7 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 	case opEntries:
 		var page client.Page
 		if page, err = dir.List(name, maxEntries); err == nil {
-			err = out.setEntries(page)
+			err = out.setEntries(page, in.WithRemovals)
 		}
 	case opSetAbandoned:
 		err = dir.SetAbandoned(name, in.Abandoned)
@@ -212,11 +214,11 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 	case opWarm:
 		err = serveWarm(in, &out, dir)
 	case opGivenUp:
-		if out.GivenUp, err = dir.GivenUp(name); err == nil && in.Exact && !out.GivenUp {
-			err = dir.Probe(name, in.From)
-		}
-	case opFrameRule:
-		out.Chunk, err = dir.FrameRule(name, in.From, in.Exact)
+		out.GivenUp, err = dir.GivenUp(name)
+	case opProbe:
+		err = dir.Probe(name, in.From)
+	case opFrameRule, opKeptRule:
+		out.Chunk, err = dir.FrameRule(name, in.From, in.Operation == opKeptRule)
 		out.Chunk = out.Chunk[:min(len(out.Chunk), maxRule)]
 	case opAddSchedule, opRemoveSchedule, opNextSchedule:
 		err = serveSchedules(in, &out, dir)
@@ -242,7 +244,7 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 
 func serveList(in message, out *message, dir Directory) error {
 	list := dir.Snapshots
-	if in.Exact {
+	if in.Operation == opListOwn {
 		list = dir.OwnSnapshots
 	}
 	page, more, err := list(in.After, pageSize)

@@ -18,7 +18,7 @@ import (
 // maxRule is how much of an attribute is sent. It is enough to show that one is too long.
 const maxRule = frames.MaxAttribute + 1
 
-func (m *message) setEntries(listed client.Page) (err error) {
+func (m *message) setEntries(listed client.Page, withRemovals bool) (err error) {
 	page := frames.PageOf(listed)
 	m.More = page.More
 	for _, entry := range append([]frames.Entry{page.Dir}, page.Entries...) {
@@ -28,12 +28,14 @@ func (m *message) setEntries(listed client.Page) (err error) {
 		}
 		m.Entries, err = binary.Append(m.Entries, binary.LittleEndian, entry.Stat)
 		m.Entries = append(append(m.Entries, byte(len(entry.Name))), entry.Name...)
-		m.Removals, _ = binary.Append(m.Removals, binary.LittleEndian, entry.Removals) // Its size is fixed.
+		if withRemovals {
+			m.Removals, _ = binary.Append(m.Removals, binary.LittleEndian, entry.Removals) // Its size is fixed.
+		}
 	}
 	return err
 }
 
-func (m *message) entries() (frames.Page, error) {
+func (m *message) entries(withRemovals bool) (frames.Page, error) {
 	var all []frames.Entry
 	for rest := m.Entries; len(rest) > 0 || len(all) == 0; {
 		var entry frames.Entry
@@ -42,7 +44,10 @@ func (m *message) entries() (frames.Page, error) {
 			return frames.Page{}, syscall.EPROTO
 		}
 		entry.Name, rest = string(rest[1:][:rest[0]]), rest[1:][rest[0]:]
-		if n, err = binary.Decode(m.Removals, binary.LittleEndian, &entry.Removals); err == nil { // An older mount sends none.
+		if withRemovals {
+			if n, err = binary.Decode(m.Removals, binary.LittleEndian, &entry.Removals); err != nil {
+				return frames.Page{}, syscall.EPROTO
+			}
 			m.Removals = m.Removals[n:]
 		}
 		all = append(all, entry)
@@ -72,7 +77,7 @@ func (s Subject) Survey(snapshot client.Snapshot, options frames.Options) (*fram
 	if err := checkIdentity(live, s.Ino); err != nil {
 		return nil, err
 	}
-	tree := mountedTree{live: int(live.Fd()), dir: "."}
+	tree := mountedTree{live: int(live.Fd()), dir: ".", withRemovals: !options.NamesOnly}
 	if snapshot.Sequence == 0 {
 		return frames.Survey(tree, options)
 	}
@@ -95,26 +100,31 @@ type mountedTree struct {
 	dir      string // The way from there to the live directory at which the tree starts,
 	top      string // and into its snapshot.
 	sequence uint64
+	// withRemovals is unset for a look that tells no takes apart.
+	withRemovals bool
 }
 
 // List asks the mount since, unlike stat, that tells what is being written.
 func (t mountedTree) List(dir, after string) (frames.Page, error) {
 	var out message
-	if err := exchange(t.live, t.top+dir, message{Operation: opEntries, Name: []byte(after)}, &out); err != nil {
+	if err := exchange(t.live, t.top+dir, message{Operation: opEntries, Name: []byte(after), WithRemovals: t.withRemovals}, &out); err != nil {
 		return frames.Page{}, err
 	}
-	return out.entries()
+	return out.entries(t.withRemovals)
 }
 
 func (t mountedTree) Earlier(dir string, ino uint64) (earlier []frames.Snapshot, _ error) {
-	below := dir != "."
-	all, err := listSnapshots(t.live, dir, message{dir: ino, Operation: opList, Exact: below})
+	below, request := dir != ".", message{Operation: opList}
+	if below {
+		request = message{dir: ino, Operation: opListOwn}
+	}
+	all, err := listSnapshots(t.live, dir, request)
 	if below && slices.ContainsFunc([]error{ErrReplaced, ErrNotMounted, syscall.ENOENT, syscall.ENOTDIR, syscall.ESTALE}, func(gone error) bool { return errors.Is(err, gone) }) {
 		return nil, nil // The directory has left this path since the snapshot, and its own snapshots have gone with it.
 	}
 	t.dir = dir
 	for _, s := range all {
-		if (t.sequence == 0 || s.Sequence < t.sequence) && (!below || s.Dir == ino) {
+		if t.sequence == 0 || s.Sequence < t.sequence {
 			earlier = append(earlier, frames.Snapshot{Tree: t.in(s), Snapshot: s})
 		}
 	}
@@ -122,20 +132,20 @@ func (t mountedTree) Earlier(dir string, ino uint64) (earlier []frames.Snapshot,
 }
 
 func (t mountedTree) in(s client.Snapshot) mountedTree {
-	return mountedTree{t.live, t.dir, t.dir + "/" + realm.SnapDir + "/" + s.Name + "/", s.Sequence}
+	return mountedTree{t.live, t.dir, t.dir + "/" + realm.SnapDir + "/" + s.Name + "/", s.Sequence, t.withRemovals}
 }
 
-func (t mountedTree) KeptRange() (string, error) { return t.rule(frames.RangeAttribute, true) }
+func (t mountedTree) KeptRange() (string, error) { return t.rule(opKeptRule, frames.RangeAttribute) }
 
-func (t mountedTree) rule(name string, kept bool) (string, error) {
+func (t mountedTree) rule(op operation, name string) (string, error) {
 	var out message
-	err := exchange(t.live, t.dir, message{Operation: opFrameRule, Name: []byte(name), From: t.sequence, Exact: kept}, &out)
+	err := exchange(t.live, t.dir, message{Operation: op, Name: []byte(name), From: t.sequence}, &out)
 	return string(out.Chunk), err
 }
 
 func (t mountedTree) Attribute(dir, name string) (string, error) {
 	if dir == "." {
-		return t.rule(name, false)
+		return t.rule(opFrameRule, name)
 	}
 	file, err := openAt(t.live, t.top+dir, os.O_RDONLY|syscall.O_DIRECTORY)
 	if err != nil {
@@ -165,13 +175,8 @@ func (t mountedTree) Target(path string) (string, error) {
 }
 
 func (t mountedTree) Probe(path string, offset uint64) error {
-	var out message
 	dir, name := filepath.Split(t.top + path)
-	err := exchange(t.live, dir+".", message{Operation: opGivenUp, Name: []byte(name), Exact: true, From: offset}, &out)
-	if out.GivenUp {
-		return frames.ErrGivenUp
-	}
-	return err
+	return exchange(t.live, dir+".", message{Operation: opProbe, Name: []byte(name), From: offset}, new(message))
 }
 
 func (t mountedTree) Read(path string, use func(frames.File) error) error {

@@ -23,6 +23,9 @@ const (
 	opExclusive      operation = "exclusive"
 	opEntries        operation = "entries"
 	opFrameRule      operation = "frame-rule"
+	opKeptRule       operation = "kept-rule"
+	opListOwn        operation = "list-own"
+	opProbe          operation = "probe"
 	opGivenUp        operation = "given-up"
 )
 

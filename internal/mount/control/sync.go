@@ -15,9 +15,13 @@ const (
 )
 
 // Entries returns what the check of frames knows of the names in a directory, in order.
-func Entries(dir string) (all []frames.Entry, _ error) {
+func Entries(dir string) ([]frames.Entry, error) {
+	return mountedTree{live: unix.AT_FDCWD, withRemovals: true}.listAll(dir)
+}
+
+func (t mountedTree) listAll(dir string) (all []frames.Entry, _ error) {
 	for after, more := "", true; more; {
-		page, err := mountedTree{live: unix.AT_FDCWD}.List(dir, after)
+		page, err := t.List(dir, after)
 		if err != nil {
 			return nil, err
 		}
@@ -30,7 +34,7 @@ func Entries(dir string) (all []frames.Entry, _ error) {
 
 // Unfinished returns the names in a directory whose files are being written, or were left by a writer that never closed them.
 func Unfinished(dir string) (map[string]bool, error) {
-	all, err := Entries(dir)
+	all, err := mountedTree{live: unix.AT_FDCWD}.listAll(dir)
 	names := map[string]bool{}
 	for _, entry := range all {
 		if entry.Writing {

@@ -39,10 +39,7 @@ func (mountMarks) KeepHistory(source, destination string) error {
 	}
 	for _, files := range alike {
 		for _, change := range historiesFor(files) {
-			// A mount of an earlier release cannot record it, nor can its cluster.
-			if err := control.SetHistory(destination, change.name, change.History); errors.Is(err, control.ErrOtherVersion) {
-				return nil
-			} else if err != nil {
+			if err := control.SetHistory(destination, change.name, change.History); err != nil {
 				return err
 			}
 		}
