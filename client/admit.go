@@ -62,7 +62,7 @@ func (a *admission) await(ctx context.Context, conditions []condition) error {
 			a.pause(ctx, &a.leaseBackoff)
 			err = interrupted(ctx)
 		} else if a.write.WriteBack && errors.Is(err, syscall.EBUSY) {
-			err = errVoided // A rollback is under way, and does not know of a mapping that began while the client was stuck.
+			err = errVoided // A rollback is under way, and the mapped writes may be older than it.
 		}
 		if err != nil {
 			return err

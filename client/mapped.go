@@ -27,7 +27,8 @@ const (
 // written until its last writer closes it: a flush asks this client, a rollback voids its handles, and no limit on
 // open files holds up a write-back. It waits for no other writer, but does while that limit is reached. Only the first call asks the shard.
 //
-// A stuck client has no session, and must still be able to read. It tells the shard once it has a new one.
+// A stuck client has no session, and must still be able to read. No rollback would know of its mapping, so the handles
+// that could write through it fail for good, as if they had been open when the session was lost.
 func (f *File) BeginMapping(ctx context.Context) error {
 	c, n := f.client, f.inode
 	c.mu.Lock()
@@ -45,14 +46,28 @@ func (f *File) BeginMapping(ctx context.Context) error {
 	failure := n.marking
 	for n.marking == failure {
 		if c.session.ended {
-			if _, err := c.admitLocked(ctx); err != nil {
+			if _, err := c.admitLocked(ctx); err != nil && ctx.Err() != nil {
 				return interrupted(ctx)
+			} else if err != nil && c.session.ended {
+				c.fenceMappersLocked(n)
+				return nil
 			}
 		} else if err := c.await(ctx, n.changed.next()); err != nil {
 			return err
 		}
 	}
 	return *failure
+}
+
+// fenceMappersLocked makes the file's mappable handles count as those of the session that has been lost.
+func (c *Client) fenceMappersLocked(n *inode) {
+	for f := range c.writers {
+		if f.inode == n && f.mappable {
+			f.sessionsLost = c.counters.SessionsLost - 1
+			n.writers, n.fenced = n.writers-1, n.fenced+1
+			delete(c.writers, f)
+		}
+	}
 }
 
 // needsMark reports whether a handle could write the file without its shard's knowing.

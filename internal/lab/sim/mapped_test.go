@@ -209,23 +209,40 @@ func TestAMappingThatBeginsJustAfterAFenceWaitsForTheNextSession(t *testing.T) {
 	})
 }
 
-func TestAMappingOfAStuckClientThatMeetsARollbackGetsESTALE(t *testing.T) {
-	supervise(t, func(s supervised) {
-		s.write("x/f", "old")
-		before := s.snapshot("x", "before")
-		s.write("x/other", "bad")
-		mapper, unstick := s.fencedMapper(true)
-		file := s.mapFile(mapper, "x/f")
-		held, release := s.holdEdits(func(*pb.Edit) bool { return true })
-		var rolling sync.WaitGroup
-		rolling.Go(func() { s.rollBack("x", before) })
-		<-held
-		unstick()
-		err := s.writeBack(file, 0, "new")
-		release()
-		rolling.Wait()
-		s.wantErrno(err, syscall.ESTALE)
-		s.wantErrno(file.Sync(s.ctx), syscall.ESTALE)
-		s.wantFile("x/f", "old")
-	})
+// The rollback leaves the file as it is, since that has not changed and its shard knows of no writer.
+func TestAMappingOfAStuckClientWritesIntoNoRollback(t *testing.T) {
+	for name, during := range map[string]bool{"during": true, "after": false} {
+		t.Run(name, func(t *testing.T) {
+			supervise(t, func(s supervised) {
+				s.write("x/f", "old")
+				before := s.snapshot("x", "before")
+				s.write("x/other", "bad")
+				mapper, unstick := s.fencedMapper(true)
+				file := s.mapFile(mapper, "x/f")
+				if _, err := file.ReadAt(s.ctx, make([]byte, 3), 0); err != nil {
+					s.t.Errorf("a stuck client cannot read: %v", err)
+				}
+				held, release := s.holdEdits(func(*pb.Edit) bool { return true })
+				release = sync.OnceFunc(release)
+				var rolling sync.WaitGroup
+				rolling.Go(func() { s.rollBack("x", before) })
+				if <-held; !during {
+					release()
+					rolling.Wait()
+				}
+				unstick()
+				err := s.writeBack(file, 0, "new")
+				release()
+				rolling.Wait()
+				s.wantErrno(err, syscall.EIO)
+				s.wantErrno(file.Sync(s.ctx), syscall.EIO)
+				s.wantErrno(file.Close(s.ctx), syscall.EIO)
+				s.wantFile("x/f", "old")
+
+				file = s.mapFile(mapper, "x/f")
+				s.must(s.writeBack(file, 0, "new"), file.Close(s.ctx))
+				s.wantFile("x/f", "new")
+			})
+		})
+	}
 }
