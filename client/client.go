@@ -138,8 +138,9 @@ type Client struct {
 
 	spaceKnown signal // A heartbeat has set space.
 
-	writeBackMappings func(context.Context) // See OnFlush.
-	rolledBack        func(Node)            // See OnRolledBack.
+	writeBackMappings func(context.Context)       // See OnFlush.
+	dropPages         func(context.Context, Node) // See OnReclaim.
+	rolledBack        func(Node)                  // See OnRolledBack.
 
 	writers     map[*File]bool    // The handles that are open for writing in this session.
 	holdUps     map[*File]*holdUp // What keeps the client stuck.

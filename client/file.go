@@ -290,7 +290,7 @@ func (f *File) Sync(ctx context.Context) error {
 // writer, the same commit gives up the lease.
 func (f *File) confirmLocked(ctx context.Context, done bool) error {
 	c, n, writes := f.client, f.inode, f.writes
-	if done && f.checkLocked() == nil && n.writers == 1 && n.lease.state == held {
+	if done && f.checkLocked() == nil && n.writers == 1 && n.lease.state == held && !n.lent.any {
 		n.lease.yield = true
 	}
 	if err := f.checkLocked(); err != nil {

@@ -17,6 +17,7 @@ type inode struct {
 	lostMappedWrites   error   // Why a write-back was last refused,
 	lostMappedWritesAt uint64  // and the tick of that.
 	mappers            []*File // The open handles that a process may have mapped. See MappedBy.
+	lent               lentPages
 
 	handles    int
 	writers    int      // The handles that may write.

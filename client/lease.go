@@ -34,9 +34,10 @@ type lease struct {
 	waiters  int       // Operations that wait for it.
 	asked    time.Time // When the latest request for it began.
 	failure  *error    // Where the latest request for it leaves its error.
+	reclaim  reclaim
 
 	// A lease on which a size has been announced lasts only until that write is over (see announceLocked).
-	// So does a contended one after an unlock.
+	// So does a contended one after an unlock, and one that finds pages lent already, since those may be old.
 	brief      bool
 	announcing int    // How many announcements are under way.
 	announced  uint64 // The largest size that the shard is known to have.
@@ -139,6 +140,7 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 		c.learnRoom(s, n, reply.Quotas, slices.Max(c.answered[:]) > sent.Tick)
 		n.lease.state, n.lease.yield = held, n.lease.yield || reply.Wanted
 		n.lease.recalled, n.lease.losses = n.lease.recalled || reply.Wanted, reply.Losses
+		n.lease.brief = n.lease.brief || n.lent.any
 		c.reviewLocked(n)
 	}
 	n.changed.raise()
@@ -159,13 +161,14 @@ func (s *session) endClaim(claim uint64) {
 // first, or two writers could pass it back and forth for ever.
 func (c *Client) reviewLocked(n *inode) {
 	l := &n.lease
+	n.lent.any = n.lent.any && n.writers > 0 // The mount drops the pages before a later handle can write to them.
 	switch {
 	case l.state != held, !l.used && l.waiters > 0, l.announcing > 0:
 	case l.yield || n.Record().LeaseVoid || n.writers == 0:
-		if !c.session.log.KeepsLease(n, l.recalled) {
+		if !c.session.log.KeepsLease(n, l.recalled) && c.hasPagesBackLocked(n) {
 			c.releaseLocked(n)
 		}
-	case l.brief && !c.session.log.FindEnd(n):
+	case l.brief && !c.session.log.FindEnd(n) && c.hasPagesBackLocked(n):
 		c.releaseLocked(n)
 	}
 }
@@ -193,7 +196,7 @@ func (c *Client) recallLocked(n *inode) {
 func (c *Client) yieldBeforeMtime(node Node) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if n := c.tree.Known(node.id()); n != nil && n.lease.state == held && n.writers == 1 && n.mark == 0 && n.HasChanges() {
+	if n := c.tree.Known(node.id()); n != nil && n.lease.state == held && n.writers == 1 && n.mark == 0 && n.HasChanges() && !n.lent.any {
 		n.lease.yield = true
 		c.reviewLocked(n)
 	}
@@ -201,13 +204,19 @@ func (c *Client) yieldBeforeMtime(node Node) {
 
 // yieldContendedLocked precedes an unlock. Clients that take turns at a file often do so under a lock, whose next
 // holder should not depend on this client any more. Other leases stay, since taking one again costs a commit.
-func (c *Client) yieldContendedLocked() {
+// It gives up Client.mu while pages are reclaimed.
+func (c *Client) yieldContendedLocked(ctx context.Context) {
+	var yielded []*inode
 	for _, interest := range c.interests {
 		for _, n := range interest.inodes {
 			if n.contended && n.lease.state == held {
-				n.lease.brief = true
+				n.lease.brief, yielded = true, append(yielded, n)
 				c.reviewLocked(n)
 			}
+		}
+	}
+	for _, n := range yielded {
+		for n.lease.reclaim.running && c.await(ctx, n.changed.next()) == nil {
 		}
 	}
 }

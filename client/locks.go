@@ -153,7 +153,7 @@ func (f *File) HoldsLocks() bool {
 func (f *File) unlockLocked(ctx context.Context, lock Lock) (err error) {
 	c, locks, freed := f.client, &f.inode.locks, f.rangeOf(lock)
 	if locks.isAsking(freed.owner) || slices.ContainsFunc(locks.held, freed.overlaps) {
-		c.yieldContendedLocked()
+		c.yieldContendedLocked(ctx)
 		err = f.askLocked(lock, func(op *operation) error { return c.followLocked(ctx, c.session, op.newEntry()) })
 	}
 	if slices.ContainsFunc(locks.lost, freed.overlaps) {
@@ -204,7 +204,7 @@ func (f *File) TestLock(ctx context.Context, lock Lock) (Lock, error) {
 // dropLocksLocked ends the locks that were last taken through a handle.
 func (f *File) dropLocksLocked(ctx context.Context) error {
 	if f.inode.locks.held.through(f) {
-		f.client.yieldContendedLocked()
+		f.client.yieldContendedLocked(ctx)
 	}
 	c, n := f.client, f.inode
 	f.closing = true

@@ -30,9 +30,13 @@ const (
 // A stuck client has no session, and must still be able to read. No rollback would know of its mapping, so the handles
 // that could write through it fail for good, as if they had been open when the session was lost.
 func (f *File) BeginMapping(ctx context.Context) error {
+	f.client.mu.Lock()
+	defer f.client.mu.Unlock()
+	return f.beginMappingLocked(ctx)
+}
+
+func (f *File) beginMappingLocked(ctx context.Context) error {
 	c, n := f.client, f.inode
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	if n.writers > 0 && n.lease.state == held {
 		n.unfinished = true // The release will leave a mark.
 	}
@@ -71,8 +75,10 @@ func (c *Client) fenceMappersLocked(n *inode) {
 }
 
 // needsMark reports whether a handle could write the file without its shard's knowing.
-func (n *inode) needsMark() bool {
-	return n.writers > 0 && !n.unfinished && n.Record().Voided != uint64(realm.Forever)
+func (n *inode) needsMark() bool { return n.mayBeWritten() && !n.unfinished }
+
+func (n *inode) mayBeWritten() bool {
+	return n.writers > 0 && n.Record().Voided != uint64(realm.Forever)
 }
 
 // standsByMark reports whether the shard must keep a mark that the file has, or is about to get.

@@ -48,23 +48,6 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 	return fuse.ReadResultData(buffer[:n]), fuse.OK
 }
 
-// readPages fills pages of a live file.
-func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (int, error) {
-	if err := r.beginMapping(file); err != nil {
-		return 0, err
-	}
-	pages, basis := spans.At(offset, buffer), file.Basis()
-	n, err := r.node.pages.Fill(r.ctx, pages, func() (int, error) {
-		r.node.mapped.BeginFill(pages) // At each try, since a write does not wait to drop the pages of a stalled fill.
-		return file.ReadAt(r.ctx, buffer, int64(offset))
-	})
-	if err == nil {
-		clear(buffer[n:]) // As the kernel will.
-		r.node.mapped.Filled(offset, buffer, basis)
-	}
-	return n, err
-}
-
 func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
@@ -227,9 +210,9 @@ func (r *request) noteCachedWrite(in *fuse.WriteIn, data []byte, basis client.Ba
 		r.disown(copied)
 		r.disown(written)
 	case in.Flags&syscall.O_DSYNC != 0:
-		r.node.mapped.DropAtFsync(doubtful)
+		r.node.mapped.DropAtFsync(r.withUnlentPages(doubtful, in.Fh, copied, basis))
 	default:
-		return doubtful
+		return r.withUnlentPages(doubtful, in.Fh, copied, basis)
 	}
 	return nil
 }

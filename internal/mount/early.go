@@ -26,6 +26,7 @@ func (l *lobby) admit(connection Connection) {
 		l.table.SetRoot(l.top)
 	}
 	c.OnFlush(l.saveMappedWrites)
+	c.OnReclaim(l.reclaimPages)
 	c.OnRolledBack(l.failTasksWriting)
 	if l.wantsKernelCache && c.TrustsClocks() {
 		l.kept = kernelcache.New(cachingKernel{l.fileSystem})

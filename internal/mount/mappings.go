@@ -29,12 +29,9 @@ func followsMappedWrites(op uint32) bool {
 	return op == opSetXattr || op == opRemoveXattr || op == fallocate || op == tmpfile || changesNames(op)
 }
 
-// beginMapping comes before the kernel reads pages. If a program could write to them, the file's
+// beginMapping comes before a program can write to pages that the kernel has already. The file's
 // shard must know that first, so that a flush or a rollback finds this mount.
 func (r *request) beginMapping(file *client.File) error {
-	if !r.node.mapped.IsMappable() {
-		return nil
-	}
 	r.noteMapper()
 	return file.BeginMapping(r.ctx)
 }

@@ -101,7 +101,6 @@ type fileSystem struct {
 	proofs proofs
 	files  handles[client.File]
 	dirs   handles[listing]
-	copies atomic.Int64 // The memory that originals of mapped pages take.
 
 	wantsKernelCache bool
 	kept             *kernelcache.Cache // It is set with the client, if that is wanted and the client trusts its clocks.

@@ -47,7 +47,7 @@ func (r *request) admit(handle uint64, flags uint32, attr client.Attr) (uint32, 
 		return 0, errWalkAgain
 	}
 	n.pages.Open(handle, how)
-	if how.Mappable && n.mapped.Open(&r.copies) {
+	if how.Mappable && n.mapped.Open() {
 		n.pages.Mirror.Outdate() // The pages that are there have no originals.
 	}
 	n.pages.Mirror.Follow(r.files.get(handle))

@@ -18,6 +18,8 @@ import (
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/mount/device"
 	"github.com/realmfs/realmfs/internal/mount/handover"
+	"github.com/realmfs/realmfs/internal/mount/mapped"
+	"github.com/realmfs/realmfs/internal/mount/spans"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -90,6 +92,7 @@ func (f *fileSystem) remount(ctx context.Context, program *os.File, launch Launc
 	defer cancel()
 	defer context.AfterFunc(f.ctx, cancel)()
 	err := f.handOver(ctx, program, launch)
+	f.dropMappedPages()
 	f.log.Warn("a remount has failed, and this program serves on", "error", err)
 	f.remounts.finish(control.Remounted{Failure: err.Error()})
 }
@@ -160,10 +163,10 @@ func (f *fileSystem) prepareHold(ctx context.Context) error {
 // shedNodes has the kernel forget what it does not use, if the state is too large to be saved in time.
 func (f *fileSystem) shedNodes(ctx context.Context) error {
 	const atOnce, forgetTime = 1024, 100 * time.Millisecond
-	mappedBytes := f.mappings.SavedBytes(&f.copies)
+	mappedBytes := f.mappings.SavedBytes()
 	limit := int((maxStateBytes - mappedBytes) / savedNodeBytes)
 	if mappedBytes > maxMappedBytes {
-		return fmt.Errorf("programs have mapped over %d MiB of files that are open for writing", maxMappedBytes>>20)
+		return fmt.Errorf("programs have mapped over %d MiB of files that are open for writing", maxMappedBytes/mapped.SavedPageBytes*spans.PageSize>>20)
 	}
 	count := func() int { held, _ := f.table.Count(); return held }
 	for before := count(); before > limit; before = count() {

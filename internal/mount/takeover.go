@@ -45,6 +45,7 @@ func (l *lobby) takeOver(config Config, owner *sync.WaitGroup) error {
 	state.Descriptors.Own()
 	listed := from.Client.Resume()
 	l.kernel.StartGuard()
+	l.dropMappedPages()
 	if state.Self.Pinned != 0 {
 		l.self.pinned.set(state.Self.Pinned)
 	}
@@ -132,7 +133,7 @@ func (r restorer) restoreNode(n *node, saved *nodeState) {
 	}
 	n.runs.restore(saved.Runs)
 	n.pages.Restore(*saved.Pages)
-	r.mappings.Restore(&n.mapped, saved.Mapped, r.state.Originals, mappedNode{r.fileSystem, n}, &r.copies)
+	r.mappings.Restore(&n.mapped, saved.Mapped, r.state.Originals, mappedNode{r.fileSystem, n})
 	for handle := range saved.Pages.Handles {
 		r.restoreHandle(n, handle)
 	}

@@ -2,7 +2,8 @@
 //
 // The kernel tells a FUSE file system nothing of mmap. A mapped write shows only when the kernel
 // writes its page back, and a write-back does not say which bytes of the page were written.
-// A File keeps what is needed to tell, so that a write-back undoes nobody's later change.
+// So the kernel has such pages only under the file's write lease, as far as that can be had (client.File.BeginFill).
+// A File keeps what is needed to see that a write-back undoes nobody's later change.
 // A Set has the kernel write its files back before a later change enters the client's log (P2).
 //
 // Nothing here survives a crash.
@@ -40,11 +41,12 @@ type File struct {
 }
 
 // Open counts a mappable handle. If it is the first, the caller must drop the pages that the kernel has.
-func (f *File) Open(memory *atomic.Int64) (first bool) {
+func (f *File) Open() (first bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.originals.memory = memory
-	f.handles++
+	if f.handles++; f.handles == 1 {
+		f.originals = originals{}
+	}
 	return f.handles == 1
 }
 
@@ -53,8 +55,7 @@ func (f *File) release() {
 	defer f.mu.Unlock()
 	f.handles--
 	if f.handles == 0 {
-		f.originals.clear()
-		f.users, f.overwritten, f.due, f.covered, f.recentlyRead = nil, nil, nil, nil, nil
+		f.originals, f.users, f.overwritten, f.due, f.covered, f.recentlyRead = nil, nil, nil, nil, nil, nil
 	}
 }
 
@@ -89,7 +90,7 @@ func (f *File) hasUser(user uint32) bool {
 func (f *File) MayHaveWrites() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return len(f.originals.byPage) > 0
+	return len(f.originals) > 0
 }
 
 // BeginFill comes before the mount reads the bytes for some pages. The kernel asks for
@@ -138,8 +139,8 @@ func (f *File) Patch(offset uint64, data []byte, basis client.Basis) (doubtful s
 		if part == page { // The kernel does not read a page that the write fills.
 			f.overwritten.Remove(part)
 			f.originals.put(copied.part(part), basis)
-		} else if old, found := f.originals.byPage[page.Start]; found {
-			f.originals.put(copied.part(part), old.basis)
+		} else if old, found := f.originals[page.Start]; found {
+			f.originals[page.Start] = original{basis: old.basis}
 		}
 		if f.recentlyRead[page.Start] || f.dropping[page.Start] {
 			delete(f.recentlyRead, page.Start)
@@ -166,7 +167,7 @@ func (f *File) Cover(s spans.Span) (parts spans.Set) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for part := range s.ByPages {
-		if _, found := f.originals.byPage[part.WholePages().Start]; found {
+		if _, found := f.originals[part.WholePages().Start]; found {
 			parts.Add(part)
 			f.covered.Add(part)
 		}

@@ -1,8 +1,6 @@
 package mapped
 
 import (
-	"sync/atomic"
-
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/spans"
 )
@@ -21,8 +19,6 @@ type State struct {
 type OriginalState struct {
 	Offset, Sum uint64
 	Basis       client.Basis
-	Bytes       string
-	IsZero      bool // Bytes is left out.
 }
 
 // Save adds a file's originals to a list. It returns nil for a file that is not mappable. No request may be answered while the state is in use.
@@ -36,29 +32,24 @@ func (s *Set) Save(f *File, all *[]OriginalState) *State {
 	}
 	state := &State{
 		Handles: f.handles, Users: f.users, Overwritten: f.overwritten, Due: f.due, Covered: f.covered,
-		RecentlyRead: f.recentlyRead, IsMember: s.members[f] != nil, FirstOriginal: len(*all), Originals: len(f.originals.byPage),
+		RecentlyRead: f.recentlyRead, IsMember: s.members[f] != nil, FirstOriginal: len(*all), Originals: len(f.originals),
 	}
-	for offset, o := range f.originals.byPage {
-		*all = append(*all, OriginalState{offset, o.sum, o.basis, o.bytes[:o.cost()], o.bytes == zeroPage})
+	for offset, o := range f.originals {
+		*all = append(*all, OriginalState{offset, o.sum, o.basis})
 	}
 	return state
 }
 
-// Restore undoes Save, before the Set and the File are in use. The memory is that of File.Open.
-func (s *Set) Restore(f *File, state *State, all []OriginalState, inode Inode, memory *atomic.Int64) {
+// Restore undoes Save, before the Set and the File are in use.
+func (s *Set) Restore(f *File, state *State, all []OriginalState, inode Inode) {
 	if state == nil {
 		return
 	}
 	f.handles, f.users, f.recentlyRead = state.Handles, state.Users, state.RecentlyRead
 	f.overwritten, f.due, f.covered = state.Overwritten, state.Due, state.Covered
-	f.originals = originals{memory, make(map[uint64]original, state.Originals)}
+	f.originals = make(originals, state.Originals)
 	for _, saved := range all[state.FirstOriginal:][:state.Originals] {
-		o := original{saved.Basis, saved.Sum, saved.Bytes}
-		if saved.IsZero {
-			o.bytes = zeroPage
-		}
-		f.originals.byPage[saved.Offset] = o
-		memory.Add(o.cost())
+		f.originals[saved.Offset] = original{saved.Basis, saved.Sum}
 	}
 	for user := range state.Users {
 		if state.IsMember {
@@ -67,13 +58,14 @@ func (s *Set) Restore(f *File, state *State, all []OriginalState, inode Inode, m
 	}
 }
 
+// SavedPageBytes is the number of bytes that take as long to save as one original does.
+const SavedPageBytes = 256
+
 // SavedBytes returns about how much the originals of all files add to a state.
-func (s *Set) SavedBytes(memory *atomic.Int64) int64 {
-	const perPage = 256 // Its record takes as long to save as so many bytes do.
-	bytes := memory.Load()
+func (s *Set) SavedBytes() (bytes int64) {
 	for _, m := range s.membersOf(0) {
 		m.file.mu.Lock()
-		bytes += perPage * int64(len(m.file.originals.byPage))
+		bytes += SavedPageBytes * int64(len(m.file.originals))
 		m.file.mu.Unlock()
 	}
 	return bytes

@@ -1,72 +1,31 @@
 package mapped
 
 import (
-	"sync/atomic"
-
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/spans"
 )
 
-// maxOriginals is a mount's memory for the bytes of originals. Beyond it, they have only a checksum.
-const maxOriginals = 256 << 20
-
-var zeroPage = string(make([]byte, spans.PageSize))
-
-// original is a page as it was when the kernel last read it or wrote it back.
+// original describes a page as it was when the kernel last read it or wrote it back.
 type original struct {
 	basis client.Basis // While the file has this one, no other client has changed the page.
-	sum   uint64
-	bytes string // Empty if there was no memory for them.
+	sum   uint64       // 0 if it is not known.
 }
 
-func (o original) is(page []byte) bool {
-	return o.bytes == string(page) || o.bytes == "" && o.sum == xxhash.Sum64(page)
-}
+func (o original) is(page []byte) bool { return o.sum == xxhash.Sum64(page) }
 
-func (o original) cost() int64 {
-	if o.bytes == zeroPage {
-		return 0
-	}
-	return int64(len(o.bytes))
-}
+// originals has one for each page of a mappable file that the kernel may hold, by offset.
+type originals map[uint64]original
 
-// originals has one for each page of a mappable file that the kernel may hold.
-type originals struct {
-	memory *atomic.Int64       // The bytes that the originals of all files take.
-	byPage map[uint64]original // By offset.
-}
-
-// put notes what a page holds from some byte on. The rest is as it was.
-func (all *originals) put(part extent, basis client.Basis) {
-	start := part.span().WholePages().Start
-	old, page, partial := all.byPage[start], part.data, uint64(len(part.data)) < spans.PageSize
-	if partial {
-		page = make([]byte, spans.PageSize)
-		copy(page, old.bytes)
-		copy(page[part.offset-start:], part.data)
+// put notes a page. The kernel has zeros beyond the bytes that are given.
+func (all originals) put(page extent, basis client.Basis) {
+	data := page.data
+	if uint64(len(data)) < spans.PageSize {
+		data = make([]byte, spans.PageSize)
+		copy(data, page.data)
 	}
-	fresh := original{basis: basis, sum: xxhash.Sum64(page)}
-	switch {
-	case old.bytes == "" && partial: // The rest is not known.
-	case string(page) == zeroPage:
-		fresh.bytes = zeroPage
-	case old.cost() > 0 || all.memory.Load() < maxOriginals:
-		fresh.bytes = string(page)
-	}
-	all.memory.Add(fresh.cost() - old.cost())
-	if all.byPage == nil {
-		all.byPage = map[uint64]original{}
-	}
-	all.byPage[start] = fresh
-}
-
-func (all *originals) clear() {
-	for _, o := range all.byPage {
-		all.memory.Add(-o.cost())
-	}
-	all.byPage = nil
+	all[page.offset] = original{basis, xxhash.Sum64(data)}
 }
 
 // extent is some bytes with their place in a file.

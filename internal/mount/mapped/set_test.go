@@ -33,7 +33,7 @@ func withSet(t *testing.T, test func(*fixture)) {
 
 func (f *fixture) mapAs(user uint32) *fakeInode {
 	inode := &fakeInode{finish: make(chan error)}
-	inode.Open(new(atomic.Int64))
+	inode.Open()
 	f.Add(&inode.File, inode, user)
 	f.Cleanup(func() { close(inode.finish) })
 	return inode

@@ -11,13 +11,12 @@ import (
 	"github.com/realmfs/realmfs/internal/mount/spans"
 )
 
-// Which bytes of a page were written matters only if the file has changed under the page. File.overwritten
-// has the changes of this mount's own write() calls. If another client has changed the page, a write-back
-// saves only the bytes that differ from the page's original. Those can be a thousand writes, so a page
-// that the other client has left alone is still saved whole.
+// A write-back saves all of a page but File.overwritten, which has the changes of this mount's own write() calls. If the
+// page has been without the lease, another client may have changed it too. Nothing can tell which bytes should then
+// stay, since a program may have written the very values that the page showed. So that write-back fails.
 
 var (
-	errMixedPage = fmt.Errorf("another client has changed a mapped page, and too much is mapped to tell its bytes from ours: %w", syscall.EIO)
+	errMixedPage = fmt.Errorf("another client has changed a page that was written through a mapping: %w", syscall.EIO)
 	errCovered   = fmt.Errorf("a write that failed has replaced bytes that were written through a mapping: %w", syscall.EIO)
 )
 
@@ -72,7 +71,7 @@ func (f *File) SaveAhead(ctx context.Context, h Handle, offset uint64, data []by
 
 func (f *File) writeBackPage(ctx context.Context, h Handle, page extent) error {
 	f.mu.Lock()
-	old, parts := f.originals.byPage[page.offset], f.overwritten.Gaps(page.span())
+	old, parts := f.originals[page.offset], f.overwritten.Gaps(page.span())
 	intact := slices.Equal(f.covered.Gaps(page.span()), []spans.Span{page.span()})
 	f.mu.Unlock()
 	if !intact {
@@ -88,19 +87,17 @@ func (f *File) writeBackPage(ctx context.Context, h Handle, page extent) error {
 		if _, err = h.ReadAt(ctx, now, int64(page.offset)); err != nil {
 			return h.RefuseWriteBack(err)
 		}
-		switch {
-		case old.is(now):
-			basis, err = present, save(ctx, h, page, parts, present)
-		case old.bytes == "":
+		if !old.is(now) {
 			return h.RefuseWriteBack(errMixedPage)
-		default:
-			basis, err = old.basis, save(ctx, h, page, differences(page, parts, old.bytes), 0)
 		}
+		basis, err = present, save(ctx, h, page, parts, present)
 	}
 	if err == nil {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		f.originals.put(page, basis)
+		if f.handles > 0 {
+			f.originals.put(page, basis)
+		}
 	}
 	return err
 }
@@ -114,20 +111,4 @@ func save(ctx context.Context, h Handle, page extent, parts []spans.Span, basis 
 		}
 	}
 	return nil
-}
-
-// differences narrows parts of a page to the bytes in which it differs from its original.
-func differences(page extent, parts []spans.Span, original string) (written spans.Set) {
-	for _, part := range parts {
-		for at := part.Start; at < part.End; at++ {
-			start := at
-			for at < part.End && page.data[at-page.offset] != original[at-page.offset] {
-				at++
-			}
-			if start < at {
-				written = append(written, spans.Of(start, at))
-			}
-		}
-	}
-	return written
 }

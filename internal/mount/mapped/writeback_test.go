@@ -3,7 +3,6 @@ package mapped
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"testing"
 
 	"github.com/realmfs/realmfs/client"
@@ -41,32 +40,25 @@ func TestAWriteBackUndoesNoOtherChange(t *testing.T) {
 	third := spans.Of(2, 3)
 	byOtherClient := func(_ *File, h *fakeHandle) { h.page[2], h.basis = 'o', 2 }
 	for name, c := range map[string]struct {
-		memoryInUse int64
-		change      func(*File, *fakeHandle)
-		want        string
-		refusal     error
+		change  func(*File, *fakeHandle)
+		want    string
+		refusal error
 	}{
-		"a write of this mount":           {0, func(f *File, h *fakeHandle) { h.page[2] = 'w'; f.Overwrite(third) }, "m.w", nil},
-		"a write that failed":             {0, func(f *File, _ *fakeHandle) { f.Cover(third); f.Overwrite(third) }, "m..", errCovered},
-		"another client":                  {0, byOtherClient, "m.o", nil},
-		"another client, and no memory":   {maxOriginals, byOtherClient, "..o", errMixedPage},
-		"another page, and no memory too": {maxOriginals, func(_ *File, h *fakeHandle) { h.basis = 2 }, "m..", nil},
+		"a write of this mount":                {func(f *File, h *fakeHandle) { h.page[2] = 'w'; f.Overwrite(third) }, "m.w", nil},
+		"a write that failed":                  {func(f *File, _ *fakeHandle) { f.Cover(third); f.Overwrite(third) }, "m..", errCovered},
+		"another client":                       {byOtherClient, "..o", errMixedPage},
+		"another client, after a cached write": {func(f *File, h *fakeHandle) { f.Patch(1, []byte("."), 1); byOtherClient(f, h) }, "..o", errMixedPage},
+		"another page":                         {func(_ *File, h *fakeHandle) { h.basis = 2 }, "m..", nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var f File
-			var memory atomic.Int64
-			memory.Store(c.memoryInUse)
 			h, discarded := &fakeHandle{page: pageOf("..."), basis: 1}, false
-			f.Open(&memory)
+			f.Open()
 			f.Filled(0, h.page, h.basis)
 			c.change(&f, h)
 			err := f.WriteBack(t.Context(), h, 0, pageOf("m.."), func(spans.Span) { discarded = true })
 			if got := string(h.page[:3]); got != c.want || !errors.Is(h.refusal, c.refusal) || discarded != (got[0] != 'm') || discarded != (err != nil) {
 				t.Errorf("the file has %q, the error is %v, the refusal is %v, and the page is discarded: %v", got, err, h.refusal, discarded)
-			}
-			f.release()
-			if memory.Load() != c.memoryInUse {
-				t.Errorf("%d bytes of originals are left", memory.Load()-c.memoryInUse)
 			}
 		})
 	}

@@ -101,7 +101,7 @@ type File struct {
 	end     uint64                // The kernel has no page from here on.
 	padding map[spans.Span]uint64 // Where pages may have padding, and by which fill.
 	fills   uint64                // Numbers the fills that leave padding.
-	stalled []spans.Span          // The pages whose fills wait for a smaller size. They will read the file again.
+	stalled []spans.Span          // The pages whose fills wait for a smaller size or a lease. They will read the file afterwards.
 
 	// A reader whose handle is cached by choice may hold padding if isExposed, and dropped padding until heldUntil.
 	isExposed bool

@@ -62,15 +62,32 @@ func (f *File) acceptFill(ctx context.Context, pages spans.Span, end uint64) (bo
 	if pages.End-pages.Start > spans.PageSize && max(f.size.call.size, f.size.rise.size) > end {
 		return false, errTooLong
 	}
-	f.stalled = append(f.stalled, pages)
-	f.wakeLocked()
-	f.awaitLocked(ctx, func() bool { return isSafe() || f.shrink != shrink })
-	i := slices.Index(f.stalled, pages)
-	f.stalled = slices.Delete(f.stalled, i, i+1)
+	f.stallLocked(pages, func() {
+		f.awaitLocked(ctx, func() bool { return isSafe() || f.shrink != shrink })
+	})
 	if ctx.Err() != nil {
 		return false, syscall.EINTR
 	}
 	return false, shrink.err
+}
+
+// Stall calls a function in which a fill waits before it reads the file. No drop waits for its pages meanwhile.
+func (f *File) Stall(pages spans.Span, wait func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.stallLocked(pages, func() {
+		f.mu.Unlock()
+		defer f.mu.Lock()
+		wait()
+	})
+}
+
+func (f *File) stallLocked(pages spans.Span, wait func()) {
+	f.stalled = append(f.stalled, pages)
+	f.wakeLocked()
+	wait()
+	i := slices.Index(f.stalled, pages)
+	f.stalled = slices.Delete(f.stalled, i, i+1)
 }
 
 func (f *File) padLocked(padding spans.Span) {
@@ -106,6 +123,24 @@ func (f *File) BeginDrop(all ...spans.Span) <-chan struct{} {
 			f.drop(s)
 		}
 	})
+}
+
+// BeginDropAll is BeginDrop for the whole file.
+func (f *File) BeginDropAll() <-chan struct{} {
+	f.drops.Add(1)
+	return begin(func() {
+		defer f.drops.Add(-1)
+		f.refreshing.Lock()
+		defer f.refreshing.Unlock()
+		f.dropAll()
+	})
+}
+
+// dropAll needs File.refreshing.
+func (f *File) dropAll() {
+	if f.MayHavePages() {
+		f.inode.DroppingAll(func() { f.drop(spans.WholeFile) })
+	}
 }
 
 // drop does not wait for stalled fills, which may be waiting for its caller. It goes

@@ -52,9 +52,7 @@ func (f *File) refresh() {
 	f.mu.Unlock()
 	if !f.Mirror.Holds(attr) {
 		f.Mirror.Renew(attr) // First, so that it follows the writes that are made meanwhile.
-		if f.MayHavePages() {
-			f.inode.DroppingAll(func() { f.drop(spans.WholeFile) })
-		}
+		f.dropAll()
 	}
 	f.raise(attr.Size)
 }

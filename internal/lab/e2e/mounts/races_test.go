@@ -45,7 +45,7 @@ func TestRacesWithTheKernelsCache(t *testing.T) {
 		scenario{"two mounts share pages", testTwoMountsSharePages},
 		scenario{"pages that they do not share are saved whole", testSavingBesideAnotherMount},
 		scenario{"O_TRUNC is not undone", testTruncatingOpenBesideWriteBacks},
-		scenario{"a page that cannot be merged gives an error", testStoresBeyondTheOriginals},
+		scenario{"a large mapping shares its pages too", testStoresToALargeMapping},
 	)
 }
 
@@ -189,8 +189,7 @@ func testSavingBesideAnotherMount(t *testing.T, d dirs) {
 	wantFile(t, d.b+"/image", strings.Repeat("b.", size/2)+"!")
 }
 
-// The mount has no room for the original of every page here, so the last ones have only a sum.
-func testStoresBeyondTheOriginals(t *testing.T, d dirs) {
+func testStoresToALargeMapping(t *testing.T, d dirs) {
 	const size, last = 260 << 20, 260<<20 - page
 	write(t, d.a+"/image", strings.Repeat(".", size))
 	other := open(t, d.b+"/image", os.O_WRONLY|os.O_SYNC)
@@ -204,10 +203,10 @@ func testStoresBeyondTheOriginals(t *testing.T, d dirs) {
 
 	writeAt(t, other, last+1, "b")
 	memory[last+2] = 'M'
-	wantErrno(t, unix.Msync(memory, unix.MS_SYNC), syscall.EIO)
+	check(t, unix.Msync(memory, unix.MS_SYNC))
 	saved := open(t, d.b+"/image", os.O_RDONLY)
 	wantAt(t, saved, 0, "Mb.")
-	wantAt(t, saved, last, "Mb.")
+	wantAt(t, saved, last, "MbM")
 }
 
 // Four threads on two mounts own every fourth byte each. They store to those and write them, append

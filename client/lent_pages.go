@@ -1,0 +1,201 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// The kernel does not say when a program writes to a mapped page, nor which of its bytes. So a write-back can be saved only as a
+// whole page, and only if no other client has changed that page. To bring that about, the pages of a file that could be mapped
+// for writing are lent under its write lease, and reclaimed before that is given up (journal/mapped-pages-under-the-lease.md).
+//
+// Each wait here has a way out, which leaves pages without the lease. That loses nothing in silence, since a write-back
+// checks its page (Write.Basis).
+
+const (
+	// readerPatience is how long a fill waits for the lease, if it may be only for a reader (Y2).
+	readerPatience = 3 * time.Second
+	// tenure lets a program use a page before it is reclaimed, or two mappers could take theirs from each other for ever.
+	tenure = 10 * time.Millisecond
+	// fillPatience bounds the wait for the start of a tenure, since a stream of fills may have no pause.
+	fillPatience = 500 * time.Millisecond
+	// gatePatience is how long a fill waits for a reclaim. It has its page locked, for which the reclaim may be waiting in turn.
+	gatePatience = 100 * time.Millisecond
+	// reclaimLimit gives the lease up in spite of pages, long before the shard would fence this client for keeping it.
+	reclaimLimit = 10 * time.Second
+)
+
+// lentPages is what the kernel has of a file that could be mapped for writing.
+type lentPages struct {
+	any    bool      // It may have some.
+	fills  int       // How many are under way.
+	usable time.Time // When the first of them were over. It is zero until then.
+}
+
+// reclaim is the effort to get them back, before one lease is given up.
+type reclaim struct {
+	running  bool
+	closed   bool      // Fills wait for the next lease.
+	deadline time.Time // Zero until it has begun.
+}
+
+// OnReclaim names a function that writes back a file's mapped pages, and drops them. It must not wait for the
+// fills that are in BeginFill, and must return when its context ends.
+func (c *Client) OnReclaim(drop func(context.Context, Node)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.dropPages = drop
+}
+
+// BeginFill comes before pages are read that a program could write through a mapping. It includes BeginMapping, and
+// needs OnReclaim. Unless it fails, EndFill must follow the read.
+func (f *File) BeginFill(ctx context.Context) error {
+	c, n := f.client, f.inode
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// Whatever refuses a lease for a while makes the request for a mark wait, so one more try is worthwhile after that.
+	for range 2 {
+		refusal := f.awaitLeaseToFillLocked(ctx)
+		if err := errors.Join(interrupted(ctx), f.beginMappingLocked(ctx)); err != nil {
+			c.reviewLocked(n)
+			return err
+		} else if refusal == nil {
+			break
+		}
+	}
+	n.lent.fills++
+	c.lendLocked(n)
+	return nil
+}
+
+// EndFill follows BeginFill.
+func (f *File) EndFill() {
+	f.client.mu.Lock()
+	defer f.client.mu.Unlock()
+	n := f.inode
+	if n.lent.fills--; n.lent.fills == 0 {
+		if n.lent.usable.IsZero() {
+			n.lent.usable = time.Now()
+		}
+		n.changed.raise()
+	}
+}
+
+// KeepPages is for pages that a write has left in the kernel, with the Basis from before that write.
+// It reports whether they count as lent. If not, the caller must drop them.
+func (f *File) KeepPages(basis Basis) bool {
+	c, n := f.client, f.inode
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n.lease.state != held || n.lease.reclaim.closed || basis != f.basisLocked() {
+		return false
+	}
+	c.lendLocked(n)
+	return true
+}
+
+// awaitLeaseToFillLocked returns nil also if the fill is to go on without the lease.
+func (f *File) awaitLeaseToFillLocked(ctx context.Context) error {
+	c, n, began := f.client, f.inode, time.Now()
+	for n.mayBeWritten() && (n.lease.state != held || n.lease.reclaim.closed) {
+		if c.session.ended {
+			if _, err := c.admitLocked(ctx); err != nil {
+				return err
+			}
+			continue
+		}
+		waiting, cancel := ctx, func() {}
+		if deadline, bounded := f.fillDeadlineLocked(began); bounded && !time.Now().Before(deadline) {
+			return nil
+		} else if bounded {
+			waiting, cancel = context.WithDeadline(ctx, deadline)
+		}
+		err := c.awaitLeaseLocked(waiting, c.session, n)
+		timedOut := waiting.Err() != nil && ctx.Err() == nil
+		if cancel(); err != nil && !timedOut {
+			return err
+		}
+	}
+	return nil
+}
+
+// fillDeadlineLocked lets a handle wait as long as a write would, once it is known to belong to a file that is written through a mapping.
+func (f *File) fillDeadlineLocked(began time.Time) (_ time.Time, bounded bool) {
+	switch l := &f.inode.lease; {
+	case l.state == held:
+		return began.Add(gatePatience), true
+	case f.writtenBackAt != 0:
+		return time.Time{}, false
+	case l.state == acquiring && l.asked.Before(began): // The next fault of the same reader must not wait again.
+		return l.asked.Add(readerPatience), true
+	}
+	return began.Add(readerPatience), true
+}
+
+func (c *Client) lendLocked(n *inode) {
+	if !n.lent.any {
+		n.lent.any, n.lent.usable = true, time.Time{}
+		if n.lent.fills == 0 {
+			n.lent.usable = time.Now()
+		}
+	}
+	if l := &n.lease; l.state == held {
+		l.used, l.reclaim.closed = true, l.reclaim.closed && l.reclaim.running
+	}
+	c.reviewLocked(n)
+}
+
+// hasPagesBackLocked reports whether a lease may be given up. If not, that is reviewed once it may.
+func (c *Client) hasPagesBackLocked(n *inode) bool {
+	r := &n.lease.reclaim
+	switch {
+	case r.running:
+		return false
+	case !n.lent.any || !r.deadline.IsZero() && !time.Now().Before(r.deadline):
+		return true
+	case r.deadline.IsZero():
+		r.deadline = time.Now().Add(reclaimLimit)
+	}
+	r.running = true
+	s, deadline := c.session, r.deadline
+	c.spawn(func() { c.reclaimPages(s, n, deadline) })
+	return false
+}
+
+// reclaimPages takes Client.mu. The lease stays meanwhile, unless the session ends.
+func (c *Client) reclaimPages(s *session, n *inode, deadline time.Time) {
+	ctx, cancel := context.WithDeadline(s.ctx, deadline)
+	defer cancel()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// A fill that gets past makes another round necessary.
+	for c.awaitTenureLocked(ctx, n); n.lent.any && ctx.Err() == nil; c.awaitTenureLocked(ctx, n) {
+		n.lease.reclaim.closed = true
+		for n.lent.fills > 0 && c.await(ctx, n.changed.next()) == nil {
+		}
+		n.lent.any = false
+		drop := c.dropPages
+		c.mu.Unlock()
+		drop(ctx, n.node)
+		c.mu.Lock()
+		n.lent.any = n.lent.any || ctx.Err() != nil
+	}
+	if !s.ended {
+		n.lease.reclaim.running = false
+		c.reviewLocked(n)
+		n.changed.raise()
+	}
+}
+
+func (c *Client) awaitTenureLocked(ctx context.Context, n *inode) {
+	filling, cancel := context.WithTimeout(ctx, fillPatience)
+	defer cancel()
+	for n.lent.any && n.lent.usable.IsZero() && c.await(filling, n.changed.next()) == nil {
+	}
+	if left := time.Until(n.lent.usable.Add(tenure)); n.lent.any && left > 0 {
+		using, cancel := context.WithTimeout(ctx, left)
+		defer cancel()
+		_ = c.await(using, nil) // Only the time ends it.
+	}
+}

@@ -1,0 +1,116 @@
+package mounts
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
+)
+
+// The second record has some bytes of the first, so a comparison with the page as it was read would miss those.
+func TestAMappedWriteReplacesAnotherMountsRecordWhole(t *testing.T) {
+	const first, theirs, last = "node=AAAA frame=1", "node=BBBB frame=2", "node=AAAA frame=3"
+	byWrite := func(t *testing.T, path string) { writeAt(t, open(t, path, os.O_WRONLY|os.O_SYNC), 0, theirs) }
+	byMapping := func(t *testing.T, path string) {
+		memory := mapShared(t, open(t, path, os.O_RDWR), page)
+		copy(memory, theirs)
+		check(t, unix.Msync(memory, unix.MS_SYNC))
+	}
+	byLoad := func(t *testing.T, _ *os.File, memory []byte) { wantLoad(t, memory, 5, 'A') }
+	padding := strings.Repeat(".", page-len(first))
+	var scenarios []scenario
+	for name, c := range map[string]struct {
+		bringIn func(*testing.T, *os.File, []byte)
+		change  func(*testing.T, string)
+	}{
+		"after a load":            {byLoad, byWrite},
+		"after another's mapping": {byLoad, byMapping},
+		"after a store": {func(t *testing.T, _ *os.File, memory []byte) {
+			copy(memory, first)
+		}, byWrite},
+		"after an msync": {func(t *testing.T, _ *os.File, memory []byte) {
+			copy(memory, first)
+			check(t, unix.Msync(memory, unix.MS_SYNC))
+		}, byWrite},
+		"after a reader's load": {func(t *testing.T, file *os.File, _ []byte) {
+			byLoad(t, file, mapToRead(t, open(t, file.Name(), os.O_RDONLY), page))
+		}, byWrite},
+		"after a cached write": {func(t *testing.T, file *os.File, _ []byte) {
+			writeAt(t, open(t, file.Name(), os.O_WRONLY|os.O_SYNC), 0, first+padding)
+		}, byWrite},
+	} {
+		scenarios = append(scenarios, scenario{name, func(t *testing.T, d dirs) {
+			write(t, d.a+"/record", first+padding)
+			file := open(t, d.a+"/record", os.O_RDWR)
+			memory := mapShared(t, file, page)
+			c.bringIn(t, file, memory)
+			c.change(t, d.b+"/record")
+			copy(memory, last)
+			check(t, unix.Msync(memory, unix.MS_SYNC))
+			wantFile(t, d.b+"/record", last+padding)
+		}})
+	}
+	playAll(t, scenarios...)
+}
+
+// It runs alone, since a fault that waits stops this process's collector.
+func TestAPageThatIsReadBesideAnUnreachableWriterIsNotMerged(t *testing.T) {
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	mine, theirs := cluster.MountPath(0)+"/record", cluster.MountPath(1)+"/record"
+	write(t, mine, "AA1")
+	memory, other := mapShared(t, open(t, mine, os.O_RDWR), page), open(t, theirs, os.O_WRONLY)
+	writeAt(t, other, 0, "AA1") // It has room at the stores from now on.
+	for _, store := range cluster.Nodes(local.Store) { // So that the write is not committed before the pause.
+		check(t, cluster.Pause(store))
+	}
+	writeAt(t, other, 0, "BB2")
+	check(t, cluster.Pause(secondMount))
+	for _, store := range cluster.Nodes(local.Store) {
+		check(t, cluster.Resume(store))
+	}
+	began := time.Now()
+	wantLoad(t, memory, 0, 'A')
+	if took := time.Since(began); took > 20*time.Second {
+		t.Errorf("the load took %v", took)
+	}
+	copy(memory, "AA3")
+	check(t, errors.Join(cluster.Resume(secondMount), other.Close()))
+	wantErrno(t, unix.Msync(memory, unix.MS_SYNC), syscall.EIO)
+	wantFile(t, theirs, "BB2")
+}
+
+// Once a mapped write has been seen, the next one waits as a write would. It then holds up no other change.
+func TestAMappingThatHasBeenWrittenWaitsForAnUnreachableWriter(t *testing.T) {
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	top := cluster.MountPath(0)
+	write(t, top+"/frame", "..")
+	memory := mapShared(t, open(t, top+"/frame", os.O_RDWR), page)
+	memory[0] = 'a'
+	other := open(t, cluster.MountPath(1)+"/frame", os.O_WRONLY)
+	writeAt(t, other, 1, "b")
+	in, out, err := os.Pipe()
+	check(t, err)
+	defer func() { check(t, errors.Join(in.Close(), out.Close())) }()
+	_, err = out.WriteString("c")
+	check(t, errors.Join(err, cluster.Pause(secondMount)))
+	stored := make(chan error, 1)
+	go func() { // A fault in this process's own code would hold up its collector.
+		_, err := in.Read(memory[:1])
+		stored <- err
+	}()
+	select {
+	case <-stored:
+		t.Fatal("a mapped write has been accepted without the lease")
+	case <-time.After(4 * time.Second): // A reader would have its page by now.
+	}
+	within(t, 15*time.Second, "a change", func() error { return os.Mkdir(top+"/other", 0o755) })
+	check(t, errors.Join(cluster.Resume(secondMount), <-stored, other.Close(), unix.Msync(memory, unix.MS_SYNC)))
+	wantFile(t, cluster.MountPath(1)+"/frame", "cb")
+}

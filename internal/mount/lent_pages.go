@@ -1,0 +1,74 @@
+package mount
+
+import (
+	"context"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/spans"
+)
+
+// While a file is open for reading and writing, a program can write to any of its pages unseen. So the kernel
+// has those pages only while this client has the write lease (client/lent_pages.go).
+
+// readPages fills pages of a live file.
+func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (int, error) {
+	node, pages := r.node, spans.At(offset, buffer)
+	var basis client.Basis
+	n, err := node.pages.Fill(r.ctx, pages, func() (_ int, err error) {
+		if node.mapped.IsMappable() {
+			r.noteMapper()
+			if node.pages.Stall(pages, func() { err = file.BeginFill(r.ctx) }); err != nil {
+				return 0, err
+			}
+			defer file.EndFill()
+		}
+		basis = file.Basis()
+		node.mapped.BeginFill(pages) // At each try, since a write does not wait to drop the pages of a stalled fill.
+		return file.ReadAt(r.ctx, buffer, int64(offset))
+	})
+	if err == nil {
+		clear(buffer[n:]) // As the kernel will.
+		node.mapped.Filled(offset, buffer, basis)
+	}
+	return n, err
+}
+
+// withUnlentPages adds to the pages that a cached write must drop. The kernel has kept those that the write has filled, without asking.
+func (r *request) withUnlentPages(doubtful spans.Set, handle uint64, copied spans.Span, basis client.Basis) spans.Set {
+	filled := spans.Of(spans.Of(0, copied.Start).WholePages().End, copied.End-copied.End%spans.PageSize)
+	if filled.Start < filled.End && r.node.mapped.IsMappable() && !r.files.get(handle).KeepPages(basis) {
+		doubtful.Add(filled)
+	}
+	return doubtful
+}
+
+// reclaimPages precedes the end of a file's write lease.
+func (f *fileSystem) reclaimPages(ctx context.Context, id client.Node) {
+	done := make(chan struct{})
+	go func() { // It ends with the kernel's connection at the latest.
+		defer close(done)
+		for _, n := range f.table.OpenNodes(id) {
+			if !n.mapped.IsMappable() {
+				continue
+			}
+			if <-n.pages.BeginDropAll(); f.kernel.CopiesWriteBacks() {
+				// Such a kernel drops a page whose earlier write-back is still in its queue.
+				_ = mappedNode{f, n}.Sync() // If that is missed, it needs the lease again, and is checked.
+				f.kernel.AwaitWriteBacks(n.Number)
+			}
+		}
+	}()
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+}
+
+// dropMappedPages follows a remount, for which the client has given up its leases. It does not wait.
+func (f *fileSystem) dropMappedPages() {
+	for n := range f.table.AllOpen() {
+		if n.mapped.IsMappable() {
+			n.pages.BeginDropAll()
+		}
+	}
+}
