@@ -135,7 +135,7 @@ func (c *Client) drainLocked(handles int) (isIdle bool) {
 	for n := range c.tree.All() {
 		if n.lease.state == held {
 			n.lease.yield = true
-			if !n.contended { // A busy mapper would keep taking its pages back. The mount drops them afterwards.
+			if !n.contended { // A busy mapper would keep taking its pages back. See RegainLease.
 				n.lease.reclaim.deadline = time.Now()
 			}
 			c.reviewLocked(n)

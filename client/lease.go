@@ -37,7 +37,7 @@ type lease struct {
 	reclaim  reclaim
 
 	// A lease on which a size has been announced lasts only until that write is over (see announceLocked).
-	// So does a contended one after an unlock, and one that finds pages lent already, since those may be old.
+	// So does a contended one after an unlock, and one that finds old pages lent.
 	brief      bool
 	announcing int    // How many announcements are under way.
 	announced  uint64 // The largest size that the shard is known to have.
@@ -140,7 +140,7 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 		c.learnRoom(s, n, reply.Quotas, slices.Max(c.answered[:]) > sent.Tick)
 		n.lease.state, n.lease.yield = held, n.lease.yield || reply.Wanted
 		n.lease.recalled, n.lease.losses = n.lease.recalled || reply.Wanted, reply.Losses
-		n.lease.brief = n.lease.brief || n.lent.any
+		n.lease.brief = n.lease.brief || n.lent.any && n.lent.basis != c.basisOf(n)
 		c.reviewLocked(n)
 	}
 	n.changed.raise()

@@ -29,6 +29,7 @@ const (
 // lentPages is what the kernel has of a file that could be mapped for writing.
 type lentPages struct {
 	any    bool      // It may have some.
+	basis  Basis     // The file's, when it got the first.
 	fills  int       // How many are under way.
 	usable time.Time // When the first of them were over. It is zero until then.
 }
@@ -95,6 +96,20 @@ func (f *File) KeepPages(basis Basis) bool {
 	return true
 }
 
+// RegainLease is for a file whose pages the kernel has kept through a Freeze, which gives up every lease.
+// The request goes on if the context ends first.
+func (c *Client) RegainLease(ctx context.Context, file Node) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s, n := c.session, c.tree.Known(file.id())
+	if n == nil || !n.mayBeWritten() {
+		return
+	}
+	for c.lendLocked(n); n.lease.state != held && !s.ended && c.awaitLeaseLocked(ctx, s, n) == nil; {
+	}
+	c.lendLocked(n)
+}
+
 // awaitLeaseToFillLocked returns nil also if the fill is to go on without the lease.
 func (f *File) awaitLeaseToFillLocked(ctx context.Context) error {
 	c, n, began := f.client, f.inode, time.Now()
@@ -135,7 +150,7 @@ func (f *File) fillDeadlineLocked(began time.Time) (_ time.Time, bounded bool) {
 
 func (c *Client) lendLocked(n *inode) {
 	if !n.lent.any {
-		n.lent.any, n.lent.usable = true, time.Time{}
+		n.lent.any, n.lent.basis, n.lent.usable = true, c.basisOf(n), time.Time{}
 		if n.lent.fills == 0 {
 			n.lent.usable = time.Now()
 		}

@@ -44,8 +44,10 @@ func (f *File) Basis() Basis {
 	return f.basisLocked()
 }
 
-func (f *File) basisLocked() Basis {
-	return Basis(1 + f.client.counters.SessionsLost + f.inode.Inheritances())
+func (f *File) basisLocked() Basis { return f.client.basisOf(f.inode) }
+
+func (c *Client) basisOf(n *inode) Basis {
+	return Basis(1 + c.counters.SessionsLost + n.Inheritances())
 }
 
 // RefuseWriteBack passes on an error for which the caller drops a write-back, as Write would have.

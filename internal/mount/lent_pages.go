@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"sync"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/spans"
@@ -64,11 +65,15 @@ func (f *fileSystem) reclaimPages(ctx context.Context, id client.Node) {
 	}
 }
 
-// dropMappedPages follows a remount, for which the client has given up its leases. It does not wait.
-func (f *fileSystem) dropMappedPages() {
+// regainLeases follows a remount's hold, for which the client has given up its leases.
+func (f *fileSystem) regainLeases() {
+	ctx, cancel := context.WithTimeout(f.ctx, holdRest) // Another client may have one by now.
+	defer cancel()
+	var all sync.WaitGroup
+	defer all.Wait()
 	for n := range f.table.AllOpen() {
-		if n.mapped.IsMappable() {
-			n.pages.BeginDropAll()
+		if n.mapped.MayHaveWrites() {
+			all.Go(func() { f.client.RegainLease(ctx, n.ID) })
 		}
 	}
 }

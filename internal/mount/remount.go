@@ -92,7 +92,6 @@ func (f *fileSystem) remount(ctx context.Context, program *os.File, launch Launc
 	defer cancel()
 	defer context.AfterFunc(f.ctx, cancel)()
 	err := f.handOver(ctx, program, launch)
-	f.dropMappedPages()
 	f.log.Warn("a remount has failed, and this program serves on", "error", err)
 	f.remounts.finish(control.Remounted{Failure: err.Error()})
 }
@@ -185,6 +184,7 @@ func (f *fileSystem) shedNodes(ctx context.Context) error {
 func (f *fileSystem) hold(launch Launch, do func(*State) error) error {
 	began, filter := time.Now(), &holdFilter{fs: f}
 	f.kernel.Hold(filter.passes)
+	defer f.regainLeases()
 	defer f.kernel.EndHold()
 	for ; ; time.Sleep(holdPoll) {
 		err := errCallsUnderWay

@@ -45,7 +45,6 @@ func (l *lobby) takeOver(config Config, owner *sync.WaitGroup) error {
 	state.Descriptors.Own()
 	listed := from.Client.Resume()
 	l.kernel.StartGuard()
-	l.dropMappedPages()
 	if state.Self.Pinned != 0 {
 		l.self.pinned.set(state.Self.Pinned)
 	}
@@ -62,6 +61,7 @@ func (l *lobby) takeOver(config Config, owner *sync.WaitGroup) error {
 		l.log.Warn("a remount has failed, and this program has taken the mount back", "error", outcome.Failure)
 	}
 	owner.Go(func() {
+		l.regainLeases()
 		select {
 		case <-listed:
 			l.remounts.finish(outcome)

@@ -88,7 +88,11 @@ func (r *request) awaitMappedWritesOrLeave(op uint32) (leave bool) {
 		if !errors.Is(err, mapped.ErrOtherWriter) {
 			return false
 		} else if r.startsAgain(op) {
-			r.forgetAttr(r.node) // So that the second walk asks about it.
+			// The second walk must ask about a step. One that ends at this directory has only its parent for that.
+			r.forgetAttr(r.node)
+			if parent := r.table.Parent(r.node); parent != nil {
+				r.forgetAttr(parent)
+			}
 			return true
 		}
 	}

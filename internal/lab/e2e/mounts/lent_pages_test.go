@@ -3,6 +3,7 @@ package mounts
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -58,6 +59,20 @@ func TestAMappedWriteReplacesAnotherMountsRecordWhole(t *testing.T) {
 		}})
 	}
 	playAll(t, scenarios...)
+}
+
+func TestMappedPagesHaveTheirLeaseAfterARemount(t *testing.T) {
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	mine, theirs := cluster.MountPath(0)+"/record", cluster.MountPath(1)+"/record"
+	write(t, mine, "AA1")
+	memory, other := mapShared(t, open(t, mine, os.O_RDWR), page), open(t, theirs, os.O_RDWR|os.O_SYNC)
+	wantLoad(t, memory, 0, 'A')
+	check(t, exec.Command(labtest.Binary(t), "remount", cluster.MountPath(0)).Run())
+	wantLoad(t, memory, 0, 'A')
+	writeAt(t, other, 0, "BB2")
+	copy(memory, "AA3")
+	check(t, unix.Msync(memory, unix.MS_SYNC))
+	wantFile(t, theirs, "AA3")
 }
 
 // It runs alone, since a fault that waits stops this process's collector.
