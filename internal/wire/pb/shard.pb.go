@@ -4751,6 +4751,7 @@ type GlanceReply_File struct {
 	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Uid           uint32                 `protobuf:"varint,3,opt,name=uid,proto3" json:"uid,omitempty"`
 	Gid           uint32                 `protobuf:"varint,4,opt,name=gid,proto3" json:"gid,omitempty"`
+	Generation    uint64                 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"` // 0 from a meta that does not tell.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4809,6 +4810,13 @@ func (x *GlanceReply_File) GetUid() uint32 {
 func (x *GlanceReply_File) GetGid() uint32 {
 	if x != nil {
 		return x.Gid
+	}
+	return 0
+}
+
+func (x *GlanceReply_File) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
 	}
 	return 0
 }
@@ -5230,14 +5238,17 @@ const file_shard_proto_rawDesc = "" +
 	"\x06leases\x18\x02 \x01(\v2\x0f.realmfs.LeasesR\x06leases\"L\n" +
 	"\rGlanceRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x12\n" +
-	"\x04inos\x18\x02 \x03(\x04R\x04inos\"\x90\x01\n" +
+	"\x04inos\x18\x02 \x03(\x04R\x04inos\"\xb0\x01\n" +
 	"\vGlanceReply\x12/\n" +
-	"\x05files\x18\x01 \x03(\v2\x19.realmfs.GlanceReply.FileR\x05files\x1aP\n" +
+	"\x05files\x18\x01 \x03(\v2\x19.realmfs.GlanceReply.FileR\x05files\x1ap\n" +
 	"\x04File\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x10\n" +
 	"\x03uid\x18\x03 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x04 \x01(\rR\x03gid\"\xb1\x01\n" +
+	"\x03gid\x18\x04 \x01(\rR\x03gid\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\x04R\n" +
+	"generation\"\xb1\x01\n" +
 	"\rLookupRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12$\n" +
