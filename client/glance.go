@@ -15,7 +15,13 @@ type Glimpse struct {
 	Node     Node
 	Size     uint64
 	UID, GID uint32
+
+	known   version // Of the contents that the client has seen.
+	changed bool    // The shard has others.
 }
+
+// Shows reports whether the copy seems to have the contents of which there has been a glimpse.
+func (m *Mirror) Shows(g Glimpse) bool { return !g.changed && m.Holds(Attr{version: g.known}) }
 
 // Glance looks at many open files of the live tree, for far less than a Stat of each, and changes no cache. It calls see, from
 // several goroutines, as the shards answer. It leaves out the files that are gone, and those whose shard fails or is too late.
@@ -26,7 +32,7 @@ func (c *Client) Glance(ctx context.Context, files []Node, see func(Glimpse)) {
 	for _, file := range files {
 		if n := c.tree.Known(file.id()); n != nil && len(n.changes) > 0 { // Its shard is behind.
 			attr := c.attr(n)
-			written = append(written, Glimpse{file, attr.Size, attr.UID, attr.GID})
+			written = append(written, Glimpse{Node: file, Size: attr.Size, UID: attr.UID, GID: attr.GID, known: attr.version})
 		} else {
 			others[file.shard()] = append(others[file.shard()], file.Ino)
 		}
@@ -52,7 +58,18 @@ func (c *Client) glanceAt(ctx context.Context, shard realm.Shard, inos []uint64,
 			return
 		}
 		for _, file := range reply.Files {
-			see(Glimpse{Node{Ino: file.Ino}, file.Size, file.Uid, file.Gid})
+			see(c.glimpseOf(file))
 		}
 	}
+}
+
+// glimpseOf takes Client.mu.
+func (c *Client) glimpseOf(file *pb.GlanceReply_File) Glimpse {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	g := Glimpse{Node: Node{Ino: file.Ino}, Size: file.Size, UID: file.Uid, GID: file.Gid}
+	if n := c.tree.Known(g.Node.id()); n != nil {
+		g.known, g.changed = c.versionOf(n), file.Generation != 0 && file.Generation != n.Record().GetGeneration()
+	}
+	return g
 }

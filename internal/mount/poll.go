@@ -10,8 +10,8 @@ import (
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
-// The kernel uses two attributes of what is open without asking. It ends an asynchronous read of a direct handle at the
-// size that it has, and judges fchmod by the owner that it has. So the mount must give it those unasked. A stat of
+// The kernel uses some of what it has of an open file without asking. It ends an asynchronous read of a direct handle at the size, judges
+// fchmod by the owner, and serves mappings, sendfile and splice from the pages. So the mount must renew those unasked. A stat of
 // all that is open would swamp the metas, so it glances at all of it, and asks only about what differs.
 
 const openPoll = client.MaxAge / 2
@@ -22,7 +22,7 @@ func (f *fileSystem) pollOpenNodes() {
 	for wire.AwaitTick(f.ctx, openPoll) == nil {
 		isOpen, polled := f.tasks.withoutUnwatched(f.table.AllOpen()), map[client.Node][]*node{}
 		for n, handles := range isOpen {
-			if handles > 0 && !n.ID.ReadOnly() && (wasOpen[n] > 0 || n.hasDirectReader()) { // A brief listing or save costs no call.
+			if handles > 0 && !n.ID.ReadOnly() && (wasOpen[n] > 0 || n.hasDirectReader() || n.mayHavePages()) { // A brief listing or save costs no call.
 				polled[n.ID] = append(polled[n.ID], n)
 			}
 		}
@@ -35,6 +35,8 @@ func (f *fileSystem) pollOpenNodes() {
 
 func (n *node) hasDirectReader() bool { return !n.ID.IsDir() && n.pages.HasDirectReader() }
 
+func (n *node) mayHavePages() bool { return !n.ID.IsDir() && n.pages.MayHavePages() }
+
 func (f *fileSystem) catchUpAll(polled map[client.Node][]*node) {
 	ctx, cancel := context.WithTimeout(f.ctx, client.MaxAge)
 	defer cancel()
@@ -43,7 +45,9 @@ func (f *fileSystem) catchUpAll(polled map[client.Node][]*node) {
 	r := request{fileSystem: f, ctx: ctx}
 	f.client.Glance(ctx, slices.Collect(maps.Keys(polled)), func(seen client.Glimpse) {
 		for _, n := range polled[seen.Node] {
-			if n.hasDirectReader() && !n.pages.Reaches(seen.Size) {
+			if n.mayHavePages() && !n.pages.Mirror.Shows(seen) && n.pages.IsIdle() { // Otherwise a drop may be stuck, and more would pile up.
+				round.Go(func() { r.renewPages(n) })
+			} else if n.hasDirectReader() && !n.pages.Reaches(seen.Size) {
 				round.Go(func() { r.catchUp(n, client.Latest) })
 			}
 			if f.isOpenWithOtherOwner(n, client.Attr{UID: seen.UID, GID: seen.GID}) {
@@ -51,4 +55,10 @@ func (f *fileSystem) catchUpAll(polled map[client.Node][]*node) {
 			}
 		}
 	})
+}
+
+func (r *request) renewPages(n *node) {
+	if attr, err := r.client.Stat(r.ctx, n.ID, client.Latest); err == nil { // Otherwise the next round tries again.
+		r.refresh(n, attr)
+	}
 }

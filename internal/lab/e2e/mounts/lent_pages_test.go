@@ -2,6 +2,7 @@ package mounts
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -128,4 +129,23 @@ func TestAMappingThatHasBeenWrittenWaitsForAnUnreachableWriter(t *testing.T) {
 	within(t, 15*time.Second, "a change", func() error { return os.Mkdir(top+"/other", 0o755) })
 	check(t, errors.Join(cluster.Resume(secondMount), <-stored, other.Close(), unix.Msync(memory, unix.MS_SYNC)))
 	wantFile(t, cluster.MountPath(1)+"/frame", "cb")
+}
+
+// Nothing here opens the file again, takes a lock or asks for its attributes.
+func TestPagesFollowAnotherMountsChangesUnasked(t *testing.T) {
+	t.Parallel()
+	playAll(t, scenario{"a mapping", func(t *testing.T, d dirs) {
+		write(t, d.b+"/status", "0")
+		view, other := mapToRead(t, open(t, d.a+"/status", os.O_RDONLY), page), open(t, d.b+"/status", os.O_WRONLY|os.O_SYNC)
+		for _, next := range []string{"1", "2"} {
+			wantLoad(t, view, 0, next[0]-1)
+			writeAt(t, other, 0, next)
+			labtest.Eventually(t, 20*time.Second, func() error {
+				if got, err := load(view, 0); err != nil || got != next[0] {
+					return errors.Join(err, fmt.Errorf("the mapping shows %q", got))
+				}
+				return nil
+			})
+		}
+	}})
 }
