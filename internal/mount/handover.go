@@ -102,15 +102,14 @@ type toldACLState struct {
 	Removed         time.Time
 }
 
-// handleState has a file's audience, and the user who last took a lock through it.
+// handleState has a file's audience.
 type handleState struct {
-	Opener               client.OriginState
-	Author, Thread       uint32
-	HiddenAuthor         uint64
-	Closed               bool
-	PieceEnd             uint64 // 0 if there is no latest piece.
-	PieceIsFull, HasLock bool
-	Locker               uint32
+	Opener         client.OriginState
+	Author, Thread uint32
+	HiddenAuthor   uint64
+	Closed         bool
+	PieceEnd       uint64 // 0 if there is no latest piece.
+	PieceIsFull    bool
 }
 
 type listingState struct {
@@ -275,9 +274,6 @@ func (s saver) saveHandle(handle uint64) handleState {
 	}
 	if a.latest != nil {
 		saved.PieceEnd, saved.PieceIsFull = a.latest.end, a.latest.full
-	}
-	if user, found := s.lockers.Load(handle); found {
-		saved.Locker, saved.HasLock = user.(uint32), true
 	}
 	return saved
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/realmfs/realmfs/internal/mount/mapped"
 )
 
-// A lock may guard any files, and not only the one that it is on. So its end follows all of its user's
+// A lock may guard any files, and not only the one that it is on. So its end follows all of the mount's
 // mapped writes in the log, and its next holder distrusts all that the mount and the kernel have cached.
 
 // refreshesAtOnce bounds the files that a new lock brings up to date side by side.
@@ -108,7 +108,6 @@ func (r *request) lock(in *fuse.LkIn, signalled <-chan struct{}) error {
 			return err
 		}
 	}
-	r.lockers.Store(in.Fh, r.caller.Uid)
 	var err error
 	if signalled != nil {
 		err = file.AwaitLock(r.ctx, lock, signalled)
@@ -154,9 +153,9 @@ func allOf(owner uint64) client.Lock {
 
 // prepareUnlockAll waits even for a caller that is being killed, since no later request would end its locks.
 func (r *request) prepareUnlockAll(file *client.File, owner uint64) {
-	if r.mappings.Concerns(r.caller.Uid) && file.MayUnlock(allOf(owner)) {
+	if !r.mappings.IsEmpty() && file.MayUnlock(allOf(owner)) {
 		r.kernel.Relieve()
-		_ = r.mappings.Await(r.fileSystem.ctx, mapped.Change{User: r.caller.Uid}) // It fails only when the mount ends.
+		_ = r.mappings.Await(r.fileSystem.ctx, mapped.Change{}) // It fails only when the mount ends.
 	}
 }
 
@@ -167,13 +166,12 @@ func (r *request) unlockAll(file *client.File, owner uint64) error {
 // afterLockersMappedWrites calls release, which ends the locks that a handle has left. It does not keep the kernel
 // waiting for write-backs, since releases and write-backs share a limited number of places in its queue.
 func (f *fileSystem) afterLockersMappedWrites(handle uint64, release func()) {
-	user, locked := f.lockers.LoadAndDelete(handle)
-	if !locked || !f.mappings.Concerns(user.(uint32)) || !f.files.get(handle).HoldsLocks() {
+	if f.mappings.IsEmpty() || !f.files.get(handle).HoldsLocks() {
 		release()
 		return
 	}
 	go func() {
-		_ = f.mappings.Await(f.ctx, mapped.Change{User: user.(uint32)}) // It fails only when the mount ends.
+		_ = f.mappings.Await(f.ctx, mapped.Change{}) // It fails only when the mount ends.
 		release()
 	}()
 }

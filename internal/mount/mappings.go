@@ -17,7 +17,7 @@ import (
 )
 
 // The mount hears of a mapped write only when the kernel writes the page back. A later change must not
-// get into the log before it (P2), so each change first has the kernel write back what its user has mapped.
+// get into the log before it (P2), so each change first has the kernel write back all that is mapped.
 
 // piecePatience is far more than mapped writes take if nothing holds them up.
 const piecePatience = 100 * time.Millisecond
@@ -36,9 +36,9 @@ func (r *request) beginMapping(file *client.File) error {
 	return file.BeginMapping(r.ctx)
 }
 
-// noteMapper makes the later changes of the request's user wait for its file, if that is mappable.
+// noteMapper makes later changes wait for the request's file, if that is mappable.
 func (r *request) noteMapper() {
-	if r.mappings.Add(&r.node.mapped, mappedNode{r.fileSystem, r.node}, r.caller.Uid) {
+	if r.mappings.Add(&r.node.mapped, mappedNode{r.fileSystem, r.node}) {
 		go r.self.pin()
 	}
 }
@@ -60,7 +60,6 @@ func (r *request) offerMappedWrites() error {
 }
 
 func (r *request) awaitMappedWritesFor(change mapped.Change) error {
-	change.User = r.caller.Uid
 	if r.mappings.Await(r.ctx, change) != nil {
 		return unix.EINTR
 	}
@@ -72,11 +71,11 @@ func (r *request) awaitMappedWritesFor(change mapped.Change) error {
 // Any piece may be the first of its call, and only that one has to wait. If a later one waits for long, the run keeps commits
 // back, for which the write-backs may be waiting in turn. So the mount then finds out where the call began.
 func (r *request) awaitMappedWritesBefore(in *fuse.WriteIn, c *run) (*run, error) {
-	change := mapped.Change{User: r.caller.Uid}
+	var change mapped.Change
 	if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 {
 		change.Blocks = &r.node.mapped
 	}
-	for patience := piecePatience; c.hasEarlierPiece() && r.mappings.Concerns(change.User) && r.ctx.Err() == nil; patience *= 2 {
+	for patience := piecePatience; c.hasEarlierPiece() && !r.mappings.IsEmpty() && r.ctx.Err() == nil; patience *= 2 {
 		ctx, cancel := context.WithTimeout(r.ctx, patience)
 		err := r.mappings.Await(ctx, change)
 		if cancel(); err == nil {

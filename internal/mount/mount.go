@@ -115,7 +115,6 @@ type fileSystem struct {
 
 	mappings mapped.Set
 	ownOpens ownOpens
-	lockers  sync.Map      // Has the user who last took a lock through each handle (lock.go).
 	markers  chan struct{} // Has an element for each marker on its way (marker.go).
 	stalls   atomic.Int32  // The requests that may have directories locked, and have waited for killPoll.
 

@@ -157,9 +157,7 @@ func (r restorer) restoreHandle(n *node, handle uint64) {
 	if saved.PieceEnd != 0 {
 		a.latest = &piece{saved.PieceEnd, saved.PieceIsFull}
 	}
-	if r.audiences.Store(handle, a); saved.HasLock {
-		r.lockers.Store(handle, saved.Locker)
-	}
+	r.audiences.Store(handle, a)
 }
 
 func (saved listingState) restore() *listing {

@@ -12,7 +12,7 @@ import (
 	"github.com/realmfs/realmfs/internal/mount/mapped"
 )
 
-// A change follows its user's mapped writes, and those can wait for 30 s for the lease of a client that is cut off.
+// A change follows the mount's mapped writes, and those can wait for 30 s for the lease of a client that is cut off.
 // The kernel keeps the change's directory locked meanwhile, which would hold up lookups and snapshots there (P5).
 // So such a change gets ESTALE, upon which the kernel lets go and walks the path again. The call then waits at
 // the first step of that walk, where it holds no lock.
@@ -84,7 +84,7 @@ func (r *request) startsAgain(op uint32) bool {
 func (r *request) awaitMappedWritesOrLeave(op uint32) (leave bool) {
 	locksDir := r.node.ID.IsDir() && (changesNames(op) || locksItsNode(op))
 	if locksDir && !r.secondWalks.take(r.caller.Pid) && !r.node.ID.SnapDir {
-		err := r.mappings.Await(r.ctx, mapped.Change{User: r.caller.Uid, FailsAtOtherWriter: true})
+		err := r.mappings.Await(r.ctx, mapped.Change{FailsAtOtherWriter: true})
 		if !errors.Is(err, mapped.ErrOtherWriter) {
 			return false
 		} else if r.startsAgain(op) {

@@ -28,9 +28,8 @@ type File struct {
 	// There is at most one, since the kernel locks the inode for it.
 	blocker atomic.Uint64
 
-	mu          sync.Mutex      // It guards the rest, and nothing waits while holding it.
-	handles     int             // The mappable ones. The rest is empty if there are none.
-	users       map[uint32]bool // Those who have opened one, or have had a page filled.
+	mu          sync.Mutex // It guards the rest, and nothing waits while holding it.
+	handles     int        // The mappable ones. The rest is empty if there are none.
 	originals   originals
 	overwritten spans.Set // Bytes that no write-back may save, until the kernel reads their page again.
 	due         spans.Set // Those of them whose pages the next fsync drops.
@@ -55,7 +54,7 @@ func (f *File) release() {
 	defer f.mu.Unlock()
 	f.handles--
 	if f.handles == 0 {
-		f.originals, f.users, f.overwritten, f.due, f.covered, f.recentlyRead = nil, nil, nil, nil, nil, nil
+		f.originals, f.overwritten, f.due, f.covered, f.recentlyRead = nil, nil, nil, nil, nil
 	}
 }
 
@@ -64,26 +63,6 @@ func (f *File) IsMappable() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.handles > 0
-}
-
-// AddUser notes a user who may write to the pages. It reports whether the file is mappable.
-func (f *File) AddUser(user uint32) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.handles == 0 {
-		return false
-	}
-	if f.users == nil {
-		f.users = map[uint32]bool{}
-	}
-	f.users[user] = true
-	return true
-}
-
-func (f *File) hasUser(user uint32) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.users[user]
 }
 
 // MayHaveWrites reports whether the kernel may have a page that a program can write through a mapping.

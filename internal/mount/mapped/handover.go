@@ -8,7 +8,6 @@ import (
 // State is what the next program needs of a mappable File. The kernel keeps its dirty pages meanwhile.
 type State struct {
 	Handles                   int
-	Users                     map[uint32]bool
 	FirstOriginal, Originals  int // Its part of the list of all originals.
 	Overwritten, Due, Covered spans.Set
 	RecentlyRead              map[uint64]bool
@@ -31,7 +30,7 @@ func (s *Set) Save(f *File, all *[]OriginalState) *State {
 		return nil
 	}
 	state := &State{
-		Handles: f.handles, Users: f.users, Overwritten: f.overwritten, Due: f.due, Covered: f.covered,
+		Handles: f.handles, Overwritten: f.overwritten, Due: f.due, Covered: f.covered,
 		RecentlyRead: f.recentlyRead, IsMember: s.members[f] != nil, FirstOriginal: len(*all), Originals: len(f.originals),
 	}
 	for offset, o := range f.originals {
@@ -45,16 +44,14 @@ func (s *Set) Restore(f *File, state *State, all []OriginalState, inode Inode) {
 	if state == nil {
 		return
 	}
-	f.handles, f.users, f.recentlyRead = state.Handles, state.Users, state.RecentlyRead
+	f.handles, f.recentlyRead = state.Handles, state.RecentlyRead
 	f.overwritten, f.due, f.covered = state.Overwritten, state.Due, state.Covered
 	f.originals = make(originals, state.Originals)
 	for _, saved := range all[state.FirstOriginal:][:state.Originals] {
 		f.originals[saved.Offset] = original{saved.Basis, saved.Sum}
 	}
-	for user := range state.Users {
-		if state.IsMember {
-			s.Add(f, inode, user)
-		}
+	if state.IsMember {
+		s.Add(f, inode)
 	}
 }
 
@@ -63,7 +60,7 @@ const SavedPageBytes = 256
 
 // SavedBytes returns about how much the originals of all files add to a state.
 func (s *Set) SavedBytes() (bytes int64) {
-	for _, m := range s.membersOf(0) {
+	for _, m := range s.all() {
 		m.file.mu.Lock()
 		bytes += SavedPageBytes * int64(len(m.file.originals))
 		m.file.mu.Unlock()

@@ -3,6 +3,7 @@ package mapped
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -46,8 +47,6 @@ type member struct {
 
 // Change describes something that must follow earlier mapped writes.
 type Change struct {
-	// User limits the wait to that user's files, or any user could slow down all the others. Root waits for all files.
-	User uint32
 	// Blocks is the file whose write-backs the kernel holds up until the change has been answered, if any.
 	Blocks *File
 	// SkipsOtherWriters leaves out the files for which another client does not hand over the lease.
@@ -59,11 +58,11 @@ type Change struct {
 // ErrOtherWriter says that a write-back waits for a lease which another client does not hand over.
 var ErrOtherWriter = errors.New("a write-back waits for another client")
 
-// Add comes before the kernel gets a page of a file for a user. It reports whether the file is new to the set.
-func (s *Set) Add(f *File, inode Inode, user uint32) (isNew bool) {
+// Add comes before the kernel gets a page of a file. It reports whether the file is new to the set.
+func (s *Set) Add(f *File, inode Inode) (isNew bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !f.AddUser(user) || s.members[f] != nil {
+	if !f.IsMappable() || s.members[f] != nil {
 		return false
 	}
 	if s.members == nil {
@@ -90,23 +89,15 @@ func (s *Set) IsEmpty() bool {
 	return len(s.members) == 0
 }
 
-// Concerns reports whether a user's changes have any file to wait for.
-func (s *Set) Concerns(user uint32) bool { return len(s.membersOf(user)) > 0 }
-
-func (s *Set) membersOf(user uint32) (found []*member) {
+func (s *Set) all() []*member {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for f, m := range s.members {
-		if user == 0 || f.hasUser(user) {
-			found = append(found, m)
-		}
-	}
-	return found
+	return slices.Collect(maps.Values(s.members))
 }
 
 // Await returns once the mapped writes that came before a change are in the client's log, or ctx has ended.
 func (s *Set) Await(ctx context.Context, change Change) error {
-	todo := s.membersOf(change.User)
+	todo := s.all()
 	if len(todo) == 0 {
 		return nil
 	}

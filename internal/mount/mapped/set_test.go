@@ -31,10 +31,10 @@ func withSet(t *testing.T, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) { test(&fixture{T: t}) })
 }
 
-func (f *fixture) mapAs(user uint32) *fakeInode {
+func (f *fixture) mapFile() *fakeInode {
 	inode := &fakeInode{finish: make(chan error)}
 	inode.Open()
-	f.Add(&inode.File, inode, user)
+	f.Add(&inode.File, inode)
 	f.Cleanup(func() { close(inode.finish) })
 	return inode
 }
@@ -53,13 +53,10 @@ func (f *fixture) begin(change Change) (wantOver func(bool)) {
 	}
 }
 
-func TestAChangeWaitsForItsUsersFilesAndRootForAll(t *testing.T) {
+func TestAChangeWaitsForAFileUntilItIsClosed(t *testing.T) {
 	withSet(t, func(f *fixture) {
-		file := f.mapAs(7)
-		file.AddUser(8)
-		for user, over := range map[uint32]bool{0: false, 7: false, 8: false, 9: true} {
-			f.begin(Change{User: user})(over)
-		}
+		file := f.mapFile()
+		f.begin(Change{})(false)
 		f.Release(&file.File)
 		f.begin(Change{})(true)
 	})
@@ -67,7 +64,7 @@ func TestAChangeWaitsForItsUsersFilesAndRootForAll(t *testing.T) {
 
 func TestChangesShareOnlyASyncThatBeginsAfterThem(t *testing.T) {
 	withSet(t, func(f *fixture) {
-		file := f.mapAs(0)
+		file := f.mapFile()
 		first, second, third := f.begin(Change{}), f.begin(Change{}), f.begin(Change{})
 		file.finish <- nil
 		first(true)
@@ -83,7 +80,7 @@ func TestChangesShareOnlyASyncThatBeginsAfterThem(t *testing.T) {
 
 func TestThePagesOfAFileThatCannotBeSyncedAreDropped(t *testing.T) {
 	withSet(t, func(f *fixture) {
-		file := f.mapAs(0)
+		file := f.mapFile()
 		wantOver := f.begin(Change{})
 		file.finish <- syscall.EACCES
 		wantOver(true)
@@ -95,7 +92,7 @@ func TestThePagesOfAFileThatCannotBeSyncedAreDropped(t *testing.T) {
 
 func TestOfTwoChangesThatBlockEachOtherOnlyTheLaterGivesUp(t *testing.T) {
 	withSet(t, func(f *fixture) {
-		a, b := f.mapAs(0), f.mapAs(0)
+		a, b := f.mapFile(), f.mapFile()
 		earlier := f.begin(Change{Blocks: &a.File})
 		f.begin(Change{Blocks: &b.File})(true)
 		earlier(false)
@@ -106,7 +103,7 @@ func TestOfTwoChangesThatBlockEachOtherOnlyTheLaterGivesUp(t *testing.T) {
 
 func TestOnlyASnapshotLeavesOutAFileThatAnotherClientWrites(t *testing.T) {
 	withSet(t, func(f *fixture) {
-		f.mapAs(0).otherWriter = true
+		f.mapFile().otherWriter = true
 		f.begin(Change{SkipsOtherWriters: true})(true)
 		f.begin(Change{})(false)
 	})
@@ -116,7 +113,7 @@ func TestStalledFilesHoldUpNoOtherAndTakeFewThreads(t *testing.T) {
 	withSet(t, func(f *fixture) {
 		var files []*fakeInode
 		for range 2 * maxStalled {
-			files = append(files, f.mapAs(0))
+			files = append(files, f.mapFile())
 		}
 		ctx, cancel := context.WithTimeout(f.Context(), time.Minute)
 		defer cancel()

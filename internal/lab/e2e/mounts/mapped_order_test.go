@@ -195,3 +195,17 @@ func TestAMappedWriteAfterARollbackFailsTheCloseWithESTALE(t *testing.T) {
 	check(t, reader.Close())
 	wantFile(t, d.a+"/shot/frame", "old")
 }
+
+func TestAChangeFollowsAnotherUsersMappedWrites(t *testing.T) {
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root can act as another user")
+	}
+	playAll(t, scenario{"marker", func(t *testing.T, d dirs) {
+		write(t, d.a+"/frame", "......")
+		check(t, os.Chmod(d.a, 0o777))
+		copy(mapShared(t, open(t, d.a+"/frame", os.O_RDWR), page), "pixels")
+		check(t, asFormerOwner(0, func() error { return os.Mkdir(d.a+"/done", 0o755) }))
+		check(t, os.Mkdir(d.b+"/.snap/done", 0o755))
+		wantFile(t, d.b+"/.snap/done/frame", "pixels")
+	}})
+}
