@@ -23,7 +23,7 @@ func TestMappedWritesCountInAPageThatIsReadAfterAWrite(t *testing.T) {
 		n, page := &node{}, make([]byte, spans.PageSize)
 		r := request{fileSystem: &fileSystem{}, ctx: t.Context(), node: n}
 		n.mapped.Open()
-		r.mappings.Add(&n.mapped, nil, 0)
+		r.mappings.Add(&n.mapped, nil)
 		// The kernel takes the empty file to have a byte, so the first try stalls. An append comes meanwhile.
 		n.pages = pagecache.New(t.Context(), appendingInode{file: file, node: n}, 1)
 		if read, err := r.readPages(file, page, 0); read != 1 || err != nil {

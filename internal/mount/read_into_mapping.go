@@ -12,7 +12,7 @@ import (
 
 // saveIfReadIntoMapping precedes the answer to a direct read. Its errors are those of a write-back, which msync and close report.
 func (r *request) saveIfReadIntoMapping(offset uint64, data []byte) {
-	if len(data) == 0 || r.mappings.IsEmpty() || !caller.IsVisible(r.caller.Pid) || !caller.KernelNamesMappings() {
+	if len(data) == 0 || r.mappings.IsEmpty() || !caller.IsVisible(r.caller.Pid) {
 		return
 	}
 	r.kernel.Relieve()

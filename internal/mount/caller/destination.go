@@ -1,7 +1,8 @@
 package caller
 
 import (
-	"sync"
+	"fmt"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,39 +18,67 @@ type Destination struct {
 // Piece is what one request reads.
 type Piece struct{ Inode, Offset, Size uint64 }
 
-// Destinations returns the mapped files into which a thread's read or pread puts a piece. It finds none for other
-// calls, whose buffers are named in the caller's memory, and none before Linux 6.11. It may wait for the process's mmap or execve.
+// maxBuffers is the most that one readv can have.
+const maxBuffers = 1024
+
+// buffer is laid out as a struct iovec.
+type buffer struct{ address, size uint64 }
+
+// Destinations returns the mapped files into which a thread's call of the read family puts a piece. It finds none for
+// an asynchronous read. It may wait for the process's mmap or execve, and for a page of its memory.
 func (c SystemCall) Destinations(thread uint32, piece Piece) (found []Destination) {
-	if c.Number != unix.SYS_READ && c.Number != unix.SYS_PREAD64 {
-		return nil
+	buffers, total := c.buffersToFill(thread), uint64(0)
+	from, to := ^uint64(0), uint64(0)
+	for _, b := range buffers {
+		if b.size > 0 {
+			from, to, total = min(from, b.address), max(to, b.address+b.size), total+b.size
+		}
 	}
-	mappings := sharedMappings(thread, c.Address, c.Address+c.Count)
+	mappings := sharedMappings(thread, from, to)
 	if len(mappings) == 0 {
 		return nil
 	}
-	start, inode := c.place(func(name string) string { return read(thread, name) }, c.Number == unix.SYS_READ)
-	if inode != piece.Inode || piece.Offset < start || piece.Offset+piece.Size > start+c.Count {
+	usesPosition := c.Number == unix.SYS_READ || c.Number == unix.SYS_READV || int64(c.Offset) == -1
+	start, inode := c.place(func(name string) string { return read(thread, name) }, usesPosition)
+	if inode != piece.Inode || piece.Offset < start || piece.Offset+piece.Size > start+total {
 		return nil
 	}
-	address := c.Address + piece.Offset - start
+	for _, b := range buffers {
+		if first, end := max(start, piece.Offset), min(start+b.size, piece.Offset+piece.Size); first < end {
+			found = append(found, destinationsOf(buffer{b.address + first - start, end - first}, first-piece.Offset, mappings)...)
+		}
+		start += b.size
+	}
+	return found
+}
+
+// destinationsOf takes the memory that gets a piece's bytes from some index on.
+func destinationsOf(b buffer, index uint64, mappings []mapQuery) (found []Destination) {
 	for _, m := range mappings {
-		if from, to := max(address, m.start), min(address+piece.Size, m.end); from < to {
-			found = append(found, Destination{unix.Mkdev(m.major, m.minor), m.inode, m.offset + from - m.start, from - address, to - address})
+		if from, to := max(b.address, m.start), min(b.address+b.size, m.end); from < to {
+			found = append(found, Destination{unix.Mkdev(m.major, m.minor), m.inode, m.offset + from - m.start, index + from - b.address, index + to - b.address})
 		}
 	}
 	return found
 }
 
-// KernelNamesMappings is false before Linux 6.11, where a search for Destinations would be wasted.
-var KernelNamesMappings = sync.OnceValue(func() bool {
-	fd, err := unix.Open("/proc/self/maps", unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return true // The trouble may pass.
+func (c SystemCall) buffersToFill(thread uint32) []buffer {
+	switch c.Number {
+	case unix.SYS_READ, unix.SYS_PREAD64:
+		return []buffer{{c.Address, c.Count}}
+	case unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2:
+		if c.Count == 0 || c.Count > maxBuffers {
+			return nil
+		}
+		buffers, size := make([]buffer, c.Count), int(c.Count*uint64(unsafe.Sizeof(buffer{})))
+		ours := unix.Iovec{Base: (*byte)(unsafe.Pointer(&buffers[0]))}
+		ours.SetLen(size)
+		if n, _ := unix.ProcessVMReadv(int(thread), []unix.Iovec{ours}, []unix.RemoteIovec{{Base: uintptr(c.Address), Len: size}}, 0); n == size {
+			return buffers
+		}
 	}
-	defer unix.Close(fd)
-	_, errno := queryMapping(fd, 0)
-	return errno != unix.ENOTTY
-})
+	return nil
+}
 
 // mapQuery is the argument of PROCMAP_QUERY in linux/fs.h.
 type mapQuery struct {
@@ -61,28 +90,43 @@ type mapQuery struct {
 	_                     [3]uint64
 }
 
-func queryMapping(maps int, address uint64) (mapQuery, unix.Errno) {
-	const size = unsafe.Sizeof(mapQuery{})
-	const ioctl = 3<<30 | size<<16 | 'f'<<8 | 17
-	m := mapQuery{size: uint64(size), address: address}
-	_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(maps), ioctl, uintptr(unsafe.Pointer(&m)))
-	return m, errno
-}
-
 // sharedMappings returns the writable ones among those that cover some addresses.
 func sharedMappings(thread uint32, from, to uint64) (found []mapQuery) {
-	const writableAndShared = 0x2 | 0x8
+	const size = unsafe.Sizeof(mapQuery{})
+	const ioctl = 3<<30 | size<<16 | 'f'<<8 | 17
+	const writable, shared, orNext = 0x2, 0x8, 0x10
+	if from >= to {
+		return nil
+	}
 	fd, err := unix.Open(pathOf(thread, "maps"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil
 	}
 	defer unix.Close(fd)
 	for from < to {
-		m, errno := queryMapping(fd, from)
-		if errno != 0 {
+		m := mapQuery{size: uint64(size), address: from, wanted: orNext}
+		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), ioctl, uintptr(unsafe.Pointer(&m))); errno == unix.ENOTTY {
+			return parseSharedMappings(read(thread, "maps"), from, to) // That is far slower, and all there is before Linux 6.11.
+		} else if errno != 0 || m.start >= to {
 			break
 		}
-		if from = m.end; m.flags&writableAndShared == writableAndShared {
+		if from = m.end; m.flags&(writable|shared) == writable|shared {
+			found = append(found, m)
+		}
+	}
+	return found
+}
+
+// parseSharedMappings reads the format of proc_pid_maps(5).
+func parseSharedMappings(text string, from, to uint64) (found []mapQuery) {
+	for line := range strings.Lines(text) {
+		if _, rest, _ := strings.Cut(line, " "); len(rest) < 4 || rest[1] != 'w' || rest[3] != 's' {
+			continue
+		}
+		var m mapQuery
+		var rights string
+		_, err := fmt.Sscanf(line, "%x-%x %s %x %x:%x %d", &m.start, &m.end, &rights, &m.offset, &m.major, &m.minor, &m.inode)
+		if err == nil && m.start < to && from < m.end {
 			found = append(found, m)
 		}
 	}

@@ -13,23 +13,42 @@ import (
 func TestAReadIntoAMappingSurvivesTheDropOfItsPages(t *testing.T) {
 	t.Parallel()
 	needProcfs(t)
-	if isLinuxBefore(t, 6, 11) {
-		t.Skip("this kernel cannot say cheaply what an address maps")
+	var scenarios []scenario
+	for call, fill := range map[string]func(*os.File, []byte) error{
+		"read": func(source *os.File, memory []byte) error {
+			_, err := source.Read(memory)
+			return err
+		},
+		"readv": func(source *os.File, memory []byte) error {
+			_, err := unix.Readv(int(source.Fd()), [][]byte{memory[:10], nil, memory[10:page], memory[page:]})
+			return err
+		},
+		"preadv2": func(source *os.File, memory []byte) error { // The first buffer lies elsewhere.
+			_, err := unix.Preadv2(int(source.Fd()), [][]byte{make([]byte, skippedBytes-1), memory}, 1, 0)
+			return err
+		},
+	} {
+		for cause, drop := range map[string]func(d dirs, target *os.File) error{
+			"an mmap":  func(_ dirs, target *os.File) error { return mapBriefly(target) },
+			"a resize": func(_ dirs, target *os.File) error { return target.Truncate(5 * page) },
+			"another mount's change": func(d dirs, _ *os.File) error {
+				return errors.Join(os.Truncate(d.b+"/copy", 5*page), unix.Stat(d.a+"/copy", new(unix.Stat_t)))
+			},
+		} {
+			scenarios = append(scenarios, scenario{call + " and " + cause, func(t *testing.T, d dirs) {
+				testStalledReadIntoMapping(t, d, fill, func(target *os.File) error { return drop(d, target) })
+			}})
+		}
 	}
-	playAll(t, scenario{"by an mmap", func(t *testing.T, d dirs) {
-		testStalledReadIntoMapping(t, d, mapBriefly)
-	}}, scenario{"by a resize", func(t *testing.T, d dirs) {
-		testStalledReadIntoMapping(t, d, func(target *os.File) error { return target.Truncate(5 * page) })
-	}}, scenario{"by another mount's change", func(t *testing.T, d dirs) {
-		testStalledReadIntoMapping(t, d, func(*os.File) error {
-			return errors.Join(os.Truncate(d.b+"/copy", 5*page), unix.Stat(d.a+"/copy", new(unix.Stat_t)))
-		})
-	}})
+	playAll(t, scenarios...)
 }
 
+// skippedBytes is where the source's position is, and where the bytes for the mapping begin.
+const skippedBytes = 7
+
 // The read's buffer begins in the second page of a mapped file. It goes on into memory at which the read stalls, with the file's pages pinned.
-func testStalledReadIntoMapping(t *testing.T, d dirs, drop func(target *os.File) error) {
-	const skipped, start = 7, 100
+func testStalledReadIntoMapping(t *testing.T, d dirs, fill func(source *os.File, memory []byte) error, drop func(target *os.File) error) {
+	const skipped, start = skippedBytes, 100
 	contents := random(4 * page)
 	write(t, d.a+"/source", contents)
 	source, target := open(t, d.a+"/source", os.O_RDWR), open(t, d.a+"/copy", os.O_CREATE|os.O_RDWR)
@@ -44,10 +63,7 @@ func testStalledReadIntoMapping(t *testing.T, d dirs, drop func(target *os.File)
 
 	awaitStall, resume := stallAt(t, memory[2*page:])
 	ended := make(chan error, 1)
-	go func() {
-		_, err := source.Read(memory[start:])
-		ended <- err
-	}()
+	go func() { ended <- fill(source, memory[start:]) }()
 	awaitStall()
 	err = drop(target)
 	resume()
