@@ -61,6 +61,7 @@ type File struct {
 	released        bool              // It was closed by the kernel, which heeds no error.
 	heard           bool              // A program knows that it has failed for good.
 	process         uint32            // See MappedBy.
+	lastLock        Lock              // The latest that has been granted through it.
 	writtenBackAt   uint64            // See noteWriteBackLocked.
 	lost            error             // Set for good once it has lost a write or a lock.
 	writes, flushed uint64            // How many changes it has logged, and how many are confirmed.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -135,17 +136,38 @@ func (f *File) awaitLeaseToFillLocked(ctx context.Context) error {
 	return nil
 }
 
-// fillDeadlineLocked lets a handle wait as long as a write would, once it is known to belong to a file that is written through a mapping.
+// fillDeadlineLocked lets a handle wait as long as a write would, unless its program may be a mere reader. A mapped
+// write without the lease would wait too, in its write-back, and all of the mount's later changes with it.
 func (f *File) fillDeadlineLocked(began time.Time) (_ time.Time, bounded bool) {
 	switch l := &f.inode.lease; {
 	case l.state == held:
 		return began.Add(gatePatience), true
-	case f.writtenBackAt != 0:
+	case f.writtenBackAt != 0, f.mappable && f.client.locksToWriteLocked(f.process):
 		return time.Time{}, false
 	case l.state == acquiring && l.asked.Before(began): // The next fault of the same reader must not wait again.
 		return l.asked.Add(readerPatience), true
 	}
 	return began.Add(readerPatience), true
+}
+
+// locksToWriteLocked reports whether a process holds an exclusive lock, on any file.
+func (c *Client) locksToWriteLocked(process uint32) bool {
+	for _, interest := range c.interests {
+		for _, n := range interest.inodes {
+			if slices.ContainsFunc(n.locks.held, func(r lockRange) bool { return r.file.lastLock.Kind == Exclusive && r.file.lastLock.PID == process }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// HasUnleasedPages reports whether the kernel may have got pages of a file for which the lease is yet to come.
+func (c *Client) HasUnleasedPages(file Node) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n := c.tree.Known(file.id())
+	return n != nil && n.lent.any && n.lease.state != held
 }
 
 func (c *Client) lendLocked(n *inode) {

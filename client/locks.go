@@ -105,7 +105,7 @@ func (f *File) askLocked(lock Lock, send func(*operation) error) error {
 		case granted && lock.Kind == Unlocked:
 			n.locks.held = n.locks.held.without(asked)
 		case granted:
-			n.locks.held = n.locks.held.with(asked)
+			n.locks.held, f.lastLock = n.locks.held.with(asked), lock
 			c.tree.Doubt(n)
 			c.doubtOpenFilesLocked()
 		}

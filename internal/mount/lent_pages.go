@@ -65,6 +65,16 @@ func (f *fileSystem) reclaimPages(ctx context.Context, id client.Node) {
 	}
 }
 
+// dropUnleasedPages follows the grant of an exclusive lock. Its holder may go on to write to the pages that it got as a reader.
+func (r *request) dropUnleasedPages() {
+	for n := range r.table.AllOpen() {
+		if n.mapped.MayHaveWrites() && r.client.HasUnleasedPages(n.ID) {
+			r.kernel.Relieve()
+			n.pages.Drop(r.ctx, spans.WholeFile)
+		}
+	}
+}
+
 // regainLeases follows a remount's hold, for which the client has given up its leases.
 func (f *fileSystem) regainLeases() {
 	ctx, cancel := context.WithTimeout(f.ctx, holdRest) // Another client may have one by now.

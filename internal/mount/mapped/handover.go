@@ -12,12 +12,18 @@ type State struct {
 	Overwritten, Due, Covered spans.Set
 	RecentlyRead              map[uint64]bool
 	IsMember                  bool // Of the Set.
+
+	Users map[uint32]bool // Only version 1 has it, and nothing needs it.
 }
 
 // OriginalState is that of a page's original.
 type OriginalState struct {
 	Offset, Sum uint64
 	Basis       client.Basis
+
+	// Only version 1 has these, and nothing needs them.
+	Bytes  string
+	IsZero bool
 }
 
 // Save adds a file's originals to a list. It returns nil for a file that is not mappable. No request may be answered while the state is in use.
@@ -34,7 +40,7 @@ func (s *Set) Save(f *File, all *[]OriginalState) *State {
 		RecentlyRead: f.recentlyRead, IsMember: s.members[f] != nil, FirstOriginal: len(*all), Originals: len(f.originals),
 	}
 	for offset, o := range f.originals {
-		*all = append(*all, OriginalState{offset, o.sum, o.basis})
+		*all = append(*all, OriginalState{Offset: offset, Sum: o.sum, Basis: o.basis})
 	}
 	return state
 }
