@@ -110,6 +110,10 @@ type handleState struct {
 	Closed         bool
 	PieceEnd       uint64 // 0 if there is no latest piece.
 	PieceIsFull    bool
+
+	// Only version 1 has these, and nothing needs them.
+	HasLock bool
+	Locker  uint32
 }
 
 type listingState struct {

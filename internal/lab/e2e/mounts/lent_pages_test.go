@@ -102,33 +102,56 @@ func TestAPageThatIsReadBesideAnUnreachableWriterIsNotMerged(t *testing.T) {
 	wantFile(t, theirs, "BB2")
 }
 
-// Once a mapped write has been seen, the next one waits as a write would. It then holds up no other change.
-func TestAMappingThatHasBeenWrittenWaitsForAnUnreachableWriter(t *testing.T) {
+// A mapped write that waits for the lease in its fault, and not in its write-back, holds up no other change.
+func TestAMappingThatIsKnownToWriteWaitsForAnUnreachableWriter(t *testing.T) {
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
-	top := cluster.MountPath(0)
-	write(t, top+"/frame", "..")
-	memory := mapShared(t, open(t, top+"/frame", os.O_RDWR), page)
-	memory[0] = 'a'
-	other := open(t, cluster.MountPath(1)+"/frame", os.O_WRONLY)
-	writeAt(t, other, 1, "b")
-	in, out, err := os.Pipe()
-	check(t, err)
-	defer func() { check(t, errors.Join(in.Close(), out.Close())) }()
-	_, err = out.WriteString("c")
-	check(t, errors.Join(err, cluster.Pause(secondMount)))
-	stored := make(chan error, 1)
-	go func() { // A fault in this process's own code would hold up its collector.
-		_, err := in.Read(memory[:1])
-		stored <- err
-	}()
-	select {
-	case <-stored:
-		t.Fatal("a mapped write has been accepted without the lease")
-	case <-time.After(4 * time.Second): // A reader would have its page by now.
+	for name, c := range map[string]struct{ early, late func(*testing.T, *os.File, []byte) }{
+		"by an earlier mapped write": {early: func(_ *testing.T, _ *os.File, memory []byte) { memory[0] = 'a' }},
+		"by a lock": {late: func(t *testing.T, file *os.File, memory []byte) {
+			wantLoad(t, memory, 0, '.')
+			check(t, byFlock(unix.LOCK_EX)(open(t, file.Name()+".lock", os.O_CREATE|os.O_RDWR)))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mine, theirs := cluster.MountPath(0)+"/"+name, cluster.MountPath(1)+"/"+name
+			write(t, mine, "..")
+			file := open(t, mine, os.O_RDWR)
+			memory := mapShared(t, file, page)
+			if c.early != nil {
+				c.early(t, file, memory)
+			}
+			other := open(t, theirs, os.O_WRONLY)
+			writeAt(t, other, 1, "b")
+			check(t, cluster.Pause(secondMount))
+			defer cluster.Resume(secondMount)
+			if c.late != nil {
+				c.late(t, file, memory)
+			}
+			stored := beginStore(t, memory, 'c')
+			select {
+			case <-stored:
+				t.Fatal("a mapped write has been accepted without the lease")
+			case <-time.After(4 * time.Second): // A reader would have its page by now.
+			}
+			within(t, 15*time.Second, "a change", func() error { return os.Mkdir(mine+".done", 0o755) })
+			check(t, errors.Join(cluster.Resume(secondMount), <-stored, other.Close(), unix.Msync(memory, unix.MS_SYNC)))
+			wantFile(t, theirs, "cb")
+		})
 	}
-	within(t, 15*time.Second, "a change", func() error { return os.Mkdir(top+"/other", 0o755) })
-	check(t, errors.Join(cluster.Resume(secondMount), <-stored, other.Close(), unix.Msync(memory, unix.MS_SYNC)))
-	wantFile(t, cluster.MountPath(1)+"/frame", "cb")
+}
+
+// beginStore has the kernel set a mapping's first byte. A fault in this process's own code would hold up its collector.
+func beginStore(t *testing.T, memory []byte, value byte) <-chan error {
+	var pipe [2]int
+	check(t, unix.Pipe2(pipe[:], unix.O_CLOEXEC))
+	_, err := unix.Write(pipe[1], []byte{value})
+	check(t, errors.Join(err, unix.Close(pipe[1])))
+	stored := make(chan error, 1)
+	go func() {
+		_, err := unix.Read(pipe[0], memory[:1])
+		stored <- errors.Join(err, unix.Close(pipe[0]))
+	}()
+	return stored
 }
 
 // Nothing here opens the file again, takes a lock or asks for its attributes.
