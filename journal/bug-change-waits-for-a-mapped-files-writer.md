@@ -1,6 +1,6 @@
 # Changes wait for the unreachable writer of a mapped file, with their directory locked
 
-**State** A limit.
+**State** Open, and narrowed.
 
 **Kind** Hangs and crashes.
 
@@ -33,3 +33,10 @@ A `link`, and a `chmod`, `chown`, `touch` or `setxattr` of the directory by path
 The directory stays locked for a `bind` and a change of its attributes by descriptor, which the kernel does not start again, and for a call on its second walk. It also does for an `mknod` or a change of attributes that the mount cannot trace,
 and for every caller outside its pid namespace. All of those are thread 0, so the second walk could not be told from a snapshot's. The only other way to free the lock is to fail the change.
 A create that has waited has used its second walk, so it gives ESTALE if another client takes the name in the next instant and that file cannot be opened at once.
+
+**Since pages are lent [under the lease](mapped-pages-under-the-lease.md)** the write waits in its page fault, where it holds up nothing else, if its file has been written through a mapping on that mount before, or its process
+holds an exclusive lock (`TestAMappingThatIsKnownToWriteWaitsForAnUnreachableWriter`). What is left is a program's first mapped write, with no lock. Its fault is the same request as a reader's, who must not wait (Y2). So it gets its page
+after 3 s, and then either later changes wait (P2) or an accepted write fails for another mount's fault. They wait, now those of every user. `TestAFirstMappedWriteBesideAnUnreachableWriterDelaysNoChange` is marked.
+
+The longer wait of that fault showed a flaw in the second walk. A `chmod` or `setxattr` of the directory asks about no step but its parent, and a parent that had been quiet for a second was cached. The call then
+waited with its lock after all. The parent's attributes are now forgotten too. `TestAChangeThatWaitsForAMappedFilesWriterDelaysNoSnapshot` fails without that.

@@ -8,7 +8,6 @@
 
 **Cause** Without a session the client let a mapping begin with no mark, so the rollback did not know of it. The write-back then asked for a lease in the frozen tree.
 
-**Fix** A new mapping waits for the next session, unless the client is stuck. A stuck one must still read, so there a write-back that meets a rollback gives ESTALE.
-A rollback that is over before such a client has a session still misses its mapping, as docs/semantics.md says.
+**Fix** A new mapping waits for the next session, unless the client is stuck. That case has [a fix of its own](bug-limit-stuck-mapping-writes-into-rollback.md).
 
-**Test** `TestAMappingThatBeginsJustAfterAFenceWaitsForTheNextSession` and `TestAMappingOfAStuckClientThatMeetsARollbackGetsESTALE`. Both fail without the fix.
+**Test** `TestAMappingThatBeginsJustAfterAFenceWaitsForTheNextSession`. It fails without the fix.

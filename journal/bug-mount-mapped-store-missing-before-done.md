@@ -1,6 +1,6 @@
 # A snapshot has a client's done marker without the mapped stores that came before it
 
-**State** A limit.
+**State** Open, and narrowed.
 
 **Kind** Broken promise.
 
@@ -21,10 +21,9 @@ A later piece of a `write` does not wait, also where the mount only guesses that
 A change waits for another client's lease on a mapped file, however long that takes. It once gave up after 0.2 s, because it may have its directory locked, and a snapshot by a path through that directory
 on the same mount may then wait too. But a fault may cost time, and not a right answer. A snapshot itself still gives up, and then lacks only unconfirmed writes.
 
-What cannot be fixed:
+Other users' changes [now wait too](bug-limit-done-without-other-users-mapped-write.md). What is left:
 - A truncation by `truncate` or `ftruncate`, or a cached write, cannot follow the mapped writes to its own file. The kernel blocks that file's write-backs or pages until the answer.
   It does follow those to other files, except that of two such changes at once, the later does not wait for the earlier one's file.
-- Another user's later change. Otherwise any user could slow down all others with thousands of mappings.
 - Before Linux 6.16, writes whose write-backs the kernel holds back for another process's `fsync`, `close` or truncation of that file.
 - The order among mapped writes. The kernel does not record it.
 

@@ -1,6 +1,6 @@
 # A mapping undid another mount's confirmed writes to bytes that it never touched
 
-**State** Fixed.
+**State** Fixed. The comparison that is described here [lost writes itself](bug-limit-mapped-write-is-merged-away.md), and has been replaced.
 
 **Seen** Five bytes that another mount had synced were back to their old value, and five that it had appended were zeros.
 

@@ -1,6 +1,6 @@
 # Bytes that read() put into a shared mapping were lost if somebody ran ls -l
 
-**State** A limit.
+**State** Open, and narrowed.
 
 **Seen** 30,000 to 190,000 bytes of a 64 MiB copy were zeros, after `msync` had succeeded.
 
@@ -48,5 +48,14 @@ A mapping counts only if its file is open for reading and writing on the mount, 
 Looking only at the process that opened the file would miss its children.
 `TestAReadIntoAMappingSurvivesTheDropOfItsPages` stalls a read with its pages pinned. Without the fix an `mmap`, a resize and another mount's change each lose the bytes, every time.
 
-**Why the rest is a limit** A read with `O_DIRECT` from another file system, or from another mount, sends this one no request. `readv` and asynchronous reads name their buffers in the caller's memory, which the mount does not read,
-and a caller that it cannot trace shows nothing. By `fuse_direct_io` and `fuse_file_mmap`, all that the mount then sees is a write-back like that of an `msync`, so it cannot give an error either.
+**`readv`, and kernels before 6.11** The two cures that had been rejected for their cost are built. The mount reads a `readv`'s list of buffers from the caller, and parses `maps` where the kernel has no query.
+`TestAReadIntoAMappingSurvivesTheDropOfItsPages` has `readv` and `preadv2`, which fail without that. The parser is tested against the query, on a new kernel. While any file of the mount has a writable mapping in use,
+each direct read there now pays for the look, whoever makes it, and before 6.11 that formats all of its process's mappings.
+
+**What is left** A read with `O_DIRECT` from another file system, or from another mount, sends this one no request. An asynchronous read names its buffers nowhere that procfs shows,
+and a caller that the mount cannot trace shows nothing. By `fuse_direct_io` and `fuse_file_mmap`, all that the mount then sees is a write-back like that of an `msync`, so it cannot give an error either.
+Since pages are lent [under the lease](mapped-pages-under-the-lease.md), another mount that maps the file through `O_RDWR` drops them too, even if it writes nothing.
+
+| Weighed, and not built | Why not |
+|---|---|
+| Cached handles for every `O_RDWR` open, so that no `mmap` drops pages | Every plain `read` through such a descriptor would then take the write lease, and could give zeros. |

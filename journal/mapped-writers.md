@@ -1,5 +1,7 @@
 # A mapper is a writer that its shard knows of
 
+Since this was written, mapped pages have come [under the write lease](mapped-pages-under-the-lease.md) after all. The mark remains for those that are without it.
+
 ## The problem
 
 A program can write to a mapped page without any request reaching the mount. Until the kernel wrote the page back, the shard did not know that the file had a writer.

@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -101,6 +102,22 @@ func TestOpenFilesLoseNothingWhenTheirNamesGo(t *testing.T) {
 		s.refused("writing on, once the lease has gone", second(moved.WriteAt(s.ctx, []byte("+"), 0)), syscall.ESTALE)
 		if s.ok(moved.Close(s.ctx)); c.Counters().SessionsLost != 0 {
 			t.Error("the session was lost")
+		}
+	})
+}
+
+func TestMappedWritesAreSavedWhenTheirFileIsMovedOut(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		c := s.honest("render", s.holder(credential.Render, shot))
+		mapped, err := c.FS().Open(s.ctx, frame, os.O_RDWR, 0)
+		s.ok(err)
+		c.OnReclaim(func(context.Context, client.Node) {})
+		s.ok(mapped.BeginFill(s.ctx))
+		mapped.EndFill()
+		s.ok(mapped.Flush(s.ctx), s.fs.Rename(s.ctx, frame, hidden+"/frame", 0))
+		s.ok(second(mapped.Write(s.ctx, client.Write{Data: []byte("+"), WriteBack: true, Within: true})), mapped.Close(s.ctx))
+		if got, err := s.fs.ReadFile(s.ctx, hidden+"/frame"); string(got) != "+"+frame[1:] {
+			t.Errorf("the file reads as %q (%v)", got, err)
 		}
 	})
 }
