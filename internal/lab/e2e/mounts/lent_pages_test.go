@@ -82,7 +82,7 @@ func TestAPageThatIsReadBesideAnUnreachableWriterIsNotMerged(t *testing.T) {
 	mine, theirs := cluster.MountPath(0)+"/record", cluster.MountPath(1)+"/record"
 	write(t, mine, "AA1")
 	memory, other := mapShared(t, open(t, mine, os.O_RDWR), page), open(t, theirs, os.O_WRONLY)
-	writeAt(t, other, 0, "AA1") // It has room at the stores from now on.
+	writeAt(t, other, 0, "AA1")                        // It has room at the stores from now on.
 	for _, store := range cluster.Nodes(local.Store) { // So that the write is not committed before the pause.
 		check(t, cluster.Pause(store))
 	}
@@ -105,7 +105,9 @@ func TestAPageThatIsReadBesideAnUnreachableWriterIsNotMerged(t *testing.T) {
 // A mapped write that waits for the lease in its fault, and not in its write-back, holds up no other change.
 func TestAMappingThatIsKnownToWriteWaitsForAnUnreachableWriter(t *testing.T) {
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
-	for name, c := range map[string]struct{ early, late func(*testing.T, *os.File, []byte) }{
+	for name, c := range map[string]struct {
+		early, late func(*testing.T, *os.File, []byte)
+	}{
 		"by an earlier mapped write": {early: func(_ *testing.T, _ *os.File, memory []byte) { memory[0] = 'a' }},
 		"by a lock": {late: func(t *testing.T, file *os.File, memory []byte) {
 			wantLoad(t, memory, 0, '.')
