@@ -7,12 +7,55 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
+// mixtureByCounts goes by the rewrites, and then also by the removals. Those tell
+// nothing if they all came before the take began, as when a farm clears out some test frames.
+func (s *survey) mixtureByCounts(t take, earlier []take) (Ranges, error) {
+	rewritten, err := s.rewrittenLast(t, earlier)
+	if len(rewritten) > 0 || err != nil || t.beganAfresh() {
+		return rewritten, err
+	}
+	counted := make([]take, len(earlier))
+	for i, then := range earlier {
+		counted[i] = then.countingRemovals()
+	}
+	return s.rewrittenLast(t.countingRemovals(), counted)
+}
+
+// BeganAfresh reports whether all of some files were written after the last removal under any of their names.
+func BeganAfresh(files []Entry) bool {
+	oldest := slices.MinFunc(files, func(a, b Entry) int { return cmp.Compare(a.WrittenIndex, b.WrittenIndex) })
+	return !slices.ContainsFunc(files, func(e Entry) bool {
+		ordered := e.Removals.Index != 0 && realm.Ino(e.Ino).Shard() == realm.Ino(oldest.Ino).Shard()
+		return e.Removals.Count > 0 && (!ordered || e.Removals.Index >= oldest.WrittenIndex)
+	})
+}
+
+func (t take) beganAfresh() bool {
+	entries := make([]Entry, len(t.frames))
+	for i, m := range t.frames {
+		entries[i] = m.Entry
+	}
+	return BeganAfresh(entries)
+}
+
+func (t take) countingRemovals() take {
+	t.frames = slices.Clone(t.frames)
+	for i, m := range t.frames {
+		t.frames[i] = new(*m)
+		t.frames[i].Rewrites += m.Removals.Count
+	}
+	return t
+}
+
 // rewrittenLast judges a take that has all its frames, when no snapshot has the complete take before it.
 // If frames were replaced after all the others had been written, the sequence was complete before,
 // unless what they replaced was damaged.
 func (s *survey) rewrittenLast(t take, earlier []take) (Ranges, error) {
 	fewest := slices.MinFunc(t.frames, func(a, b *member) int { return cmp.Compare(a.Rewrites, b.Rewrites) }).Rewrites
-	removed := func(m *member) bool { return m.Rewrites == 0 && slices.ContainsFunc(earlier, m.hasPredecessorIn) }
+	afresh := t.beganAfresh()
+	removed := func(m *member) bool {
+		return m.Rewrites == 0 && (!afresh || m.Removals.Count == 0) && slices.ContainsFunc(earlier, m.hasPredecessorIn)
+	}
 	// If all the frames were removed, that was a whole take, and only the counts tell of a later one.
 	inPart := slices.ContainsFunc(t.frames, func(m *member) bool { return m.Rewrites == 0 && !removed(m) })
 	replaced := func(m *member) bool { return m.Rewrites > fewest || inPart && removed(m) }
@@ -62,11 +105,8 @@ func (m *member) hasPredecessorIn(t take) bool {
 }
 
 // wasFaulty reads an earlier take, unless that has been done, and judges one of its frames.
-func (s *survey) wasFaulty(t take, number int64) (_ bool, err error) {
-	was := t.frame(number)
-	if was.contents == (contents{}) {
-		err = s.excuse(t.snapshot, s.read(t.snapshot, t.frames))
-	}
+func (s *survey) wasFaulty(t take, number int64) (bool, error) {
+	was, err := t.frame(number), s.readEarlier(t)
 	return was.damaged || was.unwritten || was.differsFrom(usualShape(t.frames)), err
 }
 
