@@ -61,6 +61,7 @@ type File struct {
 	released        bool              // It was closed by the kernel, which heeds no error.
 	heard           bool              // A program knows that it has failed for good.
 	process         uint32            // See MappedBy.
+	lastLock        Lock              // The latest that has been granted through it.
 	writtenBackAt   uint64            // See noteWriteBackLocked.
 	lost            error             // Set for good once it has lost a write or a lock.
 	writes, flushed uint64            // How many changes it has logged, and how many are confirmed.
@@ -290,7 +291,7 @@ func (f *File) Sync(ctx context.Context) error {
 // writer, the same commit gives up the lease.
 func (f *File) confirmLocked(ctx context.Context, done bool) error {
 	c, n, writes := f.client, f.inode, f.writes
-	if done && f.checkLocked() == nil && n.writers == 1 && n.lease.state == held {
+	if done && f.checkLocked() == nil && n.writers == 1 && n.lease.state == held && !n.lent.any {
 		n.lease.yield = true
 	}
 	if err := f.checkLocked(); err != nil {

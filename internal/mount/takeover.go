@@ -61,6 +61,7 @@ func (l *lobby) takeOver(config Config, owner *sync.WaitGroup) error {
 		l.log.Warn("a remount has failed, and this program has taken the mount back", "error", outcome.Failure)
 	}
 	owner.Go(func() {
+		l.regainLeases()
 		select {
 		case <-listed:
 			l.remounts.finish(outcome)
@@ -135,7 +136,7 @@ func (r restorer) restoreNode(n *node, saved *nodeState) {
 	}
 	n.runs.restore(saved.Runs)
 	n.pages.Restore(*saved.Pages)
-	r.mappings.Restore(&n.mapped, saved.Mapped, r.state.Originals, mappedNode{r.fileSystem, n}, &r.copies)
+	r.mappings.Restore(&n.mapped, saved.Mapped, r.state.Originals, mappedNode{r.fileSystem, n})
 	for handle := range saved.Pages.Handles {
 		r.restoreHandle(n, handle)
 	}
@@ -159,9 +160,7 @@ func (r restorer) restoreHandle(n *node, handle uint64) {
 	if saved.PieceEnd != 0 {
 		a.latest = &piece{saved.PieceEnd, saved.PieceIsFull}
 	}
-	if r.audiences.Store(handle, a); saved.HasLock {
-		r.lockers.Store(handle, saved.Locker)
-	}
+	r.audiences.Store(handle, a)
 }
 
 func (saved listingState) restore() *listing {

@@ -1,8 +1,6 @@
 package mapped
 
 import (
-	"sync/atomic"
-
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/spans"
 )
@@ -10,19 +8,22 @@ import (
 // State is what the next program needs of a mappable File. The kernel keeps its dirty pages meanwhile.
 type State struct {
 	Handles                   int
-	Users                     map[uint32]bool
 	FirstOriginal, Originals  int // Its part of the list of all originals.
 	Overwritten, Due, Covered spans.Set
 	RecentlyRead              map[uint64]bool
 	IsMember                  bool // Of the Set.
+
+	Users map[uint32]bool // Only version 1 has it, and nothing needs it.
 }
 
 // OriginalState is that of a page's original.
 type OriginalState struct {
 	Offset, Sum uint64
 	Basis       client.Basis
-	Bytes       string
-	IsZero      bool // Bytes is left out.
+
+	// Only version 1 has these, and nothing needs them.
+	Bytes  string
+	IsZero bool
 }
 
 // Save adds a file's originals to a list. It returns nil for a file that is not mappable. No request may be answered while the state is in use.
@@ -35,45 +36,39 @@ func (s *Set) Save(f *File, all *[]OriginalState) *State {
 		return nil
 	}
 	state := &State{
-		Handles: f.handles, Users: f.users, Overwritten: f.overwritten, Due: f.due, Covered: f.covered,
-		RecentlyRead: f.recentlyRead, IsMember: s.members[f] != nil, FirstOriginal: len(*all), Originals: len(f.originals.byPage),
+		Handles: f.handles, Overwritten: f.overwritten, Due: f.due, Covered: f.covered,
+		RecentlyRead: f.recentlyRead, IsMember: s.members[f] != nil, FirstOriginal: len(*all), Originals: len(f.originals),
 	}
-	for offset, o := range f.originals.byPage {
-		*all = append(*all, OriginalState{offset, o.sum, o.basis, o.bytes[:o.cost()], o.bytes == zeroPage})
+	for offset, o := range f.originals {
+		*all = append(*all, OriginalState{Offset: offset, Sum: o.sum, Basis: o.basis})
 	}
 	return state
 }
 
-// Restore undoes Save, before the Set and the File are in use. The memory is that of File.Open.
-func (s *Set) Restore(f *File, state *State, all []OriginalState, inode Inode, memory *atomic.Int64) {
+// Restore undoes Save, before the Set and the File are in use.
+func (s *Set) Restore(f *File, state *State, all []OriginalState, inode Inode) {
 	if state == nil {
 		return
 	}
-	f.handles, f.users, f.recentlyRead = state.Handles, state.Users, state.RecentlyRead
+	f.handles, f.recentlyRead = state.Handles, state.RecentlyRead
 	f.overwritten, f.due, f.covered = state.Overwritten, state.Due, state.Covered
-	f.originals = originals{memory, make(map[uint64]original, state.Originals)}
+	f.originals = make(originals, state.Originals)
 	for _, saved := range all[state.FirstOriginal:][:state.Originals] {
-		o := original{saved.Basis, saved.Sum, saved.Bytes}
-		if saved.IsZero {
-			o.bytes = zeroPage
-		}
-		f.originals.byPage[saved.Offset] = o
-		memory.Add(o.cost())
+		f.originals[saved.Offset] = original{saved.Basis, saved.Sum}
 	}
-	for user := range state.Users {
-		if state.IsMember {
-			s.Add(f, inode, user)
-		}
+	if state.IsMember {
+		s.Add(f, inode)
 	}
 }
 
+// SavedPageBytes is the number of bytes that take as long to save as one original does.
+const SavedPageBytes = 256
+
 // SavedBytes returns about how much the originals of all files add to a state.
-func (s *Set) SavedBytes(memory *atomic.Int64) int64 {
-	const perPage = 256 // Its record takes as long to save as so many bytes do.
-	bytes := memory.Load()
-	for _, m := range s.membersOf(0) {
+func (s *Set) SavedBytes() (bytes int64) {
+	for _, m := range s.all() {
 		m.file.mu.Lock()
-		bytes += perPage * int64(len(m.file.originals.byPage))
+		bytes += SavedPageBytes * int64(len(m.file.originals))
 		m.file.mu.Unlock()
 	}
 	return bytes
