@@ -31,6 +31,9 @@ const lockedPageLimit = 250 * time.Millisecond
 func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	if err := r.awaitUsualNode(); err != nil {
+		return nil, r.status(err)
+	}
 	file, buffer := f.files.get(in.Fh), buffer[:in.Size]
 	var n int
 	var err error
@@ -87,6 +90,7 @@ func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
 	if synchronous && direct {
 		// No fsync follows, and if a later piece fails, the kernel gives its caller
 		// the count of the earlier ones. So each is confirmed as if it were the last.
+		piece.Part = len(data) >= minScattered
 		return piece
 	}
 	switch size := uint64(len(data)); {
@@ -107,8 +111,8 @@ func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
 // If the file is open as several nodes, each has pages of its own.
 func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, err error) {
 	piece := r.pieceOf(in, data)
-	run := r.beginPiece(in, piece.Patience == 0)
-	defer func() { run.endPiece(!piece.More || err != nil) }()
+	run := r.beginPiece(in, piece.Patience == 0 && len(data) < device.MaxWrite)
+	defer func() { run.endPiece(!piece.More && !piece.Part || err != nil) }()
 	end := r.node.runs.endBefore(in.Offset + uint64(in.Size))
 	defer func() { err = r.settleEnd(in, end, taken, err) }()
 	appends := r.appendCheck(in, end, !run.expectsPiece())
@@ -120,7 +124,7 @@ func (r *request) write(in *fuse.WriteIn, data []byte) (taken int, err error) {
 		r.noteMapper()
 	}
 	r.node.pages.BeginChange()
-	d := delivery{r: r, in: in, piece: piece, appends: appends}
+	d := delivery{r: r, in: in, piece: piece, appends: appends, isUncovered: end.isUncovered(in)}
 	at, err := d.run()
 	data, nodes, basis := d.piece.Data, d.nodes, d.basis
 	r.node.pages.EndChange()

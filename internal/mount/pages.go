@@ -43,7 +43,7 @@ func (r *request) prefersPages(flags uint32, attr client.Attr) bool {
 // admit sets up the cache for a new handle, and returns the flags for the kernel.
 func (r *request) admit(handle uint64, flags uint32, attr client.Attr) (uint32, error) {
 	n, how := r.node, r.accessFor(flags, attr)
-	if !r.table.Open(n, how.Mappable) {
+	if !r.countHandle(how) {
 		return 0, errWalkAgain
 	}
 	n.pages.Open(handle, how)
@@ -152,6 +152,7 @@ func (n *node) resized(ctx context.Context, handle, size uint64, truncates bool)
 // noteLocked follows a request, other than a write, that the kernel has sent with the node locked.
 func (n *node) noteLocked() {
 	n.runs.end()
+	n.permissions.noteLocked()
 	if n.pages != nil {
 		n.pages.Locked()
 	}

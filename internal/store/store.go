@@ -233,7 +233,7 @@ func discover(ctx context.Context, node *wire.Node, config Config, dir *director
 	router, err := wire.Discover(ctx, node, config.Metas)
 	if own.Cluster != 0 && wire.Is(err, pb.Failure_WRONG_CLUSTER) && ctx.Err() == nil {
 		return nil, fmt.Errorf("%s belongs to another cluster (%016x) than its metas: give that cluster's metas, "+
-			"or if these are they, put their directories back; only to join a new cluster, give the store an empty directory (%w)",
+			"or if these are they, put their directories back; only to join a new cluster, give the store another, empty directory (%w)",
 			config.Dir, own.Cluster, err)
 	}
 	return router, err
@@ -245,7 +245,7 @@ func (s *store) join(ctx context.Context, config Config, dir *directory) error {
 	}
 	s.restores = dir.readNumber(restoresFile)
 	seen := s.witness.seen(timelineGroup)
-	reply, err := wire.Join.Ask(ctx, s.router, realm.Timeline, &pb.JoinRequest{
+	reply, err := s.askToJoin(ctx, &pb.JoinRequest{
 		Id: dir.stamp.Store, Address: config.Advertise, Domain: config.Domain, Nonce: s.nonce,
 		Capacity: uint64(s.engine.Stats().CapacityBytes), Era: dir.era(), Held: s.heldGroups(), Restores: s.restores, Seen: seen,
 	})
@@ -364,7 +364,7 @@ func (s *store) status() *pb.StoreStatus {
 		Full: stats.Full, WrittenBytes: uint64(stats.WrittenBytes), GarbageBytes: uint64(stats.GarbageBytes), RoomBytes: uint64(stats.RoomBytes),
 		HungSeconds: uint32(s.watchdog.hung() / time.Second), Listed: s.listed.Load(), SpareBytes: uint64(stats.SpareBytes),
 		LatelyFull: time.Since(stats.LastFull) < fullLingers, Reads: s.served.Load(), ProxyReads: s.proxy.reads.Load(),
-		Program: wire.ThisProgram(),
+		Program: wire.ThisProgram(), Clock: time.Now().Unix(),
 	}
 	s.ledger.describe(status, s.engine.GroupSizes())
 	return status
