@@ -10,8 +10,8 @@
 
 **Cause** A change waited only for the mapped files of its own user, so that nobody could slow down the others. But P2 is about a mount.
 
-**Fix** Every change and unlock waits for all of the mount's mapped files. The lists of users are gone. [Other cases](bug-mount-mapped-store-missing-before-done.md) remain.
+**Fix** Every change and unlock waits for all of the mount's mapped files. [Other cases](bug-mount-mapped-store-missing-before-done.md) remain.
 
 **Test** `TestAChangeFollowsAnotherUsersMappedWrites`. The unit test that pinned the filter lost that part.
 
-**Cost** One user's writable mappings slow down everybody's changes on that mount, by a few requests for each mapped file. The hand-over has version 2, so a mount cannot go back to an earlier release by `remount`.
+**Cost** One user's writable mappings slow down everybody's changes on that mount, by a few requests for each mapped file.

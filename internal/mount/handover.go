@@ -111,7 +111,7 @@ type handleState struct {
 	PieceEnd       uint64 // 0 if there is no latest piece.
 	PieceIsFull    bool
 
-	// Only version 1 has these, and nothing needs them.
+	// Only an earlier release reads these. If a handle may have a lock, its release waits for that user's mapped writes, and root's are all.
 	HasLock bool
 	Locker  uint32
 }
@@ -279,6 +279,7 @@ func (s saver) saveHandle(handle uint64) handleState {
 	if a.latest != nil {
 		saved.PieceEnd, saved.PieceIsFull = a.latest.end, a.latest.full
 	}
+	saved.HasLock = true
 	return saved
 }
 

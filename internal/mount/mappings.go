@@ -38,6 +38,7 @@ func (r *request) beginMapping(file *client.File) error {
 
 // noteMapper makes later changes wait for the request's file, if that is mappable.
 func (r *request) noteMapper() {
+	r.node.mapped.AddUser(r.caller.Uid)
 	if r.mappings.Add(&r.node.mapped, mappedNode{r.fileSystem, r.node}) {
 		go r.self.pin()
 	}

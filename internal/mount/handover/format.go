@@ -15,7 +15,7 @@ import (
 
 // Version must rise with each release that changes the state's fields or their meaning.
 // A program takes over from its own version and from all earlier ones.
-const Version uint32 = 2
+const Version uint32 = 1
 
 // State is what one program gives to the next.
 type State interface {

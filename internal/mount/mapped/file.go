@@ -28,8 +28,9 @@ type File struct {
 	// There is at most one, since the kernel locks the inode for it.
 	blocker atomic.Uint64
 
-	mu          sync.Mutex // It guards the rest, and nothing waits while holding it.
-	handles     int        // The mappable ones. The rest is empty if there are none.
+	mu          sync.Mutex      // It guards the rest, and nothing waits while holding it.
+	handles     int             // The mappable ones. The rest is empty if there are none.
+	users       map[uint32]bool // See AddUser.
 	originals   originals
 	overwritten spans.Set // Bytes that no write-back may save, until the kernel reads their page again.
 	due         spans.Set // Those of them whose pages the next fsync drops.
@@ -44,7 +45,7 @@ func (f *File) Open() (first bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.handles++; f.handles == 1 {
-		f.originals = originals{}
+		f.originals, f.users = originals{}, map[uint32]bool{}
 	}
 	return f.handles == 1
 }
@@ -54,7 +55,7 @@ func (f *File) release() {
 	defer f.mu.Unlock()
 	f.handles--
 	if f.handles == 0 {
-		f.originals, f.overwritten, f.due, f.covered, f.recentlyRead = nil, nil, nil, nil, nil
+		f.originals, f.users, f.overwritten, f.due, f.covered, f.recentlyRead = nil, nil, nil, nil, nil, nil
 	}
 }
 
@@ -63,6 +64,15 @@ func (f *File) IsMappable() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.handles > 0
+}
+
+// AddUser notes a user who may write to the pages. Only a remount to an earlier release needs that, whose changes wait for their own user's files.
+func (f *File) AddUser(user uint32) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.handles > 0 {
+		f.users[user] = true
+	}
 }
 
 // MayHaveWrites reports whether the kernel may have a page that a program can write through a mapping.

@@ -1,6 +1,8 @@
 package mapped
 
 import (
+	"maps"
+
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/spans"
 )
@@ -12,8 +14,7 @@ type State struct {
 	Overwritten, Due, Covered spans.Set
 	RecentlyRead              map[uint64]bool
 	IsMember                  bool // Of the Set.
-
-	Users map[uint32]bool // Only version 1 has it, and nothing needs it.
+	Users                     map[uint32]bool
 }
 
 // OriginalState is that of a page's original.
@@ -21,7 +22,7 @@ type OriginalState struct {
 	Offset, Sum uint64
 	Basis       client.Basis
 
-	// Only version 1 has these, and nothing needs them.
+	// An earlier release has copies of the pages here. It does without them, as it does when its memory is short.
 	Bytes  string
 	IsZero bool
 }
@@ -36,7 +37,7 @@ func (s *Set) Save(f *File, all *[]OriginalState) *State {
 		return nil
 	}
 	state := &State{
-		Handles: f.handles, Overwritten: f.overwritten, Due: f.due, Covered: f.covered,
+		Handles: f.handles, Users: f.users, Overwritten: f.overwritten, Due: f.due, Covered: f.covered,
 		RecentlyRead: f.recentlyRead, IsMember: s.members[f] != nil, FirstOriginal: len(*all), Originals: len(f.originals),
 	}
 	for offset, o := range f.originals {
@@ -52,7 +53,8 @@ func (s *Set) Restore(f *File, state *State, all []OriginalState, inode Inode) {
 	}
 	f.handles, f.recentlyRead = state.Handles, state.RecentlyRead
 	f.overwritten, f.due, f.covered = state.Overwritten, state.Due, state.Covered
-	f.originals = make(originals, state.Originals)
+	f.originals, f.users = make(originals, state.Originals), map[uint32]bool{}
+	maps.Copy(f.users, state.Users)
 	for _, saved := range all[state.FirstOriginal:][:state.Originals] {
 		f.originals[saved.Offset] = original{saved.Basis, saved.Sum}
 	}
