@@ -22,4 +22,4 @@ Two other ways were left untried. Refusing to start would fail every task of a j
 **Test** `TestMounts/pin-users`, which failed without the fix.
 
 **Cost** Such a task starts with a cold cache in the kernel, and each walk through such a directory costs a request. A mount that cannot see its caller knows only her first group, and refuses her if that is not enough.
-Root's pin of an ancestor's snapshot climbs the tree twice more.
+Root's pin of an ancestor's snapshot climbs the tree twice more. While a task runs behind such a closed directory, `remount` cannot go back to a release that would drop the guard.

@@ -46,6 +46,14 @@ type State struct {
 	TaskByHandle       map[uint64]int
 }
 
+// Version implements handover.State.
+func (s *State) Version() uint32 {
+	if slices.ContainsFunc(s.Views, func(v viewState) bool { return len(v.Guards) > 0 }) {
+		return 2
+	}
+	return 1
+}
+
 // Encode implements handover.State.
 func (s *State) Encode(to *gob.Encoder) error {
 	rest := *s

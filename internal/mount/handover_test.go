@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/mount/handover"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -101,6 +102,13 @@ func TestTheHandOverKeepsItsFormat(t *testing.T) {
 	}
 }
 
+func TestOnlyAStateWithGuardsKeepsAMountFromGoingBack(t *testing.T) {
+	plain, guarded := State{Views: []viewState{{}}}, State{Views: []viewState{{}, {Guards: []acl.File{{}}}}}
+	if plain.Version() != 1 || guarded.Version() != 2 {
+		t.Errorf("their versions are %d and %d", plain.Version(), guarded.Version())
+	}
+}
+
 func TestALaterStateIsRefused(t *testing.T) {
 	file, err := handover.Save(&State{Release: "v1"})
 	if err != nil {
@@ -112,7 +120,7 @@ func TestALaterStateIsRefused(t *testing.T) {
 	if err != nil || handover.Read(bytes.NewReader(saved), &state) != nil || state.Release != "v1" {
 		t.Fatalf("the state comes back as %+v, %v", state, err)
 	}
-	saved[3]++
+	saved[3] = byte(handover.Version + 1)
 	if err := handover.Read(bytes.NewReader(saved), &state); err == nil || !strings.Contains(err.Error(), "too old") {
 		t.Fatalf("the next version's state gives %v", err)
 	}

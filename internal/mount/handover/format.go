@@ -15,10 +15,12 @@ import (
 
 // Version must rise with each release that changes the state's fields or their meaning.
 // A program takes over from its own version and from all earlier ones.
-const Version uint32 = 1
+const Version uint32 = 2
 
 // State is what one program gives to the next.
 type State interface {
+	// Version is the lowest that has all which this state needs, so that a mount can go back whenever it loses nothing by that.
+	Version() uint32
 	Encode(*gob.Encoder) error
 	Decode(*gob.Decoder) error
 }
@@ -31,7 +33,7 @@ func Save(state State) (*os.File, error) {
 	}
 	file := os.NewFile(uintptr(fd), "the mount's state")
 	out := bufio.NewWriterSize(file, 64<<10)
-	if err := errors.Join(binary.Write(out, binary.BigEndian, Version), state.Encode(gob.NewEncoder(out)), out.Flush()); err != nil {
+	if err := errors.Join(binary.Write(out, binary.BigEndian, state.Version()), state.Encode(gob.NewEncoder(out)), out.Flush()); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
