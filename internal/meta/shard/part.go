@@ -232,6 +232,7 @@ func (u *update) changeFile(change *pb.FileChange, all *pb.Changes, time int64) 
 	if u.level() >= level.Two {
 		time, file.WrittenIndex = wire.CtimeAfter(file.Ctime, change.Mtime), u.totals.Index
 	}
+	file.GapEnd = wire.GapEndAfter(file.GapEnd, keptBy(change), change.GapEnd)
 	file.Size, file.Mtime, file.Ctime = change.Size, change.Mtime, time
 	file.Mode = wire.ModeAfter(change.Drop, file.Mode, file.Gid)
 	if slices.Contains(all.Releases, file.Ino) {

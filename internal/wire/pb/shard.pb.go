@@ -2502,6 +2502,7 @@ type FileChange struct {
 	Size          uint64                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`      // then set the size.
 	Mtime         int64                  `protobuf:"varint,6,opt,name=mtime,proto3" json:"mtime,omitempty"`
 	Drop          *DropPrivileges        `protobuf:"bytes,110,opt,name=drop,proto3" json:"drop,omitempty"`
+	GapEnd        uint64                 `protobuf:"varint,570,opt,name=gap_end,json=gapEnd,proto3" json:"gap_end,omitempty"` // As in Inode, for this change alone. It needs level 3.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2590,6 +2591,13 @@ func (x *FileChange) GetDrop() *DropPrivileges {
 		return x.Drop
 	}
 	return nil
+}
+
+func (x *FileChange) GetGapEnd() uint64 {
+	if x != nil {
+		return x.GapEnd
+	}
+	return 0
 }
 
 // Hole is the bytes [from, to), where `to` is the end of an object. A change's holes are
@@ -5471,7 +5479,7 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"unfinished\x18F \x03(\x04R\n" +
 	"unfinished\x12\x12\n" +
-	"\x04mark\x18G \x01(\x04R\x04mark\"\xf9\x01\n" +
+	"\x04mark\x18G \x01(\x04R\x04mark\"\x93\x02\n" +
 	"\n" +
 	"FileChange\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
@@ -5481,7 +5489,8 @@ const file_shard_proto_rawDesc = "" +
 	"\aobjects\x18\x04 \x03(\v2\x0f.realmfs.StagedR\aobjects\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\x04R\x04size\x12\x14\n" +
 	"\x05mtime\x18\x06 \x01(\x03R\x05mtime\x12+\n" +
-	"\x04drop\x18n \x01(\v2\x17.realmfs.DropPrivilegesR\x04dropB\x06\n" +
+	"\x04drop\x18n \x01(\v2\x17.realmfs.DropPrivilegesR\x04drop\x12\x18\n" +
+	"\agap_end\x18\xba\x04 \x01(\x04R\x06gapEndB\x06\n" +
 	"\x04_cut\"*\n" +
 	"\x04Hole\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
