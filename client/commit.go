@@ -135,6 +135,7 @@ func (c *Client) advanceLocked(n *inode, ch *writelog.Change, outcome *pb.Outcom
 	next.Generation, next.Size, next.Mtime = generation, ch.Size, ch.Mtime
 	next.Ctime = wire.CtimeAfter(next.Ctime, ch.Mtime)
 	next.Allocated = min(next.Allocated+ch.Written, ch.Size)
+	next.GapEnd = wire.GapEndAfter(next.GapEnd, ch.Kept, ch.GapEnd)
 	next.Mode = wire.ModeAfter(ch.Drop, next.Mode, next.Gid)
 	n.Advance(next)
 	c.tree.Doubt(n)

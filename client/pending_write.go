@@ -105,6 +105,7 @@ func (p *PendingWrite) logLocked(ctx context.Context) error {
 	s.credit.spent += p.admission.footprint
 	ch := log(p.piece, p.offset, w.Data, p.copies)
 	ch.DropPrivileges(privilegesToDrop(ctx))
+	f.client.noteGap(ch, was, p.offset)
 	ch.Mapped = ch.Mapped || w.WriteBack
 	f.noteChangeLocked(s, was)
 	f.countWriteLocked(len(w.Data))

@@ -158,7 +158,9 @@ func (f *File) resizeLocked(ctx context.Context, size uint64, mayShorten bool) e
 
 func (f *File) logSizeLocked(ctx context.Context, s *session, size uint64) {
 	was := f.inode.size()
-	s.log.Truncate(f.inode, f, size).DropPrivileges(privilegesToDrop(ctx))
+	ch := s.log.Truncate(f.inode, f, size)
+	ch.DropPrivileges(privilegesToDrop(ctx))
+	f.client.noteGap(ch, was, size)
 	f.noteChangeLocked(s, was)
 	s.log.CutIfLong()
 }

@@ -54,8 +54,8 @@ The refusal is now EINTR, and not ESTALE. It means "nothing was done, call again
 Both cases of `TestWritesInAContainerWithoutTheHostsProcfs` are for this.
 
 **Zeros are no longer spared.** An unseen `RWF_APPEND` overwrote another mount's confirmed bytes if they were all zeros, which the mount took for a gap. An independent check (a model) had refused to call that a limit.
-Every such write below the true end now gets EINTR, unless the host's procfs shows a plain one. A note of gaps in the inode was weighed: it changes a format, and an append into a gap is in the wrong place too.
-The cost falls on programs that fill adjoining ranges from several machines, where the mount can see neither the caller nor the host's procfs. They can now get EINTR as well.
-"nor any that are zeros" in `TestWritesInAContainer` fails without this. [An append after a truncation](bug-unseen-append-after-a-truncation.md) is still open.
+The first fix refused every such write. That gave EINTR to programs that fill adjoining ranges, and C's `stdio` does not repeat it. Sparing only holes would not do either, since a gap within a MiB is stored as zeros are.
+So from format level 3 on, an inode notes where its last gap has ended (`gap_end`, `client/gaps.go`), and only zeros below that are spared. At level 2 all still are. A mount of an older release notes no gaps, so a write into one of those can get EINTR.
+"nor any that are zeros" in `TestWritesInAContainer` fails without this, and "adjoining ranges need no second try" fails with the first fix. [An append after a truncation, or into a gap](bug-unseen-append-after-a-truncation.md), is still open.
 
 **Why the rest is a limit** The offset is set by the kernel, as shown above.

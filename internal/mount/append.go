@@ -17,7 +17,7 @@ import (
 //
 // All pieces of an append follow the first, whatever size the kernel is told meanwhile. So a piece that continues a possible append is one too.
 //
-// If the mount cannot see a call's flags, it refuses a write that may be such an append and would not land at the true end.
+// If the mount cannot see a call's flags, it refuses a write that may be such an append and would cover another client's bytes.
 // It tells the kernel that end, and answers EINTR. Most programs then repeat the call by themselves, and either kind goes to its right place.
 
 var errMayAppend = errors.New("a write that may be an append would cover another mount's bytes")
@@ -31,6 +31,7 @@ func (r *request) appendCheck(in *fuse.WriteIn, end endEstimate, mayBeginCall bo
 		return nil
 	}
 	r.node.runs.noteAppend(in.Offset + uint64(in.Size))
+	var inGap bool // That does not show what the piece is, so the next one must be judged too.
 	judge := func() (bool, error) {
 		if flags, known := r.systemCall().WriteFlags(); known {
 			return flags&unix.RWF_APPEND != 0 || byDescriptor && flags&unix.RWF_NOAPPEND == 0, nil
@@ -39,22 +40,23 @@ func (r *request) appendCheck(in *fuse.WriteIn, end endEstimate, mayBeginCall bo
 		if byDescriptor || mayBeginCall && !atEnd || !mayBeginCall && !follows || isOwn {
 			return byDescriptor, nil
 		}
-		return false, r.refuseIfItCovers(in)
+		var err error // Programs that write adjoining ranges send just such a piece.
+		if inGap, err = r.files.get(in.Fh).MayBeGap(r.ctx, in.Offset, int(in.Size)); inGap || err != nil {
+			return false, err
+		}
+		return false, r.refuseUnlessPlain(in)
 	}
 	return func() (bool, error) {
 		appends, err := judge()
-		if !appends {
+		if !appends && !inGap {
 			r.node.runs.noteAppend(0)
 		}
 		return appends, err
 	}
 }
 
-// refuseIfItCovers judges a piece that may be an append at a former end. Zeros there are no excuse, since they may be another mount's record.
-func (r *request) refuseIfItCovers(in *fuse.WriteIn) error {
-	if attr, err := r.client.Stat(r.ctx, r.node.ID, client.Recent); err != nil || attr.Size <= in.Offset {
-		return err
-	}
+// refuseUnlessPlain judges a piece that may be an append at a former end, and would cover another client's bytes.
+func (r *request) refuseUnlessPlain(in *fuse.WriteIn) error {
 	if r.kernel.Relieve(); caller.IsVisible(in.Pid) || !r.host.ShowsAll() || !r.host.IsPlainWrite(inodeNumber(r.node.ID), in.Offset, lookLimit) {
 		return errMayAppend
 	}

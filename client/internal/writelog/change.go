@@ -59,6 +59,8 @@ type Change struct {
 	Mtime   int64
 	Written uint64             // The sum of the lengths of its writes, which may overlap.
 	Drop    *pb.DropPrivileges // Nil if all its writers may keep the file's privileges.
+	// GapEnd is the host's to raise. See pb.FileChange.
+	GapEnd uint64
 	// Mapped is the host's to set. It says that the kernel wrote some of the bytes back from a mapping.
 	Mapped bool
 
@@ -101,6 +103,7 @@ func (l *Log) Write(inode Inode, author Handle, offset uint64, data []byte, piec
 func (l *Log) Truncate(inode Inode, author Handle, size uint64) *Change {
 	ch := l.openChange(inode, author)
 	ch.Truncate(size)
+	ch.GapEnd = min(ch.GapEnd, size)
 	l.dropOutdatedJobs(ch)
 	return ch
 }
@@ -174,7 +177,7 @@ func (ch *Change) earlier() Changes {
 func (ch *Change) encode() *pb.FileChange {
 	file := &pb.FileChange{
 		Ino: uint64(ch.Inode.Ino()), Base: ch.Inode.Record().Generation + uint64(len(ch.earlier())),
-		Size: ch.Size, Mtime: ch.Mtime, Drop: ch.Drop,
+		Size: ch.Size, Mtime: ch.Mtime, Drop: ch.Drop, GapEnd: ch.GapEnd,
 	}
 	if ch.Cuts() {
 		file.Cut = new(ch.Kept)

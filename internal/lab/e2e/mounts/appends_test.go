@@ -2,6 +2,7 @@ package mounts
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"strings"
@@ -64,10 +65,33 @@ func testStalledAppend(t *testing.T, d dirs, flags int) {
 
 func testUnseenAppendAfterZeros(t *testing.T, d dirs) {
 	file, zeros := open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY), string(make([]byte, 100))
-	write(t, d.b+"/log", zeros)
+	write(t, d.b+"/log", zeros+"!")
 	wantErrno(t, appendByFlag(file, []byte("ours")), syscall.EINTR)
 	check(t, errors.Join(appendByFlag(file, []byte("ours")), file.Sync()))
-	wantFile(t, d.b+"/log", zeros+"ours")
+	wantFile(t, d.b+"/log", zeros+"!ours")
+}
+
+// Package os would repeat a write after EINTR, as C's stdio does not.
+func testUnseenWritesOfAdjoiningRanges(t *testing.T, d dirs) {
+	for _, size := range []int64{100, 700_000, 3 << 20} {
+		name := fmt.Sprint("/ranges of ", size)
+		ours, theirs := open(t, d.a+name, os.O_CREATE|os.O_WRONLY), open(t, d.b+name, os.O_WRONLY|os.O_SYNC)
+		want := random(int(6 * size))
+		for at := int64(0); at < 6*size; at += 2 * size {
+			if at == 4*size {
+				check(t, theirs.Truncate(7*size))
+				want += string(make([]byte, size))
+			}
+			writeAt(t, theirs, at+size, want[at+size:][:size])
+			for _, from := range []int64{at, at + size/2} {
+				if n, err := unix.Pwrite(int(ours.Fd()), []byte(want[from:][:size/2]), from); n != int(size/2) {
+					t.Fatalf("at %d of%s: %d bytes, %v", from, name, n, err)
+				}
+			}
+			check(t, errors.Join(ours.Sync(), syscall.Stat(d.a+name, new(syscall.Stat_t))))
+		}
+		wantFile(t, d.b+name, want)
+	}
 }
 
 // The append has taken its offset when the stat learns the true size. It then waits for the lease, with its bytes in the kernel's pages.

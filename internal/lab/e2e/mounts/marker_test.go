@@ -257,6 +257,7 @@ func TestWritesInAContainerWithoutTheHostsProcfs(t *testing.T) {
 	check(t, os.Remove(proc))
 	t.Run("an append that is repeated at once covers no bytes", func(t *testing.T) { testUnseenAppendThatIsRepeated(t, d) })
 	t.Run("a frame can be saved beside another mount's save", func(t *testing.T) { testUnseenSaveBesideAnotherSave(t, d) })
+	t.Run("adjoining ranges need no second try", func(t *testing.T) { testUnseenWritesOfAdjoiningRanges(t, d) })
 }
 
 // The mount cannot tell these writes from appends. Go repeats a write after EINTR, as most languages' libraries do.
