@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/meta/backup"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/transport"
 )
@@ -59,7 +62,7 @@ until 'realmfs accept-recovery'. Stores and mounts need no restart.`,
 
 func newAcceptRecovery() *cobra.Command {
 	var target targetFlags
-	var asJSON bool
+	var expireBackups, asJSON bool
 	cmd := &cobra.Command{
 		Use:   "accept-recovery",
 		Short: "Let the stores delete again after a forced recovery or a restored backup",
@@ -73,11 +76,19 @@ and after a forced recovery the cluster is not healthy. This command gives that 
 If the shards have forgotten stripes of coded data, it returns only once that data has its
 copies or its parity again. Wipe and remove no store before that.
 
-Every backup from before the recovery expires, but for one that was restored. So make a new one.`,
+Every backup from before the recovery expires, but for one that was restored. So if the cluster
+has one, it refuses until you have made another, or give --expire-backups.`,
 		Example: `  realmfs accept-recovery --metas meta1:7100`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return target.run(func(network wire.Network, metas []string) error {
+				if !expireBackups {
+					if err := backup.CheckAcceptable(cmd.Context(), network, metas); errors.Is(err, backup.ErrLastBackup) {
+						return fmt.Errorf("%w: run 'realmfs backup create' first, or give --expire-backups", err)
+					} else if err != nil {
+						return err
+					}
+				}
 				report, err := admin.AcceptRecovery(cmd.Context(), network, metas)
 				if err != nil {
 					return err
@@ -91,6 +102,7 @@ Every backup from before the recovery expires, but for one that was restored. So
 		},
 	}
 	target.register(cmd)
+	cmd.Flags().BoolVar(&expireBackups, "expire-backups", false, "go ahead even if that leaves the cluster without a backup")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }

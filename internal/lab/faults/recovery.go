@@ -75,7 +75,7 @@ func (p *play) forcedRecovery() {
 		return
 	}
 	p.each(abandoned, p.Start) // They set their data aside.
-	p.await(p.ctx, "O22", healLimit, func(ctx context.Context) error { return p.command(ctx, "accept-recovery") })
+	p.await(p.ctx, "O22", healLimit, func(ctx context.Context) error { return p.command(ctx, "accept-recovery", "--expire-backups") })
 }
 
 func (r *rig) force(ctx context.Context, node local.Node) error {

@@ -392,3 +392,31 @@ func TestRunbookARecoveryIsForcedBesideARestoredMeta(t *testing.T) {
 		})
 	}
 }
+
+func TestARecoveryIsNotAcceptableWhileThatExpiresTheLastBackup(t *testing.T) {
+	t.Parallel()
+	directed(t, Options{Shards: 1}, func(ctx context.Context, c *Cluster, must func(error)) {
+		check := func() error { return backups.CheckAcceptable(ctx, c.Net.Node("operator"), Names(c.Metas)) }
+		goBack := func(old *backup) {
+			must(old.restore(ctx))
+			_, err := c.awaitRecovery(ctx)
+			must(err)
+		}
+		vault := simdisk.New(DiskCapacity)
+		goBack(c.backUp(0))
+		must(errors.Join(check(), c.acceptRecovery(ctx))) // There is none to lose.
+
+		old := c.backUp(0)
+		_, err := c.createBackup(ctx, vault, "/vault", 1)
+		must(err)
+		time.Sleep(5 * time.Second)
+		goBack(old)
+		if err := check(); !errors.Is(err, backups.ErrLastBackup) {
+			t.Errorf("before a new backup: %v", err)
+		}
+		_, err = c.createBackup(ctx, vault, "/vault", 1)
+		must(errors.Join(err, check(), c.acceptRecovery(ctx)))
+		c.destroyMetas()
+		must(errors.Join(c.restoreBackup(ctx, vault, "/vault"), c.awaitRestored(ctx)))
+	})
+}

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -94,4 +95,31 @@ func (n Notes) joined(cluster uint64) *pb.StoreNote {
 		}
 	}
 	return all
+}
+
+// ErrLastBackup is why CheckAcceptable refuses.
+var ErrLastBackup = errors.New("accepting this recovery would expire every backup, and none has been made since")
+
+// CheckAcceptable refuses while accepting a recovery would leave a cluster that has a backup without any.
+// Only the stores know of those that the recovery has dropped from the list, or that the timeline has forgotten.
+func CheckAcceptable(ctx context.Context, network wire.Network, metas []string) error {
+	router, err := connect(ctx, network, metas)
+	if err != nil {
+		return err
+	}
+	status, err := askTimeline(ctx, router, wire.TimelineStatus, &pb.Empty{})
+	hasOne := func(list *pb.Backups) bool { return slices.ContainsFunc(list.GetKept(), (*pb.Backup).GetComplete) }
+	if err != nil || !status.Recovery.GetPending() || status.Recovery.Stage != pb.Recovery_OVER || hasOne(status.Backups) {
+		return err
+	}
+	notes := AskStores(ctx, network, storesOf(status))
+	for _, note := range notes {
+		if hasOne(note.GetBackups()) {
+			return ErrLastBackup
+		}
+	}
+	if !notes.mostAre(func(*pb.StoreNote) bool { return true }) && status.Backups.GetPosition() != 0 {
+		return ErrLastBackup
+	}
+	return nil
 }
