@@ -42,9 +42,11 @@ func (visitor) AddSchedule(client.Schedule) (client.Schedule, error) { return cl
 func (visitor) RemoveSchedule(uint64) error                          { return nil }
 func (visitor) NextSchedule(uint64) (client.Schedule, error)         { return client.Schedule{}, nil }
 func (visitor) SetAbandoned(string, bool) error                      { return nil }
+func (visitor) SetHistory(string, client.History) error              { return nil }
+func (visitor) Probe(string, uint64) error                           { return nil }
 func (visitor) GivenUp(string) (bool, error)                         { return false, nil }
 func (visitor) Warm(string, uint64) (uint64, error)                  { return 0, nil }
-func (visitor) FrameRule(string, uint64) ([]byte, error)             { return nil, nil }
+func (visitor) FrameRule(string, uint64, bool) ([]byte, error)       { return nil, nil }
 func (visitor) Exclusive([]uint64) ([]uint64, error)                 { return nil, nil }
 func (visitor) SetQuota(uint64, uint64) error                        { return nil }
 func (visitor) QuotasAbove(uint64) ([]client.Quota, bool, error)     { return nil, false, nil }
@@ -160,3 +162,5 @@ func (visitor) Pin(uint64, uint64, []uint64) (string, error)    { return "", sys
 func (visitor) NewView(uint64, string, Backing) (string, error) { return "", syscall.ENOSYS }
 func (visitor) AddToView(uint64, string, ViewEntry) error       { return syscall.ENOSYS }
 func (visitor) EndTask(uint64) (Verdict, error)                 { return Verdict{}, syscall.ENOSYS }
+
+func (visitor) OwnSnapshots(uint64, int) ([]client.Snapshot, bool, error) { return nil, false, nil }

@@ -1,0 +1,56 @@
+# The evidence that needs a real cluster: a rollback's record, a subdirectory's own snapshot, and the range that a snapshot keeps.
+render() { for n in $(seq "$2" "$3"); do base64 -d >"$1.$n.png" <<<iVBORw0KGgoAAAANSUhEUgAAAAEAAAABCAYAAAAfFcSJAAAADUlEQVR42mNk+M9QDwADhgGAWjR9awAAAABJRU5ErkJggg==; done; }
+await() { realmfs snapshot create "$@" --when-complete --timeout 1m; }
+mkdir -p "$A/shot/render"
+cd "$A/shot"
+realmfs snapshot range . 1-4
+render render/beauty 1 2
+mkdir .snap/begun
+render render/beauty 2 4 # A task is tried again. The snapshot keeps a range by which it had only half.
+await render approved
+
+render render/fog 1 4
+await . foggy
+realmfs snapshot rollback . begun --yes
+rm render/*
+render render/beauty 1 4
+await . without-fog
+
+render render/depth 1 4
+await render only-here
+rm render/depth.*
+mkdir .snap/lost
+fails 'render/depth.#.png: has been emptied since snapshot "only-here"' realmfs snapshot frames "$B/shot" lost
+
+# With no snapshot of the first take, the files tell that they took the place of removed ones. So do their copies.
+mkdir "$A/bare"
+cd "$A/bare"
+realmfs snapshot range . 1-4
+# judged DIR VERDICT waits for word of the last close.
+judged() {
+  local report tries=0
+  until [[ ${report-'"unfinished"'} != *'"unfinished"'* ]]; do
+    ((++tries < 300))
+    mkdir "$1/.snap/look"
+    report=$(realmfs snapshot frames "$1" look --json 2>&1) || true
+    rmdir "$1/.snap/look"
+    sleep 0.1
+  done
+  [[ $report == *"\"verdict\": \"$2\""* ]] || { echo "$1: $report"; false; }
+}
+both() { judged . "$1" && realmfs sync . "$B/copy" && judged "$B/copy" "$1"; }
+render beauty 4 4
+rm beauty.4.png
+render beauty 1 4
+both safe
+rm beauty.[12].png
+render beauty 1 2
+both mixed
+rm beauty.*
+render beauty 1 4
+render depth 1 2
+render depth 1 4 # A task is tried again.
+both safe
+render depth 3 3
+rm -r "$B/copy"
+both mixed
