@@ -34,11 +34,13 @@ func (n Notes) mostAre(good func(*pb.StoreNote) bool) bool {
 
 // AskStores collects the notes of the stores at some addresses.
 func AskStores(ctx context.Context, network wire.Network, stores []string) Notes {
-	return askUntilMost(ctx, network, stores, func(*pb.StoreNote) bool { return true })
+	return askUntil(ctx, network, stores, Notes.mostHaveTold)
 }
 
-// askUntilMost asks all the stores, again and again until most notes pass a test or the time is up.
-func askUntilMost(ctx context.Context, network wire.Network, stores []string, good func(*pb.StoreNote) bool) Notes {
+func (n Notes) mostHaveTold() bool { return n.mostAre(func(*pb.StoreNote) bool { return true }) }
+
+// askUntil asks all the stores, again and again until the notes are enough or the time is up.
+func askUntil(ctx context.Context, network wire.Network, stores []string, enough func(Notes) bool) Notes {
 	ctx, cancel := context.WithTimeout(ctx, notesLimit)
 	defer cancel()
 	node, notes := wire.NewNode(network), Notes{}
@@ -54,7 +56,7 @@ func askUntilMost(ctx context.Context, network wire.Network, stores []string, go
 		for i, address := range stores {
 			notes[address] = cmp.Or(answers[i], notes[address])
 		}
-		if notes.mostAre(good) || backoff.Wait(ctx) != nil {
+		if enough(notes) || backoff.Wait(ctx) != nil {
 			return notes
 		}
 	}
@@ -68,7 +70,7 @@ func storesOf(status *pb.TimelineStatus) (addresses []string) {
 }
 
 // AwaitNoted returns nil once no restore can undo the revocation of a credential: either there has
-// never been a backup, or most stores have it on their disks, and a restore needs to hear from most.
+// never been a backup, or so many stores have it on their disks that a restore must hear from one.
 // One that has expired can still be restored, and a recovery may have made the timeline forget some.
 func AwaitNoted(ctx context.Context, network wire.Network, metas []string, serial uint64) error {
 	router, err := connect(ctx, network, metas)
@@ -79,11 +81,41 @@ func AwaitNoted(ctx context.Context, network wire.Network, metas []string, seria
 	if err != nil || status.Backups.GetPosition() == 0 && status.Recovery == nil {
 		return err
 	}
-	noted := func(note *pb.StoreNote) bool { return slices.Contains(note.Revoked, serial) }
-	if !askUntilMost(ctx, network, storesOf(status), noted).mostAre(noted) {
-		return fmt.Errorf("no more than half of the stores have noted it within %v", notesLimit)
+	stores := oldestFirst(status.Map.GetStores())
+	safe := func(notes Notes) bool { return notes.meetEveryRestore(stores, serial) }
+	if !safe(askUntil(ctx, network, stores, safe)) {
+		return fmt.Errorf("too few of the stores, or of the oldest ones, have noted it within %v", notesLimit)
 	}
 	return nil
+}
+
+// oldestFirst returns the addresses of the present stores, in the order in which each first had a store.
+func oldestFirst(stores []*pb.Store) (addresses []string) {
+	present := map[string]bool{}
+	for _, store := range stores {
+		present[store.Address] = present[store.Address] || !store.Removed
+	}
+	for _, store := range slices.SortedFunc(slices.Values(stores), func(a, b *pb.Store) int { return cmp.Compare(a.Id, b.Id) }) {
+		if present[store.Address] {
+			addresses, present[store.Address] = append(addresses, store.Address), false
+		}
+	}
+	return addresses
+}
+
+// meetEveryRestore reports whether any restore would hear of a revocation. One asks most of the present stores, or of
+// its backup's. What is left of those is the oldest so many, and there were at least three.
+func (n Notes) meetEveryRestore(oldestFirst []string, serial uint64) bool {
+	noted, unaware := func(note *pb.StoreNote) bool { return slices.Contains(note.GetRevoked(), serial) }, 0
+	for i, address := range oldestFirst {
+		if !noted(n[address]) {
+			unaware++
+		}
+		if 2*unaware > max(i+1, 3) {
+			return false
+		}
+	}
+	return n.mostAre(noted)
 }
 
 // joined returns every revocation that some store of a cluster knows of, and the highest levels.
@@ -118,7 +150,7 @@ func CheckAcceptable(ctx context.Context, network wire.Network, metas []string) 
 			return ErrLastBackup
 		}
 	}
-	if !notes.mostAre(func(*pb.StoreNote) bool { return true }) && status.Backups.GetPosition() != 0 {
+	if !notes.mostHaveTold() && status.Backups.GetPosition() != 0 {
 		return ErrLastBackup
 	}
 	return nil

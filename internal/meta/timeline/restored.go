@@ -19,7 +19,9 @@ import (
 func (l *leader) adoptRestoredRoster() error {
 	current, _ := l.crews()
 	stored := l.config.Stored()
-	if stored.RestoredFrom == current.GetRestoredFrom() {
+	var cutOf uint64
+	l.group.View(func(pebble.Reader) { cutOf = l.machine.Backup() })
+	if stored.RestoredFrom == current.GetRestoredFrom() || stored.RestoredFrom != cutOf { // Only that backup's state may begin its history.
 		return nil
 	}
 	return l.changeRoster(l.ctx, roster.Outranking(stored, time.Now(), rand.Uint64()|1), nil)

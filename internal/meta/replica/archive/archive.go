@@ -116,9 +116,6 @@ func (a *Archive) Bytes(group realm.Shard) (total uint64) {
 	return total
 }
 
-// The writers of older formats share a pool of channels, which two simulated clocks in one process cannot do.
-const tableFormat = sstable.TableFormatPebblev5
-
 // Add stores the entries in (after, last], which scan must pass to its argument in order.
 func (a *Archive) Add(group realm.Shard, after, afterTerm, last uint64, scan func(add func(term uint64, command []byte)) error) error {
 	path := a.fs.PathJoin(a.dir, unfinished)
@@ -127,7 +124,8 @@ func (a *Archive) Add(group realm.Shard, after, afterTerm, last uint64, scan fun
 		return err
 	}
 	out = vfs.NewSyncingFile(out, vfs.SyncingFileOptions{BytesPerSync: syncEvery})
-	options := sstable.WriterOptions{BlockSize: 64 << 10, TableFormat: tableFormat}
+	// The writers of older formats share a pool of channels, which two simulated clocks in one process cannot do.
+	options := sstable.WriterOptions{BlockSize: 64 << 10, TableFormat: sstable.TableFormatPebblev5}
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(out), options)
 	next := after
 	var key, value []byte
@@ -271,6 +269,12 @@ func (a *Archive) readNext(group realm.Shard, after uint64, maxBytes int) (Run, 
 }
 
 func (a *Archive) read(f file, after uint64, maxBytes int) (run Run, err error) {
+	// No checksum covers the format's number in the footer, and Pebble panics if that does not fit the blocks.
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("its blocks make no sense: %v", cause)
+		}
+	}()
 	in, err := a.fs.Open(a.path(f))
 	if err != nil {
 		return run, err
@@ -284,10 +288,6 @@ func (a *Archive) read(f file, after uint64, maxBytes int) (run Run, err error) 
 		return run, errors.Join(err, readable.Close())
 	}
 	defer func() { err = errors.Join(err, table.Close()) }()
-	// No checksum covers the footer's version, and Pebble panics if that does not fit the blocks.
-	if format, err := table.TableFormat(); err != nil || format != tableFormat {
-		return run, errors.Join(fmt.Errorf("it has the format %v", format), err)
-	}
 	it, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
 	if err != nil {
 		return run, err
