@@ -65,7 +65,7 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 	}
 	r.noteDeath(in)
 	r.prepareUnlockAll(file, in.LockOwner)
-	err := file.Flush(r.ctx)
+	err := cmp.Or(r.awaitUsualNode(), file.Flush(r.ctx))
 	if unlockErr := r.unlockAll(file, in.LockOwner); err == nil {
 		err = unlockErr
 	}
@@ -82,7 +82,7 @@ func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Sta
 	defer r.end()
 	file := f.files.get(in.Fh)
 	r.finishCachedWrites()
-	return r.status(file.Sync(r.ctx))
+	return r.status(cmp.Or(r.awaitUsualNode(), file.Sync(r.ctx)))
 }
 
 func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
@@ -117,11 +117,16 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	r.attribute(in.Fh)
-	if in.Mode == unix.FALLOC_FL_KEEP_SIZE {
-		return r.status(f.files.get(in.Fh).Err())
-	}
-	if in.Uid != 0 { // The kernel has no flag for this.
+	if err := f.files.get(in.Fh).Err(); err != nil && in.Mode == unix.FALLOC_FL_KEEP_SIZE {
+		return r.status(err)
+	} else if err == nil && in.Uid != 0 { // The kernel has no flag for this.
 		r.dropPrivileges()
+		if err := r.dropPrivilegesNow(); err != nil {
+			return r.status(err)
+		}
+	}
+	if in.Mode == unix.FALLOC_FL_KEEP_SIZE {
+		return fuse.OK
 	}
 	if in.Mode&zeroing != 0 {
 		return r.status(r.punch(in))

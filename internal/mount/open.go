@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,19 +40,14 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		r.attribute(0)
 		if in.Flags&openFlags != syscall.O_RDONLY && r.renewIfAmbiguous() {
 			return fuse.Status(syscall.ESTALE)
+		} else if r.isSentBack(in.Flags) {
+			return r.sendBack()
 		}
 	}
 	return r.endOpen(r.open(in, out))
 }
 
 func (r *request) open(in *fuse.OpenIn, out *fuse.OpenOut) error {
-	mode := in.Flags & syscall.O_ACCMODE
-	// An open by way of /proc makes no lookup, and so comes back with the same stand-in.
-	if s := r.node.standIn; s != nil && s.usual != nil && (mode == syscall.O_RDWR || !r.reopens.has(r.caller.Pid)) {
-		// The kernel has taken the directory's lock to install the stand-in, so no rename into it still holds a former name.
-		r.table.ForgetNames(s.usual, s.formerNames)
-		return errWalkAgain
-	}
 	if in.Flags&syscall.O_TRUNC != 0 {
 		if err := r.awaitMappedWrites(); err != nil {
 			return err
@@ -72,12 +66,8 @@ func (r *request) open(in *fuse.OpenIn, out *fuse.OpenOut) error {
 	if err != nil {
 		return err
 	}
-	mappableStandIn := mode == syscall.O_RDWR && r.node.standIn != nil
-	if mode == syscall.O_WRONLY || mappableStandIn {
+	if in.Flags&syscall.O_ACCMODE == syscall.O_WRONLY {
 		_ = file.AwaitOtherWriter(r.ctx) // The first write meets the same error.
-	}
-	if mappableStandIn {
-		return cmp.Or(file.Close(r.ctx), errWalkAgain)
 	}
 	return r.opened(file, in.Flags, out)
 }
@@ -146,6 +136,7 @@ func (r *request) created(at place, file *client.File, in *fuse.CreateIn, out *f
 	if err = r.opened(file, in.Flags, &out.OpenOut); err != nil {
 		f.table.Forget(r.node.Number, 1)
 	} else if file.Created() {
+		r.node.maker.Store(in.Pid + 1)
 		r.noteMade()
 	}
 	return r.endOpen(err)

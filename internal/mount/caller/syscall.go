@@ -135,6 +135,27 @@ func (c SystemCall) MayOpenPath() bool {
 	return c.Number == Unknown.Number || c.Number == unix.SYS_OPENAT2 || c.Number == unix.SYS_OPEN_TREE
 }
 
+// IsStat reports whether the call is known to show a file's attributes, and to judge nothing by them.
+func (c SystemCall) IsStat() bool {
+	isOld := (c.Number == oldStat || c.Number == oldLstat) && runtime.GOARCH == "amd64"
+	return isOld || c.Number == unix.SYS_FSTAT || c.Number == unix.SYS_NEWFSTATAT || c.Number == unix.SYS_STATX
+}
+
+// Opens reports whether the call is known to be one that keeps what it finds, as a descriptor or a mount.
+func (c SystemCall) Opens() bool {
+	_, isOpen := c.openFlags()
+	return isOpen || c.Number == unix.SYS_OPENAT2 || c.Number == unix.SYS_OPEN_TREE || c.Number == unix.SYS_MOUNT
+}
+
+// MayRename is false only of the calls that are known to be no rename. A 32-bit program has other numbers.
+func (c SystemCall) MayRename() bool {
+	switch c.Number {
+	case unix.SYS_CONNECT, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG, unix.SYS_EXECVE:
+		return false
+	}
+	return !c.IsStat() && !c.Opens() && !c.ChecksEveryStep()
+}
+
 // ChangesByPath reports whether the call is known to change what a path leads to.
 // All such calls but bind walk their path a second time after ESTALE, and that one is left out.
 func (c SystemCall) ChangesByPath() bool {
@@ -176,6 +197,7 @@ type Write struct {
 	Offset   uint64
 	Buffers  uint64
 	MaxBytes uint64 // Its length, if it has one buffer.
+	Appends  bool   // By its own flags or its descriptor's.
 }
 
 // CurrentWrite reports false if the thread is running, is in another call, or cannot be seen.
@@ -194,6 +216,9 @@ func (c SystemCall) asWrite(read func(name string) string) (Write, bool) {
 		return w, false
 	}
 	w.Offset, w.Inode = c.place(read, c.Number == unix.SYS_WRITE || c.Number == unix.SYS_WRITEV || int64(c.Offset) == -1)
+	own, _ := c.WriteFlags()
+	opened, _ := field(read(fmt.Sprint("fdinfo/", c.Descriptor)), "flags:", 8)
+	w.Appends = own&unix.RWF_APPEND != 0 || opened&unix.O_APPEND != 0 && own&unix.RWF_NOAPPEND == 0
 	return w, w.Inode != 0
 }
 
