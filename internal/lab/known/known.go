@@ -1,5 +1,5 @@
 // Package known marks a test as expected to fail, by the name of its bug. The
-// bug is described in journal/bug-NAME.md, and in docs/known-issues.md.
+// bug is described in journal/bug-NAME.md, and in the README's known issues.
 //
 //	func TestAListingIsWhole(t *testing.T) {
 //		known.Bug(t, "listing-ends-early", func(t *testing.T) { ... })

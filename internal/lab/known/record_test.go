@@ -47,15 +47,15 @@ func TestMarksJournalAndKnownIssuesNameTheSameBugs(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	issues, _, _ := strings.Cut(read(t, "docs/known-issues.md"), "\n## Limits\n")
-	add(listed, regexp.MustCompile(`\(\.\./journal/bug-(.+?)\.md\)`), issues)
+	issues, _, _ := strings.Cut(read(t, "README.md"), "\n### Without a test\n")
+	add(listed, regexp.MustCompile(`\(journal/bug-(.+?)\.md\)`), issues)
 
 	all := maps.Clone(marked)
 	maps.Copy(all, open)
 	maps.Copy(all, listed)
 	for _, bug := range slices.Sorted(maps.Keys(all)) {
 		if !marked[bug] || !open[bug] || !listed[bug] {
-			t.Errorf("%s: a test is marked: %v; open in the journal: %v; in docs/known-issues.md: %v", bug, marked[bug], open[bug], listed[bug])
+			t.Errorf("%s: a test is marked: %v; open in the journal: %v; in the README: %v", bug, marked[bug], open[bug], listed[bug])
 		}
 	}
 }

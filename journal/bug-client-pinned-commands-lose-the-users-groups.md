@@ -1,0 +1,20 @@
+# In a user's pinned task, `realmfs` commands ignore her supplementary groups
+
+**State** Open.
+
+**Found by** An independent tester of the clients (a model). Line numbers are those of ced2b657.
+
+
+**Kind** wrong answer (a false "permission denied").
+
+**Promise** docs/pin.md: "The user keeps their ids and their groups' rights". S69.
+
+**Needs** plain use: a user other than root, a shot that belongs to one of her other groups, and a task that runs `realmfs snapshot create`, `snapshot list` or `du`.
+
+**Seen** 2 of 2, and by hand for `du` with a group in an ACL. `mkdir .snap/NAME` works in the same task. The control runs them unpinned.
+
+**Cause** internal/mount/control/groups.go:75 proves the groups that `getgroups` gives. In the task's user namespace (internal/pin/namespace/helper.go:62) all those read as 65534.
+
+**Proposed fix** (not tried): have `pin` pass the real numbers on, as in the environment. They are only candidates, which the kernel checks.
+
+**Test** `TestReproducers/client-pinned-commands-lose-the-users-groups`, which is expected to fail.

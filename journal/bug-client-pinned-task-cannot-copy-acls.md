@@ -1,0 +1,20 @@
+# In a user's pinned task, `sed -i`, `cp -p` and `shutil.copy2` drop ACLs, and let barred users in
+
+**State** Open.
+
+**Found by** An independent tester of the clients (a model). Line numbers are those of ced2b657.
+
+
+**Kind** security, and false errors.
+
+**Promise** S55 and docs/acls.md ("`setfacl`, `getfacl`, `cp -a` ... work as on ext4"), and docs/pin.md (`--live` is "the live tree, as without `pin`"). That admits only that other owners and groups show as `nobody`, and that `chgrp` fails.
+
+**Needs** plain use: a user other than root runs `realmfs pin`, and a file has an ACL that names anybody else.
+
+**Seen** 2 of 2. `cp -p` exits with 1. `sed -i` warns and `shutil.copy2` is silent, and both exit with 0. Each result has no ACL, and the user whom it kept out reads the file. The control runs them unpinned.
+
+**Cause** internal/pin/namespace/helper.go:61-62 maps one uid and one gid. The kernel shows every other id in an ACL as 4294967295, and refuses to set that with EINVAL. Any file system does so in such a namespace, but it is `pin` that puts the task there.
+
+**Proposed fix** (not tried): have root's mount, or a privileged helper, make the mount namespace or write identity maps. The recipe with root and `setpriv` has no user namespace.
+
+**Test** `TestReproducers/client-pinned-task-cannot-copy-acls`, which is expected to fail.

@@ -1,0 +1,20 @@
+# With `--kernel-cache`, `copy_file_range` from an open descriptor ends at the file's old size, long after 1 s
+
+**State** Open.
+
+**Found by** An independent tester of the mount (a model). Line numbers are those of ced2b657.
+
+
+**Kind** Wrong answer: a short copy with no error.
+
+**Promise** S10 and S54. The documented exceptions are mappings, `sendfile` and `splice`.
+
+**Needs** `--kernel-cache`, and no fault. Mount A opens a file for reading in a quiet directory. Mount B appends to it and closes. 5 s later A copies from its descriptor, with no `fstat` or `read` first.
+
+**Seen** 2 of 2 runs: the copy ends after 100 bytes of 10,000. The control, with only `--read-leases`, is right.
+
+**Cause** The kernel limits `copy_file_range` to the size that it has, without asking. The poll raises that size only for files with a direct reader (internal/mount/poll.go:46). This handle is cached by choice, so nothing raises it.
+
+**Proposed fix** Not tried. Have the poll raise the size for handles that are cached by choice too. Handles that are cached for another reason (`O_RDWR|O_SYNC`, a mapped file, Linux before 6.6) are left out in the same way, in every mode. Where `CopyFileRange` answers ENOTSUP, the kernel copies from its pages, which can be as old as those of `sendfile`. The script checks neither.
+
+**Test** `TestReproducers/mount-kernel-cache-copy-ends-at-old-size`, which is expected to fail.

@@ -1,0 +1,20 @@
+# restic-snapshot keeps a replaced directory's bytes if it is given the snapshots of an ancestor
+
+**State** Open.
+
+**Found by** An independent tester of operators' tools (a model). Line numbers are those of ced2b657.
+
+
+**Kind** wrong answer: the backup exits with 0, and restores other bytes.
+
+**Promise** docs/mirror.md, "A backup on S3", and the script's own guard against a file that "has other bytes than it had" with its size and time.
+
+**Needs** A directory is backed up from inherited snapshots (`_monday_INODE`, as its `.snap` lists them). Between two backups it is replaced by `mv render old; mv next render`, and the frames have equal sizes and mtimes, as in the project's own test.
+
+**Seen** 2 of 2 runs. The control uses the directory's own snapshots (1 of 1).
+
+**Cause** deploy/restic/restic-snapshot:36 recognises the earlier snapshot by its time alone. An inherited name means "the present directory wherever it was then", so the diff and `$earlier` are of `next`, while restic's parent is of the old `render`.
+
+**Proposed fix** Put the directory's inode in the tag, or give `--force` for inherited snapshots.
+
+**Test** `TestReproducers/operator-restic-backup-has-another-directorys-bytes`, which is expected to fail.

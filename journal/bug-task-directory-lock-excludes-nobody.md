@@ -1,0 +1,21 @@
+# Two pinned tasks on one mount both get a directory's exclusive lock
+
+**State** Open.
+
+**Found by** An independent tester of pinned tasks and remounts (a model). Line numbers are those of ced2b657.
+
+Two tasks on one node each add 1 to a counter three times, under `flock DIR`. Without `realmfs pin` the result is 6. Under `realmfs pin --live DIR` it is 3, and both exit with 0. So putting the documented wrapper in front of a working pipeline switches such locks off in silence.
+
+**Kind** Wrong answer, with lost updates.
+
+**Promise** docs/semantics.md: "Locks on directories hold only within one mount" (the scope of S15). docs/pin.md: `--live` shows "the live tree, as without `pin`".
+
+**Needs** Plain use: `flock` on a directory at or below a `--live` one.
+
+**Seen** 2 of 2. `flock -n` also succeeds beside a holder. The control (no `realmfs pin`) is right.
+
+**Cause** The kernel keeps a FUSE directory's locks by itself, on its inode. Every live directory is bound from a view of its own task (internal/pin/layout.go:194), so each task has other nodes for all directories, and so other inodes. By the code, a task and a program outside it miss each other too.
+
+**Proposed fix** FUSE sends no request for these locks, so only sharing the nodes mends it, at least where the mount can tell tasks by their processes. Otherwise docs/pin.md, docs/semantics.md and the known issues should say that a directory's lock holds only within one task. Not tried.
+
+**Test** `TestReproducers/task-directory-lock-excludes-nobody`, which is expected to fail.

@@ -1,0 +1,21 @@
+# `realmfs pin` exits with 0 though a rollback has discarded its redirected output
+
+**State** Open.
+
+**Found by** An independent tester of pinned tasks and remounts (a model). Line numbers are those of ced2b657.
+
+A task runs as `realmfs pin /farm/assets -- render >/farm/shot/frame`. A rollback of `shot` discards a write that the command had made. The write is neither in the file nor in the undo snapshot. `realmfs pin` says nothing, and exits with 0. With `--live /farm/shot` added, the same run exits with 125.
+
+**Kind** Wrong answer: a lost write is reported as confirmed.
+
+**Promise** N3. docs/pin.md: 0 means that "all that its processes wrote through the named directories' mounts is confirmed". Its later sentence on rollbacks speaks only of `--live` directories, and N3 has no such limit.
+
+**Needs** Output through an inherited descriptor, outside the `--live` directories, and a rollback while the mount is paused. That the rollback discards the write is a known limit. The exit status is the bug.
+
+**Seen** 2 of 2. The control (no rollback) is right.
+
+**Cause** `failTasksWriting` (internal/mount/tasks.go:190) chooses tasks only by the directories above the file. `overtake` (client/restore.go:247) has the discarded change's authors, and does not pass them on. A fence does use them.
+
+**Proposed fix** Also fail the tasks in each discarded change's `File.authors`, and in `mappersLocked` for a refused write-back (client/fenced.go:110). Not tried. An `fsync` of stdout in `realmfs pin` would pass, and leave other descriptors.
+
+**Test** `TestReproducers/task-exits-0-after-rollback-drops-its-output`, which is expected to fail.
