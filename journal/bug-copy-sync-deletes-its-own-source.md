@@ -21,3 +21,6 @@ Comparing the times of change in place of the cluster was thought of, and left: 
 **Test** `TestSync/a_request_that_makes_no_sense_changes_nothing`, with second mounts and bind mounts. It failed without the fix.
 
 **Cost** A few lookups at the start, and a new question to the mount. It is asked only if two directories have one inode number on two devices. An older mount does not know it, and the command then asks for `realmfs remount`.
+
+**Its tester** found that the command did not ask for that, but spun for ever: an older mount takes an unknown question for a change, and demands a proof that the command saw no reason to give.
+That answer now means another release (`TestAReadThatAnOlderMountTakesForAChangeIsNotRepeated`).

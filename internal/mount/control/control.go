@@ -346,12 +346,19 @@ func exchange(base int, dir string, in message, out *message) error {
 	if err := checkIdentity(file, in.dir); err != nil {
 		return err
 	}
+	return sendProved(file, in, func(in message) error { return send(file, in, out) })
+}
+
+func sendProved(dir *os.File, in message, send func(message) error) error {
 	for {
 		var readOnly error
-		in.Proof, readOnly = prove(file, in.Operation.changes())
-		if err := send(file, in, out); !errors.Is(err, errUnproved) {
+		in.Proof, readOnly = prove(dir, in.Operation.changes())
+		switch err := send(in); {
+		case !errors.Is(err, errUnproved):
 			return err
-		} else if readOnly != nil {
+		case !in.Operation.changes(): // A mount takes an operation that it does not know for a change.
+			return ErrOtherVersion
+		case readOnly != nil:
 			return readOnly
 		}
 		// The mount keeps only a user's latest proofs, and her other commands have pushed this one out.

@@ -3,6 +3,7 @@ package control
 import (
 	"errors"
 	"math"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -104,3 +105,19 @@ func TestWhatALaterCommandAsksIsRefusedAndNotIgnored(t *testing.T) {
 }
 
 func (visitor) Remount(uint64, uint32) Remounted { return Remounted{} }
+
+func TestAReadThatAnOlderMountTakesForAChangeIsNotRepeated(t *testing.T) {
+	dir, err := os.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer dir.Close()
+	answers := []error{errUnproved, nil}
+	err = sendProved(dir, message{Operation: opCluster}, func(message) (answer error) {
+		answer, answers = answers[0], answers[1:]
+		return answer
+	})
+	if !errors.Is(err, ErrOtherVersion) {
+		t.Errorf("it gives %v", err)
+	}
+}
