@@ -167,6 +167,8 @@ func (c SystemCall) ChangesByPath() bool {
 		return true
 	case unix.SYS_UTIMENSAT:
 		return c.Address != 0 // That is the path.
+	}
+	switch c.Number { // Other processors give these numbers to other calls.
 	case oldMkdir, oldCreat, oldLink, oldSymlink, oldMknod, oldRename, oldRmdir, oldUnlink, oldChmod, oldChown, oldLchown:
 		return runtime.GOARCH == "amd64"
 	}
