@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/sim"
 )
 
 func TestALoanIsRecalledBeforeItBecomesFalse(t *testing.T) {
@@ -37,4 +38,27 @@ func TestALoanIsRecalledBeforeItBecomesFalse(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A shard decides about each of a directory's two leases by itself, and the one on its contents covers all of its record.
+func TestAMovedDirectorysNameIsLentInTheEnd(t *testing.T) {
+	runWith(t, sim.Options{Shards: 3}, func(w *world) {
+		w.a.OnRecall(func(uint64, bool) {})
+		from := w.dirOnAnotherShard("next")
+		w.save(w.b, from+"/frame", nil)
+		dir := w.stat(w.a, from).Node
+		time.Sleep(2 * time.Second)
+		w.ok(w.b.FS().Rename(w.ctx, from, "shot", 0))
+		for range 10 { // After some refusals a shard relents.
+			_, err := w.a.Lookup(w.ctx, client.Place{Dir: dir, Name: "frame"})
+			w.ok(err)
+		}
+		var isLent bool
+		for range 10 {
+			time.Sleep(time.Second)
+			w.stat(w.a, "shot")
+			w.a.LendName(client.Place{Dir: client.Root, Name: "shot"}, dir, func(client.Loan) { isLent = true })
+		}
+		w.equal("lent", isLent, true)
+	})
 }

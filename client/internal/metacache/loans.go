@@ -5,6 +5,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 // OnRecall sets a function that is called whenever what a lease covers may stop being true, before
@@ -31,6 +32,17 @@ func (c *Cache) RecallAll() {
 func (c *Cache) TermLeft(shard realm.Shard, now time.Time) time.Duration {
 	end := c.term(shard).began.Add(c.termLength)
 	return max(0, min(end.Sub(now), end.Round(0).Sub(now.Round(0))))
+}
+
+// LacksPlace reports whether a cached live directory has a name that should be lent, and no place lease for that. A shard
+// may grant the lease on its contents alone. Nothing would ask for the other again if the cache went on answering.
+func (c *Cache) LacksPlace(id ID, dir *pb.Inode) bool {
+	if c.onRecall == nil || id.Snapshot != 0 || !id.IsDir() {
+		return false
+	}
+	placed, _ := c.Placed(id)
+	_, hasName := placeOf(dir)
+	return hasName && placed == nil
 }
 
 // IsPlacedAt reports whether a place lease says that a live directory has a name.
