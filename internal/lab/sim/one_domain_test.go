@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
@@ -75,8 +76,10 @@ func TestWritesGoOnAsAClusterGrowsFromOneDomainToThree(t *testing.T) {
 	place := func(k int) (string, int64) { return fmt.Sprint("rack", max(k-2, 0)), 0 }
 	withColdStore(t, Options{Stores: 3, Shards: 1, Place: place}, func(s *coldStore) {
 		s.fill("/a", 20, 5000, 9000)
-		s.addStore()
-		s.addStore()
+		for range 2 {
+			s.addStore()
+			synctest.Wait() // It reads the list of stores as it starts.
+		}
 		for began := time.Now(); time.Since(began) < 5*time.Second; time.Sleep(50 * time.Millisecond) {
 			before := time.Now()
 			if s.patch(fmt.Sprintf("/a/%03d", s.source.Uint64()%20), 10, 100); time.Since(before) > 3*time.Second {
