@@ -23,3 +23,5 @@ Two other ways were left untried. Refusing to start would fail every task of a j
 
 **Cost** Such a task starts with a cold cache in the kernel, and each walk through such a directory costs a request. A mount that cannot see its caller knows only her first group, and refuses her if that is not enough.
 Root's pin of an ancestor's snapshot climbs the tree twice more. While a task runs behind such a closed directory, `remount` cannot go back to a release that would drop the guard.
+
+**Its tester** ran 1,383 pinned tasks under random owners, modes and ACLs on the first fix, and nobody got in wrongly.

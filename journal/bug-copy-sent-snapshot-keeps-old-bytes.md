@@ -15,3 +15,5 @@
 **Test** `TestSync/size_and_time_prove_nothing_for_a_snapshot`, which failed without the fix.
 
 **Cost** An interrupted first `sync` of a snapshot reads again, on both sides, what it had copied. A copy that an earlier release made in this way stays wrong: `realmfs sync --checksum` of a new snapshot mends the tree.
+
+**Its tester** made 200 random sends, with renames, links, equal sizes and times, and deleted bases. All were equal.

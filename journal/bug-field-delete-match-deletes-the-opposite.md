@@ -15,4 +15,6 @@ A library for shell patterns was looked at and left: like bash, it takes an uncl
 
 **Test** `TestPatternsPickWhatTheShellPicks` compares with bash. `TestMounts/space` failed without the fix.
 
+**Its tester** compared 900 random patterns with bash. The first version still ended in `path.Match`, whose `*` skips single bytes, so `*[!済]` picked the names that end in that letter. The matcher now goes by characters, and its classes know all letters.
+
 **Cost** A schedule that was stored with `[[:digit:]]`, before that was refused, now has the meaning that was intended.

@@ -1,17 +1,27 @@
-// Package glob gives the shell's meaning to every pattern that a user types.
+// Package glob gives every pattern that a user types the meaning that a shell does in a UTF-8 locale.
 package glob
 
 import (
 	"path"
 	"regexp"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
-// classes has the members of each named class in the C locale, as path.Match takes them.
-var classes = map[string]string{
-	"[:alnum:]": "0-9A-Za-z", "[:alpha:]": "A-Za-z", "[:blank:]": " \t", "[:cntrl:]": "\x00-\x1f\x7f",
-	"[:digit:]": "0-9", "[:graph:]": "!-~", "[:lower:]": "a-z", "[:print:]": " -~",
-	"[:punct:]": "!-/:-@[-`{-~", "[:space:]": " \t-\r", "[:upper:]": "A-Z", "[:xdigit:]": "0-9A-Fa-f",
+var classes = map[string]func(rune) bool{
+	"[:alnum:]":  func(c rune) bool { return unicode.IsLetter(c) || unicode.IsDigit(c) },
+	"[:alpha:]":  unicode.IsLetter,
+	"[:blank:]":  func(c rune) bool { return c == '\t' || unicode.Is(unicode.Zs, c) },
+	"[:cntrl:]":  unicode.IsControl,
+	"[:digit:]":  func(c rune) bool { return '0' <= c && c <= '9' },
+	"[:graph:]":  func(c rune) bool { return unicode.IsGraphic(c) && !unicode.IsSpace(c) },
+	"[:lower:]":  unicode.IsLower,
+	"[:print:]":  unicode.IsGraphic,
+	"[:punct:]":  func(c rune) bool { return unicode.IsPunct(c) || unicode.IsSymbol(c) },
+	"[:space:]":  unicode.IsSpace,
+	"[:upper:]":  unicode.IsUpper,
+	"[:xdigit:]": func(c rune) bool { return unicode.Is(unicode.ASCII_Hex_Digit, c) },
 }
 
 // element matches a named class, a collating symbol or an equivalence class.
@@ -19,50 +29,91 @@ var element = regexp.MustCompile(`^\[(:.*?:|\..*?\.|=.*?=)\]`)
 
 // Check returns path.ErrBadPattern for an unclosed bracket, a class that is not known, or a backslash at the end.
 func Check(pattern string) error {
-	plain, known := translate(pattern)
-	if !known {
-		return path.ErrBadPattern
+	for sound := true; pattern != ""; {
+		if _, pattern, sound = matchOne(pattern, 0); !sound {
+			return path.ErrBadPattern
+		}
 	}
-	_, err := path.Match(plain, "")
-	return err
+	return nil
 }
 
 // Match reports whether a pattern picks a name. No wildcard matches a slash, but one does match a leading dot.
 // A pattern that Check refuses picks nothing.
 func Match(pattern, name string) bool {
-	plain, known := translate(pattern)
-	matches, _ := path.Match(plain, name)
-	return known && matches
+	var afterStar, unstarred string // The rests of both, if the latest star takes no more.
+	for pattern != "" || name != "" {
+		if strings.HasPrefix(pattern, "*") {
+			pattern, afterStar, unstarred = pattern[1:], pattern[1:], name
+			continue
+		}
+		if pattern != "" && name != "" {
+			c, restOfName := first(name)
+			if matches, rest, sound := matchOne(pattern, c); matches && sound {
+				pattern, name = rest, restOfName
+				continue
+			}
+		}
+		if unstarred == "" || unstarred[0] == '/' {
+			return false
+		}
+		_, unstarred = first(unstarred)
+		pattern, name = afterStar, unstarred
+	}
+	return true
 }
 
-// translate rewrites the brackets, which path.Match reads differently.
-func translate(pattern string) (_ string, known bool) {
-	var plain strings.Builder
-	members := -1 // Where those of the open bracket begin.
-	for i := 0; i < len(pattern); {
-		rest := pattern[i:]
-		taken, meaning := rest[:1], rest[:1]
-		switch {
-		case rest[0] == '\\':
-			taken = rest[:min(2, len(rest))]
-			meaning = taken
-		case members < 0 && (strings.HasPrefix(rest, "[!") || strings.HasPrefix(rest, "[^")):
-			taken, meaning, members = rest[:2], "[^", i+2
-		case members < 0 && rest[0] == '[':
-			members = i + 1
-		case members < 0:
-		case element.MatchString(rest):
-			taken = element.FindString(rest)
-			if meaning = classes[taken]; meaning == "" {
-				return "", false
-			}
-		case i == members && (rest[0] == ']' || rest[0] == '-'), strings.HasPrefix(rest, "-]"):
-			meaning = `\` + taken
-		case rest[0] == ']':
-			members = -1
-		}
-		plain.WriteString(meaning)
-		i += len(taken)
+// first takes a character off a text. A byte that is not UTF-8 is a negative one, so that it equals only itself.
+func first(text string) (c rune, rest string) {
+	c, size := utf8.DecodeRuneInString(text)
+	if c == utf8.RuneError && size == 1 {
+		c = -rune(text[0])
 	}
-	return plain.String(), true
+	return c, text[size:]
+}
+
+// literal takes a character off a pattern, with its backslash if it has one.
+func literal(pattern string) (c rune, rest string, sound bool) {
+	pattern = strings.TrimPrefix(pattern, `\`)
+	c, rest = first(pattern)
+	return c, rest, pattern != ""
+}
+
+// matchOne takes the first part off a pattern, and holds a character against it.
+func matchOne(pattern string, c rune) (matches bool, rest string, sound bool) {
+	switch pattern[0] {
+	case '?':
+		return c != '/', pattern[1:], true
+	case '[':
+		negated := strings.HasPrefix(pattern, "[!") || strings.HasPrefix(pattern, "[^")
+		if rest = pattern[1:]; negated {
+			rest = pattern[2:]
+		}
+		matches, rest, sound = isMember(rest, c)
+		return matches != negated && c != '/', rest, sound
+	}
+	own, rest, sound := literal(pattern)
+	return own == c, rest, sound
+}
+
+// isMember takes the members of a bracket off a pattern, with the closing one. That may also be the first member.
+func isMember(pattern string, c rune) (is bool, rest string, sound bool) {
+	for rest = pattern; rest == pattern || !strings.HasPrefix(rest, "]"); {
+		if strings.HasPrefix(rest, "[") && element.MatchString(rest) {
+			name := element.FindString(rest)
+			if classes[name] == nil {
+				return false, "", false
+			}
+			is, rest = is || classes[name](c), rest[len(name):]
+			continue
+		}
+		var low, high rune
+		low, rest, sound = literal(rest)
+		if high = low; strings.HasPrefix(rest, "-") && !strings.HasPrefix(rest, "-]") {
+			high, rest, sound = literal(rest[1:])
+		}
+		if is = is || low <= c && c <= high; !sound {
+			return false, "", false
+		}
+	}
+	return is, rest[1:], true
 }

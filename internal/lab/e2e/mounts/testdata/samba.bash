@@ -63,6 +63,7 @@ for dir in locked sticky; do
   user=nobody smb "put frame sticky/hers; rename $dir/frame sticky/taken; put frame sticky/other; rename sticky/other $dir/frame -f; del $dir/frame" || true
   smbcacls //127.0.0.1/shows "$dir/frame" -U nobody%secret --add ACL:Everyone:ALLOWED/0/FULL || true
   is '664 root' stat -c '%a %U' "$A/$dir/frame"
+  is '' getfacl --skip-base --absolute-names "$A/$dir/frame"
 done
 test -e "$A/sticky/hers"
 

@@ -202,13 +202,13 @@ check() {
   $variant
   up
   compare
-  await realmfs upgrade finish --dir "$dir"
-  # In the end, every replica has been refilled from the old log.
+  # In the end, every replica has been refilled from the old log, and the first at the old level.
   for seat in 0 1 2; do
     stop TERM meta.{$seat,$((seat + 3))}
     rm -r "$dir"/data/meta.{$seat,$((seat + 3))}
     up
     healthy
+    await realmfs upgrade finish --dir "$dir"
   done
   compare
   save_under_snapshots
