@@ -33,7 +33,7 @@ func (s *survey) findEmptied() error {
 			continue
 		}
 		lasting := s.withoutRolledBack(p)
-		was, err := s.lastComplete(lasting, p.wanted)
+		was, err := s.lastSubstantial(lasting, p.wanted)
 		if err != nil {
 			return err
 		} else if was != nil || len(lasting) < len(p.takes) {
@@ -55,8 +55,13 @@ func (s *survey) findEmptied() error {
 	return nil
 }
 
-func (s *survey) lastComplete(takes []take, wanted *Set) (*take, error) {
+// lastSubstantial returns the last take that was complete, or had most of its frames in whatever state. So
+// to clear out a pass that had nearly finished makes no shot safe, and to remove a few test frames does no harm.
+func (s *survey) lastSubstantial(takes []take, wanted *Set) (*take, error) {
 	for i := range slices.Backward(takes) {
+		if wanted != nil && 2*int64(len(takes[i].frames)) > wanted.runs.count() {
+			return &takes[i], nil
+		}
 		if complete, err := s.wasComplete(takes[i], wanted); complete || err != nil {
 			return &takes[i], err
 		}

@@ -143,6 +143,12 @@ var spoilings = map[string]func(s *shot){
 		s.snapshot(shotDir)
 		s.each(s.passes[0], s.first, s.last, s.remove)
 	},
+	"a new pass is removed when it lacks one frame": func(s *shot) {
+		s.newPass()
+		s.render(s.passes[0], s.first, s.last-1)
+		s.snapshot(shotDir)
+		s.each(s.passes[0], s.first, s.last-1, s.remove)
+	},
 	"a pass is renamed and removed": func(s *shot) {
 		s.renamePass()
 		s.each(s.passes[0], s.first, s.last, s.remove)
