@@ -49,4 +49,4 @@ add a time from the leader's clock, which would order all shards, since that onl
 The keys form a ring of 262,144, so that nothing has to sweep them. A rename leaves one only if the new name contains the old, as for `.bak` or another directory. That keeps saves by rename off it.
 
 A copy gets the counts by one call for each file. Indexes mean nothing in another cluster, so each call also makes its file the last written, and the calls come in the originals' order.
-That order holds within a directory, so a sequence with a directory for each frame is not covered.
+That order holds only within a directory. So a file with no others like it there gets no index, and is placed by its mtime.

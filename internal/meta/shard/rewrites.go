@@ -102,6 +102,8 @@ func (u *update) fillVacancy(file *pb.Inode, part *pb.Part) {
 func (u *update) setHistory(file *pb.Inode, history *pb.SetAttr_History) {
 	if history != nil {
 		file.Rewrites, file.Removals, file.ReplacedSize = history.Rewrites, history.Removals, history.ReplacedSize
-		file.WrittenIndex, file.RemovedIndex = u.totals.Index, 0
+		if file.WrittenIndex, file.RemovedIndex = u.totals.Index, 0; history.Unordered {
+			file.WrittenIndex = 0
+		}
 	}
 }

@@ -56,6 +56,15 @@ type history struct {
 // That matters only where the counts differ, and then all that follow must be set too.
 func historiesFor(files []original) (changes []history) {
 	first := files[0]
+	if len(files) == 1 { // Its sequence may have a directory for each frame, and those are copied in any order.
+		wanted := historyOf(first.Entry)
+		counted := wanted != client.History{}
+		if wanted == historyOf(first.copy) && (!counted || first.copy.WrittenIndex == 0) {
+			return nil
+		}
+		wanted.Unordered = counted
+		return []history{{first.Name, wanted}}
+	}
 	oneShard := !slices.ContainsFunc(files, func(f original) bool { return realm.Ino(f.Ino).Shard() != realm.Ino(first.Ino).Shard() })
 	slices.SortStableFunc(files, func(a, b original) int {
 		if oneShard && a.WrittenIndex != b.WrittenIndex {

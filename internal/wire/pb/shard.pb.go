@@ -5078,6 +5078,7 @@ type SetAttr_History struct {
 	Rewrites      uint32                 `protobuf:"varint,1,opt,name=rewrites,proto3" json:"rewrites,omitempty"`
 	Removals      uint32                 `protobuf:"varint,2,opt,name=removals,proto3" json:"removals,omitempty"`
 	ReplacedSize  uint64                 `protobuf:"varint,3,opt,name=replaced_size,json=replacedSize,proto3" json:"replaced_size,omitempty"`
+	Unordered     bool                   `protobuf:"varint,4,opt,name=unordered,proto3" json:"unordered,omitempty"` // Its written_index becomes unknown instead.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5131,6 +5132,13 @@ func (x *SetAttr_History) GetReplacedSize() uint64 {
 		return x.ReplacedSize
 	}
 	return 0
+}
+
+func (x *SetAttr_History) GetUnordered() bool {
+	if x != nil {
+		return x.Unordered
+	}
+	return false
 }
 
 // Use is a stretch of a file, under one of the directories that link to it.
@@ -5559,7 +5567,7 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"no_replace\x18\x03 \x01(\bR\tnoReplace\x12\x1a\n" +
 	"\bexchange\x18\x04 \x01(\bR\bexchange\x12+\n" +
-	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\xf6\x04\n" +
+	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\x95\x05\n" +
 	"\aSetAttr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x17\n" +
 	"\x04mode\x18\x02 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
@@ -5575,11 +5583,12 @@ const file_shard_proto_rawDesc = "" +
 	"\vdefault_acl\x18\x99\x02 \x01(\fH\bR\n" +
 	"defaultAcl\x88\x01\x01\x12\"\n" +
 	"\fclear_setgid\x18\x9a\x02 \x01(\bR\vclearSetgid\x123\n" +
-	"\ahistory\x18\xe0\x03 \x01(\v2\x18.realmfs.SetAttr.HistoryR\ahistory\x1af\n" +
+	"\ahistory\x18\xe0\x03 \x01(\v2\x18.realmfs.SetAttr.HistoryR\ahistory\x1a\x84\x01\n" +
 	"\aHistory\x12\x1a\n" +
 	"\brewrites\x18\x01 \x01(\rR\brewrites\x12\x1a\n" +
 	"\bremovals\x18\x02 \x01(\rR\bremovals\x12#\n" +
-	"\rreplaced_size\x18\x03 \x01(\x04R\freplacedSizeB\a\n" +
+	"\rreplaced_size\x18\x03 \x01(\x04R\freplacedSize\x12\x1c\n" +
+	"\tunordered\x18\x04 \x01(\bR\tunorderedB\a\n" +
 	"\x05_modeB\x06\n" +
 	"\x04_uidB\x06\n" +
 	"\x04_gidB\b\n" +

@@ -54,3 +54,13 @@ both safe
 render depth 3 3
 rm -r "$B/copy"
 both mixed
+
+# The copy gets the directory of the frame that was kept last.
+mkdir -p "$A/each/000"{1,2}
+cd "$A/each"
+realmfs snapshot range . 1-2
+for n in 1 2 1; do cp "$A/bare/beauty.1.png" 000$n/beauty.png; done
+mkdir "$B/each-copy"
+realmfs sync 0001 "$B/each-copy/0001"
+realmfs sync . "$B/each-copy"
+judged "$B/each-copy" mixed
