@@ -1,6 +1,6 @@
 # A hostile machine can keep the stuck mounts of its credential from being listed or reset
 
-**State** A limit.
+**State** Open.
 
 **Kind** Security.
 
@@ -18,7 +18,7 @@ And the same machine can take all of the credential's 16,384 sessions, so that a
 
 Root on the mount's machine can now see its files and reset it without the list. The list itself cannot be made fair, since a server knows no machine behind a session.
 
-**Test** `TestATasksLossIsReportedOnlyIfNobodyElseSharesIt` resets a client that reaches no server. `TestACredentialHasAShareOfStuckClients` shows that other credentials are listed.
+**Test** `TestAStuckMountIsListedWhateverItsFellowsReport` in internal/meta/timeline shows it at the leader, and is marked. `TestATasksLossIsReportedOnlyIfNobodyElseSharesIt` resets a client that reaches no server. `TestACredentialHasAShareOfStuckClients` shows that other credentials are listed.
 
 **Cost** None.
 
