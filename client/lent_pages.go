@@ -27,6 +27,9 @@ const (
 	reclaimLimit = 10 * time.Second
 )
 
+// ErrGaveWay says that a fill has done nothing, and may begin again.
+var ErrGaveWay = errors.New("the fill has given way")
+
 // lentPages is what the kernel has of a file that could be mapped for writing.
 type lentPages struct {
 	any    bool      // It may have some.
@@ -51,14 +54,18 @@ func (c *Client) OnReclaim(drop func(context.Context, Node)) {
 }
 
 // BeginFill comes before pages are read that a program could write through a mapping. It includes BeginMapping, and
-// needs OnReclaim. Unless it fails, EndFill must follow the read.
-func (f *File) BeginFill(ctx context.Context) error {
+// needs OnReclaim. Unless it fails, EndFill must follow the read. It gives ErrGaveWay if it needs a new lease once giveWay is closed.
+func (f *File) BeginFill(ctx context.Context, giveWay <-chan struct{}) error {
 	c, n := f.client, f.inode
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// Whatever refuses a lease for a while makes the request for a mark wait, so one more try is worthwhile after that.
 	for range 2 {
-		refusal := f.awaitLeaseToFillLocked(ctx)
+		refusal := f.awaitLeaseToFillLocked(ctx, giveWay)
+		if errors.Is(refusal, ErrGaveWay) {
+			c.reviewLocked(n)
+			return refusal
+		}
 		if err := errors.Join(interrupted(ctx), f.beginMappingLocked(ctx)); err != nil {
 			c.reviewLocked(n)
 			return err
@@ -112,42 +119,70 @@ func (c *Client) RegainLease(ctx context.Context, file Node) {
 }
 
 // awaitLeaseToFillLocked returns nil also if the fill is to go on without the lease.
-func (f *File) awaitLeaseToFillLocked(ctx context.Context) error {
+func (f *File) awaitLeaseToFillLocked(ctx context.Context, giveWay <-chan struct{}) (err error) {
 	c, n, began := f.client, f.inode, time.Now()
-	for n.mayBeWritten() && (n.lease.state != held || n.lease.reclaim.closed) {
-		if c.session.ended {
-			if _, err := c.admitLocked(ctx); err != nil {
-				return err
-			}
-			continue
-		}
-		waiting, cancel := ctx, func() {}
-		if deadline, bounded := f.fillDeadlineLocked(began); bounded && !time.Now().Before(deadline) {
+	for err == nil && n.mayBeWritten() && (n.lease.state != held || n.lease.reclaim.closed) {
+		deadline := f.fillDeadlineLocked(began)
+		switch {
+		case c.session.ended:
+			_, err = c.admitLocked(ctx)
+		case !deadline.IsZero() && !time.Now().Before(deadline):
 			return nil
-		} else if bounded {
-			waiting, cancel = context.WithDeadline(ctx, deadline)
-		}
-		err := c.awaitLeaseLocked(waiting, c.session, n)
-		timedOut := waiting.Err() != nil && ctx.Err() == nil
-		if cancel(); err != nil && !timedOut {
-			return err
+		case n.lease.state == held:
+			err = f.awaitLeaseUntilLocked(ctx, deadline, nil)
+		case isClosed(giveWay):
+			err = ErrGaveWay
+		default:
+			err = f.awaitLeaseUntilLocked(ctx, deadline, giveWay)
 		}
 	}
-	return nil
+	return err
 }
 
-// fillDeadlineLocked lets a handle wait as long as a write would, unless its program may be a mere reader. A mapped
+// awaitLeaseUntilLocked is awaitLeaseLocked that also ends, with no error, at a deadline that is not zero or when a channel is closed.
+func (f *File) awaitLeaseUntilLocked(ctx context.Context, deadline time.Time, end <-chan struct{}) error {
+	waiting, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var late <-chan time.Time
+	if !deadline.IsZero() {
+		late = time.After(time.Until(deadline))
+	}
+	go func() {
+		defer cancel()
+		select {
+		case <-late:
+		case <-end:
+		case <-waiting.Done():
+		}
+	}()
+	err := f.client.awaitLeaseLocked(waiting, f.client.session, f.inode)
+	if waiting.Err() != nil {
+		return interrupted(ctx)
+	}
+	return err
+}
+
+func isClosed(event <-chan struct{}) bool {
+	select {
+	case <-event:
+		return true
+	default:
+		return false
+	}
+}
+
+// fillDeadlineLocked returns zero, for a wait as long as a write's, unless the program may be a mere reader. A mapped
 // write without the lease would wait too, in its write-back, and all of the mount's later changes with it.
-func (f *File) fillDeadlineLocked(began time.Time) (_ time.Time, bounded bool) {
+func (f *File) fillDeadlineLocked(began time.Time) time.Time {
 	switch l := &f.inode.lease; {
 	case l.state == held:
-		return began.Add(gatePatience), true
+		return began.Add(gatePatience)
 	case f.writtenBackAt != 0, f.mappable && f.client.locksToWriteLocked(f.process):
-		return time.Time{}, false
+		return time.Time{}
 	case l.state == acquiring && l.asked.Before(began): // The next fault of the same reader must not wait again.
-		return l.asked.Add(readerPatience), true
+		return l.asked.Add(readerPatience)
 	}
-	return began.Add(readerPatience), true
+	return began.Add(readerPatience)
 }
 
 // locksToWriteLocked reports whether a process holds an exclusive lock, on any file.

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"syscall"
 	"time"
 
@@ -42,7 +43,9 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 	} else {
 		n, err = r.readPages(file, buffer, in.Offset)
 	}
-	if err != nil {
+	if errors.Is(err, client.ErrGaveWay) {
+		return nil, device.Restart // It waits again after the hold, perhaps in another program.
+	} else if err != nil {
 		return nil, r.status(err)
 	}
 	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 {

@@ -2,7 +2,9 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"time"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/spans"
@@ -11,6 +13,9 @@ import (
 // While a file is open for reading and writing, a program can write to any of its pages unseen. So the kernel
 // has those pages only while this client has the write lease (client/lent_pages.go).
 
+// givingWayTime is ample for a node's work to end, if it needs no fill.
+const givingWayTime = 40 * time.Millisecond
+
 // readPages fills pages of a live file.
 func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (int, error) {
 	node, pages := r.node, spans.At(offset, buffer)
@@ -18,7 +23,7 @@ func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (in
 	n, err := node.pages.Fill(r.ctx, pages, func() (_ int, err error) {
 		if node.mapped.IsMappable() {
 			r.noteMapper()
-			if node.pages.Stall(pages, func() { err = file.BeginFill(r.ctx) }); err != nil {
+			if node.pages.Stall(pages, func() { err = r.beginFill(file) }); err != nil {
 				return 0, err
 			}
 			defer file.EndFill()
@@ -32,6 +37,22 @@ func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (in
 		node.mapped.Filled(offset, buffer, basis)
 	}
 	return n, err
+}
+
+// beginFill gives way to a remount's hold, or mounts that take turns at a file would never leave a still moment. But a hold
+// lets the fill come again while the node is busy, and what keeps it so may need these pages. So now and then one goes on.
+func (r *request) beginFill(file *client.File) error {
+	giveWay, since := r.kernel.HoldBegun(), &r.node.givesWaySince
+	if began := since.Load(); began != nil && time.Since(*began) > givingWayTime {
+		giveWay = nil
+	}
+	err := file.BeginFill(r.ctx, giveWay)
+	if errors.Is(err, client.ErrGaveWay) {
+		since.CompareAndSwap(nil, new(time.Now()))
+	} else {
+		since.Store(nil)
+	}
+	return err
 }
 
 // withUnlentPages adds to the pages that a cached write must drop. The kernel has kept those that the write has filled, without asking.

@@ -53,6 +53,8 @@ type node struct {
 
 	ownCalls atomic.Int32 // The mount's own system calls on it that are under way (remount.go).
 
+	givesWaySince atomic.Pointer[time.Time] // Its fills, to a hold (lent_pages.go).
+
 	preloading sync.Once // See snapshot_pages.go.
 
 	// The kernel holds no attributes that are older than floor, and will accept none.

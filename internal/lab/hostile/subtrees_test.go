@@ -112,7 +112,7 @@ func TestMappedWritesAreSavedWhenTheirFileIsMovedOut(t *testing.T) {
 		mapped, err := c.FS().Open(s.ctx, frame, os.O_RDWR, 0)
 		s.ok(err)
 		c.OnReclaim(func(context.Context, client.Node) {})
-		s.ok(mapped.BeginFill(s.ctx))
+		s.ok(mapped.BeginFill(s.ctx, nil))
 		mapped.EndFill()
 		s.ok(mapped.Flush(s.ctx), s.fs.Rename(s.ctx, frame, hidden+"/frame", 0))
 		s.ok(second(mapped.Write(s.ctx, client.Write{Data: []byte("+"), WriteBack: true, Within: true})), mapped.Close(s.ctx))

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -118,6 +119,21 @@ func TestMappingTakesOneCallAndWaitsForNoWriter(t *testing.T) {
 		if forOpen != 0 || calls.Load() != 1 || time.Since(began) > time.Second {
 			s.t.Errorf("the open took %d calls, and with the mapping %d and %v", forOpen, calls.Load(), time.Since(began))
 		}
+	})
+}
+
+// A remount could otherwise find no moment at which no lease is held or on its way.
+func TestAFillThatNeedsANewLeaseGivesWay(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.write("x/f", "old")
+		mapper, hold := s.Connect("mapper"), make(chan struct{})
+		mapper.OnReclaim(func(context.Context, client.Node) {})
+		file := s.mapFile(mapper, "x/f")
+		close(hold)
+		if err := file.BeginFill(s.ctx, hold); !errors.Is(err, client.ErrGaveWay) {
+			s.t.Fatalf("without the lease it gives %v", err)
+		}
+		s.must(file.BeginFill(s.ctx, nil), file.BeginFill(s.ctx, hold))
 	})
 }
 

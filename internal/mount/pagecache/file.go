@@ -96,6 +96,7 @@ type File struct {
 
 	mappable  int // How many of the handles are so.
 	refreshes int // How many are under way.
+	tries     int // How many calls of drops into the kernel are.
 	size      size
 
 	end     uint64                // The kernel has no page from here on.

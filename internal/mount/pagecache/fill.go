@@ -158,11 +158,12 @@ func (f *File) drop(s spans.Span) {
 	}
 	skipStalled()
 	for dropped := false; !dropped; {
+		f.tries++
 		go func(parts spans.Set) {
 			for _, part := range parts {
 				f.inode.DropPages(part)
 			}
-			f.update(func() { dropped = true })
+			f.update(func() { dropped, f.tries = true, f.tries-1 })
 		}(slices.Clone(rest))
 		f.awaitLocked(context.Background(), func() bool { return dropped || skipStalled() })
 	}
