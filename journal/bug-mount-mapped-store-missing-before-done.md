@@ -44,4 +44,7 @@ A user who kept their own list of mappings locked delayed each of root's changes
 A third reader attacked that way, the wait of truncations and cached writes, and the wait on older kernels, and fixed three bugs: [a change waited for the top that it had locked](bug-mount-change-waits-for-the-top-that-it-has-locked.md),
 [a wait for the top cut a write in half](bug-mount-wait-for-the-top-cuts-a-write.md), and [the wrong node was written back](bug-mount-writes-back-another-node.md).
 After that, five processes mixed stores, truncations, `O_TRUNC`, `O_SYNC` writes and changes in the top, on root's mount, a user's and one in a pid namespace, for 50 s each, half of it beside another mount's.
-Nothing hung, and none of 4,600 snapshots had half a write or a marker without its store. By reading, a change that is stuck takes a thread for its file, so 10,000 stuck changes beside as many mapped files could end the mount. That was not tried.
+Nothing hung, and none of 4,600 snapshots had half a write or a marker without its store. By reading, a change that is stuck took a thread for its file, so 10,000 stuck changes beside as many mapped files could have ended the mount.
+At most 2,048 files are now synced at once (`TestManyWaitsTogetherTakeABoundedNumberOfThreads`). Beyond that, a snapshot through that mount waits its turn too.
+
+`TestASynchronousWriteFollowsMappedWritesToItsOwnFile` is marked. The case of kernels before 6.16 has no test, since it needs such a kernel.

@@ -11,7 +11,7 @@ Beside another client that wrote to the same file every 0.1 s, a write of 2 MiB 
 `placeKeepingRoomLocked` in `client/space.go` kept the room only under a quota, or on a shard with losses. The write has not been accepted, so nothing is lost.
 
 **Fix** That condition is gone, so every write that has sought room keeps it until it is back. A write-back still does not, since it may wait for a lease without end.
-By reading, one could go round in the same way; that was not tried.
+By reading, one could go round in the same way; that was not tried. Since then a write-back [keeps its lease](mapped-pages-under-the-lease.md) for up to 10 s while it seeks room, so it would take stores that are slower than that.
 
 **Test** `TestAWriteKeepsItsRoomAtTheStoresWhileASlowRivalHasItsLease` in `internal/lab/sim`, which fails without the fix.
 

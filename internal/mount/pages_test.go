@@ -9,6 +9,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/sim"
+	"github.com/realmfs/realmfs/internal/mount/device"
 	"github.com/realmfs/realmfs/internal/mount/pagecache"
 	"github.com/realmfs/realmfs/internal/mount/spans"
 )
@@ -21,7 +22,7 @@ func TestMappedWritesCountInAPageThatIsReadAfterAWrite(t *testing.T) {
 			t.Fatal(err)
 		}
 		n, page := &node{}, make([]byte, spans.PageSize)
-		r := request{fileSystem: &fileSystem{}, ctx: t.Context(), node: n}
+		r := request{fileSystem: &fileSystem{kernel: new(device.Device)}, ctx: t.Context(), node: n}
 		n.mapped.Open()
 		r.mappings.Add(&n.mapped, nil)
 		// The kernel takes the empty file to have a byte, so the first try stalls. An append comes meanwhile.

@@ -15,6 +15,8 @@ const (
 	poll = 50 * time.Millisecond
 	// maxStalled bounds the write-backs that one wait has under way. Each blocks a thread, and Go ends a process that has 10,000.
 	maxStalled = 64
+	// maxSyncs bounds those of all waits, including the ones that have given up. The others wait their turn.
+	maxSyncs = 2048
 )
 
 // Inode is the kernel's side of a File.
@@ -33,6 +35,7 @@ type Set struct {
 
 	mu      sync.Mutex // It is locked before File.mu.
 	members map[*File]*member
+	syncs   chan struct{} // It has a value for each Sync that is under way.
 }
 
 // member is a file of a Set. One Sync at a time runs for it, and all who come meanwhile share the next.
@@ -66,7 +69,7 @@ func (s *Set) Add(f *File, inode Inode) (isNew bool) {
 		return false
 	}
 	if s.members == nil {
-		s.members = map[*File]*member{}
+		s.members, s.syncs = map[*File]*member{}, make(chan struct{}, maxSyncs)
 	}
 	s.members[f] = &member{file: f, inode: inode}
 	return true
@@ -144,9 +147,11 @@ func (s *Set) syncWhileWanted(m *member) {
 		if done == nil {
 			return
 		}
+		s.syncs <- struct{}{}
 		if m.inode.Sync() != nil && m.file.IsMappable() {
 			m.inode.DropPages()
 		}
+		<-s.syncs
 		close(done)
 	}
 }

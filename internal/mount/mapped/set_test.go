@@ -126,3 +126,22 @@ func TestStalledFilesHoldUpNoOtherAndTakeFewThreads(t *testing.T) {
 		}
 	})
 }
+
+func TestManyWaitsTogetherTakeABoundedNumberOfThreads(t *testing.T) {
+	withSet(t, func(f *fixture) {
+		var files []*fakeInode
+		for range maxSyncs + maxStalled {
+			file := f.mapFile()
+			files = append(files, file)
+			f.beginSync(f.members[&file.File]) // As a wait does that gives up later.
+		}
+		synctest.Wait()
+		var syncs int32
+		for _, file := range files {
+			syncs += file.syncs.Load()
+		}
+		if syncs != maxSyncs {
+			f.Errorf("%d syncs are under way", syncs)
+		}
+	})
+}

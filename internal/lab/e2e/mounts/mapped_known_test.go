@@ -3,9 +3,16 @@
 package mounts
 
 import (
+	"errors"
 	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
@@ -36,5 +43,73 @@ func TestAFirstMappedWriteBesideAnUnreachableWriterDelaysNoChange(t *testing.T) 
 		case <-time.After(10 * time.Second):
 		}
 		within(t, 5*time.Second, "a change", func() error { return os.Mkdir(top+"/done", 0o755) })
+	})
+}
+
+func TestASynchronousWriteFollowsMappedWritesToItsOwnFile(t *testing.T) {
+	known.Bug(t, "mount-mapped-store-missing-before-done", func(t *testing.T) {
+		playAll(t, scenario{"another page", func(t *testing.T, d dirs) {
+			write(t, d.a+"/frame", strings.Repeat(".", 2*page))
+			file := open(t, d.a+"/frame", os.O_RDWR|os.O_SYNC)
+			mapShared(t, file, page)[0] = 'x'
+			writeAt(t, file, page, "done")
+			check(t, os.Mkdir(d.b+"/.snap/done", 0o755))
+			wantAt(t, open(t, d.b+"/.snap/done/frame", os.O_RDONLY), 0, "x")
+		}})
+	})
+}
+
+const largeMapper = `
+import mmap, os, sys
+memory = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+memory[::4096] = b"x" * (len(memory) // 4096)
+print(flush=True)
+input()
+`
+
+func TestAMapperCanBeKilledDuringAnOutage(t *testing.T) {
+	known.RacyBug(t, "killed-mapper-waits-for-the-servers", func(t *testing.T) {
+		labtest.NeedTool(t, "python3")
+		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+		path := cluster.MountPath(0) + "/cache"
+		write(t, path, "")
+		check(t, os.Truncate(path, 300<<20))
+		mapper := exec.Command("python3", "-c", largeMapper, path)
+		_, err := mapper.StdinPipe()
+		answers, answersErr := mapper.StdoutPipe()
+		check(t, errors.Join(err, answersErr, mapper.Start()))
+		_, err = answers.Read(make([]byte, 1))
+		check(t, err)
+		for _, store := range cluster.Nodes(local.Store) {
+			check(t, cluster.Pause(store))
+			defer cluster.Resume(store)
+		}
+		check(t, mapper.Process.Kill())
+		within(t, 5*time.Second, "the exit", func() error { _ = mapper.Wait(); return nil })
+	})
+}
+
+func TestAStalledWritevTakesNoFinishedWriteAlong(t *testing.T) {
+	known.RacyBug(t, "stalled-writev-takes-earlier-writes-along", func(t *testing.T) {
+		playAll(t, scenario{"overwrite", func(t *testing.T, d dirs) {
+			write(t, d.a+"/frame", strings.Repeat(".", 100*page))
+			file, done := open(t, d.a+"/frame", os.O_WRONLY), open(t, d.a+"/done", os.O_CREATE|os.O_WRONLY)
+			source, err := unix.Mmap(-1, 0, page, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+			check(t, err)
+			awaitStall, resume := stallAt(t, source)
+			written := make(chan error)
+			go func() {
+				runtime.LockOSThread()
+				_, first := unix.Pwrite(int(file.Fd()), []byte(strings.Repeat("x", page)), 0)
+				_, second := unix.Pwritev(int(file.Fd()), slices.Repeat([][]byte{source}, 100), 0)
+				written <- errors.Join(first, second)
+			}()
+			awaitStall()
+			writeAt(t, done, 0, "done")
+			err = errors.Join(done.Sync(), os.Mkdir(d.b+"/.snap/done", 0o755))
+			resume()
+			check(t, errors.Join(err, <-written))
+			wantAt(t, open(t, d.b+"/.snap/done/frame", os.O_RDONLY), 0, "x")
+		}})
 	})
 }
