@@ -16,4 +16,5 @@ counts the store as down. Writes and reservations were checked by the id in thei
 **Cost** Two optional fields, so the protocol's number stays. A store that has yet to join does not know its id: it serves what it has as before, but for what it lacks it waits for the join, up to 2 s, and then says that it is unavailable.
 
 **Attack** A second reader read every sender of a read, and found no fault. A proxy never says `LACKS`, and its own fetches go through repair's call, which names the peer. A store that has yet to join
-only delays its verdict, and the reader asks the others meanwhile. Damaged bytes from a store at another's address still count as that one's lack; that takes two faults at once, and was not run.
+only delays its verdict, and the reader asks the others meanwhile. Damaged bytes from a store at another's address counted as that one's lack too.
+A reader now asks who has sent them, and waits if it is another (`TestDamagedBytesFromAnotherStoreDoNotCountAsALack`).

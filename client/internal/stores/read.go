@@ -194,6 +194,10 @@ func (r *round) readFrom(ctx context.Context, from source) (data []byte, err err
 	})
 	if errors.Is(err, errDamaged) {
 		r.judge(from.store, false)
+		// Another store may have taken its address, and must not make it seem to lack the version.
+		if status, _ := wire.StoreStatus.Call(ctx, r.node, store.GetAddress(), &pb.Empty{}); status.GetId() != from.store {
+			return nil, wire.Unavailable("damaged bytes came from the address of store %d, which does not answer there", from.store)
+		}
 		return nil, wire.Errorf(pb.Failure_LACKS, "store %d sent damaged bytes", from.store)
 	}
 	// The failure of a decoder is mostly that of other stores, and must not turn writes away from it.
