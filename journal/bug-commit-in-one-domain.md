@@ -8,7 +8,7 @@ With one rack down, a group has two members in one of the others, and those two 
 **Cause.** Neither the client nor the shard looked at the holders' domains.
 
 **Fix.** `Map.Quorate` wants two members, in two domains if the cluster has three or more. Domains that are down count, and drained ones do not.
-Clients choose groups and wait for answers by it. From level 3 on the shard refuses any other commit, and an older mount then stages the write again.
+Clients choose groups, reserve room and wait for answers by it. From level 3 on the shard refuses any other commit, and an older mount then stages the write again.
 A store lets go of a spare piece by the same rule. A writer is not fenced while no group can take its writes.
 
 With two domains the rule would stop all writes whenever one is down, so it does not apply there.

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -235,17 +234,19 @@ func (c *canvass) doubts(store uint32) bool {
 
 // foregone returns the outcome for a group, if the failures so far decide it.
 func (c *canvass) foregone(group *pb.Group) verdict {
-	var count [yes]int
-	for _, store := range group.Members {
-		count[c.failed[store]]++
-	}
-	switch spare := len(group.Members) - placement.Quorum; {
-	case count[no] > spare, count[no] > 0 && c.unanimous():
+	willing := func(store uint32) bool { return c.failed[store] != no }
+	hopeful := func(store uint32) bool { return c.failed[store] == unknown }
+	switch refused := slices.ContainsFunc(group.Members, func(store uint32) bool { return !willing(store) }); {
+	case refused && c.unanimous():
 		return no
-	case count[no]+count[silent] > spare:
+	case c.view.Quorate(group, hopeful):
+		return unknown
+	case c.view.Quorate(group, willing):
 		return silent
+	case refused || slices.ContainsFunc(c.view.Groups, c.view.Writable):
+		return no
 	}
-	return unknown
+	return silent // It is all in one failure domain, and what the cluster lacks is a second one, not room.
 }
 
 // ask returns a group's outcome, and the least extra of those who agreed. A quorum is
@@ -265,7 +266,8 @@ func (c *canvass) ask(ctx context.Context, group *pb.Group, call func(context.Co
 	if c.failed == nil {
 		c.failed = map[uint32]verdict{}
 	}
-	agreed, extra := 0, uint64(math.MaxUint64)
+	var agreed []uint32
+	extra := uint64(math.MaxUint64)
 	for awaited := slices.Clone(group.Members); len(awaited) > 0; {
 		var answer vote
 		select {
@@ -275,7 +277,7 @@ func (c *canvass) ask(ctx context.Context, group *pb.Group, call func(context.Co
 		}
 		awaited = slices.DeleteFunc(awaited, func(store uint32) bool { return store == answer.store })
 		if answer.verdict == yes {
-			agreed, extra = agreed+1, min(extra, answer.extra)
+			agreed, extra = append(agreed, answer.store), min(extra, answer.extra)
 		} else if c.failed[answer.store] = answer.verdict; c.need == pb.ReserveRequest_NEW && c.view.isFull(answer.store) {
 			c.failed[answer.store] = no // For a write that has begun, a full store still has its margin.
 		}
@@ -285,7 +287,7 @@ func (c *canvass) ask(ctx context.Context, group *pb.Group, call func(context.Co
 			}
 			return outcome, 0
 		}
-		if agreed >= placement.Quorum && !slices.ContainsFunc(awaited, c.doubts) {
+		if c.view.Quorate(group, func(store uint32) bool { return slices.Contains(agreed, store) }) && !slices.ContainsFunc(awaited, c.doubts) {
 			return yes, extra
 		}
 	}
