@@ -194,7 +194,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 
 ## Bugs
 
-The [known issues](../docs/known-issues.md) list those that are open or remain as limits. The earliest bugs share [one file](bugs.md).
+The README lists [those that are open](../README.md#known-issues), and the manual [the limits](../docs/known-issues.md). The earliest bugs share [one file](bugs.md).
 
 | Lost data | State |
 |---|---|
@@ -209,7 +209,7 @@ The [known issues](../docs/known-issues.md) list those that are open or remain a
 | [After a lock the kernel kept the old size, so confirmed stores were lost and mappings got SIGBUS](bug-mount-lock-leaves-old-size.md) | Fixed |
 | [A reader that mapped a growing file got SIGBUS inside the size that fstat gave it](bug-mount-sigbus-within-fstat-size.md) | Fixed |
 | [A mapping undid another mount's confirmed writes to bytes that it never touched](bug-mount-mapping-overwrites-other-mounts-writes.md) | Fixed |
-| [Bytes that read() put into a shared mapping were lost if somebody ran ls -l](bug-mount-read-into-mapping-lost.md) | A limit |
+| [Bytes that read() put into a shared mapping were lost if somebody ran ls -l](bug-mount-read-into-mapping-lost.md) | Open |
 | [Two mappings on one mount lost each other's stores, after another mount had renamed the file](bug-mount-two-mappings-after-rename.md) | Fixed |
 | [Old contents came back after an open with O_TRUNC](bug-mount-truncated-file-gets-old-bytes-back.md) | Fixed |
 | [cp copied zeros where a mapping on the same mount had stored data](bug-mount-cp-of-mapped-file-gives-zeros.md) | Fixed |
@@ -293,13 +293,17 @@ The [known issues](../docs/known-issues.md) list those that are open or remain a
 | [`sync --delete` destroyed its source if that was named through a second mount](bug-copy-sync-deletes-its-own-source.md) | Fixed |
 | [`snapshot delete --match '[!a]*'` deleted exactly the snapshots that the pattern excludes](bug-field-delete-match-deletes-the-opposite.md) | Fixed |
 | [`snapshot purge` removed a shot although a snapshot was held before the answer](bug-field-purge-removes-a-shot-held-meanwhile.md) | Fixed |
+| [Mapped writes were lost when their file was moved out of the writer's subtree](bug-client-mapped-writes-lost-when-file-leaves-subtree.md) | Fixed |
+| [`sync` without `--delete` removed a file that was saved at the destination during the run](bug-client-sync-deletes-a-file-saved-meanwhile.md) | Fixed |
+| [A mapped write that msync had confirmed was partly lost](bug-limit-mapped-write-is-merged-away.md) | Fixed |
+| [A mirror overwrites what is saved at its destination during a transfer, or after one was interrupted](bug-mirror-overwrites-writes-at-its-destination.md) | Open |
 
 | Wrong answers | State |
 |---|---|
 | [Ordinary spellings on the command line gave other results](bug-typed-input-is-misread.md) | Fixed |
 | [Snapshots hold part of a single write()](bug-mount-write-cut-in-half.md) | A limit |
 | [One unprivileged writer stops all saves and snapshots on a healthy mount, and gets it fenced](bug-mount-slow-writer-gets-mount-fenced.md) | Fixed |
-| [A snapshot has a client's done marker without the mapped stores that came before it](bug-mount-mapped-store-missing-before-done.md) | A limit |
+| [A snapshot has a client's done marker without the mapped stores that came before it](bug-mount-mapped-store-missing-before-done.md) | Open |
 | [Thousands of first writes beside one long write() make a step that the shard refuses, and the session is lost](bug-mount-many-writers-lose-the-session.md) | Fixed |
 | [One user's writes to her own files end the session of the whole mount](bug-security-user-gets-the-mount-refused.md) | Fixed |
 | [One meta with a wrong clock fences every mount whose credential can expire, and status says healthy](bug-raft-one-wrong-clock-fences-mounts.md) | Fixed |
@@ -382,6 +386,28 @@ The [known issues](../docs/known-issues.md) list those that are open or remain a
 | [A recovery served half of a directory that had been rolled back by its name](bug-torn-rollback-by-name-is-missed.md) | Fixed |
 | [On a full cluster, a snapshot held one page of a write that was waiting for room](bug-write-back-saves-part-of-a-waiting-write.md) | A limit |
 | [A mapping that began just after a fence got EBUSY from its close](bug-mapping-after-a-fence-gets-ebusy.md) | Fixed |
+| [A diff from a newer snapshot to an older one calls the wrong file changed](bug-check-backward-diff-blames-the-wrong-file.md) | Open |
+| [`mirror` and `sync` through a `--no-acls` source store wrong modes and ACLs, and succeed](bug-client-mirror-through-no-acls-changes-modes.md) | Open |
+| [In a user's pinned task, `realmfs` commands ignore her supplementary groups](bug-client-pinned-commands-lose-the-users-groups.md) | Open |
+| [A mirror's copy lacked an empty directory called `.realmfs-sync-renames`](bug-copy-mirror-drops-directory-named-like-its-own.md) | Fixed |
+| [A previous version of a folder gives another folder's files](bug-copy-previous-version-shows-another-folder.md) | Open |
+| [`sync` took a snapshot with wrong bytes once the last common one was deleted](bug-copy-sent-snapshot-keeps-old-bytes.md) | Fixed |
+| [After a rollback, two machines hold one exclusive lock](bug-core-rollback-lets-a-second-holder-take-a-lock.md) | Open |
+| [A file that is renamed or linked while it is open is judged by its old size, so any amount passes a quota](bug-core-unsaved-file-passes-a-quota.md) | Open |
+| [A used `--id` reports a rollback to another snapshot as done, if the two snapshots have one name](bug-core-used-id-reports-a-rollback-never-made.md) | Open |
+| [A snapshot had one user's marker without another's earlier mapped write](bug-limit-done-without-other-users-mapped-write.md) | Fixed |
+| [A mapped write from before a rollback landed in the restored file](bug-limit-stuck-mapping-writes-into-rollback.md) | Fixed |
+| [Two nodes both win the same claim by `rename`](bug-limit-two-nodes-win-one-rename.md) | Open |
+| [Mappings, sendfile and splice showed old bytes without limit](bug-mapped-pages-stay-old.md) | Fixed |
+| [`du --snapshots` says 0 B for a directory whose subdirectory has 4 MiB](bug-meta-du-snapshots-misses-a-moved-shot.md) | Open |
+| [With `--kernel-cache`, `copy_file_range` from an open descriptor ends at the file's old size, long after 1 s](bug-mount-kernel-cache-copy-ends-at-old-size.md) | Open |
+| [restic-snapshot keeps a replaced directory's bytes if it is given the snapshots of an ancestor](bug-operator-restic-backup-has-another-directorys-bytes.md) | Open |
+| [A stalled writev keeps its thread's finished writes out of a snapshot](bug-stalled-writev-takes-earlier-writes-along.md) | Open |
+| [A user's parallel commands get a false "permission denied"](bug-stress-parallel-commands-lose-their-groups.md) | Open |
+| [Two pinned tasks on one mount both get a directory's exclusive lock](bug-task-directory-lock-excludes-nobody.md) | Open |
+| [`realmfs pin` exits with 0 though a rollback has discarded its redirected output](bug-task-exits-0-after-rollback-drops-its-output.md) | Open |
+| [A directory named through a link shows an outer snapshot's old files](bug-task-link-in-snapshot-hides-inner-directory.md) | Open |
+| [Below `--live`, paths stay in a replaced directory, and frames are saved there](bug-task-live-path-stays-in-replaced-directory.md) | Open |
 
 | Hangs and crashes | State |
 |---|---|
@@ -432,7 +458,7 @@ The [known issues](../docs/known-issues.md) list those that are open or remain a
 | [A mount whose accepted writes have lost their room cannot delete](bug-deleting-waits-behind-writes-without-room.md) | A limit |
 | [A program that ends with too many files open for writing can hang for good](bug-exit-waits-for-its-own-leases.md) | Fixed |
 | [An append and a copy of a shortened file wait for each other](bug-append-and-copy-wait-for-each-other.md) | A limit |
-| [Changes wait for the unreachable writer of a mapped file, with their directory locked](bug-change-waits-for-a-mapped-files-writer.md) | A limit |
+| [Changes wait for the unreachable writer of a mapped file, with their directory locked](bug-change-waits-for-a-mapped-files-writer.md) | Open |
 | [A write waited halfway for mapped writes, and a snapshot had part of it](bug-write-waits-for-mapped-writes-halfway.md) | Fixed |
 | [One huge sparse picture holds up the check of a shot's frames](bug-frames-check-walks-every-hole.md) | Fixed |
 | [`fsck` could run a meta out of memory](bug-fsck-fills-a-meta.md) | Fixed |
@@ -460,6 +486,14 @@ The [known issues](../docs/known-issues.md) list those that are open or remain a
 | [Adding stores that only the servers can call makes old files unreadable](bug-store-that-clients-cannot-call-gets-data.md) | A limit |
 | [All writes stop while the metas cannot call the stores, though clients can](bug-stores-all-fall-silent.md) | Fixed |
 | [A write waits for a store on a slow link, although other groups could take it](bug-write-waits-for-a-trickling-store.md) | Fixed |
+| [A credential that is renewed during a `remount` leaves the mount refusing everything](bug-client-renewal-during-remount-loses-the-session.md) | Open |
+| [One hard link in a deep directory stopped a mirror](bug-copy-deep-hard-link-stops-the-mirror.md) | Fixed |
+| [One huge empty file stalls a mirror](bug-copy-sparse-file-stalls-the-mirror.md) | Open |
+| [While the metas are away, SIGTERM does not end a `realmfs pin` that is starting](bug-core-pin-ignores-term-in-an-outage.md) | Open |
+| [A mount with an address that can never be dialled succeeds, and every call then waits for ever](bug-field-impossible-address-mounts-and-hangs.md) | Open |
+| [A killed program with many unsaved mapped writes stays until the servers are back](bug-killed-mapper-waits-for-the-servers.md) | Open |
+| [Two programs that turn a shared `flock` into an exclusive one wait for ever](bug-mount-flock-upgrades-hang.md) | Open |
+| [With a hung cache disk, `remount` stops the mount and gets it fenced](bug-task-remount-hangs-on-a-hung-cache-disk.md) | Open |
 
 | Security | State |
 |---|---|
@@ -504,10 +538,12 @@ The [known issues](../docs/known-issues.md) list those that are open or remain a
 | [One user of a mount takes all the schedules](bug-one-user-takes-all-schedules.md) | Fixed |
 | [A report of deep open files costs a shard far more than it is charged](bug-report-of-deep-files-is-undercharged.md) | Fixed |
 | [Spilled pins kept other credentials' removed files, and an ended session kept its pins](bug-security-spilled-pins-keep-others-files.md) | Fixed |
-| [A hostile machine can keep the stuck mounts of its credential from being listed or reset](bug-stuck-client-is-not-listed.md) | A limit |
+| [A hostile machine can keep the stuck mounts of its credential from being listed or reset](bug-stuck-client-is-not-listed.md) | Open |
 | [A pinned task read and deleted live files below a directory that was closed to its user](bug-access-pin-passes-a-closed-live-directory.md) | Fixed |
 | [Root's `snapshot purge` followed a user's link, and deleted a file outside the shot](bug-access-purge-follows-a-users-link.md) | Fixed |
 | [Through Samba, a user deleted others' files from sticky and read-only directories](bug-copy-samba-user-deletes-what-she-may-not.md) | Fixed |
+| [With `realmfs pin --live`, a user changes and deletes files of a read-only volume](bug-access-pin-writes-to-a-read-only-volume.md) | Open |
+| [In a user's pinned task, `sed -i`, `cp -p` and `shutil.copy2` drop ACLs, and let barred users in](bug-client-pinned-task-cannot-copy-acls.md) | Open |
 
 | Others | State |
 |---|---|
@@ -537,3 +573,81 @@ The [known issues](../docs/known-issues.md) list those that are open or remain a
 | [`realmfs up` failed when a removed meta exited](bug-up-fails-when-a-removed-meta-exits.md) | Fixed |
 | [An `up` that was killed could leave a node that `down` did not stop](bug-up-leaves-a-node-without-a-pid-file.md) | Fixed |
 | [`up` waited for two minutes if only the first of two crews had lost its directories](bug-up-waits-for-an-empty-first-crew.md) | Fixed |
+| [Accepting a forced recovery left the cluster without any backup](bug-accepted-recovery-expires-the-last-backup.md) | Fixed |
+| [A read of a shared log gave this mount's append in place of another mount's bytes](bug-append-shows-at-a-former-end.md) | Fixed |
+| [Another mount's append landed in the middle of one `O_APPEND` write](bug-check-append-is-split-by-another.md) | Fixed |
+| [The documented failback never succeeds if a shot with snapshots of its own was renamed meanwhile](bug-client-failback-stops-at-a-snapshotted-shot.md) | Open |
+| [With a limited credential, the library refuses `MkdirAll` and `O_CREATE` of what exists](bug-client-library-refuses-what-exists.md) | Open |
+| [One file with many extended attributes stops a mirror](bug-client-many-xattr-names-stop-the-mirror.md) | Open |
+| [After a credential's renewal, `remount` is always refused, and a killed mount's files stay busy](bug-client-renewal-breaks-remount-and-restart.md) | Open |
+| [On a limited mount, an open file goes stale when it is replaced, if it has a link outside the subtree](bug-client-replaced-shared-file-goes-stale.md) | Open |
+| [A limited task loses its pin when the directory is moved out, if another task took that pin earlier](bug-client-shared-pin-goes-stale-for-a-limited-task.md) | Open |
+| [A save could be confirmed with all its copies in one failure domain](bug-commit-in-one-domain.md) | Fixed |
+| [A workstation cannot delete a snapshot that holds anything](bug-copy-samba-cannot-delete-a-snapshot.md) | Open |
+| [Any user could take setuid off anybody's file](bug-core-any-user-strips-setuid.md) | Fixed |
+| [One mount in one shot passes a quota on files](bug-core-one-mount-overshoots-a-file-quota.md) | Open |
+| [Under a new leader, a client that waits for the only copy of a base is fenced](bug-fenced-while-waiting-for-the-only-copy.md) | Open |
+| [With a directory for each frame, a pass that has lost every frame is not missed](bug-field-frame-directories-hide-a-lost-pass.md) | Fixed |
+| [A pass that is a link to nothing, or into an ignored directory, is safe](bug-field-link-to-nothing-passes-for-a-pass.md) | Fixed |
+| [Two mixed takes are safe if the range has grown between them](bug-field-longer-range-hides-a-mixed-take.md) | Fixed |
+| [A shot that has lost a pass is safe if its first frame has another name](bug-field-one-kept-frame-hides-an-emptied-pass.md) | Fixed |
+| [An unfinished pass is safe if a word such as `slate` is in its name](bug-field-pass-named-slate-is-not-checked.md) | Fixed |
+| [Two mixed takes are safe if the pass was renamed in between](bug-field-renamed-pass-hides-a-mixed-take.md) | Fixed |
+| [A rollback to a mixed snapshot makes its frames safe](bug-field-rollback-makes-a-mixed-snapshot-safe.md) | Fixed |
+| [An unfinished pass called `texture` is safe if the check starts at `render`](bug-field-texture-pass-unchecked-from-render.md) | Fixed |
+| [After the rollback of any file, a pass that is then removed is not missed](bug-field-unrelated-rollback-hides-an-emptied-pass.md) | Fixed |
+| [`--flush` waits without bound while the timeline keeps changing its leader](bug-flush-begins-again-under-each-leader.md) | Open |
+| [A recovery that forgets a stripe, together with one lost store, loses old files](bug-forgotten-stripe-and-lost-store.md) | Open |
+| [A cache whose writer was killed after 4 KiB is safe to review](bug-limit-cut-cache-is-safe-to-review.md) | Fixed |
+| [An `O_TMPFILE` file that had lost its writes in a fence could still be linked](bug-lost-unnamed-file-can-be-linked.md) | Fixed |
+| [One mount puts 20 GiB under a quota of 1 MiB, through a file that it had open](bug-meta-open-file-passes-its-new-quota.md) | Open |
+| [A shard's new leader takes a full quota for empty](bug-meta-quota-forgotten-by-a-new-leader.md) | Open |
+| [A restart during `shards add` left the new shard's replicas with different records](bug-meta-shard-added-beside-a-restart-diverges.md) | Fixed |
+| [A snapshot waits for a shard that is down, though that holds nothing of it any more](bug-meta-snapshot-waits-for-a-shard-it-has-left.md) | Open |
+| [With no snapshot of the first take, frames that come in new directories mix nothing](bug-mixed-take-in-new-directories.md) | Open |
+| [Half a second take is safe if its frames were removed first, or in a copy](bug-mixed-takes-without-a-snapshot.md) | Fixed |
+| [A `chgrp` or a rename on another mount cut off a socket or a FIFO](bug-mount-chgrp-elsewhere-cuts-sockets-and-fifos.md) | Fixed |
+| [A mount that was writing a file ignored another mount's `chmod`](bug-mount-chmod-ignored-while-file-is-written.md) | Fixed |
+| [After a lock, `fstat` showed a removed file as linked](bug-mount-lock-leaves-old-attributes.md) | Fixed |
+| [After a lock, another open file kept its old size](bug-mount-lock-leaves-other-files-old-size.md) | Fixed |
+| [A user passed a working directory that another mount had just closed](bug-mount-old-mode-of-a-busy-working-directory.md) | Fixed |
+| [A file that was opened while a write waited got a second inode for good](bug-mount-open-during-a-wait-splits-the-file.md) | Fixed |
+| [A large `RWF_APPEND` overwrote another mount's bytes, if anybody called `stat` meanwhile](bug-mount-synchronous-append-overwrites-other-mounts-bytes.md) | Fixed |
+| [With `--kernel-cache`, a moved directory's name was sometimes never kept again](bug-moved-directorys-name-is-never-kept.md) | Fixed |
+| [A write can get ENOSPC while there is room](bug-no-space-with-room-free.md) | Open |
+| [A backup kept the wrong records of one follower](bug-operator-backup-keeps-a-followers-wrong-records.md) | Fixed |
+| [A recovery that was forced beside a restored meta became a restore, and set the sound disks aside](bug-operator-forced-recovery-beside-a-restored-meta.md) | Fixed |
+| [A removed store that turned up with given-up data was refused, and told to empty itself](bug-operator-given-up-store-returns-and-is-told-to-empty-itself.md) | Fixed |
+| [A flipped bit in an archive file's footer crashed the leader](bug-operator-one-bit-in-the-archive-crashes-the-leader.md) | Fixed |
+| [An outvoted meta left a lagging one behind, and their group stopped](bug-operator-outvoted-meta-stalls-a-lagging-one.md) | Fixed |
+| [A restore undid a revocation after stores had been added](bug-operator-revocation-undone-after-stores-were-added.md) | Fixed |
+| [A backup that was restored a second time took the first restore's seats and shards, and did not start](bug-operator-same-backup-restored-twice-takes-lost-roster.md) | Fixed |
+| [A second restore of one backup emptied the disks of a crew that had been added since the first](bug-operator-second-restore-deletes-a-later-crew.md) | Fixed |
+| [A better disk that had once met the recovered crew was discarded again when it was put back](bug-ops-better-disk-cannot-be-put-back.md) | Fixed |
+| [A crew that was restored alone served, but ignored every later roster](bug-ops-crew-restored-alone-ignores-the-roster.md) | Fixed |
+| [Crews that were restored from different backups served a mixed tree, and called it healthy](bug-ops-crews-restored-from-different-backups.md) | Fixed |
+| [After a second restore, stores with live data were refused, and told to empty themselves](bug-ops-live-store-is-told-to-empty-itself.md) | Fixed |
+| [A restore undid a revocation that had succeeded while a recovery awaited acceptance](bug-ops-revocation-undone-by-a-restore.md) | Fixed |
+| [When the lost disks turned up after a restore, a spare made every meta discard them](bug-ops-spare-makes-returned-disks-unusable.md) | Fixed |
+| [A drained meta reported rot that was not there](bug-raft-drained-meta-reports-rot.md) | Fixed |
+| [In a crew of five, an old disk vouched for an empty one](bug-raft-old-disk-vouches-for-an-empty-one.md) | Fixed |
+| [A meta that was only cut off voted again after an empty one had stood in for it](bug-raft-replaced-meta-returns-and-votes.md) | Fixed |
+| [`status` calls it safe to stop a meta though the other two cannot reach each other](bug-raft-safe-to-stop-beside-a-broken-link.md) | Open |
+| [A reader's mapping can miss this mount's stores](bug-second-inode-of-a-reader.md) | Open |
+| [`--since 02:30` takes the wrong time when summer time ends](bug-since-in-the-repeated-hour.md) | Fixed |
+| [A mapping can show an append that has stalled in place of another mount's bytes, for an instant](bug-stalled-append-shows-at-a-former-end.md) | Open |
+| [`status` said healthy beside a disk that failed all reads, a segment that was cut short, or a wrong clock](bug-status-misses-unreadable-disks-and-wrong-clocks.md) | Fixed |
+| [A disk and its copy take an id from each other while the metas can call neither](bug-store-and-its-copy-trade-an-id.md) | Open |
+| [A drain of the stores with the last pieces of coded data was accepted](bug-store-drain-of-last-pieces-is-accepted.md) | Fixed |
+| [A drain was accepted, and never ended, if the room was in the wrong failure domains](bug-store-drain-without-room-in-its-domain.md) | Fixed |
+| [After coded data was given up, replacing one more disk left the cluster unhealthy](bug-store-given-up-stripes-stall-later-repairs.md) | Fixed |
+| [After a give-up the cluster was healthy while sound files had one copy](bug-store-healthy-with-one-copy-left.md) | Fixed |
+| [After dead stores were removed, coded data was healthy but no longer survived two domains](bug-store-healthy-with-pieces-in-one-domain.md) | Fixed |
+| [After a coded cluster was shrunk, its stores were never safe to stop](bug-store-never-safe-to-stop-after-shrinking.md) | Fixed |
+| [A stripe was lost if more pieces than it has parity had one bad block each](bug-stripe-lost-to-scattered-bad-blocks.md) | Fixed |
+| [A supervisor's credential can release anybody's hold in its subtrees, and delete the snapshot](bug-supervisor-releases-any-hold.md) | Open |
+| [A pinned task that is ended during an outage leaves the whole node stuck](bug-task-killed-in-an-outage-leaves-mount-stuck.md) | Open |
+| [A failed task's moved directory gives everybody EIO, and no reset helps](bug-task-moved-directory-gives-everybody-eio.md) | Open |
+| [Open directory listings make a `remount` hold all calls for seconds](bug-task-remount-stalls-on-open-listings.md) | Open |
+| [`warm` exits with 0 and leaves out files whose directory is renamed](bug-task-warm-succeeds-and-skips-renamed-files.md) | Open |
+| [An `RWF_APPEND` that the mount cannot trace lands beyond the end, after another mount's truncation](bug-unseen-append-after-a-truncation.md) | Open |
