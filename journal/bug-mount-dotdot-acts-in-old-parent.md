@@ -1,6 +1,6 @@
 # After another mount has moved the working directory, ../ reads, writes and deletes in the old parent
 
-**State** A limit.
+**State** Open. `TestNoReadActsInTheFormerParentOfARemovedDirectory` is expected to fail. ESTALE for every `..` of a removed directory is left to try.
 
 **Kind** Wrong answer. The wrong file can be deleted.
 

@@ -1,0 +1,123 @@
+//go:build knownbugs
+
+package mounts
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/acl"
+	"github.com/realmfs/realmfs/internal/lab/known"
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
+)
+
+func TestNoReadActsInTheFormerParentOfARemovedDirectory(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "mount-dotdot-acts-in-old-parent", func(t *testing.T) {
+		playAll(t, scenario{"read", func(t *testing.T, d dirs) {
+			shot := holdShot(t, d)
+			check(t, errors.Join(os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"), os.RemoveAll(d.a+"/sq2/shot")))
+			if notes, _ := os.ReadFile(from(shot, "/../notes")); string(notes) == "sq1" {
+				t.Error("the former parent's notes were read")
+			}
+		}})
+	})
+}
+
+func TestAMountThatCannotReachItselfCutsNoWrite(t *testing.T) {
+	needRoot(t)
+	known.RacyBug(t, "unreachable-mount-cuts-a-write", func(t *testing.T) {
+		cluster, d := startAsRoot(t, 2)
+		top := open(t, d.b, unix.O_PATH)
+		detachSecondMount(t, cluster)
+		file := open(t, from(top, "/frame"), os.O_CREATE|os.O_WRONLY)
+		source, play := stallingWrite(t)
+		play(func() error { _, err := file.Write(source); return err }, func() error { return os.Mkdir(from(top, "/.snap/during"), 0o755) })
+		if size := len(read(t, d.a+"/.snap/during/frame")); size != 0 {
+			t.Errorf("the snapshot holds %d bytes of %d", size, len(source))
+		}
+	})
+}
+
+func TestAResetLetsNoProgramGoOnWithoutItsLock(t *testing.T) {
+	t.Parallel()
+	labtest.NeedTool(t, "flock")
+	known.Bug(t, "lock-holder-goes-on-after-a-reset", func(t *testing.T) {
+		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+		dir := cluster.MountPath(0)
+		write(t, dir+"/pid", "")
+		daemon := exec.CommandContext(t.Context(), "bash", "-c", `exec 3<"$0/pid"; flock 3; echo; read; : >"$0/list"`, dir)
+		orders, _ := daemon.StdinPipe()
+		said, _ := daemon.StdoutPipe()
+		check(t, daemon.Start())
+		_, err := said.Read(make([]byte, 1))
+		check(t, err)
+		fenceAll(t, cluster)
+		wantReset(t, cluster, "/pid lost a lock")
+		check(t, orders.Close())
+		_ = daemon.Wait() // Its change is to fail.
+		wantMissing(t, dir+"/list")
+	})
+}
+
+func TestAnOpenFileWithManyLinksKeepsItsPath(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "file-with-many-links-loses-its-path", func(t *testing.T) {
+		playAll(t, scenario{"links", func(t *testing.T, d dirs) {
+			write(t, d.a+"/program", "code")
+			program := open(t, d.a+"/program", os.O_RDONLY)
+			for i := range 20 {
+				check(t, unix.Linkat(unix.AT_FDCWD, reopen(program), unix.AT_FDCWD, fmt.Sprint(d.a, "/", i), unix.AT_SYMLINK_FOLLOW))
+			}
+			check(t, syscall.Stat(d.a+"/program", new(syscall.Stat_t)))
+			if path := pathOf(t, program); path != d.a+"/program" {
+				t.Errorf("the open file is said to be %s", path)
+			}
+		}})
+	})
+}
+
+func TestAWriteByAMemberOfItsGroupLeavesAFileSetgid(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	labtest.NeedTool(t, "setpriv")
+	known.Bug(t, "second-group-clears-setgid", func(t *testing.T) {
+		playAll(t, scenario{"write", func(t *testing.T, d dirs) {
+			file := open(t, d.a+"/table", os.O_CREATE|os.O_WRONLY)
+			check(t, errors.Join(file.Chown(0, 2000), unix.Fchmod(int(file.Fd()), 0o2664)))
+			member := exec.CommandContext(t.Context(), "setpriv", "--reuid=1001", "--regid=1001", "--groups=2000", "echo", "row")
+			member.Stdout = file
+			check(t, member.Run())
+			wantMode(t, d.b+"/table", 0o2664)
+		}})
+	})
+}
+
+func TestAnUnseenRootNeedsItsCapabilityToo(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	known.RacyBug(t, "unseen-root-passes-for-the-former-owner", func(t *testing.T) {
+		playInContainers(t, scenario{"fchmod", testRootAsFormerOwner})
+	})
+}
+
+func TestAnUnseenCallerReadsNoACLAfterItsRemoval(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	known.RacyBug(t, "removed-acl-shows-in-a-container", func(t *testing.T) {
+		playInContainers(t, scenario{"getxattr", func(t *testing.T, d dirs) {
+			path := d.a + "/file"
+			write(t, path, "")
+			check(t, errors.Join(unix.Setxattr(path, acl.AccessName, sharedWith(newOwner), 0), unix.Removexattr(path, acl.AccessName)))
+			_, err := unix.Getxattr(path, acl.AccessName, make([]byte, page))
+			wantErrno(t, err, syscall.ENODATA)
+		}})
+	})
+}
