@@ -45,6 +45,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 - [Two questions about the timeline](timeline-trade-offs.md)
 - [Quotas](quotas.md)
 - [The sizes of directories](directory-sizes.md)
+- [One voter for a seat, and who may vouch for a disk](one-voter-for-a-seat.md)
 
 ### Stores
 
@@ -59,6 +60,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 - [Stores with 300,000 segments](large-stores.md)
 - [A store's index on another disk](index-on-another-disk.md)
 - [Erasure coding](erasure-coding.md)
+- [One measure of what data survives, and a code that narrows by itself](margins.md)
 
 ### The client
 
@@ -83,6 +85,8 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 - [The kernel keeps names, attributes and pages under a lease](kernel-cache.md)
 - [POSIX ACLs](acls.md)
 - [Holes, and files without a name](holes-and-unnamed-files.md)
+- [Handing permissions over to the kernel](handing-over-permissions.md)
+- [Mapped pages are lent under the write lease](mapped-pages-under-the-lease.md)
 
 ### Fast saves
 
@@ -155,6 +159,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 - [The web console](console.md)
 - [Pictures and verdicts in the console](pictures-and-verdicts.md)
 - [Snapshots as Previous Versions](previous-versions.md)
+- [Accounting for every file](accounting-for-every-file.md)
 
 ### Operators' tools
 
@@ -314,7 +319,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Rewriting one small file gives ENOSPC on a cluster that is 6% full](bug-leads-overwriting-fills-the-cluster.md) | Fixed |
 | [Long after the cluster has room again, another program's write, read or cat gets ENOSPC](bug-suites-enospc-long-after.md) | Fixed |
 | [Long after a full cluster has room again, a new descriptor gets ENOSPC for an earlier program's mapping](bug-leads-enospc-comes-later-with-room-free.md) | Fixed |
-| [After another mount has moved the working directory, ../ reads, writes and deletes in the old parent](bug-mount-dotdot-acts-in-old-parent.md) | A limit |
+| [After another mount has moved the working directory, ../ reads, writes and deletes in the old parent](bug-mount-dotdot-acts-in-old-parent.md) | Open |
 | [A listing of a snapshot that is being deleted ends early, and reports success](bug-reads-listing-of-deleted-snapshot-ends-early.md) | Fixed |
 | [One listing shows half of a rollback](bug-reads-listing-shows-half-a-rollback.md) | Fixed |
 | [On a mount that is limited to a subtree, a snapshot loses a file for good](bug-reads-snapshot-loses-names-on-limited-mount.md) | Fixed |
@@ -651,3 +656,9 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Open directory listings make a `remount` hold all calls for seconds](bug-task-remount-stalls-on-open-listings.md) | Open |
 | [`warm` exits with 0 and leaves out files whose directory is renamed](bug-task-warm-succeeds-and-skips-renamed-files.md) | Open |
 | [An `RWF_APPEND` that the mount cannot trace lands beyond the end, after another mount's truncation](bug-unseen-append-after-a-truncation.md) | Open |
+| [The path of an open file with over 17 links in use says "(deleted)"](bug-file-with-many-links-loses-its-path.md) | Open |
+| [After `clients reset`, a program that has lost its lock goes on as if it had it](bug-lock-holder-goes-on-after-a-reset.md) | Open |
+| [For ten seconds after an ACL is removed, a caller that the mount cannot trace reads a made-up one](bug-removed-acl-shows-in-a-container.md) | Open |
+| [A write by a member of a supplementary group clears setgid](bug-second-group-clears-setgid.md) | Open |
+| [A mount that cannot reach itself lets a snapshot hold half a write](bug-unreachable-mount-cuts-a-write.md) | Open |
+| [In a container, a root without `CAP_FOWNER` can change a file that it has just lost](bug-unseen-root-passes-for-the-former-owner.md) | Open |
