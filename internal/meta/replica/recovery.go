@@ -277,7 +277,8 @@ func (h *Host) awaited(p *poll) string {
 	case awaitsEra(p.own):
 		return h.awaitedAfterRestore(p)
 	case p.cluster == 0 && silent != "":
-		return "an answer from " + silent + ". A crew is founded only when all its meta nodes are up and empty: start them all"
+		return "an answer from " + silent + ". A crew is founded only when all its meta nodes are up and empty: start them all. " +
+			"If others have taken their seats, start this node with --join, and give those as --metas"
 	case p.cluster == 0 && h.founded():
 		return "an operator: all the meta nodes of this crew have lost their data. Put their directories back, or see 'realmfs backup restore'"
 	case p.cluster == 0 && h.Group(realm.Timeline) != nil && (h.hasSetDataAside() || slices.ContainsFunc(p.replies, (*pb.PollReply).GetSetAside)):
@@ -348,6 +349,10 @@ func (h *Host) absent(p *poll) (addresses []string) {
 // hasSetDataAside reports whether this node shows that there has been a cluster before.
 func (h *Host) hasSetDataAside() bool {
 	return slices.ContainsFunc(h.setAside, func(id *pb.MetaIdentity) bool { return id == nil || id.Cluster != 0 })
+}
+
+func (h *Host) hasSetAsideDataOf(cluster uint64) bool {
+	return cluster != 0 && slices.ContainsFunc(h.setAside, func(id *pb.MetaIdentity) bool { return id.GetCluster() == cluster })
 }
 
 func (h *Host) founded() bool { return roster.Founded(h.Roster(), h.crew.Load()) }
@@ -457,8 +462,8 @@ func (h *Host) answerPoll(ctx context.Context, request *pb.PollRequest) (*pb.Pol
 	if err := disagreement(h.Roster(), asker.GetRoster()); err != nil {
 		return &pb.PollReply{Identity: h.identity()}, nil // The asker will see why.
 	}
-	// An empty node cannot tell a stranger, and finds its cluster by asking.
-	if h.Roster().Id != 0 {
+	// An empty node cannot tell a stranger, and finds its cluster by asking, unless it has set that cluster's data aside.
+	if h.Roster().Id != 0 || h.hasSetAsideDataOf(asker.GetCluster()) {
 		if err := h.learnFromFellow(ctx, asker); err != nil {
 			return nil, err
 		}

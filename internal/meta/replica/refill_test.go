@@ -159,3 +159,21 @@ func TestAnUnreadableTableDoesNotHoldUpADrain(t *testing.T) {
 		c.await("the copy", func() bool { _, done := c.node(d).Copying(); return done })
 	})
 }
+
+// The other founders have gone, so it knows nobody whom it could ask. Their heirs cannot serve without it.
+func TestTheLastFounderRefillsFromThoseThatPollIt(t *testing.T) {
+	bubble(t, 5, 1, func(c *cluster) {
+		c.crewOf(3)
+		c.commit(0, "x")
+		c.succeed(a, d)
+		c.crash(a)
+		c.verify(b, cc, d)
+		c.succeed(b, e)
+		c.crash(b)
+		c.verify(cc, d, e)
+		_ = c.node(cc).disk.condemn("a test said so")
+		c.crash(cc, d)
+		c.start(cc, d)
+		c.verify(cc, d, e)
+	})
+}
