@@ -46,6 +46,14 @@ type State struct {
 	TaskByHandle       map[uint64]int
 }
 
+// Version implements handover.State.
+func (s *State) Version() uint32 {
+	if slices.ContainsFunc(s.Views, func(v viewState) bool { return len(v.Guards) > 0 }) {
+		return 2
+	}
+	return 1
+}
+
 // Encode implements handover.State.
 func (s *State) Encode(to *gob.Encoder) error {
 	rest := *s
@@ -102,15 +110,18 @@ type toldACLState struct {
 	Removed         time.Time
 }
 
-// handleState has a file's audience, and the user who last took a lock through it.
+// handleState has a file's audience.
 type handleState struct {
-	Opener               client.OriginState
-	Author, Thread       uint32
-	HiddenAuthor         uint64
-	Closed               bool
-	PieceEnd             uint64 // 0 if there is no latest piece.
-	PieceIsFull, HasLock bool
-	Locker               uint32
+	Opener         client.OriginState
+	Author, Thread uint32
+	HiddenAuthor   uint64
+	Closed         bool
+	PieceEnd       uint64 // 0 if there is no latest piece.
+	PieceIsFull    bool
+
+	// Only an earlier release reads these. If a handle may have a lock, its release waits for that user's mapped writes, and root's are all.
+	HasLock bool
+	Locker  uint32
 }
 
 type listingState struct {
@@ -276,9 +287,7 @@ func (s saver) saveHandle(handle uint64) handleState {
 	if a.latest != nil {
 		saved.PieceEnd, saved.PieceIsFull = a.latest.end, a.latest.full
 	}
-	if user, found := s.lockers.Load(handle); found {
-		saved.Locker, saved.HasLock = user.(uint32), true
-	}
+	saved.HasLock = true
 	return saved
 }
 

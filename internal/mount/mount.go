@@ -101,7 +101,6 @@ type fileSystem struct {
 	proofs proofs
 	files  handles[client.File]
 	dirs   handles[listing]
-	copies atomic.Int64 // The memory that originals of mapped pages take.
 
 	wantsKernelCache bool
 	kept             *kernelcache.Cache // It is set with the client, if that is wanted and the client trusts its clocks.
@@ -116,7 +115,6 @@ type fileSystem struct {
 
 	mappings mapped.Set
 	ownOpens ownOpens
-	lockers  sync.Map      // Has the user who last took a lock through each handle (lock.go).
 	markers  chan struct{} // Has an element for each marker on its way (marker.go).
 	stalls   atomic.Int32  // The requests that may have directories locked, and have waited for killPoll.
 

@@ -16,6 +16,8 @@ import (
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/mount/device"
 	"github.com/realmfs/realmfs/internal/mount/handover"
+	"github.com/realmfs/realmfs/internal/mount/mapped"
+	"github.com/realmfs/realmfs/internal/mount/spans"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -158,10 +160,10 @@ func (f *fileSystem) prepareHold(ctx context.Context) error {
 // shedNodes has the kernel forget what it does not use, if the state is too large to be saved in time.
 func (f *fileSystem) shedNodes(ctx context.Context) error {
 	const atOnce, forgetTime = 1024, 100 * time.Millisecond
-	mappedBytes := f.mappings.SavedBytes(&f.copies)
+	mappedBytes := f.mappings.SavedBytes()
 	limit := int((maxStateBytes - mappedBytes) / savedNodeBytes)
 	if mappedBytes > maxMappedBytes {
-		return fmt.Errorf("programs have mapped over %d MiB of files that are open for writing", maxMappedBytes>>20)
+		return fmt.Errorf("programs have mapped over %d MiB of files that are open for writing", maxMappedBytes/mapped.SavedPageBytes*spans.PageSize>>20)
 	}
 	count := func() int { held, _ := f.table.Count(); return held }
 	for before := count(); before > limit; before = count() {
@@ -180,6 +182,7 @@ func (f *fileSystem) shedNodes(ctx context.Context) error {
 func (f *fileSystem) hold(launch Launch, do func(*State) error) error {
 	began, filter := time.Now(), &holdFilter{fs: f}
 	f.kernel.Hold(filter.passes)
+	defer f.regainLeases()
 	defer f.kernel.EndHold()
 	for ; ; time.Sleep(holdPoll) {
 		err := errCallsUnderWay

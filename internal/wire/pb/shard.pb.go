@@ -2502,6 +2502,7 @@ type FileChange struct {
 	Size          uint64                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`      // then set the size.
 	Mtime         int64                  `protobuf:"varint,6,opt,name=mtime,proto3" json:"mtime,omitempty"`
 	Drop          *DropPrivileges        `protobuf:"bytes,110,opt,name=drop,proto3" json:"drop,omitempty"`
+	GapEnd        uint64                 `protobuf:"varint,570,opt,name=gap_end,json=gapEnd,proto3" json:"gap_end,omitempty"` // As in Inode, for this change alone. It needs level 3.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2590,6 +2591,13 @@ func (x *FileChange) GetDrop() *DropPrivileges {
 		return x.Drop
 	}
 	return nil
+}
+
+func (x *FileChange) GetGapEnd() uint64 {
+	if x != nil {
+		return x.GapEnd
+	}
+	return 0
 }
 
 // Hole is the bytes [from, to), where `to` is the end of an object. A change's holes are
@@ -4785,6 +4793,7 @@ type GlanceReply_File struct {
 	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Uid           uint32                 `protobuf:"varint,3,opt,name=uid,proto3" json:"uid,omitempty"`
 	Gid           uint32                 `protobuf:"varint,4,opt,name=gid,proto3" json:"gid,omitempty"`
+	Generation    uint64                 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"` // 0 from a meta that does not tell.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4843,6 +4852,13 @@ func (x *GlanceReply_File) GetUid() uint32 {
 func (x *GlanceReply_File) GetGid() uint32 {
 	if x != nil {
 		return x.Gid
+	}
+	return 0
+}
+
+func (x *GlanceReply_File) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
 	}
 	return 0
 }
@@ -5325,14 +5341,17 @@ const file_shard_proto_rawDesc = "" +
 	"\x06leases\x18\x02 \x01(\v2\x0f.realmfs.LeasesR\x06leases\"L\n" +
 	"\rGlanceRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x12\n" +
-	"\x04inos\x18\x02 \x03(\x04R\x04inos\"\x90\x01\n" +
+	"\x04inos\x18\x02 \x03(\x04R\x04inos\"\xb0\x01\n" +
 	"\vGlanceReply\x12/\n" +
-	"\x05files\x18\x01 \x03(\v2\x19.realmfs.GlanceReply.FileR\x05files\x1aP\n" +
+	"\x05files\x18\x01 \x03(\v2\x19.realmfs.GlanceReply.FileR\x05files\x1ap\n" +
 	"\x04File\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x10\n" +
 	"\x03uid\x18\x03 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x04 \x01(\rR\x03gid\"\xb1\x01\n" +
+	"\x03gid\x18\x04 \x01(\rR\x03gid\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\x04R\n" +
+	"generation\"\xb1\x01\n" +
 	"\rLookupRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12$\n" +
@@ -5497,7 +5516,7 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"unfinished\x18F \x03(\x04R\n" +
 	"unfinished\x12\x12\n" +
-	"\x04mark\x18G \x01(\x04R\x04mark\"\xf9\x01\n" +
+	"\x04mark\x18G \x01(\x04R\x04mark\"\x93\x02\n" +
 	"\n" +
 	"FileChange\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
@@ -5507,7 +5526,8 @@ const file_shard_proto_rawDesc = "" +
 	"\aobjects\x18\x04 \x03(\v2\x0f.realmfs.StagedR\aobjects\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\x04R\x04size\x12\x14\n" +
 	"\x05mtime\x18\x06 \x01(\x03R\x05mtime\x12+\n" +
-	"\x04drop\x18n \x01(\v2\x17.realmfs.DropPrivilegesR\x04dropB\x06\n" +
+	"\x04drop\x18n \x01(\v2\x17.realmfs.DropPrivilegesR\x04drop\x12\x18\n" +
+	"\agap_end\x18\xba\x04 \x01(\x04R\x06gapEndB\x06\n" +
 	"\x04_cut\"*\n" +
 	"\x04Hole\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
