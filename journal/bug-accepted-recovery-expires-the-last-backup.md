@@ -8,10 +8,10 @@
 
 **Cause** A shard that has gone back may have forgotten to keep a backup's data, so a recovery expires them all. They stay usable only while the stores delete nothing.
 
-**Fix** `accept-recovery` refuses until a new backup is complete, if the stores know of an old one. `--expire-backups` overrides that.
-To keep the old backup instead would need proof that no lost history has expired it, and that every shard still retains for it.
+**Fix** If the stores know of a backup and the new era has none, the acceptance is recorded, and takes effect when the next backup is complete. `status` says so. `--expire-backups` does not wait.
+Our first fix refused to accept, which broke every script that follows the runbook. To hold only the old backup's data is not possible: a shard that went back to before it does not know what it names.
 What was saved since the last backup cannot outlast every disk of its crew: no copy of those names exists.
 
-**Test** `TestARecoveryIsNotAcceptableWhileThatExpiresTheLastBackup` in `internal/lab/sim`.
+**Test** `TestAnAcceptedRecoveryKeepsTheLastBackupUntilThereIsAnother` in `internal/lab/sim`.
 
-**Cost** One more step in the runbook, and scripts that accept need the flag or a backup first.
+**Cost** No space is freed until that backup, which with the timer takes up to six hours. It needs level 3.

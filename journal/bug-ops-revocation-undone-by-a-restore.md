@@ -8,7 +8,7 @@
 
 **Cause** The command waited for the stores only if the timeline listed a backup. A recovery empties that list, and a backup that has expired can be restored too.
 
-**Fix** It waits unless the cluster has never had a backup or a recovery.
+**Fix** It always waits, since a forced recovery too gets revocations back only from the stores.
 
 **Test** `TestRevocationWaitsForTheStoresThoughNoBackupIsListed` in `internal/lab/sim`. The reproducer says "right".
 

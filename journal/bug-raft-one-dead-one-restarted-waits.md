@@ -1,6 +1,7 @@
 # With one meta gone, a mere restart of another stops the cluster until an operator forces it
 
-**State** A limit. Two fixes were made and undone, because each could lose confirmed changes. The entry on [pledges](pledges.md) has the second, and the argument that none is safe.
+**State** Open. Six metas or more could have crews of five by default, which has not been tried (`TestSixMetasOutlastARestartBesideADeadOne`, expected to fail).
+In a crew of three it is a limit. Two fixes were made and undone, because each could lose confirmed changes. The entry on [pledges](pledges.md) has the second, and the argument that none is safe.
 
 **Kind** Hang. Nothing confirmed is lost by the wait itself.
 

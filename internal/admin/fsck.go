@@ -51,7 +51,7 @@ type FsckReport struct {
 	GivenUp  uint64   `json:"given_up"` // Versions. They are no problem any more.
 	Problems []string `json:"problems"`
 	Unlisted int      `json:"unlisted_problems"`
-	// AfterBackup counts the copies that nobody needs, and that stay until a restored backup is accepted.
+	// AfterBackup counts the copies that nobody needs, and that stay until a restored backup is accepted, or a recovery has its new backup.
 	AfterBackup int `json:"after_backup"`
 	// LostFiles are those that use a version which is lost or has been given up.
 	LostFiles []LostFile `json:"lost_files"`
@@ -251,7 +251,7 @@ func (v view) header(shard uint32) *pb.Header { return &pb.Header{Shard: shard, 
 
 func (f *fsck) look(ctx context.Context) (view, error) {
 	status, err := ask(ctx, f.router, wire.TimelineStatus, realm.Timeline, &pb.Empty{})
-	f.restored = servesRestoredBackup(status.GetRecovery())
+	f.restored = servesRestoredBackup(status.GetRecovery()) || status.GetRecovery().GetAwaitsBackup()
 	for _, store := range status.GetMap().GetStores() {
 		f.stores[store.GetId()] = fmt.Sprintf("store %d (%s)", store.GetId(), store.GetAddress())
 	}

@@ -38,6 +38,8 @@ type RecoveryReport struct {
 	Began    time.Time `json:"began"`
 	Over     bool      `json:"over"`
 	Accepted bool      `json:"accepted"` // Until then the stores delete nothing.
+	// AwaitsBackup means that they delete nothing even so, until a new backup has taken the place of the earlier ones.
+	AwaitsBackup bool `json:"awaits_backup,omitempty"`
 	// Backup is the one that was restored, or 0 after any other recovery.
 	Backup uint64 `json:"backup,omitempty"`
 
@@ -57,7 +59,8 @@ func reportRecovery(r *pb.Recovery, status *pb.TimelineStatus) *RecoveryReport {
 		return nil
 	}
 	report := &RecoveryReport{
-		Era: r.Era, Began: time.Unix(0, r.Time).UTC(), Over: r.Stage == pb.Recovery_OVER, Accepted: !r.Pending, Backup: r.Backup,
+		Era: r.Era, Began: time.Unix(0, r.Time).UTC(), Over: r.Stage == pb.Recovery_OVER, Accepted: !r.Pending || r.AwaitsBackup,
+		AwaitsBackup: r.AwaitsBackup, Backup: r.Backup,
 		RemovedNames: r.RemovedNames, FoundInodes: r.FoundInodes, DeletedSnapshots: r.DeletedSnapshots,
 		StoppedRestores: status.UnlistedStopped, Unlisted: status.UnlistedStopped,
 	}
@@ -143,7 +146,17 @@ func stoppedTrouble(job RestoreReport) Trouble {
 
 // AcceptRecovery lets the stores delete again, and with that gives up the data of
 // whatever the latest recovery has lost. It returns once the data of forgotten stripes is redundant again.
+// The backups from before it expire at once.
 func AcceptRecovery(ctx context.Context, network wire.Network, metas []string) (*RecoveryReport, error) {
+	return acceptRecovery(ctx, network, metas, false)
+}
+
+// AcceptRecoveryKeepingBackups has the stores wait for the next backup, unless the new era has one.
+func AcceptRecoveryKeepingBackups(ctx context.Context, network wire.Network, metas []string) (*RecoveryReport, error) {
+	return acceptRecovery(ctx, network, metas, true)
+}
+
+func acceptRecovery(ctx context.Context, network wire.Network, metas []string, keepBackups bool) (*RecoveryReport, error) {
 	router, err := connect(ctx, network, metas)
 	if err != nil {
 		return nil, err
@@ -157,7 +170,8 @@ func AcceptRecovery(ctx context.Context, network wire.Network, metas []string) (
 	case status.Recovery.Stage != pb.Recovery_OVER:
 		return nil, errors.New("the recovery is not over yet; 'realmfs status' says what it awaits")
 	}
-	accepted, err := ask(ctx, router, wire.AcceptRecovery, realm.Timeline, &pb.AcceptRecoveryRequest{Era: status.Recovery.Era})
+	request := &pb.AcceptRecoveryRequest{Era: status.Recovery.Era, KeepBackups: keepBackups}
+	accepted, err := ask(ctx, router, wire.AcceptRecovery, realm.Timeline, request)
 	if err != nil {
 		return nil, err
 	}

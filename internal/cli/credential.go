@@ -281,7 +281,7 @@ func (f *credentialFlags) revoke(cmd *cobra.Command, which string) error {
 			return err
 		}
 		if err := backup.AwaitNoted(cmd.Context(), network, metas, serial); err != nil {
-			return fmt.Errorf("the credential is revoked, but restoring a backup could undo that: %w; repeat this once they are up", err)
+			return fmt.Errorf("the credential is revoked, but a restore or a forced recovery could undo that: %w; repeat this once they are up", err)
 		}
 		if f.json {
 			return printJSON(cmd, map[string]string{"serial": credential.FormatSerial(serial), "state": "revoked"})

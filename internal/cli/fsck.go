@@ -114,7 +114,7 @@ func printFsck(cmd *cobra.Command, report *admin.FsckReport) {
 	cmd.Printf("Checked %d records, %d versions and %d copies, of which %d are not committed yet.\n",
 		report.Records, report.Versions, report.Copies, report.Staged)
 	if report.AfterBackup > 0 {
-		cmd.Printf("%d copies that the restored backup does not need stay until 'realmfs accept-recovery'.\n", report.AfterBackup)
+		cmd.Printf("%d copies that nobody needs stay until a recovery is accepted and has a backup: see 'realmfs status'.\n", report.AfterBackup)
 	}
 	if report.Clean {
 		cmd.Println("No problems.")

@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"errors"
-	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -60,6 +58,9 @@ until 'realmfs accept-recovery'. Stores and mounts need no restart.`,
 	return cmd
 }
 
+const awaitsBackup = "The stores free no space until a new backup is complete, so that the last one stays usable. " +
+	"Run 'realmfs backup create', or 'realmfs accept-recovery --expire-backups'."
+
 func newAcceptRecovery() *cobra.Command {
 	var target targetFlags
 	var expireBackups, asJSON bool
@@ -76,33 +77,38 @@ and after a forced recovery the cluster is not healthy. This command gives that 
 If the shards have forgotten stripes of coded data, it returns only once that data has its
 copies or its parity again. Wipe and remove no store before that.
 
-Every backup from before the recovery expires, but for one that was restored. So if the cluster
-has one, it refuses until you have made another, or give --expire-backups.`,
+Every backup from before the recovery expires, but for one that was restored. If that would
+leave none, the stores go on keeping everything until the next backup is complete.`,
 		Example: `  realmfs accept-recovery --metas meta1:7100`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return target.run(func(network wire.Network, metas []string) error {
+				accept := admin.AcceptRecovery
 				if !expireBackups {
-					if err := backup.CheckAcceptable(cmd.Context(), network, metas); errors.Is(err, backup.ErrLastBackup) {
-						return fmt.Errorf("%w: run 'realmfs backup create' first, or give --expire-backups", err)
-					} else if err != nil {
+					if some, err := backup.AnyRestorable(cmd.Context(), network, metas); err != nil {
 						return err
+					} else if some {
+						accept = admin.AcceptRecoveryKeepingBackups
 					}
 				}
-				report, err := admin.AcceptRecovery(cmd.Context(), network, metas)
+				report, err := accept(cmd.Context(), network, metas)
 				if err != nil {
 					return err
 				}
 				if asJSON {
 					return printJSON(cmd, report)
 				}
-				cmd.Printf("Accepted the recovery (%s).\nThe stores now delete what no file and no snapshot needs.\n", report.Changes())
+				next := "The stores now delete what no file and no snapshot needs."
+				if report.AwaitsBackup {
+					next = awaitsBackup
+				}
+				cmd.Printf("Accepted the recovery (%s).\n%s\n", report.Changes(), next)
 				return nil
 			})
 		},
 	}
 	target.register(cmd)
-	cmd.Flags().BoolVar(&expireBackups, "expire-backups", false, "go ahead even if that leaves the cluster without a backup")
+	cmd.Flags().BoolVar(&expireBackups, "expire-backups", false, "free the space now, even if that leaves the cluster without a backup")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }

@@ -122,6 +122,9 @@ func printTroubles(say func(string, ...any), r *admin.Report, limit int) {
 	if r.Healthy && r.Recovery != nil && !r.Recovery.Accepted {
 		say("Backup %d has been restored. The stores free no space until you run 'realmfs accept-recovery'.", r.Recovery.Backup)
 	}
+	if r.Recovery != nil && r.Recovery.AwaitsBackup {
+		say("A recovery has been accepted. %s", awaitsBackup)
+	}
 	if line := describeUpgrade(r.Upgrade); line != "" {
 		say("%s", line)
 	}

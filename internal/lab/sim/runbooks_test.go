@@ -393,30 +393,48 @@ func TestRunbookARecoveryIsForcedBesideARestoredMeta(t *testing.T) {
 	}
 }
 
-func TestARecoveryIsNotAcceptableWhileThatExpiresTheLastBackup(t *testing.T) {
+func TestAnAcceptedRecoveryKeepsTheLastBackupUntilThereIsAnother(t *testing.T) {
 	t.Parallel()
-	directed(t, Options{Shards: 1}, func(ctx context.Context, c *Cluster, must func(error)) {
-		check := func() error { return backups.CheckAcceptable(ctx, c.Net.Node("operator"), Names(c.Metas)) }
-		goBack := func(old *backup) {
-			must(old.restore(ctx))
-			_, err := c.awaitRecovery(ctx)
-			must(err)
-		}
-		vault := simdisk.New(DiskCapacity)
-		goBack(c.backUp(0))
-		must(errors.Join(check(), c.acceptRecovery(ctx))) // There is none to lose.
-
-		old := c.backUp(0)
-		_, err := c.createBackup(ctx, vault, "/vault", 1)
-		must(err)
-		time.Sleep(5 * time.Second)
-		goBack(old)
-		if err := check(); !errors.Is(err, backups.ErrLastBackup) {
-			t.Errorf("before a new backup: %v", err)
-		}
-		_, err = c.createBackup(ctx, vault, "/vault", 1)
-		must(errors.Join(err, check(), c.acceptRecovery(ctx)))
-		c.destroyMetas()
-		must(errors.Join(c.restoreBackup(ctx, vault, "/vault"), c.awaitRestored(ctx)))
-	})
+	for _, next := range []string{"a disaster", "a backup", "the flag"} {
+		t.Run(next, func(t *testing.T) {
+			directed(t, Options{Shards: 1}, func(ctx context.Context, c *Cluster, must func(error)) {
+				recoverFrom := func(old *backup, hasOne bool) {
+					must(old.restore(ctx))
+					_, err := c.awaitRecovery(ctx)
+					must(err)
+					some, err := backups.AnyRestorable(ctx, c.Net.Node("operator"), Names(c.Metas))
+					if must(err); some != hasOne {
+						t.Fatalf("a backup is taken to be restorable: %v", some)
+					}
+				}
+				recoverFrom(c.backUp(0), false)
+				must(c.acceptRecovery(ctx))
+				old := c.backUp(0) // No group will know of the backup, or name its data.
+				s, backedUp := newBackupScene(ctx, c, must)
+				time.Sleep(5 * time.Second)
+				recoverFrom(old, true)
+				report, err := admin.AcceptRecoveryKeepingBackups(ctx, c.Net.Node("operator"), Names(c.Metas))
+				if must(err); !report.Accepted || !report.AwaitsBackup {
+					t.Fatalf("the recovery is %+v", report)
+				}
+				time.Sleep(time.Minute)
+				if status, err := c.status(ctx); err != nil || !status.Healthy {
+					t.Errorf("the cluster is not healthy: %+v (%v)", status, err)
+				}
+				must(c.fsckIsClean(ctx))
+				switch next {
+				case "a disaster":
+					c.destroyMetas()
+					must(errors.Join(c.restoreBackup(ctx, s.vault, "/vault"), c.awaitRestored(ctx), s.shows(ctx, backedUp)))
+					return
+				case "a backup":
+					_, err := c.createBackup(ctx, s.vault, "/vault", 1)
+					must(err)
+				default:
+					must(c.acceptRecovery(ctx))
+				}
+				must(c.awaitStored(ctx, 0, 0))
+			})
+		})
+	}
 }

@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -69,16 +68,19 @@ func storesOf(status *pb.TimelineStatus) (addresses []string) {
 	return addresses
 }
 
-// AwaitNoted returns nil once no restore can undo the revocation of a credential: either there has
-// never been a backup, or so many stores have it on their disks that a restore must hear from one.
-// One that has expired can still be restored, and a recovery may have made the timeline forget some.
-func AwaitNoted(ctx context.Context, network wire.Network, metas []string, serial uint64) error {
+func timelineStatus(ctx context.Context, network wire.Network, metas []string) (*pb.TimelineStatus, error) {
 	router, err := connect(ctx, network, metas)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	status, err := askTimeline(ctx, router, wire.TimelineStatus, &pb.Empty{})
-	if err != nil || status.Backups.GetPosition() == 0 && status.Recovery == nil {
+	return askTimeline(ctx, router, wire.TimelineStatus, &pb.Empty{})
+}
+
+// AwaitNoted returns nil once so many stores have the revocation of a credential on their disks that a restore must hear
+// from one. It waits even if no backup is listed: one that has expired can be restored, and a forced recovery needs the stores too.
+func AwaitNoted(ctx context.Context, network wire.Network, metas []string, serial uint64) error {
+	status, err := timelineStatus(ctx, network, metas)
+	if err != nil || len(storesOf(status)) == 0 {
 		return err
 	}
 	stores := oldestFirst(status.Map.GetStores())
@@ -129,29 +131,18 @@ func (n Notes) joined(cluster uint64) *pb.StoreNote {
 	return all
 }
 
-// ErrLastBackup is why CheckAcceptable refuses.
-var ErrLastBackup = errors.New("accepting this recovery would expire every backup, and none has been made since")
-
-// CheckAcceptable refuses while accepting a recovery would leave a cluster that has a backup without any.
-// Only the stores know of those that the recovery has dropped from the list, or that the timeline has forgotten.
-func CheckAcceptable(ctx context.Context, network wire.Network, metas []string) error {
-	router, err := connect(ctx, network, metas)
+// AnyRestorable reports whether the cluster may have a backup. Only the stores know of those
+// that a recovery has dropped from the list, or that the timeline has forgotten.
+func AnyRestorable(ctx context.Context, network wire.Network, metas []string) (bool, error) {
+	status, err := timelineStatus(ctx, network, metas)
 	if err != nil {
-		return err
-	}
-	status, err := askTimeline(ctx, router, wire.TimelineStatus, &pb.Empty{})
-	hasOne := func(list *pb.Backups) bool { return slices.ContainsFunc(list.GetKept(), (*pb.Backup).GetComplete) }
-	if err != nil || !status.Recovery.GetPending() || status.Recovery.Stage != pb.Recovery_OVER || hasOne(status.Backups) {
-		return err
+		return false, err
 	}
 	notes := AskStores(ctx, network, storesOf(status))
 	for _, note := range notes {
-		if hasOne(note.GetBackups()) {
-			return ErrLastBackup
+		if wire.LastBackup(note.GetBackups()) != nil {
+			return true, nil
 		}
 	}
-	if !notes.mostHaveTold() && status.Backups.GetPosition() != 0 {
-		return ErrLastBackup
-	}
-	return nil
+	return !notes.mostHaveTold() && status.Backups.GetPosition() != 0, nil
 }

@@ -57,6 +57,7 @@ func (u update) changeBackups(request *pb.BackupRequest) any {
 			kept := u.keptBackups()
 			kept[len(kept)-1].Complete = true
 			u.setBackups(kept)
+			u.endWaitForBackup()
 		}
 	case *pb.BackupRequest_Expire:
 		u.expireBackup(what.Expire)
@@ -109,6 +110,14 @@ func (u update) keepOnlyBackup(restored uint64) {
 		list.Kept = []*pb.Backup{backup}
 	}
 	u.totals.Backups = list
+}
+
+// endWaitForBackup lets the stores delete, if a recovery has been accepted on the condition of a new backup.
+func (u update) endWaitForBackup() {
+	if u.totals.Recovery.GetAwaitsBackup() {
+		recovery := proto.CloneOf(u.totals.Recovery) // Replies share it.
+		recovery.Pending, recovery.AwaitsBackup, u.totals.Recovery = false, false, recovery
+	}
 }
 
 func errBackupExpired(position uint64) error {

@@ -145,7 +145,8 @@ func (u update) stepRecovery(step *pb.RecoveryStep) any {
 		if u.recovering() || what.Accept != recovery.Era {
 			return wire.Denied(syscall.EINVAL, "another recovery has begun meanwhile: look at its outcome first")
 		}
-		recovery.Pending = false
+		recovery.Pending = recovery.Pending && step.KeepBackups && wire.LastBackup(u.totals.Backups) == nil
+		recovery.AwaitsBackup = recovery.Pending
 	}
 	u.totals.Recovery = recovery
 	u.halted.Store(u.recovering())
@@ -499,5 +500,7 @@ func (l *leader) checkEra(milestone *pb.Milestone) (err error) {
 }
 
 func (l *leader) acceptRecovery(ctx context.Context, request *pb.AcceptRecoveryRequest) (*pb.Recovery, error) {
-	return l.proposeStep(ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_Accept{Accept: request.Era}})
+	step := &pb.RecoveryStep{What: &pb.RecoveryStep_Accept{Accept: request.Era}}
+	l.group.View(func(pebble.Reader) { step.KeepBackups = request.KeepBackups && l.machine.level() >= level.Three })
+	return l.proposeStep(ctx, step)
 }

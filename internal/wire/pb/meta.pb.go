@@ -3429,6 +3429,7 @@ type RecoveryStep struct {
 	//	*RecoveryStep_Witness
 	//	*RecoveryStep_Untold
 	What          isRecoveryStep_What `protobuf_oneof:"what"`
+	KeepBackups   bool                `protobuf:"varint,480,opt,name=keep_backups,json=keepBackups,proto3" json:"keep_backups,omitempty"` // With accept, as in the request.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3567,6 +3568,13 @@ func (x *RecoveryStep) GetUntold() *LogPoint {
 		}
 	}
 	return nil
+}
+
+func (x *RecoveryStep) GetKeepBackups() bool {
+	if x != nil {
+		return x.KeepBackups
+	}
+	return false
 }
 
 type isRecoveryStep_What interface {
@@ -6096,7 +6104,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x120\n" +
 	"\tmilestone\x18\x02 \x01(\v2\x12.realmfs.MilestoneR\tmilestoneJ\x04\b\x01\x10\x04J\x04\b\x06\x10\a\";\n" +
 	"\vShardAnswer\x12,\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\"\xf7\x06\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\"\x9b\a\n" +
 	"\fRecoveryStep\x12>\n" +
 	"\tset_aside\x18\xca\x02 \x01(\v2\x1e.realmfs.RecoveryStep.SetAsideH\x00R\bsetAside\x12:\n" +
 	"\astopped\x18\xcb\x02 \x01(\v2\x1d.realmfs.RecoveryStep.StoppedH\x00R\astopped\x12\x14\n" +
@@ -6108,7 +6116,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x06accept\x18\x05 \x01(\x04H\x00R\x06accept\x12*\n" +
 	"\x06repeat\x18\b \x01(\v2\x10.realmfs.RestoreH\x00R\x06repeat\x12-\n" +
 	"\awitness\x18\a \x01(\v2\x11.realmfs.LogPointH\x00R\awitness\x12+\n" +
-	"\x06untold\x18\t \x01(\v2\x11.realmfs.LogPointH\x00R\x06untold\x1a\xd1\x01\n" +
+	"\x06untold\x18\t \x01(\v2\x11.realmfs.LogPointH\x00R\x06untold\x12\"\n" +
+	"\fkeep_backups\x18\xe0\x03 \x01(\bR\vkeepBackups\x1a\xd1\x01\n" +
 	"\x05Begin\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1a\n" +
 	"\brestores\x18\x02 \x01(\x04R\brestores\x12$\n" +

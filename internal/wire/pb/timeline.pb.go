@@ -1620,7 +1620,8 @@ func (x *TimelineStatus) GetBackups() *Backups {
 // AcceptRecoveryRequest lets the stores delete again, and is answered with the Recovery.
 type AcceptRecoveryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"` // It is refused in any other, so a late repeat is harmless.
+	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`                                      // It is refused in any other, so a late repeat is harmless.
+	KeepBackups   bool                   `protobuf:"varint,480,opt,name=keep_backups,json=keepBackups,proto3" json:"keep_backups,omitempty"` // See Recovery.awaits_backup. It is ignored before level 3.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1660,6 +1661,13 @@ func (x *AcceptRecoveryRequest) GetEra() uint64 {
 		return x.Era
 	}
 	return 0
+}
+
+func (x *AcceptRecoveryRequest) GetKeepBackups() bool {
+	if x != nil {
+		return x.KeepBackups
+	}
+	return false
 }
 
 // CallBack has a meta node knock at a store's address. Only the process with that nonce answers a knock.
@@ -2602,9 +2610,10 @@ const file_timeline_proto_rawDesc = "" +
 	"\aaborted\x18\x06 \x01(\bR\aaborted\x12\x13\n" +
 	"\x04undo\x18\x93\x01 \x01(\fR\x04undo\x12\x1c\n" +
 	"\tset_aside\x18\xca\x02 \x01(\fR\bsetAside\x12\x18\n" +
-	"\afailure\x18\a \x01(\tR\afailureJ\x06\b\xa0\x01\x10\xa1\x01\")\n" +
+	"\afailure\x18\a \x01(\tR\afailureJ\x06\b\xa0\x01\x10\xa1\x01\"M\n" +
 	"\x15AcceptRecoveryRequest\x12\x10\n" +
-	"\x03era\x18\x01 \x01(\x04R\x03era\"A\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\x12\"\n" +
+	"\fkeep_backups\x18\xe0\x03 \x01(\bR\vkeepBackups\"A\n" +
 	"\x0fCallBackRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\")\n" +

@@ -2082,8 +2082,10 @@ type Recovery struct {
 	FoundInodes      uint64                 `protobuf:"varint,6,opt,name=found_inodes,json=foundInodes,proto3" json:"found_inodes,omitempty"`                // Their names were lost, so they got new ones in /lost+found.ERA.
 	DeletedSnapshots uint64                 `protobuf:"varint,7,opt,name=deleted_snapshots,json=deletedSnapshots,proto3" json:"deleted_snapshots,omitempty"` // Some shard had lost its part of them.
 	Backup           uint64                 `protobuf:"varint,380,opt,name=backup,proto3" json:"backup,omitempty"`                                           // The backup whose restore it follows, or 0.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// It has been accepted, but stays pending until a backup is complete, since the earlier ones expire then.
+	AwaitsBackup  bool `protobuf:"varint,480,opt,name=awaits_backup,json=awaitsBackup,proto3" json:"awaits_backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -2170,6 +2172,13 @@ func (x *Recovery) GetBackup() uint64 {
 		return x.Backup
 	}
 	return 0
+}
+
+func (x *Recovery) GetAwaitsBackup() bool {
+	if x != nil {
+		return x.AwaitsBackup
+	}
+	return false
 }
 
 // LogPoint names a command that a group has applied. Whoever has heard of one can show
@@ -3160,7 +3169,7 @@ const file_types_proto_rawDesc = "" +
 	"\rrestored_from\x18\xfc\x02 \x01(\x04R\frestoredFrom\x12\x1e\n" +
 	"\n" +
 	"restore_id\x18\xd6\x03 \x01(\x06R\trestoreId\x12(\n" +
-	"\x06levels\x18\x8e\x02 \x01(\v2\x0f.realmfs.LevelsR\x06levels\"\xc1\x02\n" +
+	"\x06levels\x18\x8e\x02 \x01(\v2\x0f.realmfs.LevelsR\x06levels\"\xe7\x02\n" +
 	"\bRecovery\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12-\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x17.realmfs.Recovery.StageR\x05stage\x12\x12\n" +
@@ -3169,7 +3178,8 @@ const file_types_proto_rawDesc = "" +
 	"\rremoved_names\x18\x05 \x01(\x04R\fremovedNames\x12!\n" +
 	"\ffound_inodes\x18\x06 \x01(\x04R\vfoundInodes\x12+\n" +
 	"\x11deleted_snapshots\x18\a \x01(\x04R\x10deletedSnapshots\x12\x17\n" +
-	"\x06backup\x18\xfc\x02 \x01(\x04R\x06backup\"*\n" +
+	"\x06backup\x18\xfc\x02 \x01(\x04R\x06backup\x12$\n" +
+	"\rawaits_backup\x18\xe0\x03 \x01(\bR\fawaitsBackup\"*\n" +
 	"\x05Stage\x12\b\n" +
 	"\x04OVER\x10\x00\x12\n" +
 	"\n" +
