@@ -1,6 +1,6 @@
 # Without TLS, a new mount could join another cluster that had taken a meta's address
 
-**State** A limit.
+**State** Open, for a leftover that is the only one to answer. A mount could remember its cluster for each mount point, which has not been tried.
 
 **Kind** Wrong answers.
 
@@ -21,7 +21,7 @@ A mount that is not told still believes a stranger that is the only one to answe
 and whose mounts must still start from their old lines in fstab. The id cannot be required, since `realmfs mount` must keep working as it is.
 
 **Test** In `internal/lab/sim/discover_test.go`: `TestANewMountJoinsNoOtherClusterThatAnswersFirst`, `TestANewMountJoinsNoEarlierClusterThatHadTheSameAddresses`, `TestAStoreStartsBesideAMetaOfAnEarlierCluster`,
-`TestAMountThatIsToldItsClusterJoinsNoOther` and `TestStatusDescribesTheClusterThatHasMostOfTheMetas`. Each was seen to fail without its fix. `TestANewMountJoinsNoOtherClusterWhileItsOwnMetasAreDown` is expected to fail.
+`TestAMountThatIsToldItsClusterJoinsNoOther` and `TestStatusDescribesTheClusterThatHasMostOfTheMetas`. Each was seen to fail without its fix. `TestANewMountJoinsNoLeftoverThatAloneAnswers`, in `known_crews_test.go`, is expected to fail.
 
 **Cost** A mount that is not told its cluster, or a command, starts up to 2 s later if half or more of its addresses do not answer, and one of those is silent. A store whose metas are of another cluster, and mostly down, waits where it used to object and exit. No format changes.
 
