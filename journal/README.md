@@ -375,7 +375,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A recovery served half of a rollback in a directory that had been moved out of the target](bug-moved-out-of-a-torn-rollback.md) | Fixed |
 | [A recovery served half of the first of two rollbacks, in a directory that had been moved out after both](bug-moved-out-of-an-earlier-torn-rollback.md) | Fixed |
 | [Moving or removing a directory hides its deeds from a limited supervisor](bug-moving-a-directory-hides-its-deeds.md) | Fixed |
-| [Without TLS, a new mount could join another cluster that had taken a meta's address](bug-new-mount-joins-another-cluster.md) | A limit |
+| [Without TLS, a new mount could join another cluster that had taken a meta's address](bug-new-mount-joins-another-cluster.md) | Open |
 | [After a pause that its clocks did not show, an open descriptor read bytes that were overwritten long before](bug-paused-vm-reads-old-bytes.md) | Fixed |
 | [A user opened a file after another mount had closed its directory](bug-old-mode-of-a-directory.md) | Fixed |
 | [`df` showed a size of 0 on a new cluster, and after a change of leader](bug-df-shows-no-space.md) | Fixed |
@@ -419,7 +419,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A cluster stopped when its credentials expired, though their files had been renewed](bug-renewed-credential-is-not-read.md) | Fixed |
 | [A mount by an automounter hung](bug-mount-on-demand-hangs.md) | Fixed |
 | [One meta whose disk hangs keeps leading, and stops its shards for as long as it hangs](bug-raft-hung-disk-leader-keeps-leading.md) | Fixed |
-| [With one meta gone, a mere restart of another stops the cluster until an operator forces it](bug-raft-one-dead-one-restarted-waits.md) | A limit |
+| [With one meta gone, a mere restart of another stops the cluster until an operator forces it](bug-raft-one-dead-one-restarted-waits.md) | Open |
 | [One unreadable block makes a meta panic after every start, and it never refills itself](bug-leads-bad-sector-crash-loops-a-meta.md) | Fixed |
 | [If a spare dies as `shards add` makes a crew of it, `shards add` and `metas remove` never end](bug-leads-dead-spare-blocks-shards-add.md) | Fixed |
 | [A read over a slow link stops making progress, while the link runs at full speed](bug-store-read-collapses-on-a-slow-link.md) | Fixed |
@@ -662,3 +662,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A write by a member of a supplementary group clears setgid](bug-second-group-clears-setgid.md) | Open |
 | [A mount that cannot reach itself lets a snapshot hold half a write](bug-unreachable-mount-cuts-a-write.md) | Open |
 | [In a container, a root without `CAP_FOWNER` can change a file that it has just lost](bug-unseen-root-passes-for-the-former-owner.md) | Open |
+| [A meta whose disk takes just under 5 s for each call keeps leading](bug-meta-with-a-crawling-disk-keeps-leading.md) | Open |
+| [The last founder could not refill itself once the other two had been replaced](bug-raft-last-founder-cannot-refill.md) | Fixed |
+| [A forced recovery forgets a revocation until a store has joined](bug-recovery-forgets-a-revocation-until-a-store-joins.md) | Open |
+| [Replicas that differ without a majority go on serving](bug-replicas-without-a-majority-go-on-serving.md) | Open |
+| [Rot that a meta meets beside a dead one stops their crew](bug-rot-beside-a-dead-meta-stops-the-crew.md) | Open |
