@@ -47,7 +47,7 @@ So (a) is safe however many other disks are old or empty. With (b), every seat o
 - A majority of bad seats. Their state equals one in which the decision was never made.
 - Two old disks in (c), beside a silent member. Four answers after a power cut look the same with two old disks as with none. The stores [may notice](bug-raft-old-disks-make-stores-delete.md).
 - A virtual machine that is put back with its memory. It is the same run, so its rank is right. If it promised to B while C was cut off, and returns to C while B is cut off, then A and C see exactly what they would had it never promised.
-- Until the cluster is at level 3, ranks are kept only in memory, and a process of the release before has none, and is heard as it was.
+- Until the cluster is at level 3, ranks are kept only in memory, and a process of the release before has none, and is heard as it was. Its answers count as proven in (a), and do not deny (c).
 
 ## Options
 

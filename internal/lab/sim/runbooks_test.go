@@ -438,3 +438,38 @@ func TestAnAcceptedRecoveryKeepsTheLastBackupUntilThereIsAnother(t *testing.T) {
 		})
 	}
 }
+
+func TestRunbookABetterDiskOutlastsASpare(t *testing.T) {
+	t.Parallel()
+	for _, removed := range []bool{false, true} {
+		t.Run(fmt.Sprint("its meta is removed: ", removed), func(t *testing.T) {
+			directed(t, Options{Metas: 4, Joiners: 1, Shards: 1, ReplaceAfter: 20 * time.Second}, func(ctx context.Context, c *Cluster, must func(error)) {
+				s, operator := &backupScene{Cluster: c, vault: simdisk.New(DiskCapacity)}, c.Net.Node("operator")
+				c.Metas[0].Kill()
+				want, err := s.saveShots(ctx, "/confirmed")
+				must(err)
+				loseDisks(c.Metas[1:2])
+				copies := copyDisks(c.Metas)
+				startAll([]*Server{c.Metas[0], c.Metas[1], c.Metas[3]})
+				must(Await(ctx, func(ctx context.Context) error {
+					_, err := admin.ForceRecovery(ctx, operator, "meta0", true)
+					return err
+				}))
+				if time.Sleep(time.Minute); removed {
+					must(admin.DrainMeta(ctx, operator, Names(c.Metas), "meta2", true))
+				}
+				c.Metas[2].Start()
+				time.Sleep(10 * time.Second)
+
+				stopAll(c.Metas)
+				if putBack(c.Metas[:2], copies); removed { // Otherwise the spare has had no part in anything.
+					putBack(c.Metas[3:], copies[3:])
+				}
+				must(putBackWhatWasSetAside(c.Metas[2]))
+				startAll(c.Metas)
+				time.Sleep(20 * time.Second)
+				must(s.shows(ctx, want))
+			})
+		})
+	}
+}

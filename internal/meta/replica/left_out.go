@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/realmfs/realmfs/internal/process/durable"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"
 )
@@ -72,4 +74,37 @@ func (h *Host) goesOnWithout(p *poll, later []*pb.PollReply) bool {
 // areApart reports whether a recovery or a restore lies between two disks.
 func areApart(a, b *pb.MetaIdentity) bool {
 	return a.Cluster != 0 && b.GetCluster() == a.Cluster && (!sameEra(a.Era, b.Era) || !roster.SameHistory(a.Roster, b.Roster))
+}
+
+// mayTake reports whether a newer roster may be stored. One that gives this member's seat away has its data dropped
+// in the end, so the crew must be of that data's era. After a forced recovery, it may have what nobody else has.
+func (h *Host) mayTake(news *pb.Cluster) bool {
+	id, groups := h.identity(), h.crew.Load().GetGroups()
+	if id.Cluster == 0 || len(groups) == 0 || roster.Tenure(news, id.Address) == id.Tenure || mayBeOfAnotherHistory(id, news) {
+		return true
+	}
+	addresses := roster.Addresses(roster.CrewOf(news, realm.Shard(groups[0])))
+	replies := make([]*pb.PollReply, len(addresses))
+	var calls sync.WaitGroup
+	for i, address := range addresses {
+		calls.Go(func() { replies[i] = askIdentity(h.life, h.config.Node, id.Roster, address) })
+	}
+	calls.Wait()
+	fellows := &poll{}
+	var later []*pb.PollReply
+	for _, reply := range replies {
+		if reply.GetIdentity().GetCluster() != id.Cluster {
+			continue
+		}
+		if err := h.meetEra(reply.Identity.Era); err == nil {
+			fellows.replies = append(fellows.replies, reply)
+		} else if errors.Is(err, errLeftOut) {
+			later = append(later, reply)
+		}
+	}
+	if h.goesOnWithout(fellows, later) {
+		_ = h.disk.leaveOut(leftOutOfEra) // That stops the host.
+	}
+	// An heir that waits for the data may be all that is left of the crew.
+	return len(later) == 0 && (len(fellows.replies) > 0 || roster.Needs(news, id.Tenure))
 }

@@ -54,6 +54,7 @@ type poll struct {
 // recoverGroups polls until every group has caught up. A floor may name entries
 // that were never committed and are gone, so later polls replace it.
 func (h *Host) recoverGroups() {
+	h.awaitOwnAddress()
 	for round := 0; ; round++ {
 		done, err := h.recoverOnce()
 		if err != nil {
@@ -323,8 +324,9 @@ func (p *poll) count(counts func(*pb.PollReply) bool) (n int) {
 // a majority of proven others. After a power cut there can be no proof, so there it takes one disk more
 // than a majority, this member's among them: any one of those may then be old.
 func (h *Host) outweighsSilence(p *poll) bool {
-	proven := p.count(isProven)
-	return proven >= h.majority() || proven == 0 && !p.own.Blank && p.count(isNotBlank) >= h.majority()
+	// A release before level 3 never says that it is unproven, so its answer does not show that there has been no power cut.
+	cold := p.count(func(reply *pb.PollReply) bool { return isProven(reply) && reply.Run != 0 }) == 0
+	return p.count(isProven) >= h.majority() || cold && !p.own.Blank && p.count(isNotBlank) >= h.majority()
 }
 
 // checkProven runs in the loop. It asks for leaders too, since the first member to catch up after a
@@ -470,7 +472,7 @@ func (h *Host) answerPoll(ctx context.Context, request *pb.PollRequest) (*pb.Pol
 	}
 	from, ok := h.fellow(asker.GetTenure())
 	if !ok || h.address(from) != asker.Address || asker.Roster.GetVersion() > h.Roster().Version {
-		return &pb.PollReply{Identity: h.identity(), Unproven: !h.proven.Load()}, nil
+		return &pb.PollReply{Identity: h.identity(), Run: h.run, Unproven: !h.proven.Load()}, nil
 	}
 	if target := member(request.Target); target != h.self && target < member(h.seats) {
 		if request.Relayed {

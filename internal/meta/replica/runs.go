@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/level"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"
 )
@@ -112,4 +113,20 @@ func (h *Host) noteRuns(id *pb.MetaIdentity) error {
 		id.Runs = h.knownRuns()
 	}
 	return nil
+}
+
+// awaitOwnAddress keeps this run from claiming its seat while the seat's address leads to another process. It could
+// hear nobody, and the two would replace each other for ever. Silence is no objection: not every network lets a node call itself.
+func (h *Host) awaitOwnAddress() {
+	for h.seats > 1 {
+		if reply := askIdentity(h.life, h.config.Node, h.Roster(), h.config.Self); reply.GetIdentity().GetAddress() != h.config.Self || reply.Run == h.run {
+			return
+		}
+		h.report(func() {
+			h.noteAwaits("the end of another meta node, to which its address " + h.config.Self + " leads: stop one of the two")
+		})
+		if wire.Sleep(h.life, pollTimeout) != nil {
+			return
+		}
+	}
 }

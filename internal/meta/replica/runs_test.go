@@ -270,3 +270,34 @@ func (c *cluster) tormentWithStandIns(seed uint64) {
 	clients.Wait()
 	c.verify(c.all()...)
 }
+
+// The first machine boots again. It can call out, but its name leads to the stand-in.
+func TestAProcessWhoseAddressLeadsToAnotherLeavesThatInPeace(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		c.upAtLevelThree()
+		config, _ := c.config(a)
+		config.Node, config.FS = wire.NewNode(c.net.Node("first machine")), c.copyDisk(a)
+		c.replaceDisk(a, nil)
+		c.verify(c.all()...)
+		first, err := Open(config)
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		ctx, cancel := context.WithTimeout(c.t.Context(), 10*time.Second)
+		defer cancel()
+		if err := errors.Join(first.Run(ctx), first.Close(), context.Cause(c.node(a).life)); err != nil {
+			c.t.Fatal(err)
+		}
+		c.crash(b)
+		c.verify(a, cc)
+	})
+}
+
+func TestAnswersOfTheReleaseBeforeDoNotStopAColdStart(t *testing.T) {
+	old, upgraded := &pb.PollReply{Identity: &pb.MetaIdentity{}}, &pb.PollReply{Identity: &pb.MetaIdentity{}, Run: 1, Unproven: true}
+	for _, replies := range [][]*pb.PollReply{{old, upgraded, upgraded}, {old, old, upgraded}, {old, old, old}} {
+		if !(&Host{seats: 5}).outweighsSilence(&poll{own: &pb.MetaIdentity{}, replies: replies}) {
+			t.Errorf("four of five wait after the answers %v", replies)
+		}
+	}
+}

@@ -35,7 +35,7 @@ func (h *Host) Roster() *pb.Cluster { return h.identity().Roster }
 
 // Learn stores a roster if it is news, and acts on it.
 func (h *Host) Learn(ctx context.Context, news *pb.Cluster) error {
-	if roster.Supersedes(news, h.Roster()) {
+	if roster.Supersedes(news, h.Roster()) && h.mayTake(news) {
 		if err := roster.Level(news).Check(); err != nil {
 			h.stop(err)
 			return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"syscall"
 
@@ -84,7 +85,14 @@ func (l *leader) tendCrews() {
 		_ = l.changeRoster(l.ctx, changed, nil) // A failure is tried again at the next tick.
 		return
 	}
-	changed, from, to := roster.Replace(current, health, l.config.ReplaceAfter)
+	patience := l.config.ReplaceAfter
+	l.group.View(func(pebble.Reader) {
+		// Until a recovery is accepted an operator may go back, and needs the seat of a silent node for the disk that it has.
+		if recovery := l.machine.totals.Recovery; recovery.GetPending() && !recovery.AwaitsBackup {
+			patience = math.MaxInt64
+		}
+	})
+	changed, from, to := roster.Replace(current, health, patience)
 	if changed != nil && l.changeRoster(l.ctx, changed, nil) == nil { // A failure is tried again at the next tick.
 		l.log.Warn("a spare takes a meta node's seat", "from", from, "to", to)
 	}

@@ -1,0 +1,15 @@
+# After a forced recovery a spare took the missing meta's seat, and the better disk deleted its data
+
+**State** Fixed.
+
+**Found by** An independent tester of the crews' fixes (a model).
+
+**Seen** The missing machine booted before anything was accepted, and dropped the data of its former seat. It had the only copy of a confirmed file.
+
+**Cause** A member took the roster that unseated it before it had compared eras. The heir had caught up, but with another era.
+
+**Fix** A member first asks its crew. If that has gone on without it, the data is set aside with its old roster. And no spare takes a seat unasked until a recovery is accepted, since the newer roster would unseat the disk again when it is put back.
+
+**Test** `TestRunbookABetterDiskOutlastsASpare` in `internal/lab/sim`, also with `metas remove`. The reproducer says "right".
+
+**Cost** A crew stays a member short until the recovery is accepted, or an operator drains the missing meta. A drained meta asks its crew once more.
