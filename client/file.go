@@ -64,6 +64,7 @@ type File struct {
 	lastLock        Lock              // The latest that has been granted through it.
 	writtenBackAt   uint64            // See noteWriteBackLocked.
 	lost            error             // Set for good once it has lost a write or a lock.
+	restarts        uint64            // Those of its inode, as of its latest change.
 	writes, flushed uint64            // How many changes it has logged, and how many are confirmed.
 	unconfirmed     int64             // Bytes written since the last confirmation.
 	streamSince     time.Time         // When those came to be more than streamBytes.
@@ -85,7 +86,7 @@ func (c *Client) newFile(n *inode, options OpenOptions) *File {
 		mappable: options.has(os.O_RDWR), openedAt: c.tree.Stamp().Tick,
 		client: c, inode: n, writable: options.has(os.O_WRONLY | os.O_RDWR),
 		synchronous: options.has(os.O_SYNC | syscall.O_DSYNC), opened: c.position.Load(),
-		sessionsLost: c.counters.SessionsLost, users: options.origin,
+		sessionsLost: c.counters.SessionsLost, users: options.origin, restarts: n.restarts,
 	}
 	f.reads.NoReadAhead = options.NoReadAhead
 	if n.handles++; f.writable {

@@ -140,7 +140,7 @@ func (c *Client) drainLocked(handles int) (isIdle bool) {
 			}
 			c.reviewLocked(n)
 		}
-		isIdle = isIdle && n.lease.state == unleased && n.marking == nil
+		isIdle = isIdle && n.lease.state == unleased && n.marking == nil && n.abandoning == 0
 		handles -= n.handles // One that the caller has not listed is being closed.
 	}
 	return s.log.Drain() && isIdle && handles == 0 && !s.ended && !s.credit.asking && c.resetsSaid == c.resets &&

@@ -24,6 +24,8 @@ type inode struct {
 	fenced     int      // Those that could until a session was lost.
 	overtaken  uint64   // Writers that were opened before this position have failed. See overtake.
 	unfinished bool     // It has been made, changed or mapped since it last had no writers. Its shard has a lease or a mark.
+	abandoning int      // The calls of File.Abandon that are under way.
+	restarts   uint64   // How often this client has emptied it.
 	marking    *error   // Where the request for a mark that is under way leaves its error.
 	mark       uint64   // The number of the mark that it has at its shard, or 0.
 	quotas     []uint64 // Those that limit its bytes, as of its lease or its last commit.
@@ -43,7 +45,9 @@ type inode struct {
 
 // An inode is a tree.HostInode.
 
-func (n *inode) InUse() bool              { return n.handles > 0 || n.lease.state != unleased || n.marking != nil }
+func (n *inode) InUse() bool {
+	return n.handles > 0 || n.lease.state != unleased || n.marking != nil || n.abandoning > 0
+}
 func (n *inode) HasChanges() bool         { return len(n.changes) > 0 }
 func (n *inode) Changed() <-chan struct{} { return n.changed.next() }
 

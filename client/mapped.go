@@ -82,7 +82,7 @@ func (n *inode) mayBeWritten() bool {
 }
 
 // standsByMark reports whether the shard must keep a mark that the file has, or is about to get.
-func (n *inode) standsByMark() bool { return n.unfinished || n.marking != nil }
+func (n *inode) standsByMark() bool { return n.unfinished || n.marking != nil || n.abandoning > 0 }
 
 // mark asks until the shard has given a final answer. It takes Client.mu.
 func (c *Client) mark(n *inode) {

@@ -75,22 +75,41 @@ func (c *Client) sendFinished(s *session, shard realm.Shard) {
 }
 
 // Abandon is for a handle whose writer has died. If it has changed the file, that stays unfinished until it is written
-// again. The handle is still open, so no snapshot falls in between. A file is spared if its newest name does not count.
-func (f *File) Abandon(ctx context.Context, counts func(name string) bool) error {
+// again. A file is spared if its newest name does not count. The work goes on if the context ends, and the file keeps
+// its mark until then, so no snapshot falls in between.
+func (f *File) Abandon(ctx context.Context, counts func(name string) bool) {
 	c, n := f.client, f.inode
 	c.mu.Lock()
-	c.session.log.EndSplitWrite(f)
-	due := f.checkLocked() == nil && n.unfinished && (f.created || f.writes > 0 || slices.Contains(n.mappers, f)) && counts(string(n.Record().Name))
-	if due && n.lease.state == unleased {
-		// A farm may give up on a task, have another node write the frame, and only then kill the first.
-		_ = c.tree.Stat(ctx, n.node.id(), intent{Use: func(*inode) {}}) // The commit meets the same error.
-		due = !slices.Contains(n.Record().Superseded, uint64(c.session.id))
+	defer c.mu.Unlock()
+	if f.checkLocked() != nil || !n.unfinished || !f.created && f.writes == 0 && !slices.Contains(n.mappers, f) || !counts(string(n.Record().Name)) {
+		return
 	}
-	c.mu.Unlock()
-	if !due {
-		return nil
+	s := c.session
+	if c.spawn(func() { f.abandon(s) }) {
+		n.abandoning++
 	}
-	return c.commitAttr(ctx, n.node, AttrChange{Abandoned: new(true)})
+	for n.abandoning > 0 && c.await(ctx, n.changed.next()) == nil {
+	}
+}
+
+// abandon spares a file that another has begun anew: a farm may give up on a task, have
+// the frame written again, and only then kill the first. It takes Client.mu.
+func (f *File) abandon(s *session) {
+	c, n := f.client, f.inode
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n.lease.state == unleased {
+		_ = c.tree.Stat(s.ctx, n.node.id(), intent{Use: func(*inode) {}}) // The commit meets the same error.
+	}
+	if f.restarts == n.restarts && (n.lease.state != unleased || !slices.Contains(n.Record().Superseded, uint64(s.id))) {
+		c.mu.Unlock()
+		// If the session ends, its shard abandons the file. If a rollback has frozen that, it is about to be replaced.
+		_ = c.commitAttr(s.ctx, n.node, AttrChange{Abandoned: new(true)})
+		c.mu.Lock()
+	}
+	n.abandoning--
+	c.track(n)
+	n.changed.raise()
 }
 
 // History is what the check of frames needs to know of the earlier files under a name. See Attr.

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"sync/atomic"
@@ -173,5 +174,23 @@ func TestAClientThatStopsRightAfterACloseLeavesItsFileFinished(t *testing.T) {
 		time.Sleep(time.Second)
 		w.equal("open", w.unfinished("open"), true)
 		w.equal("closed", w.unfinished("closed"), false)
+	})
+}
+
+func TestAFileWhoseWriterDiesInAnOutageStaysUnfinished(t *testing.T) {
+	run(t, func(w *world) {
+		f := w.halfSaved(w.a, "frame")
+		w.Net.Pause("a")
+		dying, cancel := context.WithTimeout(w.ctx, time.Second)
+		defer cancel()
+		f.Abandon(dying, func(string) bool { return true })
+		w.ok(f.Release(w.ctx))
+		w.Net.Resume("a")
+		for range 50 {
+			w.equal("unfinished", w.unfinished("frame"), true)
+			time.Sleep(100 * time.Millisecond)
+		}
+		w.save(w.b, "frame", []byte("whole"))
+		w.equal("once it has been written again", w.unfinished("frame"), false)
 	})
 }

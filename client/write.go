@@ -125,6 +125,10 @@ func (f *File) write(ctx context.Context, w Write) (offset int64, err error) {
 func (f *File) noteChangeLocked(s *session, was uint64) {
 	n := f.inode
 	f.writes++
+	if n.size() == 0 {
+		n.restarts++
+	}
+	f.restarts = n.restarts
 	f.noteEdit()
 	n.lease.used, n.unfinished = true, true
 	s.spend(n, was)

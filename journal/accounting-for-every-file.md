@@ -27,3 +27,7 @@ A second one demands that harmless changes leave it safe. `go test ./internal/sn
 The first passed at once. The second caught two mistakes of ours: the `010` of a shot's directory passed for a frame number when all its passes had a directory for each frame, and the emptied parent of a renamed pass was missed.
 
 **What it costs.** UDIM tiles, numbered reference pictures and frames in hidden directories must be ignored. Caches other than OpenVDB need `--trust`, which the console lacks. A safe verdict reads the whole shot.
+
+**Its tester** had twelve finds, in the journal's files `bug-fix-*`. Four were made by this work: three by the marking of killed writers or the counting of removals, and one by the copying of counts.
+It also tried about 17 kinds of killed writer, 7 deaths beside paused servers, emptied passes through rollbacks, mixed takes through `touch`, renumbering, a clone, `sync` and a rollback, and about 20 finished histories. Those held.
+It found the changed tests as strict as before.

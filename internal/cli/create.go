@@ -213,7 +213,7 @@ func (c *creation) look() (*frames.Report, error) {
 	glance, closer := c.options, c.options
 	glance.NamesOnly, closer.EndsOnly = true, true
 	report, err := control.Survey(c.dir, client.Snapshot{}, glance)
-	if err == nil && report.Ready {
+	if err == nil && (report.Ready || report.LacksOnlyEmptied()) {
 		report, err = control.Survey(c.dir, client.Snapshot{}, closer)
 	}
 	switch {

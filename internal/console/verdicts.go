@@ -124,7 +124,7 @@ func (c *checker) advance(ctx context.Context, l *link, k *check) {
 	switch {
 	case err != nil:
 		k.verdict, k.due = &verdict{Why: explain(err).text}, time.Now().Add(retryAfter)
-	case !k.listed && report.Verdict != frames.Unfinished:
+	case !k.listed && (report.Verdict != frames.Unfinished || report.LacksOnlyEmptied()):
 		k.listed, k.names = true, report.Names
 	default:
 		why := slices.Concat(report.Faults(), report.Mixtures(), report.Unchecked, []string{""})[0]

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"os"
 	"path"
 	"slices"
@@ -179,11 +180,18 @@ func (r controlled) QuotasBelow(after uint64) ([]client.Quota, bool, error) {
 	}
 }
 
+// OwnSnapshots also answers for a directory in a snapshot, wherever that is now.
 func (r controlled) OwnSnapshots(after uint64, limit int) ([]client.Snapshot, bool, error) {
-	if _, err := r.dir(fuse.X_OK); err != nil {
+	if dir, err := r.client.Stat(r.ctx, r.here(), client.Recent); err != nil {
 		return nil, false, err
+	} else if !mayAccess(r.caller, dir, fuse.X_OK) {
+		return nil, false, syscall.EACCES
 	}
-	return r.client.OwnSnapshotsAfter(r.ctx, r.node.ID, after, limit)
+	page, more, err := r.client.OwnSnapshotsAfter(r.ctx, client.Node{Ino: r.node.ID.Ino}, after, limit)
+	if r.node.ID.Snapshot != 0 && (errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.ENOENT)) {
+		return nil, false, nil // It has been removed since, which a directory with snapshots cannot be.
+	}
+	return page, more, err
 }
 
 // FrameRule gives no other attributes than those of frames, since it asks for no right to read the ancestors.

@@ -27,18 +27,21 @@ func awaitDeath(ctx context.Context, thread uint32) {
 	}
 }
 
-// noteDeath leaves a file unfinished if a FLUSH comes from the death of its last writer.
-// Logs and the like are spared, since a copy that cannot carry the mark counts as incomplete.
+// noteDeath leaves a file unfinished if a FLUSH comes from the death of its last writer, or of the process that
+// opened it. Logs and the like are spared, since a copy that cannot carry the mark counts as incomplete.
 func (r *request) noteDeath(in *fuse.FlushIn) {
 	a := r.audienceOf(in.Fh)
 	a.mu.Lock()
-	author := a.author
+	author, thread := a.author, a.thread
 	a.mu.Unlock()
-	if author == 0 || !caller.InProcess(in.Pid, author) || !caller.DiesOfSignal(in.Pid) {
+	isOf := func(process uint32) bool { return process != 0 && caller.InProcess(in.Pid, process) }
+	isAuthor := isOf(author)
+	if !isAuthor && !isOf(a.maker) || !caller.DiesOfSignal(in.Pid) {
 		return
 	}
-	counts := func(name string) bool { return !frames.NeverCounts(name) }
-	if err := r.files.get(in.Fh).Abandon(r.ctx, counts); err != nil && r.ctx.Err() == nil {
-		r.log.Warn("marking a file whose writer died as unfinished", "inode", r.node.ID.Ino, "error", err)
+	if isAuthor && thread != 0 { // Its last write must be committed first, since that would clear the mark.
+		r.node.runs.endBy(thread)
+		r.client.Returned(uint64(thread))
 	}
+	r.files.get(in.Fh).Abandon(r.ctx, func(name string) bool { return !frames.NeverCounts(name) })
 }

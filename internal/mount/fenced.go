@@ -29,6 +29,7 @@ const maxHiddenFlushes = 8
 // audience is who might hear of a handle's loss.
 type audience struct {
 	opener *client.Origin // Nil in a snapshot.
+	maker  uint32         // The process that has opened the handle for writing, or 0.
 
 	mu sync.Mutex
 	// author is the process whose thread has made the latest accepted write, or else has opened the handle.
@@ -59,6 +60,7 @@ func (r *request) noteOpen(handle uint64, flags uint32) {
 	a := &audience{opener: r.origin}
 	if flags&syscall.O_ACCMODE != syscall.O_RDONLY || flags&syscall.O_TRUNC != 0 {
 		a.author = caller.Process(r.caller.Pid)
+		a.maker = a.author
 		r.files.get(handle).MappedBy(a.author)
 	}
 	r.audiences.Store(handle, a)

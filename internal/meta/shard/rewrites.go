@@ -59,7 +59,7 @@ func (u *update) noteVacancy(edit *pb.Part_EntryEdit, part *pb.Part) {
 		return
 	}
 	u.totals.Vacancies++
-	vacancy := &pb.Vacancy{Number: u.totals.Vacancies, Ino: file.Ino, Index: u.totals.Index, Removals: file.Rewrites + file.Removals + 1, Size: file.Size}
+	vacancy := &pb.Vacancy{Number: u.totals.Vacancies, Ino: file.Ino, Index: u.totals.Index, Removals: file.Rewrites + file.Removals + 1, Size: file.Size, WrittenIndex: file.WrittenIndex}
 	if file.Size == 0 { // It was a placeholder, or its truncation has been counted.
 		vacancy.Removals, vacancy.Size = vacancy.Removals-1, file.ReplacedSize
 	} else if file.Abandoned {
@@ -75,9 +75,9 @@ func (u *update) noteVacancy(edit *pb.Part_EntryEdit, part *pb.Part) {
 	kv.Put(u.state, u.keys.vacancies.Bytes(place), vacancy)
 }
 
-// fillVacancy hands on the count to a file to which a part gives a free name. One that has other names keeps its own.
+// fillVacancy hands on the count to a file to which a part gives a free name. One that has other names, and is the older, keeps its own.
 func (u *update) fillVacancy(file *pb.Inode, part *pb.Part) {
-	if u.totals.Vacancies == 0 || file.Mode&syscall.S_IFMT != syscall.S_IFREG || file.Links != 1 {
+	if u.totals.Vacancies == 0 || file.Mode&syscall.S_IFMT != syscall.S_IFREG {
 		return
 	}
 	for _, edit := range part.Entries {
@@ -89,7 +89,7 @@ func (u *update) fillVacancy(file *pb.Inode, part *pb.Part) {
 		if vacancy == nil {
 			continue
 		}
-		if kv.Delete(u.state, key); vacancy.Ino != file.Ino {
+		if kv.Delete(u.state, key); vacancy.Ino != file.Ino && (file.Links == 1 || file.WrittenIndex > vacancy.WrittenIndex) {
 			file.Removals, file.RemovedIndex = vacancy.Removals, vacancy.Index
 			if file.Rewrites == 0 {
 				file.ReplacedSize = vacancy.Size

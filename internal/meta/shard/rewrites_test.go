@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/realmfs/realmfs/internal/level"
+	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 func TestRewritesAreCountedFromLevelTwo(t *testing.T) {
@@ -50,6 +51,10 @@ func TestARemovedFileHandsOnItsCountFromLevelThree(t *testing.T) {
 		}
 		w.write("frame")
 		expect("put aside, and twice saved by a rename and removed", 4*once)
+		w.write("work")
+		w.do(w.removing("frame"))
+		w.do(&pb.Step{Op: &pb.Step_Link{Link: &pb.Link{Ino: uint64(w.ino("work")), Place: w.place("frame")}}})
+		expect("published by a link", 5*once)
 	}
 }
 

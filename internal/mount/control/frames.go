@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -113,14 +112,12 @@ func (t mountedTree) List(dir, after string) (frames.Page, error) {
 	return out.entries(t.withRemovals)
 }
 
-func (t mountedTree) Earlier(dir string, ino uint64) (earlier []frames.Snapshot, _ error) {
-	below, request := dir != ".", message{Operation: opList}
-	if below {
-		request = message{dir: ino, Operation: opListOwn}
-	}
-	all, err := listSnapshots(t.live, dir, request)
-	if below && slices.ContainsFunc([]error{ErrReplaced, ErrNotMounted, syscall.ENOENT, syscall.ENOTDIR, syscall.ESTALE}, func(gone error) bool { return errors.Is(err, gone) }) {
-		return nil, nil // The directory has left this path since the snapshot, and its own snapshots have gone with it.
+func (t mountedTree) Earlier(dir string, ino uint64) (earlier []frames.Snapshot, err error) {
+	var all []client.Snapshot
+	if dir == "." {
+		all, err = snapshotsAt(t.live, dir)
+	} else {
+		all, err = listSnapshots(t.live, t.top+dir, message{Operation: opListOwn})
 	}
 	t.dir = dir
 	for _, s := range all {
@@ -128,7 +125,19 @@ func (t mountedTree) Earlier(dir string, ino uint64) (earlier []frames.Snapshot,
 			earlier = append(earlier, frames.Snapshot{Tree: t.in(s), Snapshot: s})
 		}
 	}
+	if err == nil && dir != "." && len(earlier) > 0 && !t.isLiveAt(dir, ino) {
+		return nil, frames.ErrMoved
+	}
 	return earlier, err
+}
+
+func (t mountedTree) isLiveAt(dir string, ino uint64) bool {
+	file, err := openAt(t.live, dir, unix.O_PATH|unix.O_DIRECTORY)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return checkIdentity(file, ino) == nil
 }
 
 func (t mountedTree) in(s client.Snapshot) mountedTree {

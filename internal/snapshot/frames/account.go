@@ -5,6 +5,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/realmfs/realmfs/internal/snapshot/frames/images"
 )
@@ -58,7 +59,14 @@ func (s *survey) vouchFor(name string, files []*member) bool {
 // noteSkipped names the entries that are neither frames nor candidates. A hidden directory is still searched for frames.
 func (s *survey) noteSkipped(d *directory) {
 	s.report.OtherOpen = append(s.report.OtherOpen, d.now.open...)
+	alike := map[string]int{}
 	for _, entry := range d.now.skipped {
+		if entry.why == asTemporary && !entry.Writing {
+			shape := digitRun.ReplaceAllStringFunc(entry.Name, func(digits string) string { return strings.Repeat("#", len(digits)) })
+			if alike[shape]++; alike[shape] == 2 {
+				s.report.noteUnchecked(path.Join(d.path, shape), "it may be a pass, and no temporary files", false)
+			}
+		}
 		if p := path.Join(d.path, entry.Name); entry.isDir() {
 			s.leaveOut(p+"/", entry.why)
 		} else {
@@ -105,7 +113,7 @@ func (s *survey) noteOthers(others []*member) error {
 
 // accountForOthers settles what the files are that are in no sequence of their directory, once the whole tree is known.
 func (s *survey) accountForOthers() error {
-	facts := s.factsOf(func(d *directory) []*listing { return []*listing{d.now} })
+	facts := s.factsOf(func(d *directory) *listing { return d.now })
 	var rest []*member
 	for _, set := range s.othersByRange(func(d *directory) *listing { return d.now }) {
 		sequences, others := join(set.files, set.wanted, facts)

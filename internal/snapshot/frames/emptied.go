@@ -29,7 +29,7 @@ func (s *survey) findEmptied() error {
 	}
 	heirs := s.heirs()
 	for _, p := range s.sortedPasses() {
-		if p.now != nil || !p.takes[0].files[0].kind.isRendered() {
+		if p.now != nil {
 			continue
 		}
 		lasting := s.withoutRolledBack(p)
@@ -61,6 +61,8 @@ func (s *survey) lastSubstantial(takes []take, wanted *Set) (*take, error) {
 	for i := range slices.Backward(takes) {
 		if wanted != nil && 2*int64(len(takes[i].frames)) > wanted.runs.count() {
 			return &takes[i], nil
+		} else if !takes[i].files[0].kind.isRendered() { // A few may have been temporary files.
+			continue
 		}
 		if complete, err := s.wasComplete(takes[i], wanted); complete || err != nil {
 			return &takes[i], err

@@ -110,7 +110,9 @@ func (s *survey) withOwn(dir string, ino uint64, above []Snapshot) ([]Snapshot, 
 		return nil, nil
 	}
 	own, err := s.tree.Earlier(dir, ino)
-	if err != nil {
+	if errors.Is(err, ErrMoved) {
+		s.noteUnvouched(dir, s.Trust.match(dir), err.Error(), false)
+	} else if err != nil {
 		return nil, fmt.Errorf("%q: %w", dir, err)
 	}
 	for i := range own {

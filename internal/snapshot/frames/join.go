@@ -14,19 +14,19 @@ type facts struct {
 	framed map[string]bool
 	// stems has the beginnings of the sequences' names that end in a number, such as a shot's.
 	stems map[string]bool
+	// leads has what comes before each sequence's frame number, in the name that has it.
+	leads map[string]bool
 }
 
-func noFacts() *facts { return &facts{map[string]bool{}, map[string]bool{}} }
+func noFacts() *facts { return &facts{map[string]bool{}, map[string]bool{}, map[string]bool{}} }
 
-func (s *survey) factsOf(listings func(*directory) []*listing) *facts {
+func (s *survey) factsOf(listingOf func(*directory) *listing) *facts {
 	f := noFacts()
 	for _, d := range s.dirs {
-		for _, l := range slices.Compact(listings(d)) {
-			if l == nil {
-				continue
-			}
+		if l := listingOf(d); l != nil {
 			for _, q := range l.sequences {
 				markUpwards(f.framed, d.path)
+				f.leads[q.files[0].before] = true
 				for _, run := range digitRun.FindAllStringIndex(q.files[0].before, -1) {
 					f.stems[q.files[0].before[:run[1]]] = true
 				}
@@ -35,6 +35,9 @@ func (s *survey) factsOf(listings func(*directory) []*listing) *facts {
 	}
 	return f
 }
+
+// leadOf returns what comes before a number in its own name.
+func leadOf(r reading) string { return r.before[strings.LastIndexByte(r.before, '/')+1:] }
 
 // inPath returns the numbers in the whole path of a file that may be its frame's.
 func (f *facts) inPath(m *member) (all []reading) {
@@ -70,6 +73,7 @@ func join(files []*member, wanted *Set, f *facts) (sequences []sequence, others 
 	for _, q := range sequences {
 		if len(q.files) > 1 {
 			markUpwards(f.framed, path.Dir(q.files[0].before+"#"))
+			f.leads[leadOf(q.files[0].reading)] = true
 		}
 	}
 	return groupBy(".", copies, wanted, f.inPath, accept)
@@ -105,7 +109,8 @@ func byPath(a, b *member) int { return cmp.Compare(a.path, b.path) }
 
 // findDoubts returns, with a name for each, those of the files in no sequence that could yet be frames,
 // by any number in their paths. Several could if they differ only in that number, and one if that is in the range.
-// A number that is a part of a word, as in sh010 or 4k, must do both, or else have a frame number's width.
+// A number that is a part of a word, as in sh010 or 4k, must do both, or else
+// stand where a sequence has its own, or have a frame number's width.
 func findDoubts(files []*member, wanted *Set, f *facts) map[*member]string {
 	inRange := func(r reading) bool { return wanted == nil || wanted.isNear(r.number, 0) }
 	all, tallies := map[*member][]reading{}, map[pattern]tally{}
@@ -125,7 +130,8 @@ func findDoubts(files []*member, wanted *Set, f *facts) map[*member]string {
 			t, wide := tallies[r.pattern], len(r.digits) >= usualDigits
 			doubtful := t.files > 1 || inRange(r) && (m.kind.isRendered() || r.form >= usual)
 			if r.form == label {
-				doubtful = t.inRange > 1 || inRange(r) && wide && m.kind.isRendered() && !isTagged(r)
+				likely := f.leads[leadOf(r)] || wide && (!isTagged(r) || wanted != nil && r.number == wanted.bounds()[0])
+				doubtful = t.inRange > 1 || inRange(r) && m.kind.isRendered() && likely
 			}
 			if doubtful && t.files > 1 {
 				doubts[m] = r.before + strings.Repeat("#", len(r.digits)) + r.after

@@ -92,6 +92,7 @@ func TestNoWordInANameExcusesAGap(t *testing.T) {
 		"poster.1001.jpg", "slate_roof.1001.exr slate_roof.1002.exr", "thumb_256.png thumb_512.png", "IMG_4032.jpg IMG_4033.jpg", "depth_1.png depth_2.png",
 		"textures/wood.1001.exr textures/wood.1002.exr textures/wood.1011.exr", "sourceimages/hero/skin_1001.tif", "skin_udim.1001.png",
 		".thumbnails/1001.png", ".staging/depth/1001/depth.exr", ".depth.1001.exr", "depth1001L.png", "depth.exr1001", "depth.1001.rat",
+		"shot_1001_depth.exr", "depth_2x1001.exr", "beauty.1002L.exr", "beauty.1001.part.exr beauty.1002.part.exr", "beauty.1001.exr.webp beauty.1002.exr.webp",
 		"1001/depth/image.exr", "frame_1001/smoke.vdb", "1001/depth.exr.tmp", "depth_1001_20270104.png depth_1002_20270105.png",
 	} {
 		paths := slices.Concat(strings.Fields(beside), named("beauty.%04d.exr", 1001, 4))
@@ -131,6 +132,8 @@ func TestNamesThatCouldBeMisread(t *testing.T) {
 		{"1-2", "%[!a]* a.1.exr b.1.exr b.2.exr", "unfinished | a.#.exr: missing 2"},
 		{"1-2", "sq_0002_a.1.exr sq_0002_a.2.exr review/sq_0002_thumbnail.png", "safe"},
 		{"1-2", "a.1.exr a.2.exr b_1_20270104.png", "unchecked"},
+		{"1-2", "a001L.exr a002L.exr a002R.exr", "unchecked"},
+		{"1-2", "seq_0001/a.exr seq_0002/a.exr seq_0002/b.exr", "unchecked"},
 		{"1", "%[ a.1.exr", `the attribute user.realmfs.frames.ignore that applies to "." is wrong: "[" is not a pattern such as '*.jpg' or 'render/fog.*'`},
 	} {
 		if got := summary(treeOf(test.frames, strings.Fields(test.paths)...), Options{}); got != test.want {

@@ -89,12 +89,6 @@ func (s *survey) noteLost(parent *directory) (err error) {
 
 // collectTakes reads each earlier snapshot by the same rules as the present.
 func (s *survey) collectTakes() {
-	facts := s.factsOf(func(d *directory) (all []*listing) {
-		for _, m := range d.past {
-			all = append(all, m.listing)
-		}
-		return append(all, d.now)
-	})
 	var joined []rangedSequence
 	var previous uint64
 	for _, sequence := range slices.Sorted(maps.Keys(s.snapshots)) {
@@ -109,8 +103,10 @@ func (s *survey) collectTakes() {
 			}
 		}
 		if previous = sequence; changed {
+			then := func(d *directory) *listing { return d.past.at(sequence) }
+			facts := s.factsOf(then)
 			joined = nil
-			for _, set := range s.othersByRange(func(d *directory) *listing { return d.past.at(sequence) }) {
+			for _, set := range s.othersByRange(then) {
 				sequences, _ := join(slices.DeleteFunc(set.files, func(m *member) bool { return m.kind == aside }), set.wanted, facts)
 				for _, q := range sequences {
 					joined = append(joined, rangedSequence{q, set.wanted})

@@ -149,6 +149,16 @@ var spoilings = map[string]func(s *shot){
 		s.snapshot(shotDir)
 		s.each(s.passes[0], s.first, s.last-1, s.remove)
 	},
+	"a pass is removed, and the range moves on": func(s *shot) {
+		for _, p := range s.passes {
+			s.each(p, s.first, s.last, s.remove)
+		}
+		s.first, s.last = s.first+20, s.last+20
+		s.setRange()
+		for _, other := range s.passes[1:] {
+			s.render(other, s.first, s.last)
+		}
+	},
 	"a pass is renamed and removed": func(s *shot) {
 		s.renamePass()
 		s.each(s.passes[0], s.first, s.last, s.remove)
@@ -213,6 +223,13 @@ var changes = map[string]func(s *shot){
 		s.render(s.passes[0], s.last-1, s.last)
 		s.each(s.passes[0], s.last-1, s.last, s.remove)
 		s.render(s.passes[0], s.first, s.last)
+	},
+	"a new pass, whose requeued frame is removed and comes last": func(s *shot) {
+		s.newPass()
+		s.render(s.passes[0], s.first, s.first+1)
+		s.each(s.passes[0], s.first+1, s.first+1, s.remove)
+		s.render(s.passes[0], s.first+2, s.last)
+		s.render(s.passes[0], s.first+1, s.first+1)
 	},
 	"a renamed pass": func(s *shot) {
 		s.renamePass()

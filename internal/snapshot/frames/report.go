@@ -130,6 +130,12 @@ func (r *Report) noteUnchecked(path, why string, lasting bool) {
 // Obstacle returns a line of Unchecked that will still be there when the render has ended, or "".
 func (r *Report) Obstacle() string { return r.lasting }
 
+// LacksOnlyEmptied reports whether its only faults are in Emptied. Earlier snapshots may explain those, so
+// a survey with Options.NamesOnly has then not settled the verdict.
+func (r *Report) LacksOnlyEmptied() bool {
+	return len(r.Emptied) > 0 && len(r.Faults()) == len(r.Emptied)
+}
+
 // MayTrust reports whether Options.Trust would settle something that is unchecked.
 func (r *Report) MayTrust() bool { return r.trustable }
 

@@ -7,42 +7,51 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
-// mixtureByCounts goes by the rewrites, and then also by the removals. Those tell
-// nothing if they all came before the take began, as when a farm clears out some test frames.
+// mixtureByCounts goes by the rewrites, and then also by the removals.
 func (s *survey) mixtureByCounts(t take, earlier []take) (Ranges, error) {
 	rewritten, err := s.rewrittenLast(t, earlier)
-	if len(rewritten) > 0 || err != nil || t.beganAfresh() {
+	if len(rewritten) > 0 || err != nil || !slices.ContainsFunc(t.frames, func(m *member) bool { return m.Removals.Count > 0 }) {
 		return rewritten, err
 	}
 	counted := make([]take, len(earlier))
 	for i, then := range earlier {
-		counted[i] = then.countingRemovals()
+		counted[i] = then.counting(func(_ int, m *member) uint32 { return m.Removals.Count })
 	}
-	return s.rewrittenLast(t.countingRemovals(), counted)
-}
-
-// BeganAfresh reports whether all of some files were written after the last removal under any of their names.
-func BeganAfresh(files []Entry) bool {
-	oldest := slices.MinFunc(files, func(a, b Entry) int { return cmp.Compare(a.WrittenIndex, b.WrittenIndex) })
-	return !slices.ContainsFunc(files, func(e Entry) bool {
-		ordered := e.Removals.Index != 0 && realm.Ino(e.Ino).Shard() == realm.Ino(oldest.Ino).Shard()
-		return e.Removals.Count > 0 && (!ordered || e.Removals.Index >= oldest.WrittenIndex)
-	})
-}
-
-func (t take) beganAfresh() bool {
 	entries := make([]Entry, len(t.frames))
 	for i, m := range t.frames {
 		entries[i] = m.Entry
 	}
-	return BeganAfresh(entries)
+	removals := TellingRemovals(entries)
+	return s.rewrittenLast(t.counting(func(i int, _ *member) uint32 { return removals[i] }), counted)
 }
 
-func (t take) countingRemovals() take {
+// TellingRemovals returns how many removals count for each frame of a sequence. One does not if a frame with the fewest
+// predecessors was written after it, since the take was not complete then: test frames were cleared out, or a task's output.
+func TellingRemovals(frames []Entry) []uint32 {
+	total := func(e Entry) uint32 { return e.Rewrites + e.Removals.Count }
+	last := slices.MinFunc(frames, func(a, b Entry) int {
+		return cmp.Or(cmp.Compare(total(a), total(b)), cmp.Compare(b.WrittenIndex, a.WrittenIndex))
+	})
+	counts := make([]uint32, len(frames))
+	for i, e := range frames {
+		if counts[i] = e.Removals.Count; e.removedBefore(last) {
+			counts[i] = total(last) - min(total(last), e.Rewrites)
+		}
+	}
+	return counts
+}
+
+// removedBefore reports whether the last file that had e's name is known to have gone before another was written.
+func (e Entry) removedBefore(other Entry) bool {
+	return e.Removals.Index != 0 && e.Removals.Index < other.WrittenIndex && realm.Ino(e.Ino).Shard() == realm.Ino(other.Ino).Shard()
+}
+
+// counting returns the take with more rewrites for each frame.
+func (t take) counting(more func(int, *member) uint32) take {
 	t.frames = slices.Clone(t.frames)
 	for i, m := range t.frames {
 		t.frames[i] = new(*m)
-		t.frames[i].Rewrites += m.Removals.Count
+		t.frames[i].Rewrites += more(i, m)
 	}
 	return t
 }
@@ -52,7 +61,8 @@ func (t take) countingRemovals() take {
 // unless what they replaced was damaged.
 func (s *survey) rewrittenLast(t take, earlier []take) (Ranges, error) {
 	fewest := slices.MinFunc(t.frames, func(a, b *member) int { return cmp.Compare(a.Rewrites, b.Rewrites) }).Rewrites
-	afresh := t.beganAfresh()
+	oldest := slices.MinFunc(t.frames, byAge)
+	afresh := !slices.ContainsFunc(t.frames, func(m *member) bool { return m.Removals.Count > 0 && !m.removedBefore(oldest.Entry) })
 	removed := func(m *member) bool {
 		return m.Rewrites == 0 && (!afresh || m.Removals.Count == 0) && slices.ContainsFunc(earlier, m.hasPredecessorIn)
 	}

@@ -78,10 +78,17 @@ func (s *survey) wasComplete(t take, wanted *Set) (bool, error) {
 		}
 		unknown = unknown || kept == nil
 	}
-	for i, m := range t.frames {
-		unknown = unknown && m.seemsFinished() && (i < 2 || m.number-t.frames[i-1].number == t.frames[1].number-t.frames[0].number)
+	return unknown && (isGapless(t.frames) || isGapless(t.files)) && !slices.ContainsFunc(t.files, func(m *member) bool { return m.pending }), nil
+}
+
+// isGapless reports whether there are several frames, all finished and evenly spaced.
+func isGapless(frames []*member) bool {
+	for i, m := range frames {
+		if !m.seemsFinished() || i > 1 && m.number-frames[i-1].number != frames[1].number-frames[0].number {
+			return false
+		}
 	}
-	return unknown && len(t.frames) > 1 && !slices.ContainsFunc(t.files, func(m *member) bool { return m.pending }), nil
+	return len(frames) > 1
 }
 
 // rewrittenFrames returns the newer frames of a mixed sequence, or none.

@@ -133,6 +133,14 @@ func TestEmptiedPasses(t *testing.T) {
 			t.Errorf("%s:\n got %s\nwant %s", states, got, want)
 		}
 	}
+	for what, states := range map[string][]Tree{
+		"of an unknown kind":                 {treeOf("1", "a.1.exr", "b.1.webp"), treeOf("1", "a.1.exr")},
+		"in a directory that once had tiles": {treeOf("1", "0001/tile_1.exr"), treeOf("1", "0001/a.exr", "0001/b.exr"), treeOf("1", "0001/a.exr")},
+	} {
+		if got := summary(fakeHistory{states[len(states)-1], states[:len(states)-1]}, Options{}); !strings.Contains(got, "b.exr: has been emptied") && !strings.Contains(got, "webp: has been emptied") {
+			t.Errorf("a pass %s: %s", what, got)
+		}
+	}
 	tree := fakeTree{".": "=1 beauty/ depth/ unused/ tmp/", "beauty": "1.exr", "depth": "", "tmp": ""}
 	if got := summary(tree, Options{}); got != "unfinished | depth: has been emptied" {
 		t.Errorf("without a snapshot: %s", got)

@@ -1,6 +1,7 @@
 package frames
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"syscall"
@@ -30,6 +31,9 @@ type Tree interface {
 	// directory those are all that hold it. For another, which has that inode, they are its own.
 	Earlier(dir string, ino uint64) ([]Snapshot, error)
 }
+
+// ErrMoved, from Tree.Earlier, means that a directory has earlier snapshots of its own, which cannot be reached by the path that it had.
+var ErrMoved = errors.New("it has been moved since, so its own earlier snapshots cannot be compared")
 
 // ErrGivenUp, from Tree.Read, makes a picture count as damaged. Its check reads too little of it to notice.
 var ErrGivenUp = fmt.Errorf("%w: a part of it has been given up for lost", images.ErrDamaged)

@@ -52,18 +52,16 @@ type history struct {
 	client.History
 }
 
-// historiesFor returns what is to be set, in order. Each makes its file the one that was written last.
-// That matters only where the counts differ, and then all that follow must be set too.
+// historiesFor returns what is to be set, in order. Each makes its file the one that was written last. That matters only where
+// the counts differ, and then all that follow must be set too. No count is lowered, since the copy may itself mix two takes.
 func historiesFor(files []original) (changes []history) {
 	first := files[0]
 	if len(files) == 1 { // Its sequence may have a directory for each frame, and those are copied in any order.
-		wanted := historyOf(first.Entry)
-		counted := wanted != client.History{}
-		if wanted == historyOf(first.copy) && (!counted || first.copy.WrittenIndex == 0) {
-			return nil
+		wanted, raised := first.wanted()
+		if wanted.Unordered = true; raised || historyOf(first.Entry) != (client.History{}) && first.copy.WrittenIndex != 0 {
+			return []history{{first.Name, wanted}}
 		}
-		wanted.Unordered = counted
-		return []history{{first.Name, wanted}}
+		return nil
 	}
 	oneShard := !slices.ContainsFunc(files, func(f original) bool { return realm.Ino(f.Ino).Shard() != realm.Ino(first.Ino).Shard() })
 	slices.SortStableFunc(files, func(a, b original) int {
@@ -76,21 +74,27 @@ func historiesFor(files []original) (changes []history) {
 	for i, f := range files {
 		entries[i] = f.Entry
 	}
-	if frames.BeganAfresh(entries) { // A copy could not tell that its removals say nothing.
-		for i := range files {
-			files[i].Removals.Count = 0
-		}
+	for i, count := range frames.TellingRemovals(entries) { // A copy could not tell which say nothing.
+		files[i].Removals.Count = count
 	}
 	ordered := slices.ContainsFunc(files, func(f original) bool {
 		return f.Rewrites != files[0].Rewrites || f.Removals.Count != files[0].Removals.Count
 	})
 	for i, f := range files {
 		late := i > 0 && (len(changes) > 0 || f.copy.WrittenIndex <= files[i-1].copy.WrittenIndex)
-		if wanted := historyOf(f.Entry); wanted != historyOf(f.copy) || ordered && late {
+		if wanted, raised := f.wanted(); raised || ordered && late {
 			changes = append(changes, history{f.Name, wanted})
 		}
 	}
 	return changes
+}
+
+// wanted returns the original's history if that is the longer, and else the copy's own.
+func (f original) wanted() (_ client.History, raised bool) {
+	if f.Rewrites+f.Removals.Count > f.copy.Rewrites+f.copy.Removals.Count {
+		return historyOf(f.Entry), true
+	}
+	return historyOf(f.copy), false
 }
 
 func historyOf(e frames.Entry) client.History {

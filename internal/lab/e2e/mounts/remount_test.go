@@ -71,7 +71,7 @@ func TestRemount(t *testing.T) {
 			before := sessionsOf(t, cluster)
 			for _, s := range []scenario{
 				{"descriptors", testRemountKeepsDescriptors}, {"mappings", testRemountKeepsMappings}, {"locks", testRemountKeepsLocks},
-				{"tasks", testRemountKeepsTasks}, {"writes", testRemountDividesNoWrite},
+				{"tasks", testRemountKeepsTasks}, {"writes", testRemountDividesNoWrite}, {"deaths", testRemountAfterKilledWriters},
 			} {
 				t.Run(s.name, func(t *testing.T) {
 					d := dirs{cluster.MountPath(0) + "/" + s.name, cluster.MountPath(1) + "/" + s.name}
@@ -87,6 +87,17 @@ func TestRemount(t *testing.T) {
 			wantFile(t, fmt.Sprint("/proc/", pid, "/comm"), fmt.Sprintf("%.15s\n", filepath.Base(labtest.Binary(t))))
 		})
 	}
+}
+
+// Any of a killed process's threads may be the one that closes its files.
+func testRemountAfterKilledWriters(t *testing.T, d dirs) {
+	labtest.NeedTool(t, "python3")
+	labtest.Shell(t, d.a, `for n in 1 2 3 4 5 6; do ! python3 -c "
+import os, threading, time
+for _ in range(16): threading.Thread(target=time.sleep, args=[99]).start()
+os.write(os.open('sim.$n.abc', os.O_RDWR | os.O_CREAT), bytes(65536))
+os.kill(os.getpid(), 9)"; done`)
+	check(t, remount(t, filepath.Dir(d.a)))
 }
 
 func testRemountKeepsDescriptors(t *testing.T, d dirs) {

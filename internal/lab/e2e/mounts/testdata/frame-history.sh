@@ -21,6 +21,16 @@ await render only-here
 rm render/depth.*
 mkdir .snap/lost
 fails 'render/depth.#.png: has been emptied since snapshot "only-here"' realmfs snapshot frames "$B/shot" lost
+mv render moved
+fails 'render: it has been moved since' realmfs snapshot frames . lost
+
+mkdir -p "$A/staged/"{wip,final}
+cd "$A/staged"
+realmfs snapshot range . 1-2
+render wip/beauty 1 2
+await . first
+mv wip/* final
+await . delivered
 
 # With no snapshot of the first take, the files tell that they took the place of removed ones. So do their copies.
 mkdir "$A/bare"
@@ -64,3 +74,12 @@ mkdir "$B/each-copy"
 realmfs sync 0001 "$B/each-copy/0001"
 realmfs sync . "$B/each-copy"
 judged "$B/each-copy" mixed
+
+# A copy of half a second take mixes the first.
+mkdir -p "$A/first/render" "$A/fix"
+cd "$A/first"
+realmfs snapshot range . 1-2
+render render/beauty 1 2
+render ../fix/beauty 1 1
+realmfs sync ../fix render
+judged . mixed

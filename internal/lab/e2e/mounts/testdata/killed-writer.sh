@@ -19,7 +19,8 @@ await finished
 realmfs snapshot frames . finished --trust '*.abc' --mixed | grep -Fx 'Left out: render.log: no picture or cache.'
 
 n=0
-for death in 'os.kill(os.getpid(), 9)' 'os.fsync(f); os.kill(os.getpid(), 15)' 'threading.Thread(target=os.kill, args=[os.getpid(), 1]).start(); time.sleep(99)'; do
+for death in 'os.kill(os.getpid(), 9)' 'os.fsync(f); os.kill(os.getpid(), 15)' 'threading.Thread(target=os.kill, args=[os.getpid(), 1]).start(); time.sleep(99)' \
+  'os.fork() or (os.write(f, b"part"), os._exit(0)); os.wait(); os.kill(os.getpid(), 9)'; do
   dies sim.2.abc "$death"
   # A later close shows that word of this one has arrived.
   save sim.1.abc pass
@@ -29,6 +30,8 @@ for death in 'os.kill(os.getpid(), 9)' 'os.fsync(f); os.kill(os.getpid(), 15)' '
   await "retried$n"
 done
 
-# A task hangs, another node writes its frame, and only then is it killed.
-save sim.2.abc "os.fsync(f); open('$B/shot/sim.2.abc', 'w').write('again'); os.kill(os.getpid(), 9)" || true
-await replaced
+# A task hangs, this node or another writes its frame, and only then is it killed.
+for mount in "$A" "$B"; do
+  dies sim.2.abc "os.fsync(f); os.system('echo again >$mount/shot/sim.2.abc'); os.kill(os.getpid(), 9)"
+  await "replaced$((++n))"
+done
