@@ -20,6 +20,8 @@ const (
 	ErrIDUnused = wire.ErrIDUnused
 	// ErrOutcomeLost means that the id was used before a forced recovery, which may have undone its work.
 	ErrOutcomeLost = wire.ErrOutcomeLost
+	// ErrRemains means that a recovery has found a part of the snapshot lost. What is left can be read, but not restored.
+	ErrRemains = wire.ErrRemains
 	// ErrChanged means that the tree has changed since the expected fingerprint was taken.
 	ErrChanged = wire.ErrChanged
 )

@@ -13,6 +13,8 @@ const (
 	ErrIDUnused = syscall.ENOMSG
 	// ErrOutcomeLost means that the id was used before a forced recovery, which may have undone its work.
 	ErrOutcomeLost = syscall.ENOTRECOVERABLE
+	// ErrRemains means that a recovery has found a part of the snapshot lost.
+	ErrRemains = syscall.ENODATA
 	// ErrChanged means that the tree no longer has the fingerprint that the rollback expects.
 	ErrChanged = syscall.EREMCHG
 )

@@ -86,7 +86,9 @@ func (c *Cache) forgetName(h *holding, name string) {
 func (a Answer) Page(after string, page *pb.ListReply) {
 	a.cache.moveWindow(a.holding(wire.ContentsLease(page.Dir.GetIno())), after)
 	a.File(File{Inode: page.Dir})
-	a.entries(page.Dir.GetIno(), after, page.Entries, page.More)
+	if !page.Partial {
+		a.entries(page.Dir.GetIno(), after, page.Entries, page.More)
+	}
 	a.Inodes(page)
 }
 

@@ -193,7 +193,8 @@ func (t *Tree[I]) List(ctx context.Context, dir ID, after string, limit int, use
 func (t *Tree[I]) fetchPage(ctx context.Context, dir ID, after string, limit int, inodes bool) (*pb.ListReply, Stamp, error) {
 	reply, q, err := t.host.List(ctx, dir, func(h *pb.Header) *pb.ListRequest {
 		return &pb.ListRequest{
-			Header: h, Snapshot: dir.Snapshot, Dir: dir.Ino, After: []byte(after),
+			TakesPartial: true,
+			Header:       h, Snapshot: dir.Snapshot, Dir: dir.Ino, After: []byte(after),
 			Limit: uint32(min(limit, maxCached/4)), Inodes: inodes,
 		}
 	})

@@ -3737,7 +3737,7 @@ type Mend struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tree          []*TreeEdit            `protobuf:"bytes,1,rep,name=tree,proto3" json:"tree,omitempty"`       // For the timeline,
 	Deleted       []*Snapshot            `protobuf:"bytes,2,rep,name=deleted,proto3" json:"deleted,omitempty"` // as are these,
-	Remains       []*Snapshot            `protobuf:"bytes,6,rep,name=remains,proto3" json:"remains,omitempty"` // and these, which it may have under other names.
+	Remains       []*Snapshot            `protobuf:"bytes,6,rep,name=remains,proto3" json:"remains,omitempty"` // and these, which it may lack, or have with other names or holds.
 	Shard         *ShardMend             `protobuf:"bytes,3,opt,name=shard,proto3" json:"shard,omitempty"`
 	RemovedNames  uint64                 `protobuf:"varint,4,opt,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"` // To add to those in the Recovery,
 	FoundInodes   uint64                 `protobuf:"varint,5,opt,name=found_inodes,json=foundInodes,proto3" json:"found_inodes,omitempty"`    // as are these.
@@ -3905,7 +3905,8 @@ func (x *ShardMend) GetMade() *Inode {
 type StandingRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	TracesFrom    uint64                 `protobuf:"varint,330,opt,name=traces_from,json=tracesFrom,proto3" json:"traces_from,omitempty"` // If set, the answer has a page of traces, from this number on.
+	TracesFrom    uint64                 `protobuf:"varint,330,opt,name=traces_from,json=tracesFrom,proto3" json:"traces_from,omitempty"`          // If set, the answer has a page of traces, from this number on.
+	SnapshotsFrom uint64                 `protobuf:"varint,470,opt,name=snapshots_from,json=snapshotsFrom,proto3" json:"snapshots_from,omitempty"` // The same for snapshots.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3954,6 +3955,13 @@ func (x *StandingRequest) GetTracesFrom() uint64 {
 	return 0
 }
 
+func (x *StandingRequest) GetSnapshotsFrom() uint64 {
+	if x != nil {
+		return x.SnapshotsFrom
+	}
+	return 0
+}
+
 // ShardStanding says how far a shard has got. A shard tells it even while it serves nobody else.
 type ShardStanding struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -3966,11 +3974,14 @@ type ShardStanding struct {
 	Intact        *uint64         `protobuf:"varint,4,opt,name=intact,proto3,oneof" json:"intact,omitempty"`
 	Serial        uint64          `protobuf:"varint,5,opt,name=serial,proto3" json:"serial,omitempty"`
 	LastRestore   uint64          `protobuf:"varint,6,opt,name=last_restore,json=lastRestore,proto3" json:"last_restore,omitempty"`
-	Map           *MapChange      `protobuf:"bytes,7,opt,name=map,proto3" json:"map,omitempty"`                                 // The whole map.
-	Traces        []*RestoreTrace `protobuf:"bytes,240,rep,name=traces,proto3" json:"traces,omitempty"`                         // By number.
-	NextTrace     uint64          `protobuf:"varint,330,opt,name=next_trace,json=nextTrace,proto3" json:"next_trace,omitempty"` // Where the next page begins, or 0.
-	Dismissed     []uint64        `protobuf:"varint,241,rep,packed,name=dismissed,proto3" json:"dismissed,omitempty"`           // The rescues (see Snapshot) that somebody has deleted.
-	Level         int32           `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`                          // See package level.
+	Map           *MapChange      `protobuf:"bytes,7,opt,name=map,proto3" json:"map,omitempty"`                                          // The whole map.
+	Traces        []*RestoreTrace `protobuf:"bytes,240,rep,name=traces,proto3" json:"traces,omitempty"`                                  // By number.
+	NextTrace     uint64          `protobuf:"varint,330,opt,name=next_trace,json=nextTrace,proto3" json:"next_trace,omitempty"`          // Where the next page begins, or 0.
+	Dismissed     []uint64        `protobuf:"varint,241,rep,packed,name=dismissed,proto3" json:"dismissed,omitempty"`                    // The rescues (see Snapshot) that somebody has deleted, and the snapshots that a recovery found deleted.
+	SettledEra    *uint64         `protobuf:"varint,470,opt,name=settled_era,json=settledEra,proto3,oneof" json:"settled_era,omitempty"` // Its era, unless it has yet to hear the end of the recovery that began that.
+	Snapshots     []*Snapshot     `protobuf:"bytes,471,rep,name=snapshots,proto3" json:"snapshots,omitempty"`                            // By sequence, and without pins.
+	NextSnapshot  uint64          `protobuf:"varint,472,opt,name=next_snapshot,json=nextSnapshot,proto3" json:"next_snapshot,omitempty"` // Where the next page begins, or 0.
+	Level         int32           `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`                                   // See package level.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4073,6 +4084,27 @@ func (x *ShardStanding) GetDismissed() []uint64 {
 		return x.Dismissed
 	}
 	return nil
+}
+
+func (x *ShardStanding) GetSettledEra() uint64 {
+	if x != nil && x.SettledEra != nil {
+		return *x.SettledEra
+	}
+	return 0
+}
+
+func (x *ShardStanding) GetSnapshots() []*Snapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *ShardStanding) GetNextSnapshot() uint64 {
+	if x != nil {
+		return x.NextSnapshot
+	}
+	return 0
 }
 
 func (x *ShardStanding) GetLevel() int32 {
@@ -5549,7 +5581,7 @@ type RecoveryStep_Begin struct {
 	Restores      uint64                 `protobuf:"varint,2,opt,name=restores,proto3" json:"restores,omitempty"`            // Later rollbacks and clones are numbered above this.
 	Map           *MapChange             `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`                       // The whole of the newest that any group has.
 	Resumed       []uint64               `protobuf:"varint,4,rep,packed,name=resumed,proto3" json:"resumed,omitempty"`       // The rollbacks and clones that go on.
-	Dismissed     []uint64               `protobuf:"varint,241,rep,packed,name=dismissed,proto3" json:"dismissed,omitempty"` // As in ShardStanding: all that any shard knows of.
+	Dismissed     []uint64               `protobuf:"varint,241,rep,packed,name=dismissed,proto3" json:"dismissed,omitempty"` // As in ShardStanding: all that any shard knows of, and those found now.
 	Level         int32                  `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`                // The highest that any shard has.
 	Postponed     []uint64               `protobuf:"varint,190,rep,packed,name=postponed,proto3" json:"postponed,omitempty"` // The rollbacks and clones that begin again as the recovery ends.
 	unknownFields protoimpl.UnknownFields
@@ -6146,11 +6178,12 @@ const file_meta_proto_rawDesc = "" +
 	"\x05parts\x18\x03 \x03(\v2\r.realmfs.PartR\x05parts\x12\x18\n" +
 	"\adeleted\x18\x04 \x03(\x04R\adeleted\x12/\n" +
 	"\tsnapshots\x18\x05 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x12\"\n" +
-	"\x04made\x18\x06 \x01(\v2\x0e.realmfs.InodeR\x04made\"\\\n" +
+	"\x04made\x18\x06 \x01(\v2\x0e.realmfs.InodeR\x04made\"\x84\x01\n" +
 	"\x0fStandingRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12 \n" +
 	"\vtraces_from\x18\xca\x02 \x01(\x04R\n" +
-	"tracesFrom\"\xec\x02\n" +
+	"tracesFrom\x12&\n" +
+	"\x0esnapshots_from\x18\xd6\x03 \x01(\x04R\rsnapshotsFrom\"\xfb\x03\n" +
 	"\rShardStanding\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
@@ -6163,9 +6196,14 @@ const file_meta_proto_rawDesc = "" +
 	"\x06traces\x18\xf0\x01 \x03(\v2\x15.realmfs.RestoreTraceR\x06traces\x12\x1e\n" +
 	"\n" +
 	"next_trace\x18\xca\x02 \x01(\x04R\tnextTrace\x12\x1d\n" +
-	"\tdismissed\x18\xf1\x01 \x03(\x04R\tdismissed\x12\x14\n" +
+	"\tdismissed\x18\xf1\x01 \x03(\x04R\tdismissed\x12%\n" +
+	"\vsettled_era\x18\xd6\x03 \x01(\x04H\x01R\n" +
+	"settledEra\x88\x01\x01\x120\n" +
+	"\tsnapshots\x18\xd7\x03 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x12$\n" +
+	"\rnext_snapshot\x18\xd8\x03 \x01(\x04R\fnextSnapshot\x12\x14\n" +
 	"\x05level\x18n \x01(\x05R\x05levelB\t\n" +
-	"\a_intact\"\xbb\x01\n" +
+	"\a_intactB\x0e\n" +
+	"\f_settled_era\"\xbb\x01\n" +
 	"\rSurveyRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12/\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1b.realmfs.SurveyRequest.KindR\x04kind\x12\x16\n" +
@@ -6439,31 +6477,32 @@ var file_meta_proto_depIdxs = []int32{
 	72,  // 117: realmfs.StandingRequest.header:type_name -> realmfs.Header
 	64,  // 118: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
 	68,  // 119: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	72,  // 120: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 121: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	43,  // 122: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	70,  // 123: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	41,  // 124: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	63,  // 125: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	101, // 126: realmfs.Locks.locks:type_name -> realmfs.Lock
-	70,  // 127: realmfs.Remains.inode:type_name -> realmfs.Inode
-	74,  // 128: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	102, // 129: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	5,   // 130: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	64,  // 131: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	51,  // 132: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	53,  // 133: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	58,  // 134: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	14,  // 135: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	64,  // 136: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	68,  // 137: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	90,  // 138: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	32,  // 139: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	140, // [140:140] is the sub-list for method output_type
-	140, // [140:140] is the sub-list for method input_type
-	140, // [140:140] is the sub-list for extension type_name
-	140, // [140:140] is the sub-list for extension extendee
-	0,   // [0:140] is the sub-list for field type_name
+	63,  // 120: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
+	72,  // 121: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 122: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	43,  // 123: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	70,  // 124: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	41,  // 125: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	63,  // 126: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	101, // 127: realmfs.Locks.locks:type_name -> realmfs.Lock
+	70,  // 128: realmfs.Remains.inode:type_name -> realmfs.Inode
+	74,  // 129: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	102, // 130: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	5,   // 131: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	64,  // 132: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	51,  // 133: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	53,  // 134: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	58,  // 135: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	14,  // 136: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	64,  // 137: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	68,  // 138: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	90,  // 139: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	32,  // 140: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	141, // [141:141] is the sub-list for method output_type
+	141, // [141:141] is the sub-list for method input_type
+	141, // [141:141] is the sub-list for extension type_name
+	141, // [141:141] is the sub-list for extension extendee
+	0,   // [0:141] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

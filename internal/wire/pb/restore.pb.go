@@ -121,7 +121,7 @@ func (x TreeEdit_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TreeEdit_Kind.Descriptor instead.
 func (TreeEdit_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{8, 0}
+	return file_restore_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // ChangesRequest asks a shard what differs between snapshot `from`, which must
@@ -358,8 +358,9 @@ type Restore struct {
 	Levels uint32 `protobuf:"varint,120,opt,name=levels,proto3" json:"levels,omitempty"`
 	// An aborted restore has no source, target or ticket any more, and so holds up
 	// nothing. It stays until its copies have been discarded.
-	Aborted       bool   `protobuf:"varint,121,opt,name=aborted,proto3" json:"aborted,omitempty"`
-	Discarded     uint64 `protobuf:"varint,122,opt,name=discarded,proto3" json:"discarded,omitempty"` // The last of its directories that the timeline has removed.
+	Aborted       bool    `protobuf:"varint,121,opt,name=aborted,proto3" json:"aborted,omitempty"`
+	Discarded     uint64  `protobuf:"varint,122,opt,name=discarded,proto3" json:"discarded,omitempty"` // The last of its directories that the timeline has removed.
+	Repeat        *Repeat `protobuf:"bytes,470,opt,name=repeat,proto3" json:"repeat,omitempty"`        // Set if a recovery makes a rollback again, because some shards have lost their part.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +542,99 @@ func (x *Restore) GetDiscarded() uint64 {
 	return 0
 }
 
+func (x *Restore) GetRepeat() *Repeat {
+	if x != nil {
+		return x.Repeat
+	}
+	return nil
+}
+
+// Repeat says what a recovery has found of a rollback. See timeline/restore/repeat.go.
+type Repeat struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"` // The number of the rollback that somebody asked for,
+	Id    []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`        // and its id.
+	Parts []*Repeat_Part         `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
+	// These shards may have gone on without the rollback. What they changed between the two times was saved after it.
+	Strayed       []uint32 `protobuf:"varint,4,rep,packed,name=strayed,proto3" json:"strayed,omitempty"`
+	StrayedSince  int64    `protobuf:"varint,5,opt,name=strayed_since,json=strayedSince,proto3" json:"strayed_since,omitempty"`
+	StrayedUntil  int64    `protobuf:"varint,6,opt,name=strayed_until,json=strayedUntil,proto3" json:"strayed_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repeat) Reset() {
+	*x = Repeat{}
+	mi := &file_restore_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repeat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repeat) ProtoMessage() {}
+
+func (x *Repeat) ProtoReflect() protoreflect.Message {
+	mi := &file_restore_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repeat.ProtoReflect.Descriptor instead.
+func (*Repeat) Descriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Repeat) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Repeat) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Repeat) GetParts() []*Repeat_Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *Repeat) GetStrayed() []uint32 {
+	if x != nil {
+		return x.Strayed
+	}
+	return nil
+}
+
+func (x *Repeat) GetStrayedSince() int64 {
+	if x != nil {
+		return x.StrayedSince
+	}
+	return 0
+}
+
+func (x *Repeat) GetStrayedUntil() int64 {
+	if x != nil {
+		return x.StrayedUntil
+	}
+	return 0
+}
+
 // The answer comes within wire.LongPoll. While it is `pending`, the client asks
 // again with the same ticket. The work goes on whether or not it does.
 type RestoreRequest struct {
@@ -559,7 +653,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_restore_proto_msgTypes[4]
+	mi := &file_restore_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +665,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[4]
+	mi := &file_restore_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +678,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{4}
+	return file_restore_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RestoreRequest) GetTicket() *Ticket {
@@ -659,7 +753,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_restore_proto_msgTypes[5]
+	mi := &file_restore_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +765,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[5]
+	mi := &file_restore_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +778,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{5}
+	return file_restore_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Edit) GetWhat() isEdit_What {
@@ -773,7 +867,7 @@ type EditsRequest struct {
 
 func (x *EditsRequest) Reset() {
 	*x = EditsRequest{}
-	mi := &file_restore_proto_msgTypes[6]
+	mi := &file_restore_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +879,7 @@ func (x *EditsRequest) String() string {
 func (*EditsRequest) ProtoMessage() {}
 
 func (x *EditsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[6]
+	mi := &file_restore_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +892,7 @@ func (x *EditsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EditsRequest.ProtoReflect.Descriptor instead.
 func (*EditsRequest) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{6}
+	return file_restore_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EditsRequest) GetHeader() *Header {
@@ -845,7 +939,7 @@ type EditsReply struct {
 
 func (x *EditsReply) Reset() {
 	*x = EditsReply{}
-	mi := &file_restore_proto_msgTypes[7]
+	mi := &file_restore_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +951,7 @@ func (x *EditsReply) String() string {
 func (*EditsReply) ProtoMessage() {}
 
 func (x *EditsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[7]
+	mi := &file_restore_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +964,7 @@ func (x *EditsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EditsReply.ProtoReflect.Descriptor instead.
 func (*EditsReply) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{7}
+	return file_restore_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EditsReply) GetApplied() uint64 {
@@ -894,7 +988,7 @@ type TreeEdit struct {
 
 func (x *TreeEdit) Reset() {
 	*x = TreeEdit{}
-	mi := &file_restore_proto_msgTypes[8]
+	mi := &file_restore_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1000,7 @@ func (x *TreeEdit) String() string {
 func (*TreeEdit) ProtoMessage() {}
 
 func (x *TreeEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[8]
+	mi := &file_restore_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1013,7 @@ func (x *TreeEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeEdit.ProtoReflect.Descriptor instead.
 func (*TreeEdit) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{8}
+	return file_restore_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TreeEdit) GetKind() TreeEdit_Kind {
@@ -975,7 +1069,7 @@ type RestoreStep struct {
 
 func (x *RestoreStep) Reset() {
 	*x = RestoreStep{}
-	mi := &file_restore_proto_msgTypes[9]
+	mi := &file_restore_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1081,7 @@ func (x *RestoreStep) String() string {
 func (*RestoreStep) ProtoMessage() {}
 
 func (x *RestoreStep) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[9]
+	mi := &file_restore_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1094,7 @@ func (x *RestoreStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStep.ProtoReflect.Descriptor instead.
 func (*RestoreStep) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{9}
+	return file_restore_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RestoreStep) GetRestore() uint64 {
@@ -1076,7 +1170,7 @@ type EditCounts struct {
 
 func (x *EditCounts) Reset() {
 	*x = EditCounts{}
-	mi := &file_restore_proto_msgTypes[10]
+	mi := &file_restore_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1182,7 @@ func (x *EditCounts) String() string {
 func (*EditCounts) ProtoMessage() {}
 
 func (x *EditCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[10]
+	mi := &file_restore_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1195,7 @@ func (x *EditCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EditCounts.ProtoReflect.Descriptor instead.
 func (*EditCounts) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{10}
+	return file_restore_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EditCounts) GetByShard() []uint64 {
@@ -1120,7 +1214,7 @@ type AbortRestoreRequest struct {
 
 func (x *AbortRestoreRequest) Reset() {
 	*x = AbortRestoreRequest{}
-	mi := &file_restore_proto_msgTypes[11]
+	mi := &file_restore_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1226,7 @@ func (x *AbortRestoreRequest) String() string {
 func (*AbortRestoreRequest) ProtoMessage() {}
 
 func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[11]
+	mi := &file_restore_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1239,7 @@ func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AbortRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{11}
+	return file_restore_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AbortRestoreRequest) GetRestore() uint64 {
@@ -1167,7 +1261,7 @@ type VoidRequest struct {
 
 func (x *VoidRequest) Reset() {
 	*x = VoidRequest{}
-	mi := &file_restore_proto_msgTypes[12]
+	mi := &file_restore_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1273,7 @@ func (x *VoidRequest) String() string {
 func (*VoidRequest) ProtoMessage() {}
 
 func (x *VoidRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[12]
+	mi := &file_restore_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1286,7 @@ func (x *VoidRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidRequest.ProtoReflect.Descriptor instead.
 func (*VoidRequest) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{12}
+	return file_restore_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VoidRequest) GetHeader() *Header {
@@ -1225,7 +1319,7 @@ type VoidReply struct {
 
 func (x *VoidReply) Reset() {
 	*x = VoidReply{}
-	mi := &file_restore_proto_msgTypes[13]
+	mi := &file_restore_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1331,7 @@ func (x *VoidReply) String() string {
 func (*VoidReply) ProtoMessage() {}
 
 func (x *VoidReply) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[13]
+	mi := &file_restore_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1344,7 @@ func (x *VoidReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidReply.ProtoReflect.Descriptor instead.
 func (*VoidReply) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{13}
+	return file_restore_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VoidReply) GetNext() uint64 {
@@ -1273,7 +1367,7 @@ type DiscardRequest struct {
 
 func (x *DiscardRequest) Reset() {
 	*x = DiscardRequest{}
-	mi := &file_restore_proto_msgTypes[14]
+	mi := &file_restore_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1379,7 @@ func (x *DiscardRequest) String() string {
 func (*DiscardRequest) ProtoMessage() {}
 
 func (x *DiscardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[14]
+	mi := &file_restore_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1392,7 @@ func (x *DiscardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardRequest.ProtoReflect.Descriptor instead.
 func (*DiscardRequest) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{14}
+	return file_restore_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DiscardRequest) GetHeader() *Header {
@@ -1331,7 +1425,7 @@ type DiscardReply struct {
 
 func (x *DiscardReply) Reset() {
 	*x = DiscardReply{}
-	mi := &file_restore_proto_msgTypes[15]
+	mi := &file_restore_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1437,7 @@ func (x *DiscardReply) String() string {
 func (*DiscardReply) ProtoMessage() {}
 
 func (x *DiscardReply) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[15]
+	mi := &file_restore_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1450,7 @@ func (x *DiscardReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardReply.ProtoReflect.Descriptor instead.
 func (*DiscardReply) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{15}
+	return file_restore_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DiscardReply) GetNext() *Bookmark {
@@ -1378,7 +1472,7 @@ type Bookmark struct {
 
 func (x *Bookmark) Reset() {
 	*x = Bookmark{}
-	mi := &file_restore_proto_msgTypes[16]
+	mi := &file_restore_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1484,7 @@ func (x *Bookmark) String() string {
 func (*Bookmark) ProtoMessage() {}
 
 func (x *Bookmark) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[16]
+	mi := &file_restore_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1497,7 @@ func (x *Bookmark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bookmark.ProtoReflect.Descriptor instead.
 func (*Bookmark) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{16}
+	return file_restore_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Bookmark) GetInodes() bool {
@@ -1438,7 +1532,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_restore_proto_msgTypes[17]
+	mi := &file_restore_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1544,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[17]
+	mi := &file_restore_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1557,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{17}
+	return file_restore_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *User) GetUid() uint32 {
@@ -1490,7 +1584,7 @@ type ArrivalRequest struct {
 
 func (x *ArrivalRequest) Reset() {
 	*x = ArrivalRequest{}
-	mi := &file_restore_proto_msgTypes[18]
+	mi := &file_restore_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1596,7 @@ func (x *ArrivalRequest) String() string {
 func (*ArrivalRequest) ProtoMessage() {}
 
 func (x *ArrivalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[18]
+	mi := &file_restore_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1609,7 @@ func (x *ArrivalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrivalRequest.ProtoReflect.Descriptor instead.
 func (*ArrivalRequest) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{18}
+	return file_restore_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ArrivalRequest) GetDir() uint64 {
@@ -1543,7 +1637,7 @@ type ArrivalReply struct {
 
 func (x *ArrivalReply) Reset() {
 	*x = ArrivalReply{}
-	mi := &file_restore_proto_msgTypes[19]
+	mi := &file_restore_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1649,7 @@ func (x *ArrivalReply) String() string {
 func (*ArrivalReply) ProtoMessage() {}
 
 func (x *ArrivalReply) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[19]
+	mi := &file_restore_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1662,7 @@ func (x *ArrivalReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrivalReply.ProtoReflect.Descriptor instead.
 func (*ArrivalReply) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{19}
+	return file_restore_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ArrivalReply) GetPosition() uint64 {
@@ -1588,7 +1682,7 @@ type ChangedInodes_Pair struct {
 
 func (x *ChangedInodes_Pair) Reset() {
 	*x = ChangedInodes_Pair{}
-	mi := &file_restore_proto_msgTypes[20]
+	mi := &file_restore_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1694,7 @@ func (x *ChangedInodes_Pair) String() string {
 func (*ChangedInodes_Pair) ProtoMessage() {}
 
 func (x *ChangedInodes_Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[20]
+	mi := &file_restore_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1735,7 @@ type ChangedEntries_Pair struct {
 
 func (x *ChangedEntries_Pair) Reset() {
 	*x = ChangedEntries_Pair{}
-	mi := &file_restore_proto_msgTypes[21]
+	mi := &file_restore_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1747,7 @@ func (x *ChangedEntries_Pair) String() string {
 func (*ChangedEntries_Pair) ProtoMessage() {}
 
 func (x *ChangedEntries_Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[21]
+	mi := &file_restore_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,6 +1784,67 @@ func (x *ChangedEntries_Pair) GetAlone() bool {
 	return false
 }
 
+// Part says that a shard has all its part of the rollback, or of an earlier repeat.
+type Repeat_Part struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Restore       uint64                 `protobuf:"varint,2,opt,name=restore,proto3" json:"restore,omitempty"` // The number of that,
+	Began         int64                  `protobuf:"varint,3,opt,name=began,proto3" json:"began,omitempty"`     // and its time.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repeat_Part) Reset() {
+	*x = Repeat_Part{}
+	mi := &file_restore_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repeat_Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repeat_Part) ProtoMessage() {}
+
+func (x *Repeat_Part) ProtoReflect() protoreflect.Message {
+	mi := &file_restore_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repeat_Part.ProtoReflect.Descriptor instead.
+func (*Repeat_Part) Descriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *Repeat_Part) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Repeat_Part) GetRestore() uint64 {
+	if x != nil {
+		return x.Restore
+	}
+	return 0
+}
+
+func (x *Repeat_Part) GetBegan() int64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
 // Copy makes an inode without links, from one of the same shard in the snapshot.
 type Edit_Copy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1701,7 +1856,7 @@ type Edit_Copy struct {
 
 func (x *Edit_Copy) Reset() {
 	*x = Edit_Copy{}
-	mi := &file_restore_proto_msgTypes[22]
+	mi := &file_restore_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1868,7 @@ func (x *Edit_Copy) String() string {
 func (*Edit_Copy) ProtoMessage() {}
 
 func (x *Edit_Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[22]
+	mi := &file_restore_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1881,7 @@ func (x *Edit_Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit_Copy.ProtoReflect.Descriptor instead.
 func (*Edit_Copy) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{5, 0}
+	return file_restore_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *Edit_Copy) GetFrom() uint64 {
@@ -1754,7 +1909,7 @@ type Edit_Name struct {
 
 func (x *Edit_Name) Reset() {
 	*x = Edit_Name{}
-	mi := &file_restore_proto_msgTypes[23]
+	mi := &file_restore_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1921,7 @@ func (x *Edit_Name) String() string {
 func (*Edit_Name) ProtoMessage() {}
 
 func (x *Edit_Name) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[23]
+	mi := &file_restore_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1934,7 @@ func (x *Edit_Name) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit_Name.ProtoReflect.Descriptor instead.
 func (*Edit_Name) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{5, 1}
+	return file_restore_proto_rawDescGZIP(), []int{6, 1}
 }
 
 func (x *Edit_Name) GetDir() uint64 {
@@ -1815,7 +1970,7 @@ type Edit_Link struct {
 
 func (x *Edit_Link) Reset() {
 	*x = Edit_Link{}
-	mi := &file_restore_proto_msgTypes[24]
+	mi := &file_restore_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1982,7 @@ func (x *Edit_Link) String() string {
 func (*Edit_Link) ProtoMessage() {}
 
 func (x *Edit_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[24]
+	mi := &file_restore_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1995,7 @@ func (x *Edit_Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit_Link.ProtoReflect.Descriptor instead.
 func (*Edit_Link) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{5, 2}
+	return file_restore_proto_rawDescGZIP(), []int{6, 2}
 }
 
 func (x *Edit_Link) GetIno() uint64 {
@@ -1896,7 +2051,7 @@ const file_restore_proto_rawDesc = "" +
 	"\x04Pair\x12 \n" +
 	"\x03was\x18\x01 \x01(\v2\x0e.realmfs.EntryR\x03was\x12 \n" +
 	"\x03now\x18\x02 \x01(\v2\x0e.realmfs.EntryR\x03now\x12\x14\n" +
-	"\x05alone\x18\x03 \x01(\bR\x05alone\"\xb8\x05\n" +
+	"\x05alone\x18\x03 \x01(\bR\x05alone\"\xe2\x05\n" +
 	"\aRestore\x12-\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12&\n" +
 	"\x06source\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x06source\x12&\n" +
@@ -1920,11 +2075,23 @@ const file_restore_proto_rawDesc = "" +
 	"\x04deed\x18\r \x01(\x04R\x04deed\x12\x16\n" +
 	"\x06levels\x18x \x01(\rR\x06levels\x12\x18\n" +
 	"\aaborted\x18y \x01(\bR\aaborted\x12\x1c\n" +
-	"\tdiscarded\x18z \x01(\x04R\tdiscarded\".\n" +
+	"\tdiscarded\x18z \x01(\x04R\tdiscarded\x12(\n" +
+	"\x06repeat\x18\xd6\x03 \x01(\v2\x0f.realmfs.RepeatR\x06repeat\".\n" +
 	"\x05Stage\x12\f\n" +
 	"\bBUILDING\x10\x00\x12\r\n" +
 	"\tSWITCHING\x10\x01\x12\b\n" +
-	"\x04OVER\x10\x02J\x04\b\f\x10\r\"\x9a\x02\n" +
+	"\x04OVER\x10\x02J\x04\b\f\x10\r\"\x8c\x02\n" +
+	"\x06Repeat\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12*\n" +
+	"\x05parts\x18\x03 \x03(\v2\x14.realmfs.Repeat.PartR\x05parts\x12\x18\n" +
+	"\astrayed\x18\x04 \x03(\rR\astrayed\x12#\n" +
+	"\rstrayed_since\x18\x05 \x01(\x03R\fstrayedSince\x12#\n" +
+	"\rstrayed_until\x18\x06 \x01(\x03R\fstrayedUntil\x1aL\n" +
+	"\x04Part\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\arestore\x18\x02 \x01(\x04R\arestore\x12\x14\n" +
+	"\x05began\x18\x03 \x01(\x03R\x05began\"\x9a\x02\n" +
 	"\x0eRestoreRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12*\n" +
 	"\arestore\x18\x02 \x01(\v2\x10.realmfs.RestoreR\arestore\x12+\n" +
@@ -2029,7 +2196,7 @@ func file_restore_proto_rawDescGZIP() []byte {
 }
 
 var file_restore_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_restore_proto_goTypes = []any{
 	(Restore_Stage)(0),          // 0: realmfs.Restore.Stage
 	(TreeEdit_Kind)(0),          // 1: realmfs.TreeEdit.Kind
@@ -2037,70 +2204,74 @@ var file_restore_proto_goTypes = []any{
 	(*ChangedInodes)(nil),       // 3: realmfs.ChangedInodes
 	(*ChangedEntries)(nil),      // 4: realmfs.ChangedEntries
 	(*Restore)(nil),             // 5: realmfs.Restore
-	(*RestoreRequest)(nil),      // 6: realmfs.RestoreRequest
-	(*Edit)(nil),                // 7: realmfs.Edit
-	(*EditsRequest)(nil),        // 8: realmfs.EditsRequest
-	(*EditsReply)(nil),          // 9: realmfs.EditsReply
-	(*TreeEdit)(nil),            // 10: realmfs.TreeEdit
-	(*RestoreStep)(nil),         // 11: realmfs.RestoreStep
-	(*EditCounts)(nil),          // 12: realmfs.EditCounts
-	(*AbortRestoreRequest)(nil), // 13: realmfs.AbortRestoreRequest
-	(*VoidRequest)(nil),         // 14: realmfs.VoidRequest
-	(*VoidReply)(nil),           // 15: realmfs.VoidReply
-	(*DiscardRequest)(nil),      // 16: realmfs.DiscardRequest
-	(*DiscardReply)(nil),        // 17: realmfs.DiscardReply
-	(*Bookmark)(nil),            // 18: realmfs.Bookmark
-	(*User)(nil),                // 19: realmfs.User
-	(*ArrivalRequest)(nil),      // 20: realmfs.ArrivalRequest
-	(*ArrivalReply)(nil),        // 21: realmfs.ArrivalReply
-	(*ChangedInodes_Pair)(nil),  // 22: realmfs.ChangedInodes.Pair
-	(*ChangedEntries_Pair)(nil), // 23: realmfs.ChangedEntries.Pair
-	(*Edit_Copy)(nil),           // 24: realmfs.Edit.Copy
-	(*Edit_Name)(nil),           // 25: realmfs.Edit.Name
-	(*Edit_Link)(nil),           // 26: realmfs.Edit.Link
-	(*Header)(nil),              // 27: realmfs.Header
-	(*Snapshot)(nil),            // 28: realmfs.Snapshot
-	(*Place)(nil),               // 29: realmfs.Place
-	(*Ticket)(nil),              // 30: realmfs.Ticket
-	(*Inode)(nil),               // 31: realmfs.Inode
-	(*Entry)(nil),               // 32: realmfs.Entry
+	(*Repeat)(nil),              // 6: realmfs.Repeat
+	(*RestoreRequest)(nil),      // 7: realmfs.RestoreRequest
+	(*Edit)(nil),                // 8: realmfs.Edit
+	(*EditsRequest)(nil),        // 9: realmfs.EditsRequest
+	(*EditsReply)(nil),          // 10: realmfs.EditsReply
+	(*TreeEdit)(nil),            // 11: realmfs.TreeEdit
+	(*RestoreStep)(nil),         // 12: realmfs.RestoreStep
+	(*EditCounts)(nil),          // 13: realmfs.EditCounts
+	(*AbortRestoreRequest)(nil), // 14: realmfs.AbortRestoreRequest
+	(*VoidRequest)(nil),         // 15: realmfs.VoidRequest
+	(*VoidReply)(nil),           // 16: realmfs.VoidReply
+	(*DiscardRequest)(nil),      // 17: realmfs.DiscardRequest
+	(*DiscardReply)(nil),        // 18: realmfs.DiscardReply
+	(*Bookmark)(nil),            // 19: realmfs.Bookmark
+	(*User)(nil),                // 20: realmfs.User
+	(*ArrivalRequest)(nil),      // 21: realmfs.ArrivalRequest
+	(*ArrivalReply)(nil),        // 22: realmfs.ArrivalReply
+	(*ChangedInodes_Pair)(nil),  // 23: realmfs.ChangedInodes.Pair
+	(*ChangedEntries_Pair)(nil), // 24: realmfs.ChangedEntries.Pair
+	(*Repeat_Part)(nil),         // 25: realmfs.Repeat.Part
+	(*Edit_Copy)(nil),           // 26: realmfs.Edit.Copy
+	(*Edit_Name)(nil),           // 27: realmfs.Edit.Name
+	(*Edit_Link)(nil),           // 28: realmfs.Edit.Link
+	(*Header)(nil),              // 29: realmfs.Header
+	(*Snapshot)(nil),            // 30: realmfs.Snapshot
+	(*Place)(nil),               // 31: realmfs.Place
+	(*Ticket)(nil),              // 32: realmfs.Ticket
+	(*Inode)(nil),               // 33: realmfs.Inode
+	(*Entry)(nil),               // 34: realmfs.Entry
 }
 var file_restore_proto_depIdxs = []int32{
-	27, // 0: realmfs.ChangesRequest.header:type_name -> realmfs.Header
-	22, // 1: realmfs.ChangedInodes.pairs:type_name -> realmfs.ChangedInodes.Pair
-	23, // 2: realmfs.ChangedEntries.pairs:type_name -> realmfs.ChangedEntries.Pair
-	28, // 3: realmfs.Restore.snapshot:type_name -> realmfs.Snapshot
-	29, // 4: realmfs.Restore.source:type_name -> realmfs.Place
-	29, // 5: realmfs.Restore.target:type_name -> realmfs.Place
-	28, // 6: realmfs.Restore.undo:type_name -> realmfs.Snapshot
-	19, // 7: realmfs.Restore.user:type_name -> realmfs.User
+	29, // 0: realmfs.ChangesRequest.header:type_name -> realmfs.Header
+	23, // 1: realmfs.ChangedInodes.pairs:type_name -> realmfs.ChangedInodes.Pair
+	24, // 2: realmfs.ChangedEntries.pairs:type_name -> realmfs.ChangedEntries.Pair
+	30, // 3: realmfs.Restore.snapshot:type_name -> realmfs.Snapshot
+	31, // 4: realmfs.Restore.source:type_name -> realmfs.Place
+	31, // 5: realmfs.Restore.target:type_name -> realmfs.Place
+	30, // 6: realmfs.Restore.undo:type_name -> realmfs.Snapshot
+	20, // 7: realmfs.Restore.user:type_name -> realmfs.User
 	0,  // 8: realmfs.Restore.stage:type_name -> realmfs.Restore.Stage
-	30, // 9: realmfs.Restore.ticket:type_name -> realmfs.Ticket
-	30, // 10: realmfs.RestoreRequest.ticket:type_name -> realmfs.Ticket
-	5,  // 11: realmfs.RestoreRequest.restore:type_name -> realmfs.Restore
-	24, // 12: realmfs.Edit.copy:type_name -> realmfs.Edit.Copy
-	25, // 13: realmfs.Edit.name:type_name -> realmfs.Edit.Name
-	26, // 14: realmfs.Edit.link:type_name -> realmfs.Edit.Link
-	27, // 15: realmfs.EditsRequest.header:type_name -> realmfs.Header
-	7,  // 16: realmfs.EditsRequest.edits:type_name -> realmfs.Edit
-	1,  // 17: realmfs.TreeEdit.kind:type_name -> realmfs.TreeEdit.Kind
-	10, // 18: realmfs.RestoreStep.edits:type_name -> realmfs.TreeEdit
-	0,  // 19: realmfs.RestoreStep.stage:type_name -> realmfs.Restore.Stage
-	12, // 20: realmfs.RestoreStep.shard_edits:type_name -> realmfs.EditCounts
-	27, // 21: realmfs.VoidRequest.header:type_name -> realmfs.Header
-	27, // 22: realmfs.DiscardRequest.header:type_name -> realmfs.Header
-	18, // 23: realmfs.DiscardRequest.from:type_name -> realmfs.Bookmark
-	18, // 24: realmfs.DiscardReply.next:type_name -> realmfs.Bookmark
-	31, // 25: realmfs.ChangedInodes.Pair.was:type_name -> realmfs.Inode
-	31, // 26: realmfs.ChangedInodes.Pair.now:type_name -> realmfs.Inode
-	32, // 27: realmfs.ChangedEntries.Pair.was:type_name -> realmfs.Entry
-	32, // 28: realmfs.ChangedEntries.Pair.now:type_name -> realmfs.Entry
-	32, // 29: realmfs.Edit.Name.entry:type_name -> realmfs.Entry
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	32, // 9: realmfs.Restore.ticket:type_name -> realmfs.Ticket
+	6,  // 10: realmfs.Restore.repeat:type_name -> realmfs.Repeat
+	25, // 11: realmfs.Repeat.parts:type_name -> realmfs.Repeat.Part
+	32, // 12: realmfs.RestoreRequest.ticket:type_name -> realmfs.Ticket
+	5,  // 13: realmfs.RestoreRequest.restore:type_name -> realmfs.Restore
+	26, // 14: realmfs.Edit.copy:type_name -> realmfs.Edit.Copy
+	27, // 15: realmfs.Edit.name:type_name -> realmfs.Edit.Name
+	28, // 16: realmfs.Edit.link:type_name -> realmfs.Edit.Link
+	29, // 17: realmfs.EditsRequest.header:type_name -> realmfs.Header
+	8,  // 18: realmfs.EditsRequest.edits:type_name -> realmfs.Edit
+	1,  // 19: realmfs.TreeEdit.kind:type_name -> realmfs.TreeEdit.Kind
+	11, // 20: realmfs.RestoreStep.edits:type_name -> realmfs.TreeEdit
+	0,  // 21: realmfs.RestoreStep.stage:type_name -> realmfs.Restore.Stage
+	13, // 22: realmfs.RestoreStep.shard_edits:type_name -> realmfs.EditCounts
+	29, // 23: realmfs.VoidRequest.header:type_name -> realmfs.Header
+	29, // 24: realmfs.DiscardRequest.header:type_name -> realmfs.Header
+	19, // 25: realmfs.DiscardRequest.from:type_name -> realmfs.Bookmark
+	19, // 26: realmfs.DiscardReply.next:type_name -> realmfs.Bookmark
+	33, // 27: realmfs.ChangedInodes.Pair.was:type_name -> realmfs.Inode
+	33, // 28: realmfs.ChangedInodes.Pair.now:type_name -> realmfs.Inode
+	34, // 29: realmfs.ChangedEntries.Pair.was:type_name -> realmfs.Entry
+	34, // 30: realmfs.ChangedEntries.Pair.now:type_name -> realmfs.Entry
+	34, // 31: realmfs.Edit.Name.entry:type_name -> realmfs.Entry
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_restore_proto_init() }
@@ -2111,7 +2282,7 @@ func file_restore_proto_init() {
 	file_shard_proto_init()
 	file_timeline_proto_init()
 	file_types_proto_init()
-	file_restore_proto_msgTypes[5].OneofWrappers = []any{
+	file_restore_proto_msgTypes[6].OneofWrappers = []any{
 		(*Edit_Copy_)(nil),
 		(*Edit_Name_)(nil),
 		(*Edit_Link_)(nil),
@@ -2123,7 +2294,7 @@ func file_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_restore_proto_rawDesc), len(file_restore_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1002,9 +1002,10 @@ type ListRequest struct {
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Snapshot      uint64                 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Dir           uint64                 `protobuf:"varint,3,opt,name=dir,proto3" json:"dir,omitempty"`
-	After         []byte                 `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`    // Names come in byte order.
-	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`   // The shard may send fewer.
-	Inodes        bool                   `protobuf:"varint,6,opt,name=inodes,proto3" json:"inodes,omitempty"` // They also come unasked with a lease on the directory.
+	After         []byte                 `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`                                      // Names come in byte order.
+	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`                                     // The shard may send fewer.
+	Inodes        bool                   `protobuf:"varint,6,opt,name=inodes,proto3" json:"inodes,omitempty"`                                   // They also come unasked with a lease on the directory.
+	TakesPartial  bool                   `protobuf:"varint,470,opt,name=takes_partial,json=takesPartial,proto3" json:"takes_partial,omitempty"` // The caller understands ListReply.partial.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1081,6 +1082,13 @@ func (x *ListRequest) GetInodes() bool {
 	return false
 }
 
+func (x *ListRequest) GetTakesPartial() bool {
+	if x != nil {
+		return x.TakesPartial
+	}
+	return false
+}
+
 type ListReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -1090,6 +1098,7 @@ type ListReply struct {
 	Dir           *Inode                 `protobuf:"bytes,5,opt,name=dir,proto3" json:"dir,omitempty"`
 	Leases        *Leases                `protobuf:"bytes,6,opt,name=leases,proto3" json:"leases,omitempty"`
 	Maps          []*ListReply_Map       `protobuf:"bytes,7,rep,name=maps,proto3" json:"maps,omitempty"`
+	Partial       bool                   `protobuf:"varint,470,opt,name=partial,proto3" json:"partial,omitempty"` // A recovery has found the directory lost from the snapshot, so a name that is not here may have been.
 	Point         *LogPoint              `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1172,6 +1181,13 @@ func (x *ListReply) GetMaps() []*ListReply_Map {
 		return x.Maps
 	}
 	return nil
+}
+
+func (x *ListReply) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 func (x *ListReply) GetPoint() *LogPoint {
@@ -5391,14 +5407,15 @@ const file_shard_proto_rawDesc = "" +
 	"\acrowded\x18\x04 \x01(\bR\acrowded\x12'\n" +
 	"\x06leases\x18\x05 \x01(\v2\x0f.realmfs.LeasesR\x06leases\x12/\n" +
 	"\blistings\x18\xb4\x01 \x03(\v2\x12.realmfs.ListReplyR\blistings\x12(\n" +
-	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xa8\x01\n" +
+	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xce\x01\n" +
 	"\vListRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x10\n" +
 	"\x03dir\x18\x03 \x01(\x04R\x03dir\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\fR\x05after\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06inodes\x18\x06 \x01(\bR\x06inodes\"\xf2\x02\n" +
+	"\x06inodes\x18\x06 \x01(\bR\x06inodes\x12$\n" +
+	"\rtakes_partial\x18\xd6\x03 \x01(\bR\ftakesPartial\"\x8d\x03\n" +
 	"\tListReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.realmfs.EntryR\aentries\x12&\n" +
@@ -5406,7 +5423,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12 \n" +
 	"\x03dir\x18\x05 \x01(\v2\x0e.realmfs.InodeR\x03dir\x12'\n" +
 	"\x06leases\x18\x06 \x01(\v2\x0f.realmfs.LeasesR\x06leases\x12*\n" +
-	"\x04maps\x18\a \x03(\v2\x16.realmfs.ListReply.MapR\x04maps\x12(\n" +
+	"\x04maps\x18\a \x03(\v2\x16.realmfs.ListReply.MapR\x04maps\x12\x19\n" +
+	"\apartial\x18\xd6\x03 \x01(\bR\apartial\x12(\n" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x1aB\n" +
 	"\x03Map\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12)\n" +

@@ -1476,6 +1476,8 @@ type TimelineStatus struct {
 	RecoveryAwaits      string                    `protobuf:"bytes,141,opt,name=recovery_awaits,json=recoveryAwaits,proto3" json:"recovery_awaits,omitempty"`                   // While one is under way.
 	Stopped             []*TimelineStatus_Restore `protobuf:"bytes,240,rep,name=stopped,proto3" json:"stopped,omitempty"`                                                       // The rollbacks and clones that the recovery has found, and may be half done.
 	UnlistedStopped     uint64                    `protobuf:"varint,330,opt,name=unlisted_stopped,json=unlistedStopped,proto3" json:"unlisted_stopped,omitempty"`               // How many more there are.
+	Remains             uint64                    `protobuf:"varint,470,opt,name=remains,proto3" json:"remains,omitempty"`                                                      // Until the recovery is accepted: how many snapshots any recovery has found a part of lost,
+	RescuePaths         [][]byte                  `protobuf:"bytes,471,rep,name=rescue_paths,json=rescuePaths,proto3" json:"rescue_paths,omitempty"`                            // and the first few of all that any has renamed or taken.
 	OutAfterNanoseconds int64                     `protobuf:"varint,200,opt,name=out_after_nanoseconds,json=outAfterNanoseconds,proto3" json:"out_after_nanoseconds,omitempty"` // The silence after which this leader takes a store out.
 	Backups             *Backups                  `protobuf:"bytes,380,opt,name=backups,proto3" json:"backups,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -1601,6 +1603,20 @@ func (x *TimelineStatus) GetUnlistedStopped() uint64 {
 		return x.UnlistedStopped
 	}
 	return 0
+}
+
+func (x *TimelineStatus) GetRemains() uint64 {
+	if x != nil {
+		return x.Remains
+	}
+	return 0
+}
+
+func (x *TimelineStatus) GetRescuePaths() [][]byte {
+	if x != nil {
+		return x.RescuePaths
+	}
+	return nil
 }
 
 func (x *TimelineStatus) GetOutAfterNanoseconds() int64 {
@@ -2576,7 +2592,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\abackups\x18\xfc\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\"K\n" +
 	"\fVouchRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12%\n" +
-	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\x84\a\n" +
+	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xc3\a\n" +
 	"\x0eTimelineStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x01(\x04R\tsnapshots\x12\x13\n" +
@@ -2590,7 +2606,9 @@ const file_timeline_proto_rawDesc = "" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12(\n" +
 	"\x0frecovery_awaits\x18\x8d\x01 \x01(\tR\x0erecoveryAwaits\x12:\n" +
 	"\astopped\x18\xf0\x01 \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\astopped\x12*\n" +
-	"\x10unlisted_stopped\x18\xca\x02 \x01(\x04R\x0funlistedStopped\x123\n" +
+	"\x10unlisted_stopped\x18\xca\x02 \x01(\x04R\x0funlistedStopped\x12\x19\n" +
+	"\aremains\x18\xd6\x03 \x01(\x04R\aremains\x12\"\n" +
+	"\frescue_paths\x18\xd7\x03 \x03(\fR\vrescuePaths\x123\n" +
 	"\x15out_after_nanoseconds\x18\xc8\x01 \x01(\x03R\x13outAfterNanoseconds\x12+\n" +
 	"\abackups\x18\xfc\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\x1a\xe6\x01\n" +
 	"\aRestore\x12\x16\n" +

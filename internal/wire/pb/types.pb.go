@@ -1042,9 +1042,9 @@ type Snapshot struct {
 	Schedule     uint64                 `protobuf:"varint,51,opt,name=schedule,proto3" json:"schedule,omitempty"`                              // The one that took it, and may let it expire, or 0.
 	Shards       []uint32               `protobuf:"varint,140,rep,packed,name=shards,proto3" json:"shards,omitempty"`                          // Those that may hold a part of it. A recovery needs to know.
 	LaterHolds   []*Hold                `protobuf:"bytes,270,rep,name=later_holds,json=laterHolds,proto3" json:"later_holds,omitempty"`        // Of other users. The first takes the place of a hold that is released.
-	Rescue       bool                   `protobuf:"varint,147,opt,name=rescue,proto3" json:"rescue,omitempty"`                                 // A recovery has moved saves out of the live tree and into it, so no recovery deletes it.
+	Rescue       bool                   `protobuf:"varint,147,opt,name=rescue,proto3" json:"rescue,omitempty"`                                 // A recovery has taken it or renamed it. Every group remembers if somebody deletes it.
 	RescueOf     uint64                 `protobuf:"varint,330,opt,name=rescue_of,json=rescueOf,proto3" json:"rescue_of,omitempty"`             // The number of the rollback that the recovery then repeated.
-	RemainsSince uint64                 `protobuf:"varint,331,opt,name=remains_since,json=remainsSince,proto3" json:"remains_since,omitempty"` // The era in which a recovery last found a part of this rescue lost.
+	RemainsSince uint64                 `protobuf:"varint,331,opt,name=remains_since,json=remainsSince,proto3" json:"remains_since,omitempty"` // The era in which a recovery last found a part of it lost. Shards then lists those that have kept theirs.
 	Origin       uint64                 `protobuf:"fixed64,220,opt,name=origin,proto3" json:"origin,omitempty"`                                // Names the snapshot of which it is a copy, or is 0. Only clients read it.
 	Hidden       *Hidden                `protobuf:"bytes,320,opt,name=hidden,proto3" json:"hidden,omitempty"`                                  // Set if it is a pin, which no .snap shows.
 	// From level 3 on, of the snapshot that a rollback took first: the inode that was to be
@@ -2080,7 +2080,7 @@ type Recovery struct {
 	Pending          bool                   `protobuf:"varint,4,opt,name=pending,proto3" json:"pending,omitempty"`                                           // No operator has accepted the outcome yet, so stores delete nothing.
 	RemovedNames     uint64                 `protobuf:"varint,5,opt,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`             // Their inodes were lost.
 	FoundInodes      uint64                 `protobuf:"varint,6,opt,name=found_inodes,json=foundInodes,proto3" json:"found_inodes,omitempty"`                // Their names were lost, so they got new ones in /lost+found.ERA.
-	DeletedSnapshots uint64                 `protobuf:"varint,7,opt,name=deleted_snapshots,json=deletedSnapshots,proto3" json:"deleted_snapshots,omitempty"` // Some shard had lost its part of them.
+	DeletedSnapshots uint64                 `protobuf:"varint,7,opt,name=deleted_snapshots,json=deletedSnapshots,proto3" json:"deleted_snapshots,omitempty"` // Nothing was left of them, or somebody had deleted them in the lost time.
 	Backup           uint64                 `protobuf:"varint,380,opt,name=backup,proto3" json:"backup,omitempty"`                                           // The backup whose restore it follows, or 0.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -2566,6 +2566,7 @@ type RestoreTrace struct {
 	DepartedFrom  uint64   `protobuf:"varint,335,opt,name=departed_from,json=departedFrom,proto3" json:"departed_from,omitempty"`
 	Shards        []uint32 `protobuf:"varint,336,rep,packed,name=shards,proto3" json:"shards,omitempty"` // Those that then had a part of that directory.
 	Top           uint64   `protobuf:"varint,337,opt,name=top,proto3" json:"top,omitempty"`              // The directory that it has made, or else what it has rolled back.
+	Id            []byte   `protobuf:"bytes,470,opt,name=id,proto3" json:"id,omitempty"`                 // Only in a recovery's list: that of a restore which has begun to switch names.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2717,6 +2718,13 @@ func (x *RestoreTrace) GetTop() uint64 {
 		return x.Top
 	}
 	return 0
+}
+
+func (x *RestoreTrace) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
 }
 
 // Levels are the format levels that a cluster's programs must be able to run. They never fall, and 0 means level.Two.
@@ -3207,7 +3215,7 @@ const file_types_proto_rawDesc = "" +
 	"used_files\x18\x05 \x01(\x04R\tusedFiles\x12\x12\n" +
 	"\x04path\x18\x06 \x01(\fR\x04path\x12'\n" +
 	"\x0fannounced_bytes\x18\a \x01(\x04R\x0eannouncedBytes\x12\x18\n" +
-	"\asession\x18\b \x01(\x04R\asession\"\x87\x04\n" +
+	"\asession\x18\b \x01(\x04R\asession\"\x98\x04\n" +
 	"\fRestoreTrace\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05clone\x18\x02 \x01(\bR\x05clone\x12&\n" +
@@ -3225,7 +3233,8 @@ const file_types_proto_rawDesc = "" +
 	"\arenamed\x18\xcd\x02 \x01(\bR\arenamed\x12$\n" +
 	"\rdeparted_from\x18\xcf\x02 \x01(\x04R\fdepartedFrom\x12\x17\n" +
 	"\x06shards\x18\xd0\x02 \x03(\rR\x06shards\x12\x11\n" +
-	"\x03top\x18\xd1\x02 \x01(\x04R\x03top\":\n" +
+	"\x03top\x18\xd1\x02 \x01(\x04R\x03top\x12\x0f\n" +
+	"\x02id\x18\xd6\x03 \x01(\fR\x02id\":\n" +
 	"\x06Levels\x12\x18\n" +
 	"\aservers\x18\x01 \x01(\x05R\aservers\x12\x16\n" +
 	"\x06mounts\x18\x02 \x01(\x05R\x06mounts\"9\n" +
