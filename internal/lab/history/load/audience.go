@@ -177,7 +177,7 @@ func (c *client) inspect(stage string) {
 		names, _ := c.readDir(path.Join(dir, snapDir)) // The writers' listings are the ones that are judged.
 		for _, name := range names {
 			// A watcher may still come to delete its own.
-			if strings.HasPrefix(name, "s") || strings.HasPrefix(name, "before-") {
+			if strings.HasPrefix(name, "s") || strings.HasPrefix(name, "before-") && !isRemains(name) {
 				c.survey(stage, snapshot{dir: dir, name: name})
 			}
 		}
