@@ -25,7 +25,7 @@ are missing would mean renaming everything.
 **Cost** What was saved under the target after the rollback, on the crew that survived, moves from the live tree to the snapshot `before-recovery-ERA-N`. That also
 happens if the shard that went back holds part of the target, but had nothing to change. The recovery compares the groups once more for each repeat. No store has
 joined by then, so only the era's own gap keeps the numbers of its copies apart from those of a lost era (see [eras](eras.md)). What is renamed must be renamed back by hand, and a whole target is renamed too if a shard
-that holds part of it cannot show that it has its part. The renamings together take one more comparison. Every shard keeps about 200 bytes, and at most 4 KiB, for each rollback and clone for good, and a recovery reads them all. Whoever reaches the directory by its inode, as a mount that is limited to it does, still sees it.
+that holds part of it cannot show that it has its part. The renamings together take one more comparison. Every shard keeps about 200 bytes, and at most 4 KiB, for each rollback and clone for good, and a recovery reads them all. Later saves [now stay in the live tree](bug-recovery-takes-later-saves-out-of-the-tree.md). For those who reach the directory by its inode, see [that bug](bug-half-done-is-served-by-inode.md).
 
 **Attack** A second reader broke it in four ways. All are fixed, and each has a test in `internal/lab/sim/repeat_test.go` that failed first.
 

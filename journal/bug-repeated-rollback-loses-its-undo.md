@@ -23,4 +23,7 @@ The client's own checks may fail because the first attempt succeeded, as when a 
 
 **Cost** One record for each rollback or clone that succeeded under an id, for good. It has a path and two snapshots, which is usually a few hundred bytes, and a cluster can make about 14 million.
 
-**Limit** A forced recovery that takes the timeline back to before a restore loses its record, and a repeat then makes it again, with an undo of its own.
+**After a forced recovery** A timeline that went back to before a restore had lost its record, and a repeat made it again. The shards' traces have the id, and so does that of a recovery's repeat.
+From level 3 on, the recovery gives each such id a record without an outcome, so a repeat gets `ErrOutcomeLost` (`relearnID`). `TestAnIDThatTheTimelineHasLostIsNotUsedAgain` failed without that.
+If every crew goes back to before the restore, the id is free again. So is all that the restore did, so it still takes effect once.
+One gap is left: the shards drop the trace of a restore that was set aside, so its id is lost if the timeline goes back to before it a second time. Its old path gives ENOENT until somebody renames it back.

@@ -28,7 +28,12 @@ write with what it holds, so a name that is used twice all the same gives an err
 The numbers of rollbacks and clones have too few bits for a clock. At first they only skipped between 16,384 and 81,919, by an amount
 that depends on the era. Two eras from the same disks could then give copies the same inode numbers, with a chance of about n in 32,768 if
 each made n rollbacks. Now every store notes about how high the numbers have gone, and the timeline skips above that when the store joins.
-No rollback starts in an era before a store has joined. The old chance remains only while every store that has joined missed the lost era.
+At first one store that had joined was enough for a rollback to start, and it could be one that had missed the lost era. Now most stores must have joined, in both eras, so one of them knows
+(`TestNoCopyIsMadeInAnEraBeforeMostStoresHaveJoinedIt`, which failed before). The cost is that rollbacks and clones wait while half the stores are away after a recovery.
+The old chance remains for the recovery's own repeats, which come before any store can join, and for two maps that have no such majority in common.
+
+A wrong clock once gave exactly 2^32 more than the disks had, so two tries from the same disks got the same era. The nanoseconds of that clock now add up to 2^32 more
+(`TestTwoErasFromTheSameDisksDifferThoughTheClockIsWrong`). A store that has been in a higher era makes the recovery begin again above it.
 
 The crew's own count of forced recoveries had the same flaw, and follows the clock now too.
 
@@ -43,7 +48,7 @@ The changes travel as ordinary events, which gives them an order and makes them 
 
 Every recovery mends, even one that lost nothing, because no node can know that it lost nothing.
 
-A snapshot of which a part is lost is deleted, since it would otherwise show something else under the same name (P3). Each snapshot now
+A snapshot of which a part is lost was at first deleted, and [is now renamed](bug-recovery-deletes-what-is-left-of-snapshots.md), since it would otherwise show something else under the same name (P3). Each snapshot now
 lists the shards that had a part in it. At first we used the directory's present shards, which would have deleted a sound snapshot whenever
 a later `mkdir` had been dealt to the shard that was down.
 

@@ -108,6 +108,8 @@ func (f *fsck) checkCatalog(ctx context.Context) error {
 		_, _, err := f.stat(ctx, snapshot.Sequence, snapshot.Dir, snapshot.Sequence)
 		if errors.Is(err, syscall.ENOENT) {
 			unknown[snapshot.Sequence], err = true, nil
+		} else if errors.Is(err, syscall.EIO) && snapshot.RemainsSince != 0 {
+			return nil // Its top is in the part that was lost.
 		}
 		return err
 	})

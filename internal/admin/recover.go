@@ -43,13 +43,18 @@ type RecoveryReport struct {
 
 	RemovedNames     uint64 `json:"removed_names"`
 	FoundInodes      uint64 `json:"found_inodes"`
-	DeletedSnapshots uint64 `json:"deleted_snapshots"`
+	DeletedSnapshots uint64 `json:"deleted_snapshots"` // Nothing was left of them, or somebody had deleted them in the lost time.
 	StoppedRestores  uint64 `json:"stopped_restores"`
 	// Stopped lists those rollbacks and clones. Each may be half done, unless it has been repeated.
 	// One that was repeated several times is listed with each of its snapshots.
 	Stopped []RestoreReport `json:"stopped,omitempty"`
 	// Unlisted is how many of them are left out, if there are thousands.
 	Unlisted uint64 `json:"unlisted,omitempty"`
+
+	// Until the recovery is accepted, Remains counts the snapshots of which any recovery has found a part lost.
+	// Rescues has their paths, and those of the snapshots that recoveries have taken, or the first thousands of them.
+	Remains uint64   `json:"remains,omitempty"`
+	Rescues []string `json:"rescues,omitempty"`
 }
 
 func reportRecovery(r *pb.Recovery, status *pb.TimelineStatus) *RecoveryReport {
@@ -59,7 +64,10 @@ func reportRecovery(r *pb.Recovery, status *pb.TimelineStatus) *RecoveryReport {
 	report := &RecoveryReport{
 		Era: r.Era, Began: time.Unix(0, r.Time).UTC(), Over: r.Stage == pb.Recovery_OVER, Accepted: !r.Pending, Backup: r.Backup,
 		RemovedNames: r.RemovedNames, FoundInodes: r.FoundInodes, DeletedSnapshots: r.DeletedSnapshots,
-		StoppedRestores: status.UnlistedStopped, Unlisted: status.UnlistedStopped,
+		StoppedRestores: status.UnlistedStopped, Unlisted: status.UnlistedStopped, Remains: status.Remains,
+	}
+	for _, path := range status.RescuePaths {
+		report.Rescues = append(report.Rescues, string(path))
 	}
 	for i, job := range status.Stopped {
 		if i == 0 || job.Number != status.Stopped[i-1].Number {
@@ -83,7 +91,7 @@ func (r *RecoveryReport) Mended() bool {
 // Changes says what was done to make the groups agree.
 func (r *RecoveryReport) Changes() string {
 	return fmt.Sprintf("names removed because their files were lost: %d, nameless files and directories now at /%s*: %d, "+
-		"incomplete snapshots deleted: %d, rollbacks and clones that may be half done: %d",
+		"snapshots wholly lost, or deleted since: %d, rollbacks and clones that may be half done: %d",
 		r.RemovedNames, mend.FoundPrefix, r.FoundInodes, r.DeletedSnapshots, r.StoppedRestores)
 }
 
@@ -108,6 +116,9 @@ func (s *survey) noteRecovery(status *pb.TimelineStatus) {
 		for _, job := range s.Recovery.Stopped {
 			s.Ill(stoppedTrouble(job))
 		}
+		if len(s.Recovery.Rescues) > 0 {
+			s.Ill(rescuesTrouble(s.Recovery))
+		}
 		if s.Recovery.Unlisted > 0 {
 			s.Ill(Trouble{
 				What:     fmt.Sprintf("%d more rollbacks and clones fell into the lost time", s.Recovery.Unlisted),
@@ -118,13 +129,28 @@ func (s *survey) noteRecovery(status *pb.TimelineStatus) {
 	}
 }
 
+// namedRescues is how many snapshots the text of a status names.
+const namedRescues = 10
+
+func rescuesTrouble(r *RecoveryReport) Trouble {
+	names := fmt.Sprintf("%q", r.Rescues[:min(len(r.Rescues), namedRescues)])
+	if len(r.Rescues) > namedRescues {
+		names += " and more, which --json lists"
+	}
+	return Trouble{
+		What:     fmt.Sprintf("recoveries have left snapshots, of which %d are the remains of incomplete ones: %s", r.Remains, names),
+		Response: "they are kept until somebody deletes them, and may have the only copy of a file",
+		Advice:   "copy from them whatever is still wanted, and delete them",
+	}
+}
+
 func stoppedTrouble(job RestoreReport) Trouble {
 	which := fmt.Sprintf("the %s of %q, begun at %s,", job.Kind, job.Path, job.Began.UTC().Format(time.RFC3339))
 	if job.Undo != "" {
 		return Trouble{
 			What:     which + " was half done, and the recovery has repeated it",
-			Response: fmt.Sprintf("what had been saved there since is now only in the snapshot %q", job.Undo),
-			Advice:   "copy from that snapshot whatever is still wanted",
+			Response: fmt.Sprintf("what had been saved there since has stayed, unless it was lost; the snapshot %q shows how the recovery found it", job.Undo),
+			Advice:   "look at the latest work there, and then delete that snapshot",
 		}
 	}
 	if job.SetAside != "" {

@@ -312,6 +312,8 @@ func explainRestoreError(err error) error {
 		return errors.New("that --id belongs to another rollback or clone; repeat a command exactly as it was, or choose a new id")
 	case errors.Is(err, client.ErrOutcomeLost):
 		return errors.New("it was begun under that --id, but a forced recovery may have undone it; look at the tree, and if need be run it without the id")
+	case errors.Is(err, client.ErrRemains):
+		return errors.New("a recovery has found a part of that snapshot lost; copy what you want from it with cp")
 	case errors.Is(err, syscall.ENOTEMPTY):
 		return errors.New("that would remove a directory which has snapshots of its own")
 	case errors.Is(err, syscall.EEXIST):

@@ -1,6 +1,10 @@
 package realm
 
-import "time"
+import (
+	"bytes"
+	"strconv"
+	"time"
+)
 
 // When metadata is lost, so is the knowledge of which numbers have been used, while
 // stores and clients still hold things under them. So a recovery begins an era, in
@@ -25,14 +29,14 @@ const (
 func NextEra(now time.Time, used uint64) uint64 {
 	byClock := now.Sub(time.Unix(eraEpoch, 0)) / eraTick
 	if byClock <= 0 || uint64(byClock) <= used || byClock > MaxPosition-eraMargin {
-		return used + eraMargin
+		return used + eraMargin + uint64(now.UnixNano())%eraMargin // Even a wrong clock differs between two tries.
 	}
 	return uint64(byClock)
 }
 
 // The numbers of rollbacks and clones are too few to follow the clock. So every store
 // notes on its disk about how high they have gone, and tells the timeline when it joins a
-// new era. No rollback or clone starts in an era before a store has joined it.
+// new era. No rollback or clone starts in an era before most stores have joined it.
 const (
 	// RestoresPerNote is how far the numbers rise before a store notes them again.
 	RestoresPerNote = 1 << 12
@@ -42,5 +46,18 @@ const (
 
 // RestoresInEra returns the number above which an era's rollbacks and clones are numbered,
 // unless a store knows of a higher one. The gap varies, so two eras that begin from the same
-// state are likely to differ even if the first store to join has missed the earlier one.
+// state are likely to differ even in a recovery's own rollbacks, which come before any store joins.
 func RestoresInEra(era, used uint64) uint64 { return used + RestoreGap + era%(1<<16) }
+
+// HalfDoneMark and an era end the name of what a recovery has set aside.
+const HalfDoneMark = ".half-done-"
+
+// IsHalfDone reports whether a name ends so.
+func IsHalfDone(name []byte) bool {
+	i := bytes.LastIndex(name, []byte(HalfDoneMark))
+	if i < 0 {
+		return false
+	}
+	_, err := strconv.ParseUint(string(name[i+len(HalfDoneMark):]), 10, 64)
+	return err == nil
+}

@@ -17,3 +17,11 @@ func TestAnEraBeginsAboveAllThatWasUsedWhateverTheClockSays(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoErasFromTheSameDisksDifferThoughTheClockIsWrong(t *testing.T) {
+	const used = 1 << 48
+	now := time.Date(2001, 1, 1, 0, 0, 0, 0, time.UTC)
+	if first, again := NextEra(now, used), NextEra(now.Add(time.Minute), used); max(first, again)-min(first, again) < 100_000 {
+		t.Errorf("a minute after era %d, the same disks give %d", first, again)
+	}
+}

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -144,5 +146,39 @@ func TestWhatIsHalfDoneStaysAsideWhenTheRecoveryBeginsAgain(t *testing.T) {
 		must(old.restore(ctx))
 		c.Net.SetHook(nil)
 		expectSetAside(ctx, c, must, "/shot")
+	})
+}
+
+// setAShotAside tears a rollback whose snapshot has been deleted, and returns the shot's new path.
+func setAShotAside(ctx context.Context, c *Cluster, must func(error)) (*spreadShot, string) {
+	shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
+	must(err)
+	old := c.backUp(1)
+	must(errors.Join(shot.rollBack(ctx, client.RestoreOptions{}), shot.render.DeleteSnapshot(ctx, shot.dir, "good"), old.restore(ctx)))
+	return shot, expectSetAside(ctx, c, must, "/shot")
+}
+
+// A credential names its subtree by inode, so the renaming alone would not keep its mounts away.
+func TestACredentialThatIsLimitedToWhatIsHalfDoneIsNotServed(t *testing.T) {
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		shot, aside := setAShotAside(ctx, c, must)
+		c.Net.SetHolder("vendor", credential.Holder{Name: "vendor", Serial: 1, Role: credential.Render, Subtrees: []realm.Ino{realm.Ino(shot.dir.Ino)}})
+		vendor := c.Connect("vendor")
+		if _, err := vendor.List(ctx, shot.dir, "", 0, true); !errors.Is(err, syscall.ESTALE) {
+			t.Errorf("a listing gives %v", err)
+		}
+		must(errors.Join(shot.render.FS().Rename(ctx, aside, "/shot", 0), holds(ctx, vendor.FS(), "/shot/frame", "good")))
+	})
+}
+
+// The client has held the directory since before the recovery, as a program does its working directory.
+func TestAHolderOfWhatIsHalfDoneIsNotServed(t *testing.T) {
+	known.Bug(t, "half-done-is-served-by-inode", func(t *testing.T) {
+		directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+			shot, _ := setAShotAside(ctx, c, must)
+			if _, err := shot.render.List(ctx, shot.dir, "", 0, true); !errors.Is(err, syscall.ESTALE) {
+				t.Errorf("a listing gives %v", err)
+			}
+		})
 	})
 }

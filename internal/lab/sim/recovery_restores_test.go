@@ -135,3 +135,41 @@ func TestRecoveryStopsAndNamesARollbackThatCannotBeFinished(t *testing.T) {
 		})
 	}
 }
+
+// One store misses an era. It is the first to join the next, which begins from the same disks.
+func TestNoCopyIsMadeInAnEraBeforeMostStoresHaveJoinedIt(t *testing.T) {
+	directed(t, Options{Stores: 3}, func(ctx context.Context, c *Cluster, must func(error)) {
+		render := c.Connect("render")
+		must(render.FS().WriteFile(ctx, "/frame", nil))
+		snapshot, err := render.CreateSnapshot(ctx, client.Root, "take", client.SnapshotOptions{})
+		must(err)
+		clone := func(ctx context.Context, by string) (uint64, error) {
+			supervisor := c.Connect(by)
+			from, to := client.Place{Dir: client.Root, Name: "frame"}, client.Place{Dir: client.Root, Name: by}
+			if err := supervisor.Clone(ctx, from, snapshot, to, client.RestoreOptions{}); err != nil {
+				return 0, err
+			}
+			node, err := supervisor.FS().Resolve(ctx, "/"+by)
+			return node.Ino, err
+		}
+		saved := c.backUp(0)
+		c.Stores[0].Kill()
+		must(saved.restore(ctx))
+		lost, err := clone(ctx, "first")
+		must(err)
+		for _, server := range slices.Concat(c.Stores[1:], c.Metas) {
+			server.Kill()
+		}
+		must(saved.restore(ctx))
+		c.Stores[0].Start()
+		limited, cancel := context.WithTimeout(ctx, 20*time.Second)
+		defer cancel()
+		if early, err := clone(limited, "second"); err == nil {
+			t.Errorf("a copy is inode %d, though no store that has joined knows of inode %d", early, lost)
+		}
+		c.Stores[1].Start()
+		if ino, err := clone(ctx, "third"); err != nil || ino <= lost {
+			t.Errorf("a copy is inode %d (%v), and an earlier one was %d", ino, err, lost)
+		}
+	})
+}

@@ -22,7 +22,7 @@ import (
 // its own, while clients work across shards. It checks that afterwards
 //   - a file has its own bytes or none, and all names and link counts agree;
 //   - what was confirmed before the oldest disk, and never removed, is still there;
-//   - a snapshot shows what it always did, or is gone;
+//   - a snapshot shows what it always did, or is gone, or is renamed and has only files that it had;
 //   - clients that lived through it see what a new one sees;
 //   - everything can be removed, and that frees all of the space.
 func TestRecoveries(t *testing.T) { testRecoveries(t, 3, Options{}) }
@@ -119,8 +119,9 @@ func (s *studio) loseMetadata(ctx context.Context, random *rand.Rand, crews int)
 	s.count("names removed", int(recovery.RemovedNames))
 	s.count("inodes found", int(recovery.FoundInodes))
 	s.count("snapshots deleted", int(recovery.DeletedSnapshots))
+	s.count("remains", int(recovery.Remains))
 	s.count("restores stopped", int(recovery.StoppedRestores))
-	return errors.Join(s.acceptRecovery(ctx), Await(ctx, s.NoRestores))
+	return errors.Join(s.acceptAndKeepRemains(ctx), Await(ctx, s.NoRestores))
 }
 
 func fileID(p string) string { return strings.Split(path.Base(p), "+")[0] }
@@ -283,6 +284,9 @@ func (s *studio) checkFiles(seen *walked) error {
 
 func (s *studio) checkSnapshots(ctx context.Context, c *client.Client, live *walked) error {
 	return eachSnapshot(ctx, c, live, func(dir client.Node, snapshot client.Snapshot) error {
+		if isRemains(snapshot.Name) {
+			return s.checkRemains(ctx, c, client.Node{Snapshot: snapshot.Sequence, Ino: dir.Ino})
+		}
 		seen := &walked{}
 		if err := seen.walk(ctx, c, client.Node{Snapshot: snapshot.Sequence, Ino: dir.Ino}, "/"); err != nil {
 			return fmt.Errorf("snapshot %s: %w", snapshot.Name, err)
@@ -293,6 +297,33 @@ func (s *studio) checkSnapshots(ctx context.Context, c *client.Client, live *wal
 		s.count("snapshots checked", 1)
 		return nil
 	})
+}
+
+// checkRemains follows only the paths that the snapshot had. Each must give what it did, or fail, and none may pass for absent.
+func (s *studio) checkRemains(ctx context.Context, c *client.Client, top client.Node) error {
+	for p, want := range s.shown[top.Snapshot] {
+		if want == aDirectory {
+			continue
+		}
+		node, got, err := top, "", error(nil)
+		for name := range strings.SplitSeq(p[1:], "/") {
+			var attr client.Attr
+			if attr, err = c.Lookup(ctx, client.Place{Dir: node, Name: name}); err != nil {
+				break
+			}
+			node = attr.Node
+		}
+		if err == nil {
+			got, err = readNode(ctx, c, node)
+		}
+		switch {
+		case err == nil && got == want:
+			s.count("files read from remains", 1)
+		case !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ESTALE) && got != unreadable:
+			return errors.Join(err, fmt.Errorf("P3: %s in snapshot %d was %q, and now is %q", p, top.Snapshot, want, got))
+		}
+	}
+	return nil
 }
 
 func eachSnapshot(ctx context.Context, c *client.Client, live *walked, do func(client.Node, client.Snapshot) error) error {

@@ -85,7 +85,15 @@ func (c *Cluster) awaitRecovery(ctx context.Context) (recovery *admin.RecoveryRe
 	return recovery, err
 }
 
+// acceptRecovery also deletes the remains of snapshots, as status advises. They keep records that cannot be reached.
 func (c *Cluster) acceptRecovery(ctx context.Context) error {
+	if err := c.acceptAndKeepRemains(ctx); err != nil {
+		return err
+	}
+	return c.deleteRemains(ctx)
+}
+
+func (c *Cluster) acceptAndKeepRemains(ctx context.Context) error {
 	_, err := admin.AcceptRecovery(ctx, c.Net.Node("operator"), Names(c.Metas))
 	return err
 }
@@ -248,7 +256,7 @@ func TestShardThatIsForcedBackPastForgottenEventsServesAgain(t *testing.T) {
 
 		must(saved.restore(ctx))
 		recovery, err := c.awaitRecovery(ctx)
-		if must(err); recovery.RemovedNames != 1 || recovery.FoundInodes != 1 || recovery.DeletedSnapshots != 1 {
+		if must(err); recovery.RemovedNames != 1 || recovery.FoundInodes != 1 || recovery.DeletedSnapshots != 0 || recovery.Remains != 1 {
 			t.Errorf("the recovery reports %+v", recovery)
 		}
 		top, err := fs.ReadDir(ctx, "/")
@@ -281,7 +289,8 @@ func TestShardsFollowATimelineThatIsForcedBack(t *testing.T) {
 		must(saved.restore(ctx))
 		_, err := c.awaitRecovery(ctx)
 		must(err)
-		if snapshots, err := fs.ReadDir(ctx, "/.snap"); err != nil || len(snapshots) != 1 || snapshots[0].Name != "kept" {
+		if snapshots, err := fs.ReadDir(ctx, "/.snap"); err != nil || len(snapshots) != 2 ||
+			!strings.Contains(snapshots[0].Name, "-remains-") || !strings.HasSuffix(snapshots[0].Name, ".forgotten") || snapshots[1].Name != "kept" {
 			t.Errorf("the snapshots are %v (%v)", snapshots, err)
 		}
 		// The shard that was ahead keeps what only it knew, and the timeline has learnt of it.
@@ -329,7 +338,7 @@ func TestR16RecoveryFinishesARollbackThatWasUnderWay(t *testing.T) {
 				c.Net.SetHook(nil)
 				must(saved.restore(ctx))
 				recovery, err := c.awaitRecovery(ctx)
-				if must(err); recovery.RemovedNames+recovery.FoundInodes+recovery.DeletedSnapshots+recovery.StoppedRestores > 0 {
+				if must(err); recovery.RemovedNames+recovery.FoundInodes+recovery.DeletedSnapshots+recovery.Remains+recovery.StoppedRestores > 0 {
 					t.Errorf("nothing was lost, yet the recovery reports %+v", recovery)
 				}
 				must(errors.Join(holdsFrames(ctx, fs, "/shot/", 3), holdsFrames(ctx, fs, "/shot/take/", 3), c.acceptRecovery(ctx)))

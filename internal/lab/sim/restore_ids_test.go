@@ -189,3 +189,22 @@ func TestAnIDFromBeforeARecoveryIsNeitherConfirmedNorUsedAgain(t *testing.T) {
 		}
 	})
 }
+
+// The timeline goes back to before the rollback, and then once more, when only the repeat has left a trace.
+func TestAnIDThatTheTimelineHasLostIsNotUsedAgain(t *testing.T) {
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		s := newRollbackScene(ctx, c, must)
+		at, options := client.Place{Dir: s.shot}, client.RestoreOptions{ID: "once"}
+		saved := c.backUp(0)
+		_, err := s.render.Rollback(ctx, at, s.snapshot, options)
+		must(err)
+		for _, name := range []string{"deputy", "another deputy"} {
+			must(saved.restore(ctx))
+			_, err = c.awaitRecovery(ctx)
+			must(err)
+			if _, err := c.Connect(name).Rollback(ctx, at, s.snapshot, options); !errors.Is(err, client.ErrOutcomeLost) {
+				t.Errorf("the %s got %v", name, err)
+			}
+		}
+	})
+}

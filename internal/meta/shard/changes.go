@@ -28,6 +28,9 @@ func (l *leader) checkBoth(s scope, request *pb.ChangesRequest) error {
 	if s.Snapshot(realm.Position(request.From)) == nil {
 		return wire.Refused(syscall.ENOENT)
 	}
+	if s.Snapshot(realm.Position(request.From)).RemainsSince != 0 || s.Snapshot(realm.Position(request.To)).GetRemainsSince() != 0 {
+		return errLostPart // A difference would pass for complete.
+	}
 	if dir := realm.Ino(request.Dir); !s.hasDir(dir, realm.Position(request.From)) || !s.hasDir(dir, realm.Position(request.To)) {
 		return errHidden
 	}

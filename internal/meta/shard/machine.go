@@ -27,7 +27,7 @@
 //	j number                   pb.Restore: a rollback or a clone that is under way
 //	J number                   pb.RestoreTrace: one that has begun, or a directory that has left one
 //	d dir number               empty: that trace is of the directory's departure
-//	D sequence                 empty: a rescue (see pb.Snapshot) that somebody has deleted
+//	D sequence                 empty: a snapshot that no recovery may bring back (see pb.ShardStanding)
 //	R reign                    the Raft index at which it ended (see wire.Includes)
 //	T session                  empty: its term may be running (see term_list.go)
 //	v dir name                 pb.Vacancy: a file has lost that name lately

@@ -155,7 +155,9 @@ func lookup(r records.Reader, place *pb.Place, at realm.Position) (*pb.Entry, er
 		return nil, wire.Refused(syscall.EINVAL)
 	}
 	entry := r.Entry(dir, place.Name, at)
-	if entry == nil && r.Inode(dir, at).GetLinks() == 0 {
+	if entry == nil && isLostPart(r, dir, at) {
+		return nil, errLostPart
+	} else if entry == nil && r.Inode(dir, at).GetLinks() == 0 {
 		return nil, wire.Refused(syscall.ENOENT)
 	}
 	return entry, nil
@@ -163,7 +165,9 @@ func lookup(r records.Reader, place *pb.Place, at realm.Position) (*pb.Entry, er
 
 func stat(r records.Reader, ino realm.Ino, at realm.Position) (*pb.Inode, error) {
 	inode := r.Inode(ino, at)
-	if inode == nil {
+	if (inode == nil || !ino.IsDir()) && isLostPart(r, ino, at) {
+		return nil, errLostPart
+	} else if inode == nil {
 		return nil, wire.Refused(syscall.ESTALE)
 	}
 	return inode, nil
@@ -281,7 +285,7 @@ func (l *leader) list(ctx context.Context, request *pb.ListRequest) (reply *pb.L
 			return err
 		}
 		g = l.beginGrants(request.Header, at)
-		leased = g.dir(s, reply.Dir)
+		leased, reply.Partial = g.dir(s, reply.Dir), isLostPart(r, dir, at)
 		if s.hasDir(dir, at) {
 			resume = r.List(dir, request.After, at, limit, reply)
 		} else {
@@ -292,6 +296,9 @@ func (l *leader) list(ctx context.Context, request *pb.ListRequest) (reply *pb.L
 	})
 	if resume != nil {
 		err = l.listOn(ctx, request, resume, limit, reply)
+	}
+	if err == nil && reply.Partial {
+		err = leaveOpen(request, reply)
 	}
 	if err == nil && (request.Inodes || leased) {
 		err = l.addInodes(ctx, request, g, reply)

@@ -33,7 +33,7 @@ import (
 // surveyStride is how many records one page of a survey looks at.
 const surveyStride = 4096
 
-// tracePageBytes is where a list of traces is cut.
+// tracePageBytes is where a list of traces or of snapshots is cut.
 const tracePageBytes = 64 << 10
 
 // maxTracedJob bounds the room that a trace takes.
@@ -294,6 +294,12 @@ func (l *leader) standing(ctx context.Context, request *pb.StandingRequest) (sta
 		}
 		if request.TracesFrom != 0 && l.machine.level() >= level.One { // Older traces do not say what is torn.
 			standing.Traces, standing.NextTrace = l.machine.tracesFrom(state, request.TracesFrom)
+		}
+		if !totals.Mending {
+			standing.SettledEra = new(totals.Era)
+		}
+		if request.SnapshotsFrom != 0 {
+			standing.Snapshots, standing.NextSnapshot = l.machine.records.Read(state).SnapshotsFrom(request.SnapshotsFrom, tracePageBytes)
 		}
 		for key := range kv.Under(state, l.machine.keys.dismissed) {
 			standing.Dismissed = append(standing.Dismissed, key.LastUint())

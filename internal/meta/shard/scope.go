@@ -32,7 +32,7 @@ type scope struct {
 	credential.Holder
 }
 
-func scopeOf(ctx context.Context, r records.Reader) scope { return scope{r, wire.Caller(ctx)} }
+func scopeOf(ctx context.Context, r records.Reader) scope { return newScope(r, wire.Caller(ctx)) }
 
 func (s scope) all() bool { return len(s.Subtrees) == 0 }
 
@@ -227,7 +227,7 @@ func (u *update) allow(step *pb.Step) error {
 	if ino != 0 && ino.Shard() != u.id {
 		return errAcross
 	}
-	return scope{u.Reader, wire.DecodeHolder(u.limits)}.allow(step, u.Inode(ino, realm.Live))
+	return newScope(u.Reader, wire.DecodeHolder(u.limits)).allow(step, u.Inode(ino, realm.Live))
 }
 
 // allowAcross is allow for a step that this leader drives.

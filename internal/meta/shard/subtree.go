@@ -130,6 +130,9 @@ func (w *subtreeWalk) room() int {
 
 // addListing adds all of a directory or nothing. A part would reach programs as a short page of a small directory.
 func (w *subtreeWalk) addListing(dir *pb.Inode, needed bool) {
+	if isLostPart(w.scope.Reader, realm.Ino(dir.Ino), w.at) {
+		return
+	}
 	limit := w.room()
 	if !needed {
 		limit = min(limit, maxUnaskedListing)

@@ -36,7 +36,7 @@
 //	r reign              the Raft index at which it ended (see wire.Includes)
 //	h slot               see replica.Digests
 //	v shard              pb.ShardSighting
-//	D sequence           a rescue (see pb.Snapshot) that somebody has deleted
+//	D sequence           a snapshot that somebody has deleted, and that old disks may have (see dismissed.go)
 //	R                    pb.Cluster: the roster of meta nodes
 package timeline
 

@@ -85,7 +85,7 @@ func (m *Machine) eraStart(state pebble.Reader) *pb.EraStart {
 	return start
 }
 
-// dismissed returns the sequences of the rescues that somebody has deleted. Each era
+// dismissed returns the sequences of the snapshots that no recovery may bring back. Each era
 // begins with all groups knowing the same ones, since any may be the next to go back.
 func dismissed(state pebble.Reader) (sequences []uint64) {
 	for key := range kv.Under(state, dismissedKeys) {
@@ -365,8 +365,10 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 	}
 	era := realm.NextEra(time.Now(), used)
 	begin := &pb.RecoveryStep_Begin{Era: era, Restores: realm.RestoresInEra(era, restores), Map: cluster.Renewed(), Resumed: resumed, Postponed: postponed}
+	if begin.Dismissed, err = l.findDismissed(standings); err != nil {
+		return err
+	}
 	for _, shard := range standings {
-		begin.Dismissed = slices.Compact(slices.Sorted(slices.Values(append(begin.Dismissed, shard.Dismissed...))))
 		begin.Level = max(begin.Level, shard.Level)
 	}
 	if _, err = l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_Begin_{Begin: begin}}); err == nil {
@@ -412,7 +414,10 @@ func (l *leader) mendGroups(standings []*pb.ShardStanding) error {
 				job.Timeline.Snapshots = append(job.Timeline.Snapshots, kv.Decode[pb.Snapshot](value))
 			}
 		}
-		job.Timeline.Dismissed = dismissed(state)
+		for _, value := range kv.Under(state, postponedKeys) {
+			job.Timeline.Postponed = append(job.Timeline.Postponed, kv.Decode[pb.Restore](value))
+		}
+		job.Timeline.Dismissed, job.Timeline.Schedules = dismissed(state), l.machine.totals.Schedules
 	})
 	if err := job.Run(l.ctx); err != nil {
 		return err
@@ -482,7 +487,7 @@ func (l *leader) commitMend(ctx context.Context, batch *pb.Mend) error {
 	for _, snapshot := range batch.Deleted {
 		var path []byte
 		l.group.View(func(state pebble.Reader) { path = pathOf(state, snapshot.Dir) })
-		l.log.Warn("deleting a snapshot of which a part is lost", "dir", string(path), "name", string(snapshot.Name))
+		l.log.Warn("deleting a snapshot of which nothing of use is left, or that was deleted in the lost time", "dir", string(path), "name", string(snapshot.Name))
 	}
 	_, err := l.proposeStep(ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_Mend{Mend: batch}})
 	return err

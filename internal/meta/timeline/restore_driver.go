@@ -195,6 +195,9 @@ func (l *leader) restore(ctx context.Context, request *pb.RestoreRequest) (*pb.S
 	if err := checkRestore(request.Restore); err != nil {
 		return nil, err
 	}
+	if err := l.checkMostStoresJoined(); err != nil {
+		return nil, err
+	}
 	request.Restore, request.Asker, request.SnapshotName = askedRestore(request.Restore), askerOf(ctx), nil
 	// A refusal goes through the log too, so that a ticket has one answer. A repeat of
 	// this request may be carried out meanwhile, and be the very reason for the refusal.
@@ -228,13 +231,36 @@ func (l *leader) restore(ctx context.Context, request *pb.RestoreRequest) (*pb.S
 	return reply, err
 }
 
+// checkMostStoresJoined lets no number be given out in an era before most stores have said how high
+// the numbers have gone. One of any two majorities has been in both eras: see realm.RestoresInEra.
+func (l *leader) checkMostStoresJoined() (err error) {
+	l.group.View(func(state pebble.Reader) {
+		if l.machine.era() == 0 {
+			return
+		}
+		stores, joined := l.machine.cluster.Present(), 0
+		for _, store := range stores {
+			if kv.GetUint(state, joinKeys.Uint(uint64(store.Id))) != 0 {
+				joined++
+			}
+		}
+		if 2*joined <= len(stores) {
+			err = wire.Unavailable("only %d of %d stores have joined since the recovery; start the others, or remove them", joined, len(stores))
+		}
+	})
+	return err
+}
+
 // nameOf finds a snapshot by its sequence among all of its directory's, whose number has no limit.
+// It refuses remains, whose names may lead to no inode.
 func (l *leader) nameOf(ctx context.Context, snapshot *pb.Snapshot) ([]byte, error) {
 	var stored *pb.Snapshot
 	if err := l.browse(ctx, func(state pebble.Reader) { stored = storedSnapshot(state, snapshot) }); err != nil {
 		return nil, err
 	} else if stored == nil {
 		return nil, wire.Refused(syscall.ENOENT)
+	} else if stored.RemainsSince != 0 {
+		return nil, wire.Refused(wire.ErrRemains)
 	}
 	return stored.Name, nil
 }

@@ -42,6 +42,26 @@ func (u update) settleID(job *pb.Restore, errno uint32, end *pb.Milestone) {
 	}
 }
 
+// idOf returns the id of the restore, or of the rollback that it repeats, if a shard's trace shows that it has switched names.
+func idOf(trace *pb.RestoreTrace) []byte {
+	if len(trace.Job) == 0 {
+		return nil
+	}
+	job := kv.Decode[pb.Restore](trace.Job)
+	if job.Repeat != nil {
+		return job.Repeat.Id
+	}
+	return job.Id
+}
+
+// relearnID is for an id, which may be empty, that a recovery has found in a trace. If the timeline
+// has lost its record, it gets one without an outcome.
+func (u update) relearnID(id []byte) {
+	if len(id) > 0 && kv.Get[pb.RestoreRecord](u.state, restoreIDKey(id)) == nil {
+		kv.Put(u.state, restoreIDKey(id), &pb.RestoreRecord{})
+	}
+}
+
 // earlierOutcome returns the answer to a request whose id has been used, and otherwise nil.
 func (u update) earlierOutcome(job *pb.Restore) *pb.SnapshotOutcome {
 	record := kv.Get[pb.RestoreRecord](u.state, restoreIDKey(job.Id))

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -11,7 +12,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
+	"github.com/realmfs/realmfs/internal/meta/timeline/mend"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -48,6 +51,7 @@ func (u update) noteStopped(traces []*pb.RestoreTrace) {
 		if stoppedTrace(u.state, trace.Number) == nil {
 			u.putStopped(trace)
 		}
+		u.relearnID(trace.Id)
 	}
 }
 
@@ -76,30 +80,42 @@ func (u update) emitRecovered() {
 	u.emit(&pb.Event{What: &pb.Event_Recovered{Recovered: event}})
 }
 
-// visitTraces goes through a shard's traces from a number on. It fails if the shard no longer stands as it did.
+// standingPage fails if the shard no longer stands as it did.
+func (l *leader) standingPage(shard realm.Shard, standing *pb.ShardStanding, request *pb.StandingRequest) (*pb.ShardStanding, error) {
+	ctx, cancel := context.WithTimeout(l.ctx, 2*wire.LongPoll)
+	defer cancel()
+	request.Header = &pb.Header{Shard: uint32(shard)}
+	page, err := wire.Standing.Ask(ctx, l.router, shard, request)
+	if err != nil || page.Lost != standing.Lost || page.GetIntact() != standing.GetIntact() || page.Position < standing.Position {
+		return nil, fmt.Errorf("the list of snapshots, rollbacks and clones from shard %d", shard)
+	}
+	return page, nil
+}
+
+// visitTraces goes through a shard's traces from a number on.
 func (l *leader) visitTraces(shard realm.Shard, standing *pb.ShardStanding, first uint64, visit func(*pb.RestoreTrace)) error {
-	for request := (&pb.StandingRequest{Header: &pb.Header{Shard: uint32(shard)}, TracesFrom: first}); request.TracesFrom != 0; {
-		ctx, cancel := context.WithTimeout(l.ctx, 2*wire.LongPoll)
-		page, err := wire.Standing.Ask(ctx, l.router, shard, request)
-		cancel()
-		if err != nil || page.Lost != standing.Lost || page.GetIntact() != standing.GetIntact() || page.Position < standing.Position {
-			return fmt.Errorf("the list of rollbacks and clones from shard %d", shard)
+	for first != 0 {
+		page, err := l.standingPage(shard, standing, &pb.StandingRequest{TracesFrom: first})
+		if err != nil {
+			return err
 		}
 		for _, trace := range page.Traces {
 			visit(trace)
 		}
-		request.TracesFrom = page.NextTrace
+		first = page.NextTrace
 	}
 	return nil
 }
 
-// findStopped lists the rollbacks and clones that are not resumed, though some shard may
-// lack its part. Either they never ended, or a shard has gone back to before their end.
+// findStopped lists the rollbacks and clones that are not resumed, though some shard may lack its part.
+// Either they never ended, or a shard has gone back to before their end, or has gone on without them.
 func (l *leader) findStopped(standings []*pb.ShardStanding, resumed []uint64) error {
 	var intact uint64
+	var highest level.Level
 	found := map[uint64]*pb.RestoreTrace{} // Nil for one that is whole.
 	l.group.View(func(pebble.Reader) {
 		intact = l.machine.totals.Position // A shard that went back together with the timeline may not know it.
+		highest = l.machine.level()
 		for number, job := range l.machine.restores {
 			if !job.Aborted {
 				found[number] = wire.TraceOf(job)
@@ -107,12 +123,17 @@ func (l *leader) findStopped(standings []*pb.ShardStanding, resumed []uint64) er
 		}
 	})
 	for _, shard := range standings {
-		if shard.Intact != nil {
+		if highest = max(highest, level.Level(shard.Level)); shard.Intact != nil {
 			intact = min(intact, *shard.Intact)
 		}
 	}
+	ids, apart := map[uint64][]byte{}, newHistories(standings)
 	for i, shard := range standings {
 		err := l.visitTraces(realm.Shard(i+1), shard, 1, func(trace *pb.RestoreTrace) {
+			if id := idOf(trace); len(id) > 0 && highest >= level.Three {
+				ids[trace.Number] = id
+			}
+			apart.note(uint32(i+1), trace)
 			// A trace without an end may only be that of a shard which has yet to hear of it.
 			if other, known := found[trace.Number]; trace.Ended != 0 && trace.Ended <= intact {
 				found[trace.Number] = nil
@@ -124,9 +145,15 @@ func (l *leader) findStopped(standings []*pb.ShardStanding, resumed []uint64) er
 			return err
 		}
 	}
+	for trace := range apart.inSomeOnly {
+		found[trace.Number] = trace
+	}
 	maps.DeleteFunc(found, func(number uint64, trace *pb.RestoreTrace) bool {
 		return trace == nil || slices.Contains(resumed, number)
 	})
+	for number, trace := range found {
+		trace.Id = ids[number]
+	}
 	for some := range slices.Chunk(slices.SortedFunc(maps.Values(found), byNumber), stoppedBatch) {
 		step := &pb.RecoveryStep_Stopped_{Stopped: &pb.RecoveryStep_Stopped{Traces: some}}
 		if _, err := l.proposeStep(l.ctx, &pb.RecoveryStep{What: step}); err != nil {
@@ -138,7 +165,7 @@ func (l *leader) findStopped(standings []*pb.ShardStanding, resumed []uint64) er
 
 func byNumber(a, b *pb.RestoreTrace) int { return cmp.Compare(a.Number, b.Number) }
 
-// addTraces gives each standing the shard's traces since the oldest restore that is stopped.
+// addTraces gives each standing the shard's traces since the oldest restore that is stopped, or of which one is a repeat.
 func (l *leader) addTraces(standings []*pb.ShardStanding) error {
 	var oldest uint64
 	l.group.View(func(state pebble.Reader) {
@@ -147,13 +174,23 @@ func (l *leader) addTraces(standings []*pb.ShardStanding) error {
 			break
 		}
 	})
-	for i, shard := range standings {
-		err := l.visitTraces(realm.Shard(i+1), shard, oldest, func(trace *pb.RestoreTrace) { shard.Traces = append(shard.Traces, trace) })
-		if err != nil {
-			return err
+	for {
+		from := oldest
+		for i, shard := range standings {
+			shard.Traces = nil
+			err := l.visitTraces(realm.Shard(i+1), shard, from, func(trace *pb.RestoreTrace) {
+				if shard.Traces = append(shard.Traces, trace); len(trace.Job) > 0 {
+					oldest = min(oldest, firstOf(kv.Decode[pb.Restore](trace.Job)))
+				}
+			})
+			if err != nil {
+				return err
+			}
+		}
+		if oldest == from {
+			return nil
 		}
 	}
-	return nil
 }
 
 func traceAt(shard *pb.ShardStanding, number uint64) *pb.RestoreTrace {
@@ -167,6 +204,9 @@ func traceAt(shard *pb.ShardStanding, number uint64) *pb.RestoreTrace {
 // many, those for which the recovery has changed something come first.
 func (m *Machine) describeRecovery(state pebble.Reader, caller credential.Holder, status *pb.TimelineStatus) {
 	status.Recovery = m.totals.GetRecovery() // A frozen state loses its keys if the leader's is installed.
+	if status.Recovery.GetPending() {
+		describeRescues(state, caller, status)
+	}
 	traces := slices.DeleteFunc(stoppedTraces(state), func(trace *pb.RestoreTrace) bool { return trace.DepartedFrom != 0 && trace.SetAside == nil })
 	if len(traces) > maxDescribed {
 		isUntouched := func(trace *pb.RestoreTrace) bool { return !trace.Tried && trace.SetAside == nil }
@@ -178,6 +218,25 @@ func (m *Machine) describeRecovery(state pebble.Reader, caller credential.Holder
 			status.Stopped = append(status.Stopped, describeStopped(state, caller, trace)...)
 		} else {
 			status.UnlistedStopped++
+		}
+	}
+}
+
+// describeRescues includes those of earlier recoveries, since nobody may have looked at them yet.
+func describeRescues(state pebble.Reader, caller credential.Holder, status *pb.TimelineStatus) {
+	for key, value := range kv.Under(state, snapshotKeys) {
+		if !bytes.HasPrefix(key[len(snapshotKeys.Uint(0)):], []byte(mend.RescuePrefix)) {
+			continue
+		}
+		snapshot := kv.Decode[pb.Snapshot](value)
+		if !snapshot.Rescue || !inside(state, caller, snapshot.Dir) {
+			continue
+		}
+		if snapshot.RemainsSince != 0 {
+			status.Remains++
+		}
+		if len(status.RescuePaths) < maxDescribed {
+			status.RescuePaths = append(status.RescuePaths, shortPath(state, snapshot.Dir, slices.Concat([]byte(".snap/"), snapshot.Name)))
 		}
 	}
 }

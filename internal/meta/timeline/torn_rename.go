@@ -19,9 +19,8 @@ import (
 // A loss can leave half of a rollback that cannot be repeated, or half of a clone. No whole
 // state is left to serve then. So before anybody is served, the recovery renames the target
 // NAME.half-done-ERA, in its own directory. Its old path gives ENOENT, nothing is deleted,
-// and nobody gains or loses a right. The root has no name, so its entries are renamed instead.
-
-const halfDoneMark = ".half-done-"
+// and nobody gains a right. A credential that is limited to it is not served (see shard/set_aside.go).
+// The root has no name, so its entries are renamed instead.
 
 // setHalfDoneAside reports whether it has found anything to rename.
 func (l *leader) setHalfDoneAside(standings []*pb.ShardStanding) (found bool, err error) {
@@ -29,7 +28,7 @@ func (l *leader) setHalfDoneAside(standings []*pb.ShardStanding) (found bool, er
 	var stopped []*pb.RestoreTrace
 	var repeated []*pb.Place
 	l.group.View(func(state pebble.Reader) {
-		mark, stopped = fmt.Appendf(nil, "%s%d", halfDoneMark, l.machine.era()), stoppedTraces(state)
+		mark, stopped = fmt.Appendf(nil, "%s%d", realm.HalfDoneMark, l.machine.era()), stoppedTraces(state)
 		for _, trace := range stopped {
 			if isRepeated(state, trace) {
 				repeated = append(repeated, trace.Target)
@@ -130,7 +129,7 @@ func placeOfDir(state pebble.Reader, ino uint64) *pb.Place {
 
 // planRename returns a free name with the mark, or nil if nothing is at the place.
 func (l *leader) planRename(place *pb.Place, mark []byte) (name []byte, _ []*pb.ShardMend, _ error) {
-	if bytes.Contains(place.Name, []byte(halfDoneMark)) { // For another restore, or before the recovery began again.
+	if bytes.Contains(place.Name, []byte(realm.HalfDoneMark)) { // For another restore, or before the recovery began again.
 		return place.Name, nil, nil
 	}
 	live := compare.NewTree(l.router, restorer{l}.Position(), 0)

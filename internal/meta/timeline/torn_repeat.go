@@ -8,7 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
+	"github.com/realmfs/realmfs/internal/meta/timeline/mend"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/snapshot/compare"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -17,13 +19,17 @@ import (
 
 // A rollback of which some shards have lost their part cannot be resumed, since its undo
 // snapshot is lost too. So once the groups agree, and before anybody is served, the recovery
-// makes a new rollback to the same snapshot. That also takes back what was saved there since,
-// which its own undo snapshot keeps.
+// makes a new rollback to the same snapshot. That takes back nothing that was saved there since:
+// it leaves the other shards alone, or is refused (see restore/repeat.go).
 
 // repeatRollback begins the oldest such rollback that is not refused at once, and reports whether there was one.
 func (l *leader) repeatRollback(standings []*pb.ShardStanding) (found bool, err error) {
 	var stopped []*pb.RestoreTrace
-	l.group.View(func(state pebble.Reader) { stopped = stoppedTraces(state) })
+	var eraBegan int64
+	var stored level.Level
+	l.group.View(func(state pebble.Reader) {
+		stopped, eraBegan, stored = stoppedTraces(state), l.machine.totals.Recovery.GetTime(), l.machine.level()
+	})
 	for _, trace := range stopped {
 		job := switched(trace.Number, standings)
 		if trace.Tried || job.GetUndo() == nil {
@@ -36,6 +42,11 @@ func (l *leader) repeatRollback(standings []*pb.ShardStanding) (found bool, err 
 		if !isTorn(job, shards, standings) {
 			continue
 		}
+		if stored >= level.Three {
+			job.Repeat = describeRepeat(job, shards, standings, eraBegan)
+		} else {
+			job.Snapshot = &pb.Snapshot{} // This has it refused. A leader of the last release would take back later saves.
+		}
 		_, err = l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_Repeat{Repeat: job}})
 		l.group.View(func(state pebble.Reader) { found = stoppedTrace(state, trace.Number).GetUndo() != nil })
 		if found || err != nil {
@@ -43,6 +54,41 @@ func (l *leader) repeatRollback(standings []*pb.ShardStanding) (found bool, err 
 		}
 	}
 	return false, nil
+}
+
+// firstOf returns the number of the restore that somebody asked for. A repeat of an earlier release knows only the one before it.
+func firstOf(job *pb.Restore) uint64 {
+	return cmp.Or(job.Repeat.GetFirst(), job.Undo.GetRescueOf(), job.Number)
+}
+
+// describeRepeat is given the shards that had a part in a rollback. Any other has nothing but later saves.
+func describeRepeat(job *pb.Restore, shards []uint32, standings []*pb.ShardStanding, eraBegan int64) *pb.Repeat {
+	repeat := &pb.Repeat{First: firstOf(job), Id: job.Id, StrayedSince: job.Time, StrayedUntil: eraBegan}
+	if earlier := job.Repeat; earlier != nil {
+		repeat.Id, repeat.StrayedSince = earlier.Id, earlier.StrayedSince
+	}
+	for i, standing := range standings {
+		shard := uint32(i + 1)
+		switch had := latestWhole(standing, repeat.First); {
+		case had != nil:
+			repeat.Parts = append(repeat.Parts, &pb.Repeat_Part{Shard: shard, Restore: had.Number, Began: had.Began})
+		case !slices.Contains(shards, shard):
+			repeat.Parts = append(repeat.Parts, &pb.Repeat_Part{Shard: shard, Restore: job.Number, Began: job.Time})
+		case traceAt(standing, job.Number) == nil:
+			repeat.Strayed = append(repeat.Strayed, shard)
+		}
+	}
+	return repeat
+}
+
+// latestWhole returns the trace of a rollback, or of the latest of its repeats, of which a shard has its whole part, or nil.
+func latestWhole(shard *pb.ShardStanding, first uint64) *pb.RestoreTrace {
+	for _, trace := range slices.Backward(shard.Traces) {
+		if !trace.Clone && len(trace.Job) > 0 && hasAllOf(shard, trace.Number) && firstOf(kv.Decode[pb.Restore](trace.Job)) == first {
+			return trace
+		}
+	}
+	return nil
 }
 
 // switched returns a rollback or a clone that some shard has seen switch names, or nil.
@@ -114,7 +160,7 @@ func (u update) repeat(recovery *pb.Recovery, job *pb.Restore) {
 	if storedSnapshot(u.state, job.Snapshot).GetRemainsSince() > job.Undo.Sequence {
 		return // It no longer shows what the rollback went back to.
 	}
-	name := fmt.Appendf(nil, "before-recovery-%d-%d", recovery.Era, job.Number)
+	name := fmt.Appendf(nil, "%s%d-%d", mend.RescuePrefix, recovery.Era, job.Number)
 	job.Undo = &pb.Snapshot{Name: name, Created: u.time, Uid: job.Undo.Uid, Rescue: true, RescueOf: job.Number}
 	job.Levels, job.Top, job.Shards, job.Id, job.Expected = 0, 0, nil, nil, nil
 	if u.beginRestore(&pb.RestoreRequest{Ticket: &pb.Ticket{}, Restore: job}).Errno == 0 {
@@ -126,7 +172,7 @@ func (u update) repeat(recovery *pb.Recovery, job *pb.Restore) {
 }
 
 // listRescues finds the snapshots of each rollback's repeats. A recovery that began again has made
-// several, any of which may have the later saves, and it may have lost its own record of some.
+// several, and it may have lost its own record of some.
 func (u update) listRescues() {
 	rescues := map[uint64][]*pb.Snapshot{}
 	for _, value := range kv.Under(u.state, snapshotKeys) {

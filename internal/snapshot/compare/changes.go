@@ -284,7 +284,7 @@ func (d *differ) alike(ctx context.Context, was, now Edge) (bool, error) {
 	}
 	b, err := d.New.Target(ctx, now)
 	if err != nil || was.IsDir() || !sameAttributes(a, b) {
-		return was.IsDir() && sameAccess(a, b), err
+		return was.IsDir() && SameAccess(a, b), err
 	}
 	return d.Old.sameObjects(ctx, a, d.New, b)
 }
@@ -293,7 +293,7 @@ func (d *differ) alike(ctx context.Context, was, now Edge) (bool, error) {
 func (d *differ) compareDirs(ctx context.Context) error {
 	for _, dir := range d.Dirs {
 		pair := d.Rewritten[dir]
-		if pair.Now == nil || sameAccess(pair.Was, pair.Now) {
+		if pair.Now == nil || SameAccess(pair.Was, pair.Now) {
 			continue
 		}
 		if e, shown, err := d.edgeOfDir(ctx, dir); err != nil {

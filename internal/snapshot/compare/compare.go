@@ -232,11 +232,12 @@ func (c *Comparison) Altered(ino uint64) bool {
 }
 
 func sameAttributes(a, b *pb.Inode) bool {
-	return sameAccess(a, b) && a.Size == b.Size && a.Mtime == b.Mtime && a.Atime == b.Atime &&
+	return SameAccess(a, b) && a.Size == b.Size && a.Mtime == b.Mtime && a.Atime == b.Atime &&
 		a.Rdev == b.Rdev && string(a.Target) == string(b.Target)
 }
 
-func sameAccess(a, b *pb.Inode) bool {
+// SameAccess reports whether two inodes, which may be nil, have the same owners, rights and extended attributes.
+func SameAccess(a, b *pb.Inode) bool {
 	return a != nil && b != nil && a.Mode == b.Mode && a.Uid == b.Uid && a.Gid == b.Gid &&
 		slices.Equal(a.AccessAcl, b.AccessAcl) && slices.Equal(a.DefaultAcl, b.DefaultAcl) &&
 		slices.EqualFunc(a.Xattrs, b.Xattrs, equal[*pb.Xattr])

@@ -37,7 +37,7 @@ func (c *Comparison) Fingerprint(ctx context.Context) ([]byte, error) {
 		})
 	}
 	for _, dir := range c.Dirs {
-		if pair := c.Rewritten[dir]; !sameAccess(pair.Was, pair.Now) {
+		if pair := c.Rewritten[dir]; !SameAccess(pair.Was, pair.Now) {
 			describe(sum, "altered", Edge{Ino: dir}, pair.Now)
 		}
 	}

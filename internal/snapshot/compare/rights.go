@@ -163,7 +163,7 @@ func (r *rights) mayTake(ctx context.Context, e Edge) error {
 
 // mayRevert is for a directory that gets its old attributes back.
 func (r *rights) mayRevert(ctx context.Context, dir *pb.ChangedInodes_Pair) error {
-	if dir.Now == nil || sameAccess(dir.Was, dir.Now) {
+	if dir.Now == nil || SameAccess(dir.Was, dir.Now) {
 		return nil
 	}
 	if err := r.mayChange(ctx, dir.Now.Ino, maySearch); err != nil {

@@ -36,11 +36,14 @@ func (r Reader) sightings(key kv.Key, v value) iter.Seq[*Sighting] {
 		if died == realm.Forever && !yield(&Sighting{Dir: dir, Entry: entry}) {
 			return
 		}
-		if holder := r.DirHolder(realm.Ino(dir), realm.Span{Born: v.born(), Died: died}); holder != 0 {
+		if holder := r.DirHolder(realm.Ino(dir), realm.Span{Born: v.born(), Died: died}); holder != 0 && !r.isRemains(holder) {
 			yield(&Sighting{Dir: dir, Entry: entry, Snapshot: uint64(holder)})
 		}
 	}
 }
+
+// isRemains reports whether a recovery has found a part of a snapshot lost, so that its names need not agree.
+func (r Reader) isRemains(at realm.Position) bool { return r.snapshots[at].GetRemainsSince() != 0 }
 
 // storedEntries yields the keys and values of old entries and then of live ones, from
 // the given key on. That key lacks the prefix.
@@ -161,7 +164,7 @@ func (a audit) checkSnapshots() {
 	for _, sequence := range slices.Sorted(maps.Keys(a.snapshots)) {
 		snapshot := a.snapshots[sequence]
 		dir := realm.Ino(snapshot.Dir)
-		if dir.Shard() == a.shard && (a.Inode(dir, realm.Live).GetLinks() == 0 && snapshot.Hidden == nil || a.Inode(dir, sequence) == nil) {
+		if dir.Shard() == a.shard && (a.Inode(dir, realm.Live).GetLinks() == 0 && snapshot.Hidden == nil || a.Inode(dir, sequence) == nil && !a.isRemains(sequence)) {
 			a.problem("snapshot %d, called %q, is of directory %d, which is gone", sequence, snapshot.Name, dir)
 		}
 	}

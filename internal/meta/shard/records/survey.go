@@ -54,6 +54,21 @@ func (r Reader) Survey(request *pb.SurveyRequest, limit int, thorough bool) *pb.
 	return reply
 }
 
+// SnapshotsFrom returns about so many bytes of the snapshots that are no pins, and the sequence at which the next page begins, or 0.
+func (r Reader) SnapshotsFrom(first uint64, room int) (page []*pb.Snapshot, next uint64) {
+	keys := r.prefix.Byte(snapshotKeys)
+	for key, v := range kv.Range(r.state, keys.Uint(first), keys.End()) {
+		if room <= 0 {
+			return page, key.LastUint()
+		}
+		room -= len(v)
+		if snapshot := kv.Decode[pb.Snapshot](v); snapshot.Hidden == nil {
+			page = append(page, snapshot)
+		}
+	}
+	return page, 0
+}
+
 // isShared reports whether a survey lists both sides of a link. That includes all in the
 // top directory, where a recovery needs to know which names are free.
 func (r Reader) isShared(ino, dir uint64) bool {

@@ -6,8 +6,7 @@
 //   - A name whose inode is lost is removed.
 //   - An inode whose names are all lost gets one in a new directory that is closed to all but root.
 //   - The directory tree, in the timeline and in each shard, is made to follow the names.
-//   - A snapshot stays only if every shard that holds a part of it still has that part. The
-//     exception is one into which an earlier recovery has moved live files.
+//   - Whatever is left of a snapshot stays, under another name if a part is lost (see remains.go).
 //
 // The timeline's leader runs it while nothing else changes the shards. It keeps nothing:
 // after a crash the next leader looks at the groups again, and mends what is left. It
@@ -35,7 +34,9 @@ type Timeline struct {
 	Dirs      iter.Seq2[uint64, *pb.TimelineDir]
 	Dir       func(ino uint64) *pb.TimelineDir // It returns nil for one that the timeline lacks.
 	Snapshots []*pb.Snapshot
-	Dismissed []uint64 // As in pb.EraStart.
+	Dismissed []uint64      // As in pb.EraStart.
+	Postponed []*pb.Restore // Those that begin again as the recovery ends.
+	Schedules uint64        // The highest id that any has had.
 }
 
 // Job is one try at mending.
@@ -64,8 +65,18 @@ func (j *Job) mend(ctx context.Context, doubts *tally) error {
 	}
 	j.addAncestors(found, doubts)
 	plan := found.plan(j.Timeline.Era)
-	stays := func(dir uint64) bool { return plan.placed[dir] || !doubts.inDoubt(dir) && j.Timeline.Dir(dir) != nil }
-	if err := j.mendSnapshots(ctx, stays); err != nil {
+	held, err := j.heldSnapshots(ctx)
+	if err != nil {
+		return err
+	}
+	staying := j.stayingSnapshots(held)
+	for _, snapshot := range staying {
+		stays := plan.placed[snapshot.Dir] || !doubts.inDoubt(snapshot.Dir) && j.Timeline.Dir(snapshot.Dir) != nil
+		if !stays && snapshot.Hidden == nil { // A pin may outlive its directory.
+			plan.makeAgain(snapshot.Dir)
+		}
+	}
+	if err := j.mendSnapshots(ctx, staying, held); err != nil {
 		return err
 	}
 	concerned := func(dir uint64) bool { return plan.placed[dir] || doubts.inDoubt(dir) }

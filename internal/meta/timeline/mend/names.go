@@ -174,6 +174,14 @@ func (p *plan) foundDir() uint64 {
 	return ino
 }
 
+// makeAgain gives the snapshots of a directory that is lost an empty one, in which they can be found and deleted.
+func (p *plan) makeAgain(ino uint64) {
+	dir := &pb.Inode{Ino: ino, Mode: syscall.S_IFDIR | 0o700, Links: 2, Name: []byte("snapshots"), Parents: []uint64{p.foundDir()}}
+	p.edits = append(p.edits, &pb.Mend{Shard: &pb.ShardMend{Shard: uint32(realm.Ino(ino).Shard()), Made: dir}})
+	dir.Name = p.addFoundName(dir)
+	p.place(dir, p.foundDir(), dir.Name)
+}
+
 // addFoundName gives an inode a name there, which its number makes unique.
 func (p *plan) addFoundName(inode *pb.Inode) []byte {
 	name := fmt.Appendf(nil, "%s%d.%s", FoundPrefix, inode.Ino, inode.Name)

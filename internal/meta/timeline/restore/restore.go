@@ -194,8 +194,12 @@ func (p *plan) rollBack(ctx context.Context) error {
 	if err := p.checkRights(ctx, difference); err != nil {
 		return err
 	}
+	spared, err := sparedBy(ctx, p.job, difference)
+	if err != nil {
+		return err
+	}
 	r := &rollback{
-		plan: p, Comparison: difference, present: map[uint64]bool{}, leaving: map[uint64]uint64{},
+		plan: p, Comparison: difference, spared: spared, present: map[uint64]bool{}, leaving: map[uint64]uint64{},
 		links: map[uint64]int{}, linked: map[uint64]bool{},
 	}
 	return r.run(ctx)
@@ -203,21 +207,19 @@ func (p *plan) rollBack(ctx context.Context) error {
 
 func (r *rollback) run(ctx context.Context) error {
 	// This comes first because it may refuse, and sends nothing.
-	if err := r.Came(ctx, func(e compare.Edge) error { return r.takeAway(ctx, e) }); err != nil {
+	if err := r.Came(ctx, r.unlessSpared(ctx, r.takeAway)); err != nil {
 		return err
 	}
-	if err := r.Gone(ctx, func(e compare.Edge) error { return r.bringBack(ctx, e) }); err != nil {
+	if err := r.Gone(ctx, r.unlessSpared(ctx, r.bringBack)); err != nil {
 		return err
 	}
-	err := r.Stayed(ctx, func(e compare.Edge) error {
-		r.unlink(e)
-		return errors.Join(r.noteLink(ctx, e, -1), r.copy(ctx, r.placed(e)))
-	})
-	if err != nil {
+	if err := r.Stayed(ctx, r.unlessSpared(ctx, r.replace)); err != nil {
 		return err
 	}
 	for _, dir := range r.Dirs {
-		r.later(attributes, dir, &pb.Edit{What: &pb.Edit_Attributes{Attributes: dir}})
+		if !r.spared(dir) {
+			r.later(attributes, dir, &pb.Edit{What: &pb.Edit_Attributes{Attributes: dir}})
+		}
 	}
 	for _, links := range r.links {
 		if links > realm.MaxLinks && r.job.Stage == pb.Restore_BUILDING {
@@ -256,10 +258,11 @@ func (p *plan) checkRights(ctx context.Context, difference *compare.Comparison) 
 type rollback struct {
 	*plan
 	*compare.Comparison
-	present map[uint64]bool   // Files that have gained a name in the tree.
-	leaving map[uint64]uint64 // The present parents of directories that must move back.
-	links   map[uint64]int    // How many each file will have, if it gains or loses some and may have several.
-	linked  map[uint64]bool   // The directories outside the tree in which those files have names.
+	spared  func(dir uint64) bool // See repeat.go.
+	present map[uint64]bool       // Files that have gained a name in the tree.
+	leaving map[uint64]uint64     // The present parents of directories that must move back.
+	links   map[uint64]int        // How many each file will have, if it gains or loses some and may have several.
+	linked  map[uint64]bool       // The directories outside the tree in which those files have names.
 }
 
 // placed marks an edge that is at the target, if the rollback is of one name.
@@ -268,6 +271,20 @@ func (r *rollback) placed(e compare.Edge) compare.Edge {
 		e.Dir = outside
 	}
 	return e
+}
+
+func (r *rollback) unlessSpared(ctx context.Context, change func(context.Context, compare.Edge) error) func(compare.Edge) error {
+	return func(e compare.Edge) error {
+		if r.spared(e.Dir) {
+			return nil
+		}
+		return change(ctx, e)
+	}
+}
+
+func (r *rollback) replace(ctx context.Context, e compare.Edge) error {
+	r.unlink(e)
+	return errors.Join(r.noteLink(ctx, e, -1), r.copy(ctx, r.placed(e)))
 }
 
 func (r *rollback) takeAway(ctx context.Context, e compare.Edge) error {
