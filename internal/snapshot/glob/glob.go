@@ -29,7 +29,8 @@ var element = regexp.MustCompile(`^\[(:.*?:|\..*?\.|=.*?=)\]`)
 
 // Check returns path.ErrBadPattern for an unclosed bracket, a class that is not known, or a backslash at the end.
 func Check(pattern string) error {
-	for sound := true; pattern != ""; {
+	for pattern != "" {
+		var sound bool
 		if _, pattern, sound = matchOne(pattern, 0); !sound {
 			return path.ErrBadPattern
 		}
