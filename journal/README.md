@@ -302,6 +302,9 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [`sync` without `--delete` removed a file that was saved at the destination during the run](bug-client-sync-deletes-a-file-saved-meanwhile.md) | Fixed |
 | [A mapped write that msync had confirmed was partly lost](bug-limit-mapped-write-is-merged-away.md) | Fixed |
 | [A mirror overwrites what is saved at its destination during a transfer, or after one was interrupted](bug-mirror-overwrites-writes-at-its-destination.md) | Open |
+| [After a forced recovery a spare took the missing meta's seat, and the better disk deleted its data](bug-fix-spare-makes-the-better-disk-drop-its-data.md) | Fixed |
+| [A recovery deleted what was left of users' snapshots, even held ones](bug-recovery-deletes-what-is-left-of-snapshots.md) | Fixed |
+| [A recovery that repeated a rollback took later saves out of the live tree](bug-recovery-takes-later-saves-out-of-the-tree.md) | Fixed |
 
 | Wrong answers | State |
 |---|---|
@@ -413,6 +416,12 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [`realmfs pin` exits with 0 though a rollback has discarded its redirected output](bug-task-exits-0-after-rollback-drops-its-output.md) | Open |
 | [A directory named through a link shows an outer snapshot's old files](bug-task-link-in-snapshot-hides-inner-directory.md) | Open |
 | [Below `--live`, paths stay in a replaced directory, and frames are saved there](bug-task-live-path-stays-in-replaced-directory.md) | Open |
+| [A pass with only one frame passes for a still](bug-fix-first-frame-passes-for-a-still.md) | Fixed |
+| [A writer that is killed during an outage leaves a finished file](bug-fix-killed-writer-in-an-outage-is-finished.md) | Fixed |
+| [Frames that are published by hard links mix nothing](bug-fix-linked-frames-hide-a-mixed-take.md) | Fixed |
+| [A pass with gaps passes for temporary files](bug-fix-pass-taken-for-temporary-files.md) | Fixed |
+| [A `sync` of half a second take onto the first makes it safe](bug-fix-sync-hides-a-mixed-take.md) | Fixed |
+| [Half of a rollback was served to whoever reached it by inode](bug-half-done-is-served-by-inode.md) | Open |
 
 | Hangs and crashes | State |
 |---|---|
@@ -499,6 +508,9 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A killed program with many unsaved mapped writes stays until the servers are back](bug-killed-mapper-waits-for-the-servers.md) | Open |
 | [Two programs that turn a shared `flock` into an exclusive one wait for ever](bug-mount-flock-upgrades-hang.md) | Open |
 | [With a hung cache disk, `remount` stops the mount and gets it fenced](bug-task-remount-hangs-on-a-hung-cache-disk.md) | Open |
+| [After a threaded writer is killed, `remount` is refused](bug-fix-killed-writer-blocks-remount.md) | Fixed |
+| [During a rolling upgrade, four of five metas did not come back from a power cut](bug-fix-mixed-crew-of-five-stays-down-after-a-power-cut.md) | Fixed |
+| [A meta that booted again and its stand-in restarted each other for ever](bug-fix-two-runs-of-a-seat-restart-each-other.md) | Fixed |
 
 | Security | State |
 |---|---|
@@ -510,7 +522,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A call that goes by way of another meta node is not charged for its memory](bug-security-relay-escapes-the-budget.md) | Fixed |
 | [A read-only client that repeats call numbers takes a server's memory outside every budget](bug-leads-repeated-call-numbers-leak.md) | Fixed |
 | [A read-only client of one subtree shuts every mount out of any directory, the top one included](bug-security-reader-locks-everybody-out.md) | Fixed |
-| [One machine with twenty addresses gets the machines that share its credential fenced](bug-security-one-machine-fences-its-credential.md) | Partly fixed |
+| [One machine with twenty addresses gets the machines that share its credential fenced](bug-security-one-machine-fences-its-credential.md) | Open |
 | [A read-only client kept a whole shard from ever freeing removed files](bug-security-reader-stops-all-reaping.md) | Fixed |
 | [A render client's writes of one byte all but stop repair while a store is silent](bug-leads-made-up-bases-starve-repair.md) | Fixed |
 | [A render node can stop a schedule from ever taking a snapshot, by taking its names first](bug-snap-schedule-name-taken.md) | Fixed |
@@ -667,3 +679,6 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A forced recovery forgets a revocation until a store has joined](bug-recovery-forgets-a-revocation-until-a-store-joins.md) | Open |
 | [Replicas that differ without a majority go on serving](bug-replicas-without-a-majority-go-on-serving.md) | Open |
 | [Rot that a meta meets beside a dead one stops their crew](bug-rot-beside-a-dead-meta-stops-the-crew.md) | Open |
+| [A hung task that is killed after its retry on the same mount spoils the frame](bug-fix-killed-task-spoils-its-retry.md) | Fixed |
+| [A frame that was removed before its sequence was complete mixes it](bug-fix-missing-frame-is-called-mixed.md) | Fixed |
+| [`--when-complete` waits for a directory whose frames were moved](bug-fix-when-complete-waits-for-a-safe-shot.md) | Fixed |
