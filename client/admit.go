@@ -118,7 +118,9 @@ func (a *admission) lease(ctx context.Context) (met bool, err error) {
 		return false, c.await(ctx, n.changed.next())
 	case n.lease.state != held:
 		a.passedBacklog = true
-		return false, c.awaitLeaseLocked(ctx, s, n)
+		return false, f.awaitOwnLeaseLocked(ctx, s)
+	case f.isKeptOutLocked():
+		return false, syscall.EBUSY
 	}
 	a.session = s
 	f.noteAuthorLocked(ctx, a.write.WriteBack)

@@ -33,7 +33,8 @@ type OpenOptions struct {
 	// NoReadAhead keeps the handle from fetching the objects that follow those which it reads.
 	NoReadAhead bool
 
-	origin Origin
+	origin    Origin
+	receiving uint64
 }
 
 func (o OpenOptions) has(flags int) bool { return o.Flags&flags != 0 }
@@ -49,6 +50,7 @@ type File struct {
 	openedAt    uint64 // A tick.
 	synchronous bool
 	created     bool
+	receiving   uint64 // See Receiving.
 	opened      uint64 // The position that the client had heard of.
 	// sessionsLost is how many the client had lost by then. See fencedLocked.
 	sessionsLost uint64
@@ -86,7 +88,7 @@ func (c *Client) newFile(n *inode, options OpenOptions) *File {
 		mappable: options.has(os.O_RDWR), openedAt: c.tree.Stamp().Tick,
 		client: c, inode: n, writable: options.has(os.O_WRONLY | os.O_RDWR),
 		synchronous: options.has(os.O_SYNC | syscall.O_DSYNC), opened: c.position.Load(),
-		sessionsLost: c.counters.SessionsLost, users: options.origin, restarts: n.restarts,
+		sessionsLost: c.counters.SessionsLost, users: options.origin, restarts: n.restarts, receiving: options.receiving,
 	}
 	f.reads.NoReadAhead = options.NoReadAhead
 	if n.handles++; f.writable {
@@ -168,7 +170,7 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 	var attr Attr
 	var readOnly bool
 	began := time.Now()
-	if options.origin = originOf(ctx); options.changes() {
+	if options.origin, options.receiving = originOf(ctx), receivingOf(ctx); options.changes() {
 		// A handle that is opened after a fence must not be counted with the old session.
 		c.mu.Lock()
 		err := c.awaitVerdictLocked(ctx)
@@ -232,11 +234,11 @@ func (c *Client) create(ctx context.Context, at Place, options OpenOptions) (*Fi
 	}
 	var f *File
 	began := time.Now()
-	options.origin = originOf(ctx)
+	options.origin, options.receiving = originOf(ctx), receivingOf(ctx)
 	err := c.make(ctx, at, request, true, func(op *operation, n *inode, _ *pb.Outcome) {
 		// If the lease has been recalled already, its release is in the log, and waits for this answer.
 		if request.Lease && n.lease.state == unleased {
-			n.lease.state = held
+			n.lease.state, n.lease.receiving = held, options.receiving
 		}
 		f = c.newFile(n, options)
 		f.waited = time.Since(began)

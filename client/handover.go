@@ -61,7 +61,7 @@ type fileState struct {
 	Users                           OriginState
 	Heard, IsMapper                 bool
 	Process                         uint32
-	Writes                          uint64
+	Writes, Receiving               uint64
 	Locks                           []Lock // Without their kinds, which only the shard needs.
 }
 
@@ -183,7 +183,7 @@ func (z *Frozen) saveFile(number uint64, f *File) {
 	saved := fileState{
 		Node: n.node, Writable: f.writable, Mappable: f.mappable, Synchronous: f.synchronous,
 		OpenedAt: f.openedAt, Opened: f.opened, SessionsLost: f.sessionsLost, Users: z.SaveOrigin(f.users),
-		Heard: f.heard, IsMapper: slices.Contains(n.mappers, f), Process: f.process, Writes: f.writes,
+		Heard: f.heard, IsMapper: slices.Contains(n.mappers, f), Process: f.process, Writes: f.writes, Receiving: f.receiving,
 	}
 	for _, r := range n.locks.held {
 		if r.file == f {

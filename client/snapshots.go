@@ -28,7 +28,8 @@ type Snapshot struct {
 	Held      bool   // It cannot be deleted,
 	HeldBy    uint32 // by this user's wish, and perhaps by that of later ones.
 	Scheduled bool   // A schedule took it.
-	Origin    uint64 `json:",omitzero"` // See SnapshotOptions.
+	Origin    uint64 `json:",omitzero"` // See SnapshotOptions,
+	Reserves  bool   `json:",omitzero"` // for this too.
 	// If a rollback took it first, these are the inode that it rolled back, and the sequence of
 	// the snapshot to which. They are 0 for a rollback from before format level 3.
 	RolledBack, RolledBackTo uint64 `json:",omitzero"`
@@ -42,7 +43,7 @@ func describe(snapshot *pb.Snapshot, from uint64) Snapshot {
 	return Snapshot{
 		Name: name, Sequence: snapshot.GetSequence(), Dir: snapshot.GetDir(), Created: time.Unix(0, snapshot.GetCreated()), UID: snapshot.GetUid(),
 		Held: snapshot.GetHold() != nil, HeldBy: snapshot.GetHold().GetUid(), Scheduled: snapshot.GetSchedule() != 0,
-		Origin: snapshot.GetOrigin(), RolledBack: snapshot.GetRolledBack(), RolledBackTo: snapshot.GetRolledBackTo(),
+		Origin: snapshot.GetOrigin(), Reserves: snapshot.GetReserves(), RolledBack: snapshot.GetRolledBack(), RolledBackTo: snapshot.GetRolledBackTo(),
 	}
 }
 
@@ -78,6 +79,12 @@ type SnapshotOptions struct {
 	Flush time.Duration
 	// Origin is kept with the snapshot. A program that copies snapshots notes there which one this is a copy of.
 	Origin uint64
+	// Reserves has all changes below the directory give EBUSY for as long as the snapshot exists, except those that are
+	// Receiving under it. The call waits until earlier writers have let go. It gives EBUSY if the tree overlaps
+	// another that is reserved. A cluster below format level 3 takes a plain snapshot, as the result shows.
+	Reserves bool
+	// Replaces is the sequence of the directory's reserving snapshot, which goes in the same step. If it has gone before, the call gives ENOENT.
+	Replaces uint64
 }
 
 // CreateSnapshot takes a snapshot of a directory, or of the one whose .snap is
@@ -87,11 +94,11 @@ func (c *Client) CreateSnapshot(ctx context.Context, dir Node, name string, opti
 		return Snapshot{}, errno
 	}
 	c.awaitFinished(ctx)
-	snapshot := &pb.Snapshot{Dir: dir.Ino, Name: []byte(name), Created: time.Now().UnixNano(), Uid: options.UID, Origin: options.Origin}
+	snapshot := &pb.Snapshot{Dir: dir.Ino, Name: []byte(name), Created: time.Now().UnixNano(), Uid: options.UID, Origin: options.Origin, Reserves: options.Reserves}
 	reply, err := c.withTicket(AsUser(ctx, options.UID), dir, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		// Each repeat asks for the whole time, since those before may have reached no writer. A leader keeps its first deadline.
 		return ask(ctx, c, wire.CreateSnapshot, realm.Timeline,
-			&pb.CreateSnapshotRequest{Ticket: ticket, Snapshot: snapshot, FlushNanoseconds: int64(options.Flush)})
+			&pb.CreateSnapshotRequest{Ticket: ticket, Snapshot: snapshot, FlushNanoseconds: int64(options.Flush), Replaces: options.Replaces})
 	})
 	if err != nil {
 		return Snapshot{}, err

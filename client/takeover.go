@@ -88,7 +88,7 @@ func (r *Successor) restoreFile(saved fileState) *File {
 	f := &File{
 		client: c, inode: n, writable: saved.Writable, mappable: saved.Mappable, synchronous: saved.Synchronous,
 		openedAt: saved.OpenedAt, opened: saved.Opened, sessionsLost: saved.SessionsLost, users: r.Origin(saved.Users),
-		heard: saved.Heard, process: saved.Process, writes: saved.Writes, flushed: saved.Writes,
+		heard: saved.Heard, process: saved.Process, writes: saved.Writes, flushed: saved.Writes, receiving: saved.Receiving,
 	}
 	if n.handles++; f.fencedLocked() {
 		n.fenced++

@@ -37,7 +37,8 @@ It takes no snapshots of SOURCE: give that a schedule. Deleting a snapshot there
 not delete its copy. The newest that both sides have is held on both.
 
 Read the copies in DESTINATION/.snap, and let nobody change DESTINATION itself. If
-somebody has, the mirror sends nothing more until you give --overwrite.`,
+somebody has, the mirror sends nothing more until you give --overwrite. From the
+start of a transfer until its copy is taken, all other changes there are refused.`,
 		Example: `  realmfs snapshot schedule add /farm/shows --every 10m
   realmfs mirror /farm/shows /standby/shows --keep 30d`,
 		Args: cobra.ExactArgs(2),

@@ -314,6 +314,8 @@ func explainRestoreError(err error) error {
 		return errors.New("it was begun under that --id, but a forced recovery may have undone it; look at the tree, and if need be run it without the id")
 	case errors.Is(err, client.ErrRemains):
 		return errors.New("a recovery has found a part of that snapshot lost; copy what you want from it with cp")
+	case errors.Is(err, syscall.EBUSY):
+		return errors.New("a mirror or a sync has reserved that tree; let it finish, or roll back all of its destination to a copy")
 	case errors.Is(err, syscall.ENOTEMPTY):
 		return errors.New("that would remove a directory which has snapshots of its own")
 	case errors.Is(err, syscall.EEXIST):

@@ -52,7 +52,8 @@ A file that cannot keep its ACL gets a mode that lets nobody else in.
 
 If SOURCE is a snapshot and DESTINATION is in realmfs, it ends by taking a snapshot of
 the same name there. The next snapshot is then sent as the changes since that one,
-with its removals.`,
+with its removals. Meanwhile nobody else can change DESTINATION. If the send replaces
+what others have saved there, the snapshot before-sync-TIME keeps that.`,
 		Example: `  realmfs sync /old-server/shows /mnt/shows
   realmfs sync /mnt/shows/.snap/monday /second-site/shows`,
 		Args: cobra.ExactArgs(2),
@@ -104,6 +105,7 @@ func runSync(cmd *cobra.Command, source, destination string, options copier.Opti
 		return nil, err
 	}
 	defer run.Close()
+	run.KeepAs = send.KeptBySync
 
 	ctx, stop := context.WithCancel(cmd.Context())
 	var showing sync.WaitGroup
@@ -113,6 +115,9 @@ func runSync(cmd *cobra.Command, source, destination string, options copier.Opti
 	report.Result, err = run.Run(ctx)
 	stop()
 	showing.Wait()
+	if report.Kept != "" {
+		cmd.PrintErrf("The snapshot %s of %s keeps the files that it had of its own.\n", report.Kept, destination)
+	}
 	if errors.Is(err, context.Canceled) {
 		err = errInterruptedCopy
 	}

@@ -151,6 +151,7 @@ func (f *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
 	f.table.Release(f.table.Node(in.NodeId), false)
 	f.dirs.take(in.Fh)
 	f.releaseTask(in.Fh)
+	f.receivers.remove(in.Fh)
 }
 
 // FsyncDir has only earlier writes to wait for: changes to names are durable

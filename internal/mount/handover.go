@@ -44,11 +44,13 @@ type State struct {
 	Tasks              []taskState
 	Views              []viewState
 	TaskByHandle       map[uint64]int
+
+	Receivers map[uint64]receiver
 }
 
 // Version implements handover.State.
 func (s *State) Version() uint32 {
-	if slices.ContainsFunc(s.Views, func(v viewState) bool { return len(v.Guards) > 0 }) {
+	if len(s.Receivers) > 0 || slices.ContainsFunc(s.Views, func(v viewState) bool { return len(v.Guards) > 0 }) {
 		return 2
 	}
 	return 1
@@ -193,6 +195,7 @@ func (f *fileSystem) save(state *State, frozen *client.Frozen) error {
 	}
 	state.LastFile, state.LastDir, state.OwnOpens = f.files.last, f.dirs.last, f.ownOpens.count.Load()
 	s.saveTasks()
+	s.state.Receivers = s.receivers.load()
 	s.saveCalls()
 	f.remounts.mu.Lock()
 	defer f.remounts.mu.Unlock()

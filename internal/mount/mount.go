@@ -123,6 +123,7 @@ type fileSystem struct {
 
 	audiences sync.Map // Has an *audience for the number of each open file (fenced.go).
 	remounts  remounts
+	receivers receivers
 }
 
 // Run mounts the file system and serves it, until ctx ends or somebody unmounts

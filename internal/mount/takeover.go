@@ -92,6 +92,7 @@ func (l *lobby) restore(config Config) (err error) {
 	l.self.kernel, l.self.dir, l.self.name = l.kernel, l.table.Node(state.Self.Dir), state.Self.Name
 	r := restorer{l.fileSystem, state, restored, numbered[task](len(state.Tasks)), numbered[view](len(state.Views))}
 	r.restoreTasks()
+	r.receivers.byHandle.Store(new(r.state.Receivers))
 	for i, n := range nodes {
 		r.restoreNode(n, &state.Nodes[i])
 	}

@@ -107,6 +107,9 @@ func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error)
 	if unplanned && u.anyReused(namespace.Tags(step)) { // The others' tags are checked with their parts.
 		return nil, syscall.ESTALE
 	}
+	if unplanned && step.GetSetLock() == nil && u.keptFrom(step.Receiving, wire.InodeOf(step)) {
+		return nil, syscall.EBUSY
+	}
 	switch op := step.Op.(type) {
 	case *pb.Step_SetAttr:
 		return u.setAttr(op.SetAttr, step.Time)

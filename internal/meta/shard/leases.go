@@ -85,7 +85,7 @@ func (l *leader) markMapped(ctx context.Context, request *pb.AcquireRequest) (*p
 func (l *leader) proposeAcquire(ctx context.Context, request *pb.AcquireRequest) error {
 	command := &pb.ShardCommand_Acquire{
 		Session: request.Header.Session, Ino: request.Ino, Claim: request.Claim, WriteBack: request.WriteBack, Announce: request.Announce,
-		Position: request.Header.Position, Tag: request.Tag, Mark: request.Mark,
+		Position: request.Header.Position, Tag: request.Tag, Mark: request.Mark, Receiving: request.Receiving,
 	}
 	_, err := proposeChange[pb.Empty](ctx, l, readlease.ChangerOf(command.Session, request.Header),
 		&pb.ShardCommand{What: &pb.ShardCommand_Acquire_{Acquire: command}},
@@ -153,6 +153,9 @@ func (l *leader) pushContexts(state pebble.Reader, events []*pb.Event) {
 }
 
 func (l *leader) flush(ctx context.Context, request *pb.FlushRequest) (*pb.Empty, error) {
+	if request.Recall || request.Closer != 0 {
+		return &pb.Empty{}, l.drain(ctx, request)
+	}
 	var writers []realm.Session
 	var doubtful []realm.Ino
 	l.group.View(func(state pebble.Reader) {

@@ -29,7 +29,7 @@ func (u *update) check(session realm.Session, part *pb.Part) error {
 	if u.anyReused(part.GetTags()) {
 		return syscall.ESTALE
 	}
-	if u.touchesFrozen(part) {
+	if u.touchesFrozen(part) || u.touchesReserved(part) {
 		return syscall.EBUSY
 	}
 	for _, edit := range part.GetEntries() {

@@ -99,14 +99,14 @@ func (u *update) frozen(inode *pb.Inode) bool {
 	return false
 }
 
-// checkRestored refuses a lease on a frozen file, and a request from before a
+// checkRestored refuses a lease on a frozen or reserved file, and a request from before a
 // rollback. The repeat of one that was granted passes, or the lease would be nobody's to give up.
 func (u *update) checkRestored(request *pb.ShardCommand_Acquire) error {
 	switch inode := u.Inode(realm.Ino(request.Ino), realm.Live); {
 	case inode.GetWriter() == request.Session:
 	case inode.GetVoided() > request.Position:
 		return wire.Refused(syscall.ESTALE)
-	case u.frozen(inode):
+	case u.frozen(inode), u.keptFrom(request.Receiving, realm.Ino(request.Ino)):
 		return wire.Refused(syscall.EBUSY)
 	}
 	return nil

@@ -54,6 +54,9 @@ func (u update) setHold(request *pb.KeepRequest_SetHold) *pb.SnapshotOutcome {
 	if !isMeant(snapshot, request.Sequence) {
 		return refusal(syscall.ENOENT)
 	}
+	if snapshot.Reserves { // Nothing could end the reservation.
+		return refusal(syscall.EINVAL)
+	}
 	var before []*pb.Hold
 	if snapshot.Hold != nil {
 		before = append([]*pb.Hold{snapshot.Hold}, snapshot.LaterHolds...)

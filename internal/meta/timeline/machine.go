@@ -15,6 +15,7 @@
 //	e position           pb.Event, until every shard has applied it
 //	d dir                pb.TimelineDir
 //	n dir name           pb.Snapshot
+//	V sequence           pb.Snapshot: again, if it reserves its directory
 //	p sequence           pb.Snapshot: a pin
 //	k session            pb.PinHolds
 //	s session            pb.TimelineSession
@@ -78,6 +79,8 @@ var (
 	quotaKeys    = prefix.Byte('Q')
 	reignKeys    = prefix.Byte('r')
 	sightingKeys = prefix.Byte('v')
+
+	reservationKeys = prefix.Byte('V')
 
 	restoreIDKeys = prefix.Byte('I')
 	postponedKeys = prefix.Byte('P')
@@ -199,7 +202,7 @@ func (u update) apply(command *pb.TimelineCommand) any {
 		return u.end(what.End)
 	case *pb.TimelineCommand_Create:
 		return u.once(what.Create.Ticket, func() *pb.SnapshotOutcome {
-			return u.recorded(pb.Deed_CREATE, what.Create.Ticket, u.createSnapshot(what.Create.Snapshot))
+			return u.recorded(pb.Deed_CREATE, what.Create.Ticket, u.createAsked(what.Create))
 		})
 	case *pb.TimelineCommand_Delete:
 		return u.once(what.Delete.Ticket, func() *pb.SnapshotOutcome {

@@ -211,6 +211,7 @@ func (u update) mend(batch *pb.Mend) {
 			continue
 		}
 		kv.Delete(u.state, snapshotKeys.Uint(snapshot.Dir).Bytes(snapshot.Name))
+		u.unlistReservation(snapshot)
 		u.totals.Snapshots--
 	}
 	for _, snapshot := range batch.Remains {
@@ -230,10 +231,12 @@ func (u update) replaceSnapshot(snapshot *pb.Snapshot) {
 	for _, value := range kv.Under(u.state, keys) {
 		if old := kv.Decode[pb.Snapshot](value); old.Sequence == snapshot.Sequence {
 			kv.Delete(u.state, keys.Bytes(old.Name))
+			u.unlistReservation(old)
 			u.totals.Snapshots--
 		}
 	}
 	kv.Put(u.state, keys.Bytes(snapshot.Name), snapshot)
+	u.listReservation(snapshot)
 	u.totals.Snapshots++
 }
 

@@ -136,6 +136,9 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 			undo.RolledBack, undo.RolledBackTo = job.Occupant, job.Snapshot.Sequence
 		}
 	}
+	if errno := u.clearReservations(job); errno != 0 {
+		return refusal(errno)
+	}
 	u.takeNumber(request.Asker)
 	u.totals.Frozen = u.next()
 	job.Number, job.Stage, job.Ticket, job.Time, job.Applied = u.totals.Restores, pb.Restore_BUILDING, request.Ticket, u.time, 0

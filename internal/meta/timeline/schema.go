@@ -11,6 +11,7 @@ var Schema = kv.Schema{
 	"e": {Message: &pb.Event{}},
 	"d": {Message: &pb.TimelineDir{}},
 	"n": {Message: &pb.Snapshot{}},
+	"V": {Message: &pb.Snapshot{}},
 	"p": {Message: &pb.Snapshot{}},
 	"k": {Message: &pb.PinHolds{}},
 	"s": {Message: &pb.TimelineSession{}},

@@ -146,6 +146,7 @@ func (l *leader) confirmSnapshot(ctx context.Context, asked *pb.ConfirmSnapshotR
 	l.group.View(func(state pebble.Reader) {
 		snapshot := kv.Get[pb.Snapshot](state, snapshotKeys.Uint(asked.Dir).Bytes(asked.Name))
 		reply.Promised = snapshot != nil && snapshot.Sequence == asked.Sequence && l.ctx.Err() == nil && !l.machine.isUndoUnderWay(snapshot) &&
+			!snapshot.Reserves && // Other commands than deletions end it.
 			inside(state, wire.Caller(ctx), asked.Dir) && l.snapshotTerms.promise(snapshotName{asked.Dir, string(asked.Name)}, asked.Token)
 	})
 	return reply, nil

@@ -73,6 +73,7 @@ func (u update) createSnapshot(snapshot *pb.Snapshot) *pb.SnapshotOutcome {
 	}
 	snapshot.Sequence, snapshot.Shards = u.next(), dir.Shards
 	kv.Put(u.state, key, snapshot)
+	u.listReservation(snapshot)
 	u.totals.Snapshots++
 	u.totals.LastSnapshot = snapshot.Sequence
 	u.emit(&pb.Event{What: &pb.Event_Created{Created: snapshot}})
@@ -101,6 +102,7 @@ func (u update) deleteSnapshot(request *pb.DeleteSnapshotRequest) *pb.SnapshotOu
 		return refusal(syscall.EBUSY)
 	}
 	kv.Delete(u.state, key)
+	u.unlistReservation(snapshot)
 	u.totals.Snapshots--
 	if snapshot.Rescue {
 		kv.Set(u.state, dismissedKeys.Uint(snapshot.Sequence), nil)

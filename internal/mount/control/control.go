@@ -70,7 +70,7 @@ func (op operation) changes() bool {
 	return !slices.Contains(taskOperations, op) && !slices.Contains([]operation{
 		opList, opCounters, opCluster, opReset, opFind, opDiff, opOffer, opProgress, opFetch,
 		opNextSchedule, opExclusive, opEntries, opFrameRule, opKeptRule, opListOwn, opProbe, opGivenUp, opQuotas, opQuotasBelow,
-		opWarm, opRemount, opSizes, opOnlyInSnapshots, opExclusiveTogether,
+		opWarm, opRemount, opSizes, opOnlyInSnapshots, opExclusiveTogether, opStopReceiving,
 	}, op)
 }
 
@@ -111,6 +111,7 @@ type message struct {
 	// For sync and mirror.
 	Origin    uint64         `json:",omitzero"`
 	Exact     bool           `json:",omitzero"`
+	Reserves  bool           `json:",omitzero"`
 	Abandoned bool           `json:",omitzero"`
 	Holder    uint32         `json:",omitzero"`
 	History   client.History `json:",omitzero"`
@@ -157,6 +158,7 @@ type Directory interface {
 	Cluster() uint64
 	Reset() (heldUpBy []string, err error)
 	Remount(token uint64, process uint32) Remounted
+	Recipient
 	Reviewer
 	Keeper
 	Sizer
@@ -178,6 +180,10 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 	switch name := string(in.Name); in.Operation {
 	case opCreate:
 		out.Snapshot.Snapshot, err = dir.CreateSnapshot(name, client.SnapshotOptions{Flush: in.Flush, Origin: in.Origin})
+	case opReceive:
+		out.Snapshot.Snapshot, err = dir.Receive(name, client.SnapshotOptions{Origin: in.Origin, Reserves: in.Reserves, Replaces: in.From})
+	case opStopReceiving:
+		dir.StopReceiving()
 	case opFind:
 		err = serveFind(name, &out, dir)
 	case opRecall:

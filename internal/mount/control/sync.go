@@ -62,12 +62,6 @@ func SetAbandoned(dir, name string, abandoned bool) error {
 	return err
 }
 
-// CreateCopiedSnapshot takes a snapshot with a client.SnapshotOptions.Origin.
-func CreateCopiedSnapshot(dir, name string, origin uint64) error {
-	_, err := call(dir, message{Operation: opCreate, Name: []byte(name), Origin: origin})
-	return err
-}
-
 // HoldFor is Hold in the name of another user. Only root may call it.
 func HoldFor(uid uint32, dir string, s client.Snapshot) error {
 	_, err := call(dir, message{Operation: opHoldFor, Holder: uid, Name: []byte(s.Name), From: s.Sequence})

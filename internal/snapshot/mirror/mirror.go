@@ -2,13 +2,12 @@
 // cluster, oldest first. It stores nothing but snapshots and holds. One snapshot takes these steps:
 //
 //  1. Hold it at the source.
-//  2. Check that nobody has changed the destination, and take a marker: a snapshot there
-//     which says that the changes after it are the mirror's.
-//  3. Make the destination's live tree equal to the snapshot, and take the copy (package send).
-//  4. Hold the copy, release the older holds on both sides, and delete the marker.
+//  2. Reserve the destination with a marker, which is a snapshot there, and check that nobody has changed it.
+//  3. Make the destination's live tree equal to the snapshot, and take the copy in the marker's place.
+//  4. Hold the copy, and release the older holds on both sides.
 //
-// Each pass begins with step 4, so a crash after any step leaves work that the next run
-// finishes. The live tree may then be half changed, but no copy ever is.
+// Package send does steps 2 and 3. Each pass begins with step 4, so a crash after any step
+// leaves work that the next run finishes. The live tree may then be half changed, but no copy ever is.
 package mirror
 
 import (
@@ -179,7 +178,7 @@ func pendingAfter(base send.Pair, history send.History) []client.Snapshot {
 		sent[pair.Source.Sequence] = true
 	}
 	return slices.DeleteFunc(history.Source.Own(), func(s client.Snapshot) bool {
-		return s.Sequence < base.Source.Sequence || sent[s.Sequence] || isMarker(s)
+		return s.Sequence < base.Source.Sequence || sent[s.Sequence] || send.IsMarker(s)
 	})
 }
 

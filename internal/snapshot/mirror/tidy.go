@@ -39,10 +39,10 @@ func (m *Mirror) expired(history send.History, base send.Pair) (expired []client
 	for _, pair := range history.Common() {
 		atSource[pair.Destination.Sequence] = true
 	}
-	own := history.Destination.Own()
-	for i, s := range own {
-		// Config.Overwrite says that others have made changes, which a marker would keep from being saved.
-		spentMarker := isMarker(s) && (i < len(own)-1 || m.Overwrite)
+	marker := history.Destination.Marker()
+	for _, s := range history.Destination.Own() {
+		// Config.Overwrite says that others have made changes, which a marker that reserves nothing would pass off as ours.
+		spentMarker := send.IsMarker(s) && !s.Reserves && (s.Sequence != marker.Sequence || m.Overwrite)
 		superseded := send.IsCopy(s) && s.Sequence < base.Destination.Sequence && !atSource[s.Sequence]
 		if !s.Held && (spentMarker || superseded && m.Keep > 0 && time.Since(s.Created) > m.Keep) {
 			expired = append(expired, s)

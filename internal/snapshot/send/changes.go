@@ -21,14 +21,14 @@ var errNoShortcut = errors.New("the changes are not known")
 func (s *Send) copyChanges(ctx context.Context, h History) (since string, _ error) {
 	earlier := slices.DeleteFunc(h.Common(), func(pair Pair) bool { return pair.Source.Sequence > s.snapshot.Sequence })
 	if len(earlier) == 0 {
-		if !s.Resumes {
+		if s.marker.Origin != pristine { // Only then do size and time prove a file equal.
 			s.Suspect = everyPath
 		}
 		return "", errNoShortcut
 	}
 	base := earlier[len(earlier)-1]
 	changes, sourceErr := control.Subject{Dir: s.liveDir}.ExactDiff(base.Source.Sequence, s.snapshot.Sequence)
-	drift, destinationErr := ChangesSince(s.destination, base.Destination)
+	drift, destinationErr := changesSince(s.destination, base.Destination)
 	if sourceErr != nil || destinationErr != nil {
 		s.Suspect = everyPath // Any file may have changed and kept its size and its time.
 		return "", errNoShortcut
@@ -51,8 +51,8 @@ func (s *Send) copyChanges(ctx context.Context, h History) (since string, _ erro
 
 func everyPath(string) bool { return true }
 
-// ChangesSince returns how a live directory differs from one of its snapshots.
-func ChangesSince(dir string, snapshot client.Snapshot) ([]client.Change, error) {
+// changesSince returns how a live directory differs from one of its snapshots.
+func changesSince(dir string, snapshot client.Snapshot) ([]client.Change, error) {
 	changes, err := control.Subject{Dir: dir}.ExactDiff(snapshot.Sequence, 0)
 	return slices.DeleteFunc(changes, func(change client.Change) bool { return change.Detail != nil && change.Detail.Alike }), err
 }

@@ -2,7 +2,8 @@
 // is a snapshot and the destination is in realmfs too, it sends only what has changed since
 // the last snapshot that was sent, and ends by taking the same snapshot there.
 //
-// The destination's snapshot records its origin, and that is all the state there is. A
+// The destination is reserved meanwhile, and what others have changed there before is refused, or kept in a
+// snapshot. The destination's snapshots record their origins, and that is all the state there is. A
 // send that was interrupted leaves the live tree different from the last such snapshot.
 // The next one notices that, and compares the trees whole.
 package send
@@ -22,6 +23,12 @@ import (
 	"github.com/realmfs/realmfs/internal/snapshot/copier"
 )
 
+// These start the names of the snapshots that keep a destination's own changes.
+const (
+	KeptByMirror = "before-mirror-"
+	KeptBySync   = "before-sync-"
+)
+
 // Result says what a send has done beside copying.
 type Result struct {
 	// Since is the earlier snapshot, if only the changes since then were looked at.
@@ -30,6 +37,8 @@ type Result struct {
 	Snapshot string `json:"snapshot,omitempty"`
 	// NotTaken is the one that it would have got, had it become equal to the source.
 	NotTaken string `json:"not_taken,omitempty"`
+	// Kept is the snapshot that has what the destination had of its own. It is set even with an error.
+	Kept string `json:"kept,omitempty"`
 }
 
 // Send is one run.
@@ -37,14 +46,22 @@ type Send struct {
 	*copier.Copier
 	// Name, if set, is what the destination's snapshot is called, in place of the source's name.
 	Name string
-	// Resumes says that all which the destination has came from this very snapshot. Only then do size and time prove a file equal.
-	Resumes bool
+	// KeepAs starts the name of the snapshot that keeps the destination's own changes. Without it, they give ErrDiverged.
+	KeepAs string
+	// Persistent is for a caller that tries again. A failure leaves the destination reserved, and a kept snapshot always stays.
+	Persistent bool
+	// OnReserved, if set, is called before anything is copied, with Result.Kept.
+	OnReserved func(kept string)
 
 	source, destination string
 
 	// The rest is set only if a snapshot is being sent.
 	liveDir  string          // The directory whose snapshot it is.
 	snapshot client.Snapshot // As liveDir knows it.
+	receiver *control.Receiver
+	marker   client.Snapshot // This run's, while it has one.
+	kept     client.Snapshot // If set, it has the destination's own changes,
+	atRisk   []client.Change // which are these.
 }
 
 // Open checks the two directories, and makes the destination if it is missing.
@@ -111,23 +128,48 @@ func (s *Send) Run(ctx context.Context) (result Result, err error) {
 		return result, fmt.Errorf("%s has another snapshot called %q; delete that one first", s.destination, name)
 	}
 
-	s.AwaitCloses = true
-	result.Since, err = s.copyChanges(ctx, history)
-	if errors.Is(err, errNoShortcut) {
-		err = s.Copy(ctx)
-	}
-	if err != nil {
+	if s.receiver, err = control.OpenReceiver(s.destination); err != nil {
 		return result, err
 	}
+	defer s.receiver.Close()
+	if result.Since, err = s.transfer(ctx, history); err == nil {
+		err = s.conclude(&result, name, origin, same >= 0)
+	}
+	if !s.Persistent {
+		s.dropKeptIfUnharmed()
+		err = errors.Join(err, s.release())
+	}
+	result.Kept = s.kept.Name
+	return result, err
+}
+
+// transfer makes the live tree equal. It returns the earlier snapshot, if only the changes since then were looked at.
+func (s *Send) transfer(ctx context.Context, history History) (since string, err error) {
+	if err := s.reserve(history); err != nil {
+		return "", err
+	}
+	if s.OnReserved != nil {
+		s.OnReserved(s.kept.Name)
+	}
+	s.AwaitCloses = true
+	if since, err = s.copyChanges(ctx, history); errors.Is(err, errNoShortcut) {
+		err = s.Copy(ctx)
+	}
+	return since, err
+}
+
+// conclude takes the copy, unless that exists, or the transfer has had problems.
+func (s *Send) conclude(result *Result, name string, origin uint64, exists bool) error {
 	if counts := s.Counts(); counts.Failed+counts.NotKept+counts.Extra > 0 {
 		result.NotTaken = name
-		return result, nil
+		return nil
 	}
-	if same < 0 {
-		if err := control.CreateCopiedSnapshot(s.destination, name, origin); err != nil {
-			return result, fmt.Errorf("all was copied, but snapshot %q could not be taken: %w", name, err)
+	if !exists {
+		if _, err := s.replace(s.marker, name, client.SnapshotOptions{Origin: origin}); err != nil {
+			return fmt.Errorf("all was copied, but snapshot %q could not be taken: %w", name, err)
 		}
+		s.marker = client.Snapshot{}
 	}
 	result.Snapshot = name
-	return result, nil
+	return s.release()
 }

@@ -736,7 +736,8 @@ type Part struct {
 	Entries       []*Part_EntryEdit      `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	Links         []*Part_LinkEdit       `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
 	Changes       *Changes               `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
-	Tags          []*Part_Tag            `protobuf:"bytes,120,rep,name=tags,proto3" json:"tags,omitempty"` // The part gets ESTALE if one of these inodes has another.
+	Tags          []*Part_Tag            `protobuf:"bytes,120,rep,name=tags,proto3" json:"tags,omitempty"`            // The part gets ESTALE if one of these inodes has another.
+	Receiving     uint64                 `protobuf:"varint,630,opt,name=receiving,proto3" json:"receiving,omitempty"` // As in Step.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -804,6 +805,13 @@ func (x *Part) GetTags() []*Part_Tag {
 		return x.Tags
 	}
 	return nil
+}
+
+func (x *Part) GetReceiving() uint64 {
+	if x != nil {
+		return x.Receiving
+	}
+	return 0
 }
 
 type Prepared struct {
@@ -1344,9 +1352,12 @@ func (x *Milestone) GetShards() []uint32 {
 
 // Flush asks those who write under a directory to commit their logs.
 type FlushRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Dir           uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Dir    uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
+	// With either of these, it waits without a limit, and for something else than a flush.
+	Recall        bool   `protobuf:"varint,630,opt,name=recall,proto3" json:"recall,omitempty"` // Until no file below the directory has a write lease.
+	Closer        uint64 `protobuf:"varint,631,opt,name=closer,proto3" json:"closer,omitempty"` // Until this session has no mark on such a file.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1391,6 +1402,20 @@ func (x *FlushRequest) GetHeader() *Header {
 func (x *FlushRequest) GetDir() uint64 {
 	if x != nil {
 		return x.Dir
+	}
+	return 0
+}
+
+func (x *FlushRequest) GetRecall() bool {
+	if x != nil {
+		return x.Recall
+	}
+	return false
+}
+
+func (x *FlushRequest) GetCloser() uint64 {
+	if x != nil {
+		return x.Closer
 	}
 	return 0
 }
@@ -5128,6 +5153,7 @@ type ShardCommand_Acquire struct {
 	Mark          uint64                 `protobuf:"varint,140,opt,name=mark,proto3" json:"mark,omitempty"`                          // and this.
 	Tag           uint64                 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"`                           // As in AcquireRequest.
 	Position      uint64                 `protobuf:"varint,40,opt,name=position,proto3" json:"position,omitempty"`                   // That the client had heard of.
+	Receiving     uint64                 `protobuf:"varint,630,opt,name=receiving,proto3" json:"receiving,omitempty"`                // As in Step.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5214,6 +5240,13 @@ func (x *ShardCommand_Acquire) GetTag() uint64 {
 func (x *ShardCommand_Acquire) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
+	}
+	return 0
+}
+
+func (x *ShardCommand_Acquire) GetReceiving() uint64 {
+	if x != nil {
+		return x.Receiving
 	}
 	return 0
 }
@@ -5857,13 +5890,14 @@ const file_meta_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x1a/\n" +
 	"\x05Reach\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xa6\x03\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xc5\x03\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x121\n" +
 	"\aentries\x18\x02 \x03(\v2\x17.realmfs.Part.EntryEditR\aentries\x12,\n" +
 	"\x05links\x18\x03 \x03(\v2\x16.realmfs.Part.LinkEditR\x05links\x12*\n" +
 	"\achanges\x18\x04 \x01(\v2\x10.realmfs.ChangesR\achanges\x12%\n" +
-	"\x04tags\x18x \x03(\v2\x11.realmfs.Part.TagR\x04tags\x1aU\n" +
+	"\x04tags\x18x \x03(\v2\x11.realmfs.Part.TagR\x04tags\x12\x1d\n" +
+	"\treceiving\x18\xf6\x04 \x01(\x04R\treceiving\x1aU\n" +
 	"\tEntryEdit\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x10\n" +
 	"\x03was\x18\x02 \x01(\x04R\x03was\x12$\n" +
@@ -5926,10 +5960,12 @@ const file_meta_proto_rawDesc = "" +
 	"credential\"?\n" +
 	"\tMilestone\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards\"I\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\"{\n" +
 	"\fFlushRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
-	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\x84\n" +
+	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x17\n" +
+	"\x06recall\x18\xf6\x04 \x01(\bR\x06recall\x12\x17\n" +
+	"\x06closer\x18\xf7\x04 \x01(\x04R\x06closer\"\x84\n" +
 	"\n" +
 	"\x0fTimelineCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12'\n" +
@@ -6036,7 +6072,7 @@ const file_meta_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
 	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\x12,\n" +
-	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\xb8\r\n" +
+	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\xd7\r\n" +
 	"\fShardCommand\x12'\n" +
 	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
@@ -6063,7 +6099,7 @@ const file_meta_proto_rawDesc = "" +
 	"list_terms\x18\xe8\x02 \x01(\v2\x1f.realmfs.ShardCommand.ListTermsH\x00R\tlistTerms\x12\x17\n" +
 	"\x05count\x18\xa2\x02 \x01(\rH\x00R\x05count\x12)\n" +
 	"\bfinished\x18F \x03(\v2\r.realmfs.MarkR\bfinished\x12\x1a\n" +
-	"\brecalled\x18\b \x03(\x04R\brecalled\x1a\xc9\x01\n" +
+	"\brecalled\x18\b \x03(\x04R\brecalled\x1a\xe8\x01\n" +
 	"\aAcquire\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x14\n" +
@@ -6073,7 +6109,8 @@ const file_meta_proto_rawDesc = "" +
 	"\bannounce\x18\x05 \x01(\x04R\bannounce\x12\x13\n" +
 	"\x04mark\x18\x8c\x01 \x01(\x04R\x04mark\x12\x10\n" +
 	"\x03tag\x18x \x01(\x06R\x03tag\x12\x1a\n" +
-	"\bposition\x18( \x01(\x04R\bposition\x1a0\n" +
+	"\bposition\x18( \x01(\x04R\bposition\x12\x1d\n" +
+	"\treceiving\x18\xf6\x04 \x01(\x04R\treceiving\x1a0\n" +
 	"\x06Orphan\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x1a>\n" +

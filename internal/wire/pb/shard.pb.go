@@ -1373,6 +1373,7 @@ type AcquireRequest struct {
 	Announce      uint64                 `protobuf:"varint,6,opt,name=announce,proto3" json:"announce,omitempty"`                    // From a session that has the lease already: raises Inode.announced.
 	Tag           uint64                 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"`                           // It gets ESTALE if the inode has another.
 	Mark          uint64                 `protobuf:"varint,140,opt,name=mark,proto3" json:"mark,omitempty"`                          // If set, the session gets a mark with this number, and no lease.
+	Receiving     uint64                 `protobuf:"varint,630,opt,name=receiving,proto3" json:"receiving,omitempty"`                // As in Step.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1459,6 +1460,13 @@ func (x *AcquireRequest) GetTag() uint64 {
 func (x *AcquireRequest) GetMark() uint64 {
 	if x != nil {
 		return x.Mark
+	}
+	return 0
+}
+
+func (x *AcquireRequest) GetReceiving() uint64 {
+	if x != nil {
+		return x.Receiving
 	}
 	return 0
 }
@@ -2133,6 +2141,7 @@ type Step struct {
 	OverQuota     bool      `protobuf:"varint,80,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`        // Set by the shard's leader: refuse it, if nothing else does.
 	MayPostpone   bool      `protobuf:"varint,195,opt,name=may_postpone,json=mayPostpone,proto3" json:"may_postpone,omitempty"` // Its caller waits, and offers it again after the outcome wire.Postponed.
 	Postponed     bool      `protobuf:"varint,196,opt,name=postponed,proto3" json:"postponed,omitempty"`                        // Set by the shard's leader: give it that outcome.
+	Receiving     uint64    `protobuf:"varint,630,opt,name=receiving,proto3" json:"receiving,omitempty"`                        // The sequence of the reserving snapshot under which it is made, or 0.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2279,6 +2288,13 @@ func (x *Step) GetPostponed() bool {
 		return x.Postponed
 	}
 	return false
+}
+
+func (x *Step) GetReceiving() uint64 {
+	if x != nil {
+		return x.Receiving
+	}
+	return 0
 }
 
 type isStep_Op interface {
@@ -5441,7 +5457,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x0eSnapshotsReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12/\n" +
 	"\tsnapshots\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x12\x13\n" +
-	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\xdd\x01\n" +
+	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\xfc\x01\n" +
 	"\x0eAcquireRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x18\n" +
@@ -5451,7 +5467,8 @@ const file_shard_proto_rawDesc = "" +
 	"write_back\x18\x05 \x01(\bR\twriteBack\x12\x1a\n" +
 	"\bannounce\x18\x06 \x01(\x04R\bannounce\x12\x10\n" +
 	"\x03tag\x18x \x01(\x06R\x03tag\x12\x13\n" +
-	"\x04mark\x18\x8c\x01 \x01(\x04R\x04mark\"6\n" +
+	"\x04mark\x18\x8c\x01 \x01(\x04R\x04mark\x12\x1d\n" +
+	"\treceiving\x18\xf6\x04 \x01(\x04R\treceiving\"6\n" +
 	"\x06Claims\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x18\n" +
 	"\apending\x18\x02 \x03(\x04R\apending\"\xaa\x02\n" +
@@ -5511,7 +5528,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x1aB\n" +
 	"\x06Limits\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12&\n" +
-	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\xf4\x03\n" +
+	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\x93\x04\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12,\n" +
 	"\achanges\x18\x02 \x01(\v2\x10.realmfs.ChangesH\x00R\achanges\x12#\n" +
@@ -5526,7 +5543,8 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"over_quota\x18P \x01(\bR\toverQuota\x12\"\n" +
 	"\fmay_postpone\x18\xc3\x01 \x01(\bR\vmayPostpone\x12\x1d\n" +
-	"\tpostponed\x18\xc4\x01 \x01(\bR\tpostponedB\x04\n" +
+	"\tpostponed\x18\xc4\x01 \x01(\bR\tpostponed\x12\x1d\n" +
+	"\treceiving\x18\xf6\x04 \x01(\x04R\treceivingB\x04\n" +
 	"\x02op\"\x96\x01\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12&\n" +

@@ -796,8 +796,10 @@ type CreateSnapshotRequest struct {
 	Ticket           *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Snapshot         *Snapshot              `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                                          // Without its sequence.
 	FlushNanoseconds int64                  `protobuf:"varint,3,opt,name=flush_nanoseconds,json=flushNanoseconds,proto3" json:"flush_nanoseconds,omitempty"` // First let reachable writers flush, for at most this long.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sequence of a snapshot that reserves the directory. That goes in the same step, and ENOENT says that it has gone before.
+	Replaces      uint64 `protobuf:"varint,630,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateSnapshotRequest) Reset() {
@@ -847,6 +849,13 @@ func (x *CreateSnapshotRequest) GetSnapshot() *Snapshot {
 func (x *CreateSnapshotRequest) GetFlushNanoseconds() int64 {
 	if x != nil {
 		return x.FlushNanoseconds
+	}
+	return 0
+}
+
+func (x *CreateSnapshotRequest) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
 	}
 	return 0
 }
@@ -2542,11 +2551,12 @@ const file_timeline_proto_rawDesc = "" +
 	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\x12\x12\n" +
 	"\x04pass\x18\x04 \x01(\fR\x04pass\x12\x17\n" +
 	"\x04user\x18\x05 \x01(\rH\x00R\x04user\x88\x01\x01B\a\n" +
-	"\x05_user\"\x9c\x01\n" +
+	"\x05_user\"\xb9\x01\n" +
 	"\x15CreateSnapshotRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12+\n" +
-	"\x11flush_nanoseconds\x18\x03 \x01(\x03R\x10flushNanoseconds\"\xa6\x01\n" +
+	"\x11flush_nanoseconds\x18\x03 \x01(\x03R\x10flushNanoseconds\x12\x1b\n" +
+	"\breplaces\x18\xf6\x04 \x01(\x04R\breplaces\"\xa6\x01\n" +
 	"\x15DeleteSnapshotRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +

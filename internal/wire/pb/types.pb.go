@@ -1049,8 +1049,10 @@ type Snapshot struct {
 	Hidden       *Hidden                `protobuf:"bytes,320,opt,name=hidden,proto3" json:"hidden,omitempty"`                                  // Set if it is a pin, which no .snap shows.
 	// From level 3 on, of the snapshot that a rollback took first: the inode that was to be
 	// rolled back, and the sequence of the snapshot that it was to go back to. Only clients read them.
-	RolledBack    uint64 `protobuf:"varint,480,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
-	RolledBackTo  uint64 `protobuf:"varint,481,opt,name=rolled_back_to,json=rolledBackTo,proto3" json:"rolled_back_to,omitempty"`
+	RolledBack   uint64 `protobuf:"varint,480,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	RolledBackTo uint64 `protobuf:"varint,481,opt,name=rolled_back_to,json=rolledBackTo,proto3" json:"rolled_back_to,omitempty"`
+	// From level 3 on: while it exists, only calls that name its sequence may change its directory's live tree (R21).
+	Reserves      bool `protobuf:"varint,630,opt,name=reserves,proto3" json:"reserves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1195,6 +1197,13 @@ func (x *Snapshot) GetRolledBackTo() uint64 {
 		return x.RolledBackTo
 	}
 	return 0
+}
+
+func (x *Snapshot) GetReserves() bool {
+	if x != nil {
+		return x.Reserves
+	}
+	return false
 }
 
 type Hidden struct {
@@ -3078,7 +3087,7 @@ const file_types_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\"-\n" +
 	"\x05Place\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\xea\x03\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\x87\x04\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
@@ -3097,7 +3106,8 @@ const file_types_proto_rawDesc = "" +
 	"\x06hidden\x18\xc0\x02 \x01(\v2\x0f.realmfs.HiddenR\x06hidden\x12 \n" +
 	"\vrolled_back\x18\xe0\x03 \x01(\x04R\n" +
 	"rolledBack\x12%\n" +
-	"\x0erolled_back_to\x18\xe1\x03 \x01(\x04R\frolledBackTo\"X\n" +
+	"\x0erolled_back_to\x18\xe1\x03 \x01(\x04R\frolledBackTo\x12\x1b\n" +
+	"\breserves\x18\xf6\x04 \x01(\bR\breserves\"X\n" +
 	"\x06Hidden\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\tR\n" +

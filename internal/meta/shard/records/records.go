@@ -92,6 +92,7 @@ type Records struct {
 	table     realm.Table
 	snapshots map[realm.Position]*pb.Snapshot
 	named     map[snapshotName]realm.Position
+	reserved  map[realm.Ino]int            // How many snapshots reserve each directory.
 	filed     map[realm.Position]uint64    // Deleted snapshots included.
 	deleted   []realm.Position             // Those that wait for trimming, ascending.
 	unchanged map[realm.Ino]realm.Position // See unchanged.go.
@@ -111,7 +112,7 @@ func Load(state pebble.Reader, prefix kv.Key, shard realm.Shard) *Records {
 	r := &Records{
 		prefix: prefix, shard: shard,
 		snapshots: map[realm.Position]*pb.Snapshot{}, filed: map[realm.Position]uint64{}, links: map[realm.Ino]link{},
-		named: map[snapshotName]realm.Position{}, unchanged: map[realm.Ino]realm.Position{},
+		named: map[snapshotName]realm.Position{}, unchanged: map[realm.Ino]realm.Position{}, reserved: map[realm.Ino]int{},
 	}
 	for key, value := range kv.Under(state, prefix.Byte(unchangedKeys)) {
 		r.unchanged[realm.Ino(key.LastUint())] = realm.Position(kv.Key(value).UintAt(0))
@@ -143,6 +144,7 @@ func (r *Records) remember(snapshot *pb.Snapshot) {
 	r.named[nameOf(snapshot)] = realm.Position(snapshot.Sequence)
 	r.snapshots[realm.Position(snapshot.Sequence)] = snapshot
 	r.table.Add(realm.Position(snapshot.Sequence), realm.Ino(snapshot.Dir))
+	r.countReservation(snapshot, 1)
 }
 
 // Snapshot returns a live snapshot, or nil.

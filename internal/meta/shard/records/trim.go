@@ -37,6 +37,8 @@ func (w *Writer) StoreSnapshot(snapshot *pb.Snapshot) {
 func (w *Writer) AmendSnapshot(snapshot *pb.Snapshot) {
 	sequence := realm.Position(snapshot.Sequence)
 	delete(w.named, nameOf(w.snapshots[sequence]))
+	w.countReservation(w.snapshots[sequence], -1)
+	w.countReservation(snapshot, 1)
 	w.snapshots[sequence], w.named[nameOf(snapshot)] = snapshot, sequence
 	w.StoreSnapshot(snapshot)
 }
@@ -49,6 +51,7 @@ func (w *Writer) DeleteSnapshot(sequence realm.Position) {
 	}
 	w.table.Remove(sequence, dir)
 	delete(w.named, nameOf(w.snapshots[sequence]))
+	w.countReservation(w.snapshots[sequence], -1)
 	delete(w.snapshots, sequence)
 	kv.Delete(w.batch, w.prefix.Byte(snapshotKeys).Uint(uint64(sequence)))
 	w.found = searches{}

@@ -139,6 +139,7 @@ func (j *Job) remainsOf(snapshot *pb.Snapshot, keepers []uint32) *pb.Snapshot {
 		rest.Name = slices.Concat(rest.Name, []byte("."), original)
 		rest.Name = rest.Name[:min(len(rest.Name), realm.MaxSnapshotName)]
 	}
+	rest.Reserves = false
 	rest.Rescue, rest.RemainsSince, rest.Schedule, rest.Origin, rest.Shards = true, j.Timeline.Era, 0, 0, keepers
 	return rest
 }

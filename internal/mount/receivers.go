@@ -1,0 +1,91 @@
+package mount
+
+import (
+	"maps"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
+	"github.com/realmfs/realmfs/internal/mount/control"
+)
+
+// receiver is a process that has reserved a directory (R21). Its requests pass, and those of its children do not.
+type receiver struct {
+	Process  uint32
+	Sequence uint64 // Of the reserving snapshot.
+}
+
+// receivers has them by the open directories through which they asked, so none outlasts its process. The zero value is ready.
+type receivers struct {
+	mu       sync.Mutex                          // Is held to replace the map,
+	byHandle atomic.Pointer[map[uint64]receiver] // which every request reads.
+}
+
+func (all *receivers) load() map[uint64]receiver {
+	if current := all.byHandle.Load(); current != nil {
+		return *current
+	}
+	return nil
+}
+
+func (all *receivers) edit(change func(map[uint64]receiver)) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	next := map[uint64]receiver{}
+	maps.Copy(next, all.load())
+	change(next)
+	all.byHandle.Store(&next)
+}
+
+// add ends the process's earlier part, if it has one.
+func (all *receivers) add(handle uint64, r receiver) {
+	all.edit(func(byHandle map[uint64]receiver) {
+		maps.DeleteFunc(byHandle, func(_ uint64, earlier receiver) bool { return earlier.Process == r.Process })
+		byHandle[handle] = r
+	})
+}
+
+func (all *receivers) remove(handle uint64) {
+	if _, found := all.load()[handle]; found {
+		all.edit(func(byHandle map[uint64]receiver) { delete(byHandle, handle) })
+	}
+}
+
+// sequenceOf returns 0 unless a thread is a receiver's.
+func (all *receivers) sequenceOf(thread uint32) uint64 {
+	for _, r := range all.load() {
+		if caller.InProcess(thread, r.Process) {
+			return r.Sequence
+		}
+	}
+	return 0
+}
+
+// Receive is for root and the directory's owner, who could keep others out with chmod too.
+func (r controlled) Receive(name string, options client.SnapshotOptions) (client.Snapshot, error) {
+	dir, err := r.dir(fuse.X_OK)
+	process := caller.Process(r.caller.Pid)
+	switch {
+	case err != nil:
+		return client.Snapshot{}, err
+	case !r.isRootOr(dir.UID):
+		return client.Snapshot{}, syscall.EPERM
+	case !caller.IsVisible(r.caller.Pid) || process == 0:
+		return client.Snapshot{}, control.ErrnoUnseen
+	}
+	if err := r.offerMappedWrites(); err != nil {
+		return client.Snapshot{}, err
+	}
+	options.UID = r.caller.Uid
+	snapshot, err := r.client.CreateSnapshot(r.ctx, r.node.ID, name, options)
+	if snapshot.Reserves {
+		r.receivers.add(r.handle, receiver{process, snapshot.Sequence})
+	}
+	return snapshot, err
+}
+
+func (r controlled) StopReceiving() { r.receivers.remove(r.handle) }
