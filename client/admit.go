@@ -119,8 +119,8 @@ func (a *admission) lease(ctx context.Context) (met bool, err error) {
 	case n.lease.state != held:
 		a.passedBacklog = true
 		return false, f.awaitOwnLeaseLocked(ctx, s)
-	case f.isKeptOutLocked():
-		return false, syscall.EBUSY
+	case !f.fitsLeaseLocked():
+		return false, f.displaceLeaseLocked(ctx, a.write.WriteBack)
 	}
 	a.session = s
 	f.noteAuthorLocked(ctx, a.write.WriteBack)

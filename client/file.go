@@ -34,7 +34,7 @@ type OpenOptions struct {
 	NoReadAhead bool
 
 	origin    Origin
-	receiving uint64
+	receiving []Reservation
 }
 
 func (o OpenOptions) has(flags int) bool { return o.Flags&flags != 0 }
@@ -50,8 +50,8 @@ type File struct {
 	openedAt    uint64 // A tick.
 	synchronous bool
 	created     bool
-	receiving   uint64 // See Receiving.
-	opened      uint64 // The position that the client had heard of.
+	receiving   []Reservation // See Receiving.
+	opened      uint64        // The position that the client had heard of.
 	// sessionsLost is how many the client had lost by then. See fencedLocked.
 	sessionsLost uint64
 

@@ -61,7 +61,8 @@ type fileState struct {
 	Users                           OriginState
 	Heard, IsMapper                 bool
 	Process                         uint32
-	Writes, Receiving               uint64
+	Writes                          uint64
+	Receiving                       []Reservation
 	Locks                           []Lock // Without their kinds, which only the shard needs.
 }
 

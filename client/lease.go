@@ -36,7 +36,7 @@ type lease struct {
 	failure  *error    // Where the latest request for it leaves its error.
 	reclaim  reclaim
 
-	receiving uint64 // The reservation under which it was asked for, or 0.
+	receiving []Reservation // Those with which it was asked for.
 
 	// A lease on which a size has been announced lasts only until that write is over (see announceLocked).
 	// So does a contended one after an unlock, and one that finds old pages lent.
@@ -121,7 +121,7 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 	header := c.header(shard, s)
 	resume := c.tree.BeginWriting(header, n.Record())
 	request := &pb.AcquireRequest{Header: header, Ino: n.node.Ino, Tag: n.Record().GetTag(), Objects: objectmap.PageObjects, Claim: claim, WriteBack: n.writeBacks > 0}
-	request.Receiving = n.lease.receiving
+	request.Receiving = encodeReservations(n.lease.receiving)
 	c.mu.Unlock()
 	reply, err := ask(s.ctx, c, wire.Acquire, shard, request)
 

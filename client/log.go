@@ -139,7 +139,7 @@ func (c *Client) offer(ctx context.Context, op *operation) error {
 
 // submitLocked logs the operation only if check has just agreed, since waiting for a session may change its mind.
 func (c *Client) submitLocked(ctx context.Context, op *operation, check func() error) error {
-	op.step.Time, op.step.Receiving = time.Now().UnixNano(), receivingOf(ctx)
+	op.step.Time, op.step.Receiving = time.Now().UnixNano(), encodeReservations(receivingOf(ctx))
 	c.countStepLocked(op.step)
 	for {
 		if err := cmp.Or(check(), interrupted(ctx)); err != nil {

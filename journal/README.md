@@ -168,6 +168,7 @@ Figures and paths are as they were then. [The manual](../docs/README.md) has the
 - [Who is busy](top.md)
 - [A parallel copier, and a second site](sync.md)
 - [A mirror](mirror.md)
+- [Reserving a copy's destination](reserving-a-destination.md)
 - [One level for all formats](format-levels.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Replacing a mount's program](remount.md)
@@ -301,7 +302,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Mapped writes were lost when their file was moved out of the writer's subtree](bug-client-mapped-writes-lost-when-file-leaves-subtree.md) | Fixed |
 | [`sync` without `--delete` removed a file that was saved at the destination during the run](bug-client-sync-deletes-a-file-saved-meanwhile.md) | Fixed |
 | [A mapped write that msync had confirmed was partly lost](bug-limit-mapped-write-is-merged-away.md) | Fixed |
-| [A mirror overwrites what is saved at its destination during a transfer, or after one was interrupted](bug-mirror-overwrites-writes-at-its-destination.md) | Open |
+| [A mirror overwrote what was saved at its destination during a transfer, or after one was interrupted](bug-mirror-overwrites-writes-at-its-destination.md) | Fixed |
 | [After a forced recovery a spare took the missing meta's seat, and the better disk deleted its data](bug-fix-spare-makes-the-better-disk-drop-its-data.md) | Fixed |
 | [A recovery deleted what was left of users' snapshots, even held ones](bug-recovery-deletes-what-is-left-of-snapshots.md) | Fixed |
 | [A recovery that repeated a rollback took later saves out of the live tree](bug-recovery-takes-later-saves-out-of-the-tree.md) | Fixed |

@@ -1,6 +1,6 @@
-# A mirror overwrites what is saved at its destination during a transfer, or after one was interrupted
+# A mirror overwrote what was saved at its destination during a transfer, or after one was interrupted
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of the known limits (a model). Line numbers are those of ced2b657.
 
@@ -15,12 +15,8 @@
 
 **Cause** The marker of a transfer (internal/snapshot/mirror/transfer.go) says that all later changes are the mirror's, and nothing keeps others out.
 
-**Proposed fix** Not built. Reserve the destination, from the marker until the copy is named, so that others get EBUSY. The shards must enforce that, and the mount must tell the mirror from its other callers.
+**Fix** The marker [reserves the destination](reserving-a-destination.md): the shards refuse all changes but those of the transfer, until the copy takes the marker's place. What others changed before that stops the mirror, or is kept in a snapshot. `sync` does the same for a snapshot.
 
-| Weighed, and left | Why |
-|---|---|
-| Look at each file before it is replaced | It narrows the race, and leaves it. |
-| A snapshot before each resumption | It keeps nothing that is saved during a transfer, and a transfer that keeps failing would pile them up. |
-| Build the new tree beside the old, and swap them | Snapshots belong to the directory, and a changed file could no longer share its other pieces. |
+**Test** `TestOthersAtADestination`.
 
-**Test** `TestReproducers/mirror-overwrites-writes-at-its-destination`, which is expected to fail.
+**Cost** Format level 3. Others get EBUSY, after a crash until the next run. Two more snapshots are taken for each transfer. Only root and the destination's owner can send a snapshot, and only through a mount that can see them.

@@ -37,7 +37,7 @@ After a crash the destination differs from its last copy. It also does after a f
 | A file or an attribute as a marker | It must go before the copy is taken, and a crash can come between. |
 | A snapshot as a marker | Chosen. It counts only while it is the newest, so the copy ends it atomically, and so does a failover's rollback. |
 
-It cannot tell of others' changes during a transfer. Comparing the two sides' diffs afterwards would find most, but they name replaced links differently. That is a documented limit.
+It cannot tell of others' changes during a transfer. Comparing the two sides' diffs afterwards would find most, but they name replaced links differently. The marker has since come to [reserve the destination](reserving-a-destination.md).
 
 **Resuming** is `sync`'s whole comparison, which reads a renamed shot once. Rolling back to the marker and applying the diff again would spare that and the walk,
 but a transfer longer than the time between crashes would never end.

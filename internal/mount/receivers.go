@@ -1,7 +1,9 @@
 package mount
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -15,8 +17,8 @@ import (
 
 // receiver is a process that has reserved a directory (R21). Its requests pass, and those of its children do not.
 type receiver struct {
-	Process  uint32
-	Sequence uint64 // Of the reserving snapshot.
+	Process     uint32
+	Reservation client.Reservation
 }
 
 // receivers has them by the open directories through which they asked, so none outlasts its process. The zero value is ready.
@@ -41,10 +43,12 @@ func (all *receivers) edit(change func(map[uint64]receiver)) {
 	all.byHandle.Store(&next)
 }
 
-// add ends the process's earlier part, if it has one.
+// add takes the place of the process's earlier reservation of the directory.
 func (all *receivers) add(handle uint64, r receiver) {
 	all.edit(func(byHandle map[uint64]receiver) {
-		maps.DeleteFunc(byHandle, func(_ uint64, earlier receiver) bool { return earlier.Process == r.Process })
+		maps.DeleteFunc(byHandle, func(_ uint64, earlier receiver) bool {
+			return earlier.Process == r.Process && earlier.Reservation.Dir == r.Reservation.Dir
+		})
 		byHandle[handle] = r
 	})
 }
@@ -55,14 +59,15 @@ func (all *receivers) remove(handle uint64) {
 	}
 }
 
-// sequenceOf returns 0 unless a thread is a receiver's.
-func (all *receivers) sequenceOf(thread uint32) uint64 {
+// heldBy returns the reservations of a thread's process, in order.
+func (all *receivers) heldBy(thread uint32) (held []client.Reservation) {
 	for _, r := range all.load() {
 		if caller.InProcess(thread, r.Process) {
-			return r.Sequence
+			held = append(held, r.Reservation)
 		}
 	}
-	return 0
+	slices.SortFunc(held, func(a, b client.Reservation) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return held[:min(len(held), client.MaxReceiving)]
 }
 
 // Receive is for root and the directory's owner, who could keep others out with chmod too.
@@ -83,7 +88,7 @@ func (r controlled) Receive(name string, options client.SnapshotOptions) (client
 	options.UID = r.caller.Uid
 	snapshot, err := r.client.CreateSnapshot(r.ctx, r.node.ID, name, options)
 	if snapshot.Reserves {
-		r.receivers.add(r.handle, receiver{process, snapshot.Sequence})
+		r.receivers.add(r.handle, receiver{process, client.Reservation{Dir: snapshot.Dir, Sequence: snapshot.Sequence}})
 	}
 	return snapshot, err
 }

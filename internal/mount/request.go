@@ -32,8 +32,8 @@ func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
 	if header.Opcode == opRmdir { // It may delete a snapshot, which is recorded.
 		ctx.inner = client.AsUser(f.ctx, header.Uid)
 	}
-	if sequence := f.receivers.sequenceOf(header.Pid); sequence != 0 {
-		ctx.inner = client.Receiving(ctx.inner, sequence)
+	if held := f.receivers.heldBy(header.Pid); held != nil {
+		ctx.inner = client.Receiving(ctx.inner, held)
 	}
 	r := request{fileSystem: f, ctx: ctx, life: ctx, caller: requester{Caller: header.Caller}, node: f.table.Node(header.NodeId)}
 	ctx.mayLockDirs = header.Opcode == opLookup || header.Opcode == opFsyncDir || followsMappedWrites(header.Opcode) ||

@@ -116,3 +116,6 @@ func LastAttempt(lane uint32, number uint64) *pb.Attempt {
 func TraceOf(job *pb.Restore) *pb.RestoreTrace {
 	return &pb.RestoreTrace{Number: job.Number, Clone: job.Undo == nil, Target: job.Target, Began: job.Time, Top: cmp.Or(job.Top, job.Occupant)}
 }
+
+// MaxReceiving is how many reservations one caller may hold (R21).
+const MaxReceiving = 16

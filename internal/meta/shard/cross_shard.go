@@ -24,6 +24,9 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 	if err := wire.CheckLane(request.Lane); err != nil {
 		return nil, err
 	}
+	if slices.ContainsFunc(request.Steps, func(step *pb.Step) bool { return len(step.GetReceiving()) > wire.MaxReceiving }) {
+		return nil, errManyReservations
+	}
 	if err := l.lighten(ctx, request); err != nil {
 		return nil, err
 	}

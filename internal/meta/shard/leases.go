@@ -20,6 +20,9 @@ import (
 // acquire is R13. Writers take turns, and the one in front recalls the lease.
 func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.AcquireReply, error) {
 	m, session, ino := l.machine, realm.Session(request.Header.Session), realm.Ino(request.Ino)
+	if len(request.Receiving) > wire.MaxReceiving {
+		return nil, errManyReservations
+	}
 	if err := l.allowLease(ctx, request); err != nil {
 		return nil, err
 	}

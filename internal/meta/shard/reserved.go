@@ -14,10 +14,12 @@ import (
 // A shard's share of a reservation (R21). Names, attributes and leases are refused. Contents
 // never are (R14), so the leases that are older than the reservation are recalled.
 
+var errManyReservations = wire.Malformed("a caller holds at most %d reservations", wire.MaxReceiving)
+
 // keptFrom reports whether a reservation forbids a change to an inode. Any of a file's links counts.
-func (u *update) keptFrom(receiving uint64, ino realm.Ino) bool {
+func (u *update) keptFrom(receiving []*pb.Reservation, ino realm.Ino) bool {
 	switch {
-	case receiving == 0 && !u.AnyReserved():
+	case len(receiving) == 0 && !u.AnyReserved():
 		return false
 	case ino.IsDir():
 		return u.KeptOut(receiving, uint64(ino))

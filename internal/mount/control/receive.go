@@ -24,7 +24,7 @@ type Recipient interface {
 	StopReceiving()
 }
 
-// Receiver is an open directory into which this process copies a snapshot. A process has one at a time for each mount.
+// Receiver is an open directory into which this process copies a snapshot.
 type Receiver struct{ dir *os.File }
 
 // OpenReceiver reserves nothing yet.
@@ -37,7 +37,7 @@ func OpenReceiver(dir string) (*Receiver, error) {
 }
 
 // Snapshot takes one, with the Origin, Reserves and Replaces of the options. If it reserves
-// the directory, all changes of this process on this mount are made under it, until Close.
+// the directory, this process's changes through this mount pass, until Close.
 func (r *Receiver) Snapshot(name string, options client.SnapshotOptions) (client.Snapshot, error) {
 	var out message
 	in := message{Operation: opReceive, Name: []byte(name), Origin: options.Origin, Reserves: options.Reserves, From: options.Replaces}

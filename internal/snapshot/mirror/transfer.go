@@ -26,7 +26,8 @@ func (m *Mirror) transfer(ctx context.Context, history send.History, next client
 	if run.Persistent = true; m.Overwrite {
 		run.KeepAs = send.KeptByMirror
 	}
-	run.OnReserved = func(kept string) {
+	run.OnReserved = func() { m.Log.Debug("reserved", "dir", m.Destination) }
+	run.OnReady = func(kept string) {
 		if m.Overwrite = false; kept != "" {
 			m.Log.Warn("kept the destination's changes", "snapshot", kept)
 		}

@@ -72,6 +72,9 @@ func (s *Send) reserve(h History) error {
 	if err := s.mark(found, known); err != nil {
 		return err
 	}
+	if s.OnReserved != nil {
+		s.OnReserved()
+	}
 	if known == guarded || known == pristine || known == unguarded && !s.marker.Reserves {
 		return nil
 	}

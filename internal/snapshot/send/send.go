@@ -50,8 +50,9 @@ type Send struct {
 	KeepAs string
 	// Persistent is for a caller that tries again. A failure leaves the destination reserved, and a kept snapshot always stays.
 	Persistent bool
-	// OnReserved, if set, is called before anything is copied, with Result.Kept.
-	OnReserved func(kept string)
+	// OnReserved, if set, is called once others are kept out, and OnReady before anything is copied, with Result.Kept.
+	OnReserved func()
+	OnReady    func(kept string)
 
 	source, destination string
 
@@ -148,8 +149,8 @@ func (s *Send) transfer(ctx context.Context, history History) (since string, err
 	if err := s.reserve(history); err != nil {
 		return "", err
 	}
-	if s.OnReserved != nil {
-		s.OnReserved(s.kept.Name)
+	if s.OnReady != nil {
+		s.OnReady(s.kept.Name)
 	}
 	s.AwaitCloses = true
 	if since, err = s.copyChanges(ctx, history); errors.Is(err, errNoShortcut) {

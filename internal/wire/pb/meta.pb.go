@@ -736,8 +736,8 @@ type Part struct {
 	Entries       []*Part_EntryEdit      `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	Links         []*Part_LinkEdit       `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
 	Changes       *Changes               `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
-	Tags          []*Part_Tag            `protobuf:"bytes,120,rep,name=tags,proto3" json:"tags,omitempty"`            // The part gets ESTALE if one of these inodes has another.
-	Receiving     uint64                 `protobuf:"varint,630,opt,name=receiving,proto3" json:"receiving,omitempty"` // As in Step.
+	Tags          []*Part_Tag            `protobuf:"bytes,120,rep,name=tags,proto3" json:"tags,omitempty"`           // The part gets ESTALE if one of these inodes has another.
+	Receiving     []*Reservation         `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"` // As in Step.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,11 +807,11 @@ func (x *Part) GetTags() []*Part_Tag {
 	return nil
 }
 
-func (x *Part) GetReceiving() uint64 {
+func (x *Part) GetReceiving() []*Reservation {
 	if x != nil {
 		return x.Receiving
 	}
-	return 0
+	return nil
 }
 
 type Prepared struct {
@@ -5153,7 +5153,7 @@ type ShardCommand_Acquire struct {
 	Mark          uint64                 `protobuf:"varint,140,opt,name=mark,proto3" json:"mark,omitempty"`                          // and this.
 	Tag           uint64                 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"`                           // As in AcquireRequest.
 	Position      uint64                 `protobuf:"varint,40,opt,name=position,proto3" json:"position,omitempty"`                   // That the client had heard of.
-	Receiving     uint64                 `protobuf:"varint,630,opt,name=receiving,proto3" json:"receiving,omitempty"`                // As in Step.
+	Receiving     []*Reservation         `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"`                 // As in Step.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5244,11 +5244,11 @@ func (x *ShardCommand_Acquire) GetPosition() uint64 {
 	return 0
 }
 
-func (x *ShardCommand_Acquire) GetReceiving() uint64 {
+func (x *ShardCommand_Acquire) GetReceiving() []*Reservation {
 	if x != nil {
 		return x.Receiving
 	}
-	return 0
+	return nil
 }
 
 type ShardCommand_Orphan struct {
@@ -5890,14 +5890,14 @@ const file_meta_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x1a/\n" +
 	"\x05Reach\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xc5\x03\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xdb\x03\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x121\n" +
 	"\aentries\x18\x02 \x03(\v2\x17.realmfs.Part.EntryEditR\aentries\x12,\n" +
 	"\x05links\x18\x03 \x03(\v2\x16.realmfs.Part.LinkEditR\x05links\x12*\n" +
 	"\achanges\x18\x04 \x01(\v2\x10.realmfs.ChangesR\achanges\x12%\n" +
-	"\x04tags\x18x \x03(\v2\x11.realmfs.Part.TagR\x04tags\x12\x1d\n" +
-	"\treceiving\x18\xf6\x04 \x01(\x04R\treceiving\x1aU\n" +
+	"\x04tags\x18x \x03(\v2\x11.realmfs.Part.TagR\x04tags\x123\n" +
+	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceiving\x1aU\n" +
 	"\tEntryEdit\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x10\n" +
 	"\x03was\x18\x02 \x01(\x04R\x03was\x12$\n" +
@@ -6072,7 +6072,7 @@ const file_meta_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
 	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\x12,\n" +
-	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\xd7\r\n" +
+	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\xed\r\n" +
 	"\fShardCommand\x12'\n" +
 	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
@@ -6099,7 +6099,7 @@ const file_meta_proto_rawDesc = "" +
 	"list_terms\x18\xe8\x02 \x01(\v2\x1f.realmfs.ShardCommand.ListTermsH\x00R\tlistTerms\x12\x17\n" +
 	"\x05count\x18\xa2\x02 \x01(\rH\x00R\x05count\x12)\n" +
 	"\bfinished\x18F \x03(\v2\r.realmfs.MarkR\bfinished\x12\x1a\n" +
-	"\brecalled\x18\b \x03(\x04R\brecalled\x1a\xe8\x01\n" +
+	"\brecalled\x18\b \x03(\x04R\brecalled\x1a\xfe\x01\n" +
 	"\aAcquire\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x14\n" +
@@ -6109,8 +6109,8 @@ const file_meta_proto_rawDesc = "" +
 	"\bannounce\x18\x05 \x01(\x04R\bannounce\x12\x13\n" +
 	"\x04mark\x18\x8c\x01 \x01(\x04R\x04mark\x12\x10\n" +
 	"\x03tag\x18x \x01(\x06R\x03tag\x12\x1a\n" +
-	"\bposition\x18( \x01(\x04R\bposition\x12\x1d\n" +
-	"\treceiving\x18\xf6\x04 \x01(\x04R\treceiving\x1a0\n" +
+	"\bposition\x18( \x01(\x04R\bposition\x123\n" +
+	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceiving\x1a0\n" +
 	"\x06Orphan\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x1a>\n" +
@@ -6379,37 +6379,38 @@ var file_meta_proto_goTypes = []any{
 	(*EditCounts)(nil),                     // 69: realmfs.EditCounts
 	(*Inode)(nil),                          // 70: realmfs.Inode
 	(*Changes)(nil),                        // 71: realmfs.Changes
-	(*Header)(nil),                         // 72: realmfs.Header
-	(*LogPoint)(nil),                       // 73: realmfs.LogPoint
-	(*Holder)(nil),                         // 74: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 75: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 76: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 77: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 78: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 79: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 80: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 81: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 82: realmfs.KeepRequest
-	(*Chore)(nil),                          // 83: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 84: realmfs.SetQuotaRequest
-	(*HoldPinsRequest)(nil),                // 85: realmfs.HoldPinsRequest
-	(*Cluster)(nil),                        // 86: realmfs.Cluster
-	(*BackupRequest)(nil),                  // 87: realmfs.BackupRequest
-	(*Recovery)(nil),                       // 88: realmfs.Recovery
-	(*Session)(nil),                        // 89: realmfs.Session
-	(*Place)(nil),                          // 90: realmfs.Place
-	(*Schedule)(nil),                       // 91: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 92: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 93: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 94: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 95: realmfs.LossRequest
-	(*StripeCommand)(nil),                  // 96: realmfs.StripeCommand
-	(*Mark)(nil),                           // 97: realmfs.Mark
-	(*Outcome)(nil),                        // 98: realmfs.Outcome
-	(*Empty)(nil),                          // 99: realmfs.Empty
-	(*TreeEdit)(nil),                       // 100: realmfs.TreeEdit
-	(*Lock)(nil),                           // 101: realmfs.Lock
-	(*Entry)(nil),                          // 102: realmfs.Entry
+	(*Reservation)(nil),                    // 72: realmfs.Reservation
+	(*Header)(nil),                         // 73: realmfs.Header
+	(*LogPoint)(nil),                       // 74: realmfs.LogPoint
+	(*Holder)(nil),                         // 75: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 76: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 77: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 78: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 79: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 80: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 81: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 82: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 83: realmfs.KeepRequest
+	(*Chore)(nil),                          // 84: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 85: realmfs.SetQuotaRequest
+	(*HoldPinsRequest)(nil),                // 86: realmfs.HoldPinsRequest
+	(*Cluster)(nil),                        // 87: realmfs.Cluster
+	(*BackupRequest)(nil),                  // 88: realmfs.BackupRequest
+	(*Recovery)(nil),                       // 89: realmfs.Recovery
+	(*Session)(nil),                        // 90: realmfs.Session
+	(*Place)(nil),                          // 91: realmfs.Place
+	(*Schedule)(nil),                       // 92: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 93: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 94: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 95: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 96: realmfs.LossRequest
+	(*StripeCommand)(nil),                  // 97: realmfs.StripeCommand
+	(*Mark)(nil),                           // 98: realmfs.Mark
+	(*Outcome)(nil),                        // 99: realmfs.Outcome
+	(*Empty)(nil),                          // 100: realmfs.Empty
+	(*TreeEdit)(nil),                       // 101: realmfs.TreeEdit
+	(*Lock)(nil),                           // 102: realmfs.Lock
+	(*Entry)(nil),                          // 103: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
 	63,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
@@ -6434,130 +6435,132 @@ var file_meta_proto_depIdxs = []int32{
 	44,  // 19: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
 	71,  // 20: realmfs.Part.changes:type_name -> realmfs.Changes
 	45,  // 21: realmfs.Part.tags:type_name -> realmfs.Part.Tag
-	5,   // 22: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
-	7,   // 23: realmfs.Prepared.part:type_name -> realmfs.Part
-	72,  // 24: realmfs.PrepareRequest.header:type_name -> realmfs.Header
-	8,   // 25: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	46,  // 26: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	73,  // 27: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	73,  // 28: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
-	1,   // 29: realmfs.Events.events:type_name -> realmfs.Event
-	13,  // 30: realmfs.Events.seed:type_name -> realmfs.Seed
-	30,  // 31: realmfs.Events.era:type_name -> realmfs.EraStart
-	73,  // 32: realmfs.Events.seen:type_name -> realmfs.LogPoint
-	46,  // 33: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	46,  // 34: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	41,  // 35: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	63,  // 36: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	47,  // 37: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	64,  // 38: realmfs.Seed.map:type_name -> realmfs.MapChange
-	65,  // 39: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	72,  // 40: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	74,  // 41: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	75,  // 42: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	76,  // 43: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	77,  // 44: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	78,  // 45: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
-	6,   // 46: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	79,  // 47: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	48,  // 48: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	80,  // 49: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	81,  // 50: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	82,  // 51: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	17,  // 52: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	83,  // 53: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	84,  // 54: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	85,  // 55: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
-	29,  // 56: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	86,  // 57: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	87,  // 58: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
-	73,  // 59: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	88,  // 60: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	66,  // 61: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
-	89,  // 62: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	5,   // 63: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	49,  // 64: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	50,  // 65: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	68,  // 66: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	63,  // 67: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
-	14,  // 68: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	63,  // 69: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
-	90,  // 70: realmfs.RestoreRecord.source:type_name -> realmfs.Place
-	90,  // 71: realmfs.RestoreRecord.target:type_name -> realmfs.Place
-	14,  // 72: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
-	63,  // 73: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
-	63,  // 74: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	14,  // 75: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	91,  // 76: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	63,  // 77: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
-	74,  // 78: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	12,  // 79: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	92,  // 80: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	8,   // 81: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	52,  // 82: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	54,  // 83: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	55,  // 84: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	93,  // 85: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	73,  // 86: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	94,  // 87: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	56,  // 88: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	95,  // 89: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	95,  // 90: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	96,  // 91: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
-	57,  // 92: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
-	97,  // 93: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	46,  // 94: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	59,  // 95: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
-	5,   // 96: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	98,  // 97: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	62,  // 98: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	61,  // 99: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	60,  // 100: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	31,  // 101: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	99,  // 102: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	67,  // 103: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	73,  // 104: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	73,  // 105: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	64,  // 106: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	65,  // 107: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	66,  // 108: realmfs.EraStart.backups:type_name -> realmfs.Backups
-	100, // 109: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	63,  // 110: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	63,  // 111: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	32,  // 112: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	41,  // 113: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	7,   // 114: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	63,  // 115: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	70,  // 116: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	72,  // 117: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	64,  // 118: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	68,  // 119: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	63,  // 120: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
-	72,  // 121: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 122: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	43,  // 123: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	70,  // 124: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	41,  // 125: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	63,  // 126: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	101, // 127: realmfs.Locks.locks:type_name -> realmfs.Lock
-	70,  // 128: realmfs.Remains.inode:type_name -> realmfs.Inode
-	74,  // 129: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	102, // 130: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	5,   // 131: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	64,  // 132: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	51,  // 133: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	53,  // 134: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	58,  // 135: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	14,  // 136: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	64,  // 137: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	68,  // 138: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	90,  // 139: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	32,  // 140: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	141, // [141:141] is the sub-list for method output_type
-	141, // [141:141] is the sub-list for method input_type
-	141, // [141:141] is the sub-list for extension type_name
-	141, // [141:141] is the sub-list for extension extendee
-	0,   // [0:141] is the sub-list for field type_name
+	72,  // 22: realmfs.Part.receiving:type_name -> realmfs.Reservation
+	5,   // 23: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
+	7,   // 24: realmfs.Prepared.part:type_name -> realmfs.Part
+	73,  // 25: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	8,   // 26: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
+	46,  // 27: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	74,  // 28: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	74,  // 29: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	1,   // 30: realmfs.Events.events:type_name -> realmfs.Event
+	13,  // 31: realmfs.Events.seed:type_name -> realmfs.Seed
+	30,  // 32: realmfs.Events.era:type_name -> realmfs.EraStart
+	74,  // 33: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	46,  // 34: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	46,  // 35: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	41,  // 36: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	63,  // 37: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	47,  // 38: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	64,  // 39: realmfs.Seed.map:type_name -> realmfs.MapChange
+	65,  // 40: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	73,  // 41: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	75,  // 42: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	76,  // 43: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	77,  // 44: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	78,  // 45: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	79,  // 46: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	6,   // 47: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
+	80,  // 48: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	48,  // 49: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	81,  // 50: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	82,  // 51: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	83,  // 52: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	17,  // 53: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
+	84,  // 54: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	85,  // 55: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	86,  // 56: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
+	29,  // 57: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	87,  // 58: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	88,  // 59: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
+	74,  // 60: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	89,  // 61: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	66,  // 62: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
+	90,  // 63: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	5,   // 64: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	49,  // 65: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	50,  // 66: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	68,  // 67: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	63,  // 68: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	14,  // 69: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
+	63,  // 70: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
+	91,  // 71: realmfs.RestoreRecord.source:type_name -> realmfs.Place
+	91,  // 72: realmfs.RestoreRecord.target:type_name -> realmfs.Place
+	14,  // 73: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
+	63,  // 74: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
+	63,  // 75: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	14,  // 76: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	92,  // 77: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	63,  // 78: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
+	75,  // 79: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	12,  // 80: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	93,  // 81: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	8,   // 82: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	52,  // 83: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	54,  // 84: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	55,  // 85: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	94,  // 86: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	74,  // 87: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	95,  // 88: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	56,  // 89: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	96,  // 90: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	96,  // 91: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	97,  // 92: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
+	57,  // 93: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
+	98,  // 94: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	46,  // 95: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	59,  // 96: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	5,   // 97: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	99,  // 98: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	62,  // 99: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	61,  // 100: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	60,  // 101: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	31,  // 102: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	100, // 103: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	67,  // 104: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	74,  // 105: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	74,  // 106: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	64,  // 107: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	65,  // 108: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	66,  // 109: realmfs.EraStart.backups:type_name -> realmfs.Backups
+	101, // 110: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	63,  // 111: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	63,  // 112: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	32,  // 113: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	41,  // 114: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 115: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	63,  // 116: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	70,  // 117: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	73,  // 118: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	64,  // 119: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	68,  // 120: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	63,  // 121: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
+	73,  // 122: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 123: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	43,  // 124: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	70,  // 125: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	41,  // 126: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	63,  // 127: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	102, // 128: realmfs.Locks.locks:type_name -> realmfs.Lock
+	70,  // 129: realmfs.Remains.inode:type_name -> realmfs.Inode
+	75,  // 130: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	103, // 131: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	5,   // 132: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	64,  // 133: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	51,  // 134: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	72,  // 135: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
+	53,  // 136: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	58,  // 137: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	14,  // 138: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	64,  // 139: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	68,  // 140: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	91,  // 141: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	32,  // 142: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	143, // [143:143] is the sub-list for method output_type
+	143, // [143:143] is the sub-list for method input_type
+	143, // [143:143] is the sub-list for extension type_name
+	143, // [143:143] is the sub-list for extension extendee
+	0,   // [0:143] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

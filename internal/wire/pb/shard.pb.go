@@ -1373,7 +1373,7 @@ type AcquireRequest struct {
 	Announce      uint64                 `protobuf:"varint,6,opt,name=announce,proto3" json:"announce,omitempty"`                    // From a session that has the lease already: raises Inode.announced.
 	Tag           uint64                 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"`                           // It gets ESTALE if the inode has another.
 	Mark          uint64                 `protobuf:"varint,140,opt,name=mark,proto3" json:"mark,omitempty"`                          // If set, the session gets a mark with this number, and no lease.
-	Receiving     uint64                 `protobuf:"varint,630,opt,name=receiving,proto3" json:"receiving,omitempty"`                // As in Step.
+	Receiving     []*Reservation         `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"`                 // As in Step.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1464,11 +1464,11 @@ func (x *AcquireRequest) GetMark() uint64 {
 	return 0
 }
 
-func (x *AcquireRequest) GetReceiving() uint64 {
+func (x *AcquireRequest) GetReceiving() []*Reservation {
 	if x != nil {
 		return x.Receiving
 	}
-	return 0
+	return nil
 }
 
 // A session numbers its requests for leases, and says with each release which it
@@ -2136,12 +2136,12 @@ type Step struct {
 	//	*Step_SetAttr
 	//	*Step_SetXattr
 	//	*Step_SetLock
-	Op            isStep_Op `protobuf_oneof:"op"`
-	Tags          []uint64  `protobuf:"fixed64,120,rep,packed,name=tags,proto3" json:"tags,omitempty"`                          // Those that the client knows for wire.NamedInodes, in order, with 0 for any other.
-	OverQuota     bool      `protobuf:"varint,80,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`        // Set by the shard's leader: refuse it, if nothing else does.
-	MayPostpone   bool      `protobuf:"varint,195,opt,name=may_postpone,json=mayPostpone,proto3" json:"may_postpone,omitempty"` // Its caller waits, and offers it again after the outcome wire.Postponed.
-	Postponed     bool      `protobuf:"varint,196,opt,name=postponed,proto3" json:"postponed,omitempty"`                        // Set by the shard's leader: give it that outcome.
-	Receiving     uint64    `protobuf:"varint,630,opt,name=receiving,proto3" json:"receiving,omitempty"`                        // The sequence of the reserving snapshot under which it is made, or 0.
+	Op            isStep_Op      `protobuf_oneof:"op"`
+	Tags          []uint64       `protobuf:"fixed64,120,rep,packed,name=tags,proto3" json:"tags,omitempty"`                          // Those that the client knows for wire.NamedInodes, in order, with 0 for any other.
+	OverQuota     bool           `protobuf:"varint,80,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`        // Set by the shard's leader: refuse it, if nothing else does.
+	MayPostpone   bool           `protobuf:"varint,195,opt,name=may_postpone,json=mayPostpone,proto3" json:"may_postpone,omitempty"` // Its caller waits, and offers it again after the outcome wire.Postponed.
+	Postponed     bool           `protobuf:"varint,196,opt,name=postponed,proto3" json:"postponed,omitempty"`                        // Set by the shard's leader: give it that outcome.
+	Receiving     []*Reservation `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"`                         // Those that its caller holds, at most wire.MaxReceiving.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2290,11 +2290,11 @@ func (x *Step) GetPostponed() bool {
 	return false
 }
 
-func (x *Step) GetReceiving() uint64 {
+func (x *Step) GetReceiving() []*Reservation {
 	if x != nil {
 		return x.Receiving
 	}
-	return 0
+	return nil
 }
 
 type isStep_Op interface {
@@ -5457,7 +5457,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x0eSnapshotsReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12/\n" +
 	"\tsnapshots\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x12\x13\n" +
-	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\xfc\x01\n" +
+	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\x92\x02\n" +
 	"\x0eAcquireRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x18\n" +
@@ -5467,8 +5467,8 @@ const file_shard_proto_rawDesc = "" +
 	"write_back\x18\x05 \x01(\bR\twriteBack\x12\x1a\n" +
 	"\bannounce\x18\x06 \x01(\x04R\bannounce\x12\x10\n" +
 	"\x03tag\x18x \x01(\x06R\x03tag\x12\x13\n" +
-	"\x04mark\x18\x8c\x01 \x01(\x04R\x04mark\x12\x1d\n" +
-	"\treceiving\x18\xf6\x04 \x01(\x04R\treceiving\"6\n" +
+	"\x04mark\x18\x8c\x01 \x01(\x04R\x04mark\x123\n" +
+	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceiving\"6\n" +
 	"\x06Claims\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x18\n" +
 	"\apending\x18\x02 \x03(\x04R\apending\"\xaa\x02\n" +
@@ -5528,7 +5528,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x1aB\n" +
 	"\x06Limits\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12&\n" +
-	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\x93\x04\n" +
+	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\xa9\x04\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12,\n" +
 	"\achanges\x18\x02 \x01(\v2\x10.realmfs.ChangesH\x00R\achanges\x12#\n" +
@@ -5543,8 +5543,8 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"over_quota\x18P \x01(\bR\toverQuota\x12\"\n" +
 	"\fmay_postpone\x18\xc3\x01 \x01(\bR\vmayPostpone\x12\x1d\n" +
-	"\tpostponed\x18\xc4\x01 \x01(\bR\tpostponed\x12\x1d\n" +
-	"\treceiving\x18\xf6\x04 \x01(\x04R\treceivingB\x04\n" +
+	"\tpostponed\x18\xc4\x01 \x01(\bR\tpostponed\x123\n" +
+	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceivingB\x04\n" +
 	"\x02op\"\x96\x01\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12&\n" +
@@ -5892,10 +5892,11 @@ var file_shard_proto_goTypes = []any{
 	(*Object)(nil),                  // 73: realmfs.Object
 	(*Holder)(nil),                  // 74: realmfs.Holder
 	(*Snapshot)(nil),                // 75: realmfs.Snapshot
-	(*Context)(nil),                 // 76: realmfs.Context
-	(*Quota)(nil),                   // 77: realmfs.Quota
-	(*Xattr)(nil),                   // 78: realmfs.Xattr
-	(*Version)(nil),                 // 79: realmfs.Version
+	(*Reservation)(nil),             // 76: realmfs.Reservation
+	(*Context)(nil),                 // 77: realmfs.Context
+	(*Quota)(nil),                   // 78: realmfs.Quota
+	(*Xattr)(nil),                   // 79: realmfs.Xattr
+	(*Version)(nil),                 // 80: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
 	3,   // 0: realmfs.Header.leases:type_name -> realmfs.LeaseClaim
@@ -5930,82 +5931,84 @@ var file_shard_proto_depIdxs = []int32{
 	74,  // 29: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
 	75,  // 30: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
 	2,   // 31: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	72,  // 32: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	73,  // 33: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	76,  // 34: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	77,  // 35: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
-	69,  // 36: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
-	2,   // 37: realmfs.AttendRequest.header:type_name -> realmfs.Header
-	2,   // 38: realmfs.FinishedRequest.header:type_name -> realmfs.Header
-	21,  // 39: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
-	4,   // 40: realmfs.AttendReply.leases:type_name -> realmfs.Leases
-	63,  // 41: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
-	2,   // 42: realmfs.CommitRequest.header:type_name -> realmfs.Header
-	26,  // 43: realmfs.CommitRequest.steps:type_name -> realmfs.Step
-	27,  // 44: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	64,  // 45: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
-	69,  // 46: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
-	28,  // 47: realmfs.Step.changes:type_name -> realmfs.Changes
-	33,  // 48: realmfs.Step.make:type_name -> realmfs.Make
-	34,  // 49: realmfs.Step.link:type_name -> realmfs.Link
-	36,  // 50: realmfs.Step.remove:type_name -> realmfs.Remove
-	37,  // 51: realmfs.Step.rename:type_name -> realmfs.Rename
-	38,  // 52: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
-	39,  // 53: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
-	41,  // 54: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	72,  // 55: realmfs.Outcome.inodes:type_name -> realmfs.Inode
-	40,  // 56: realmfs.Outcome.conflict:type_name -> realmfs.Lock
-	29,  // 57: realmfs.Changes.files:type_name -> realmfs.FileChange
-	18,  // 58: realmfs.Changes.claims:type_name -> realmfs.Claims
-	30,  // 59: realmfs.FileChange.holes:type_name -> realmfs.Hole
-	32,  // 60: realmfs.FileChange.objects:type_name -> realmfs.Staged
-	31,  // 61: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
-	73,  // 62: realmfs.Staged.object:type_name -> realmfs.Object
-	65,  // 63: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	70,  // 64: realmfs.Make.place:type_name -> realmfs.Place
-	70,  // 65: realmfs.Link.place:type_name -> realmfs.Place
-	70,  // 66: realmfs.Remove.place:type_name -> realmfs.Place
-	35,  // 67: realmfs.Remove.remover:type_name -> realmfs.Remover
-	70,  // 68: realmfs.Rename.from:type_name -> realmfs.Place
-	70,  // 69: realmfs.Rename.to:type_name -> realmfs.Place
-	35,  // 70: realmfs.Rename.remover:type_name -> realmfs.Remover
-	31,  // 71: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	66,  // 72: realmfs.SetAttr.history:type_name -> realmfs.SetAttr.History
-	78,  // 73: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
-	0,   // 74: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
-	40,  // 75: realmfs.SetLock.lock:type_name -> realmfs.Lock
-	2,   // 76: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	79,  // 77: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
-	1,   // 78: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	79,  // 79: realmfs.JudgeReply.successors:type_name -> realmfs.Version
-	69,  // 80: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
-	2,   // 81: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	79,  // 82: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	79,  // 83: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	69,  // 84: realmfs.NamedReply.point:type_name -> realmfs.LogPoint
-	2,   // 85: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
-	2,   // 86: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	60,  // 87: realmfs.ShardStatus.coding:type_name -> realmfs.CodingStatus
-	2,   // 88: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	2,   // 89: realmfs.LossRequest.header:type_name -> realmfs.Header
-	79,  // 90: realmfs.LossRequest.versions:type_name -> realmfs.Version
-	2,   // 91: realmfs.LossesRequest.header:type_name -> realmfs.Header
-	79,  // 92: realmfs.LossesRequest.versions:type_name -> realmfs.Version
-	2,   // 93: realmfs.LocateRequest.header:type_name -> realmfs.Header
-	79,  // 94: realmfs.LocateRequest.versions:type_name -> realmfs.Version
-	67,  // 95: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
-	2,   // 96: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	68,  // 97: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	59,  // 98: realmfs.CodingStatus.totals:type_name -> realmfs.StripeTotals
-	73,  // 99: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
-	76,  // 100: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	77,  // 101: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	71,  // 102: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
-	103, // [103:103] is the sub-list for method output_type
-	103, // [103:103] is the sub-list for method input_type
-	103, // [103:103] is the sub-list for extension type_name
-	103, // [103:103] is the sub-list for extension extendee
-	0,   // [0:103] is the sub-list for field type_name
+	76,  // 32: realmfs.AcquireRequest.receiving:type_name -> realmfs.Reservation
+	72,  // 33: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	73,  // 34: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	77,  // 35: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	78,  // 36: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	69,  // 37: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
+	2,   // 38: realmfs.AttendRequest.header:type_name -> realmfs.Header
+	2,   // 39: realmfs.FinishedRequest.header:type_name -> realmfs.Header
+	21,  // 40: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
+	4,   // 41: realmfs.AttendReply.leases:type_name -> realmfs.Leases
+	63,  // 42: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	2,   // 43: realmfs.CommitRequest.header:type_name -> realmfs.Header
+	26,  // 44: realmfs.CommitRequest.steps:type_name -> realmfs.Step
+	27,  // 45: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
+	64,  // 46: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
+	69,  // 47: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
+	28,  // 48: realmfs.Step.changes:type_name -> realmfs.Changes
+	33,  // 49: realmfs.Step.make:type_name -> realmfs.Make
+	34,  // 50: realmfs.Step.link:type_name -> realmfs.Link
+	36,  // 51: realmfs.Step.remove:type_name -> realmfs.Remove
+	37,  // 52: realmfs.Step.rename:type_name -> realmfs.Rename
+	38,  // 53: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
+	39,  // 54: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
+	41,  // 55: realmfs.Step.set_lock:type_name -> realmfs.SetLock
+	76,  // 56: realmfs.Step.receiving:type_name -> realmfs.Reservation
+	72,  // 57: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	40,  // 58: realmfs.Outcome.conflict:type_name -> realmfs.Lock
+	29,  // 59: realmfs.Changes.files:type_name -> realmfs.FileChange
+	18,  // 60: realmfs.Changes.claims:type_name -> realmfs.Claims
+	30,  // 61: realmfs.FileChange.holes:type_name -> realmfs.Hole
+	32,  // 62: realmfs.FileChange.objects:type_name -> realmfs.Staged
+	31,  // 63: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
+	73,  // 64: realmfs.Staged.object:type_name -> realmfs.Object
+	65,  // 65: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	70,  // 66: realmfs.Make.place:type_name -> realmfs.Place
+	70,  // 67: realmfs.Link.place:type_name -> realmfs.Place
+	70,  // 68: realmfs.Remove.place:type_name -> realmfs.Place
+	35,  // 69: realmfs.Remove.remover:type_name -> realmfs.Remover
+	70,  // 70: realmfs.Rename.from:type_name -> realmfs.Place
+	70,  // 71: realmfs.Rename.to:type_name -> realmfs.Place
+	35,  // 72: realmfs.Rename.remover:type_name -> realmfs.Remover
+	31,  // 73: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
+	66,  // 74: realmfs.SetAttr.history:type_name -> realmfs.SetAttr.History
+	79,  // 75: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	0,   // 76: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
+	40,  // 77: realmfs.SetLock.lock:type_name -> realmfs.Lock
+	2,   // 78: realmfs.JudgeRequest.header:type_name -> realmfs.Header
+	80,  // 79: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	1,   // 80: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
+	80,  // 81: realmfs.JudgeReply.successors:type_name -> realmfs.Version
+	69,  // 82: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
+	2,   // 83: realmfs.NamedRequest.header:type_name -> realmfs.Header
+	80,  // 84: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	80,  // 85: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	69,  // 86: realmfs.NamedReply.point:type_name -> realmfs.LogPoint
+	2,   // 87: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
+	2,   // 88: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	60,  // 89: realmfs.ShardStatus.coding:type_name -> realmfs.CodingStatus
+	2,   // 90: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	2,   // 91: realmfs.LossRequest.header:type_name -> realmfs.Header
+	80,  // 92: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	2,   // 93: realmfs.LossesRequest.header:type_name -> realmfs.Header
+	80,  // 94: realmfs.LossesRequest.versions:type_name -> realmfs.Version
+	2,   // 95: realmfs.LocateRequest.header:type_name -> realmfs.Header
+	80,  // 96: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	67,  // 97: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	2,   // 98: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	68,  // 99: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	59,  // 100: realmfs.CodingStatus.totals:type_name -> realmfs.StripeTotals
+	73,  // 101: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
+	77,  // 102: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	78,  // 103: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	71,  // 104: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	105, // [105:105] is the sub-list for method output_type
+	105, // [105:105] is the sub-list for method input_type
+	105, // [105:105] is the sub-list for extension type_name
+	105, // [105:105] is the sub-list for extension extendee
+	0,   // [0:105] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }

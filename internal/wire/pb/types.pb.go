@@ -2851,6 +2851,59 @@ func (x *Program) GetLevel() int32 {
 	return 0
 }
 
+// Reservation names a snapshot that reserves its directory, or once did.
+type Reservation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dir           uint64                 `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reservation) Reset() {
+	*x = Reservation{}
+	mi := &file_types_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservation) ProtoMessage() {}
+
+func (x *Reservation) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
+func (*Reservation) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Reservation) GetDir() uint64 {
+	if x != nil {
+		return x.Dir
+	}
+	return 0
+}
+
+func (x *Reservation) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 // A cut hides the objects in [index, end) that are older than its generation. A
 // truncation or a punch has removed them from the file, and their records wait to be dropped.
 type Inode_Cut struct {
@@ -2865,7 +2918,7 @@ type Inode_Cut struct {
 
 func (x *Inode_Cut) Reset() {
 	*x = Inode_Cut{}
-	mi := &file_types_proto_msgTypes[29]
+	mi := &file_types_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +2930,7 @@ func (x *Inode_Cut) String() string {
 func (*Inode_Cut) ProtoMessage() {}
 
 func (x *Inode_Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[29]
+	mi := &file_types_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +2984,7 @@ type Group_Displaced struct {
 
 func (x *Group_Displaced) Reset() {
 	*x = Group_Displaced{}
-	mi := &file_types_proto_msgTypes[30]
+	mi := &file_types_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +2996,7 @@ func (x *Group_Displaced) String() string {
 func (*Group_Displaced) ProtoMessage() {}
 
 func (x *Group_Displaced) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[30]
+	mi := &file_types_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3313,10 @@ const file_types_proto_rawDesc = "" +
 	"\x06mounts\x18\x02 \x01(\x05R\x06mounts\"9\n" +
 	"\aProgram\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\x05R\x05levelB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\x05level\x18\x02 \x01(\x05R\x05level\";\n" +
+	"\vReservation\x12\x10\n" +
+	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequenceB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_types_proto_rawDescOnce sync.Once
@@ -3275,7 +3331,7 @@ func file_types_proto_rawDescGZIP() []byte {
 }
 
 var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_types_proto_goTypes = []any{
 	(Failure_Code)(0),          // 0: realmfs.Failure.Code
 	(Recovery_Stage)(0),        // 1: realmfs.Recovery.Stage
@@ -3308,29 +3364,30 @@ var file_types_proto_goTypes = []any{
 	(*RestoreTrace)(nil),       // 28: realmfs.RestoreTrace
 	(*Levels)(nil),             // 29: realmfs.Levels
 	(*Program)(nil),            // 30: realmfs.Program
-	(*Inode_Cut)(nil),          // 31: realmfs.Inode.Cut
-	(*Group_Displaced)(nil),    // 32: realmfs.Group.Displaced
-	nil,                        // 33: realmfs.LogPoints.GroupsEntry
+	(*Reservation)(nil),        // 31: realmfs.Reservation
+	(*Inode_Cut)(nil),          // 32: realmfs.Inode.Cut
+	(*Group_Displaced)(nil),    // 33: realmfs.Group.Displaced
+	nil,                        // 34: realmfs.LogPoints.GroupsEntry
 }
 var file_types_proto_depIdxs = []int32{
 	0,  // 0: realmfs.Failure.code:type_name -> realmfs.Failure.Code
 	5,  // 1: realmfs.Object.version:type_name -> realmfs.Version
 	7,  // 2: realmfs.Inode.xattrs:type_name -> realmfs.Xattr
 	4,  // 3: realmfs.Inode.context:type_name -> realmfs.Context
-	31, // 4: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
+	32, // 4: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
 	13, // 5: realmfs.Snapshot.hold:type_name -> realmfs.Hold
 	13, // 6: realmfs.Snapshot.later_holds:type_name -> realmfs.Hold
 	12, // 7: realmfs.Snapshot.hidden:type_name -> realmfs.Hidden
 	14, // 8: realmfs.Session.holder:type_name -> realmfs.Holder
 	30, // 9: realmfs.Session.program:type_name -> realmfs.Program
-	32, // 10: realmfs.Group.displaced:type_name -> realmfs.Group.Displaced
+	33, // 10: realmfs.Group.displaced:type_name -> realmfs.Group.Displaced
 	17, // 11: realmfs.MapChange.stores:type_name -> realmfs.Store
 	18, // 12: realmfs.MapChange.groups:type_name -> realmfs.Group
 	19, // 13: realmfs.MapChange.coding:type_name -> realmfs.Coding
 	25, // 14: realmfs.Cluster.crews:type_name -> realmfs.Crew
 	29, // 15: realmfs.Cluster.levels:type_name -> realmfs.Levels
 	1,  // 16: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
-	33, // 17: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
+	34, // 17: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
 	26, // 18: realmfs.Crew.seats:type_name -> realmfs.Seat
 	10, // 19: realmfs.RestoreTrace.target:type_name -> realmfs.Place
 	11, // 20: realmfs.RestoreTrace.undo:type_name -> realmfs.Snapshot
@@ -3356,7 +3413,7 @@ func file_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_types_proto_rawDesc), len(file_types_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,7 +33,7 @@ type Plan struct {
 	Made    *pb.Inode // Without its number.
 	time    int64
 
-	receiving uint64
+	receiving []*pb.Reservation
 }
 
 // Shards returns those that have a part, in order.

@@ -1,6 +1,8 @@
 package records
 
 import (
+	"slices"
+
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -16,15 +18,18 @@ func (r *Records) countReservation(snapshot *pb.Snapshot, more int) {
 // AnyReserved reports whether any snapshot reserves its directory.
 func (r *Records) AnyReserved() bool { return len(r.reserved) > 0 }
 
-// KeptOut reports whether a change in some directories must be refused (R21): another snapshot than the
-// one under which it is made reserves one of them, or its own reservation has ended. The sequence may be 0.
-func (r Reader) KeptOut(receiving uint64, dirs ...uint64) bool {
-	own := r.snapshots[realm.Position(receiving)]
-	if receiving != 0 && !own.GetReserves() {
-		return true
-	}
+// KeptOut reports whether a change in some directories must be refused (R21): a snapshot
+// that its caller does not name reserves one of them, or the caller's own reservation of one has ended.
+func (r Reader) KeptOut(receiving []*pb.Reservation, dirs ...uint64) bool {
 	for dir := range r.Above(realm.Live, dirs...) {
-		if count := r.reserved[dir]; count > 1 || count == 1 && uint64(dir) != own.GetDir() {
+		others := r.reserved[dir]
+		if i := slices.IndexFunc(receiving, func(own *pb.Reservation) bool { return own.GetDir() == uint64(dir) }); i >= 0 {
+			if own := r.snapshots[realm.Position(receiving[i].Sequence)]; !own.GetReserves() || own.Dir != uint64(dir) {
+				return true
+			}
+			others--
+		}
+		if others > 0 {
 			return true
 		}
 	}
