@@ -75,7 +75,7 @@ func (c *Client) Diff(ctx context.Context, at Place, from, to uint64, options Di
 	if backwards {
 		from, to = to, from
 	}
-	shown := compare.Options{Exact: options.Exact, Progress: options.Progress}
+	shown := compare.Options{Exact: options.Exact, Backwards: backwards, Progress: options.Progress}
 	if options.MayList != nil {
 		shown.MayList = func(dir *pb.Inode) bool {
 			return options.MayList(Attr{Node: Node{Ino: dir.Ino}, Mode: dir.Mode, UID: dir.Uid, GID: dir.Gid, ACL: ACL(dir.AccessAcl)})
@@ -92,9 +92,6 @@ func (c *Client) Diff(ctx context.Context, at Place, from, to uint64, options Di
 		changes, err = difference.Changes(ctx, shown)
 		return err
 	})
-	if backwards {
-		compare.Reverse(changes)
-	}
 	return changes, err
 }
 

@@ -18,7 +18,8 @@ func (c *Client) Hold(ctx context.Context, dir Node, name string, uid uint32) (S
 	return c.setHold(AsUser(ctx, uid), dir, name, &pb.KeepRequest_SetHold{Hold: &pb.Hold{Uid: uid}})
 }
 
-// Release takes away the holds of all users.
+// Release takes away the holds of all users. Those of other credentials stay, unless
+// this is an administrator's. It fails with EPERM if there are only such holds.
 func (c *Client) Release(ctx context.Context, dir Node, name string) (Snapshot, error) {
 	return c.setHold(ctx, dir, name, &pb.KeepRequest_SetHold{})
 }

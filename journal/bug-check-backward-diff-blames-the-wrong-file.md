@@ -1,6 +1,6 @@
 # A diff from a newer snapshot to an older one calls the wrong file changed
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of the whole system, by a recorded check (a model). Line numbers are those of ced2b657.
 
@@ -16,6 +16,8 @@
 
 **Cause** internal/snapshot/compare/changes.go:120. `Reverse` leaves the path of `Changed` as it is. Its comment says so, but users are not told.
 
-**Proposed fix** Not tried. Keep both paths in each `Changed`, and swap them in `Reverse`. Swapping only where the file has a `renamed` line of its own would pass the script, and leave everything below a renamed directory wrong.
+**Fix** The comparison is told the direction, and finds the path in the older tree for each changed file and directory. A line needs the right to list the way there in both trees.
 
-**Test** `TestReproducers/check-backward-diff-blames-the-wrong-file`, which is expected to fail.
+**Test** `TestADiffLeadsFromTheOldTreeToTheNew` in `internal/lab/sim` now replays each of its random diffs backwards too, and failed without the fix.
+
+**Cost** None forwards. Backwards, the directories above each change are read in both trees.

@@ -1,6 +1,6 @@
 # A used `--id` reports a rollback to another snapshot as done, if the two snapshots have one name
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of the core, by a recorded check (a model). Line numbers are those of ced2b657.
 
@@ -18,7 +18,8 @@ The same happens when `good` has been deleted and taken again, as in a nightly s
 **Cause** internal/cli/restore_id.go:78 compares only `OwnName()`, which drops the inode. `rollback.run` then never sends the request, so the timeline's comparison of sequences (`isRepeatOf`) is not made.
 By reading, `clone` (restore.go:278) likewise reports "already cloned" for any source that it cannot find.
 
-**Proposed fix** Not tried. If the name given leads to a snapshot now, compare its sequence with `done.From`. Go by the name, with its inode, only if it leads to none.
-Comparing the inodes alone leaves the name that is used again.
+**Fix** If the name leads to a snapshot, that must be the one of the first attempt. Only if it leads to none are the names compared, with the inode if one is given. A clone whose source the snapshot lacks is no repeat either.
 
-**Test** `TestReproducers/core-used-id-reports-a-rollback-never-made`, which is expected to fail.
+**Test** `rollback-ids.sh` in `internal/lab/e2e/mounts`, which failed without the fix.
+
+**Cost** A repeat is refused once the name has been given to another snapshot.

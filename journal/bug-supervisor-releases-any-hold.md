@@ -1,6 +1,6 @@
 # A supervisor's credential can release anybody's hold in its subtrees, and delete the snapshot
 
-**State** Open.
+**State** Fixed.
 
 **Found by** A reader of docs/security.md, which admits it (a model).
 
@@ -8,6 +8,8 @@
 
 **Cause** A hold records a user, whom only a mount vouches for, and no credential.
 
-**Fix** None yet. A hold could record its credential, so that only that or an administrator releases it. That was not tried.
+**Fix** From level 3 on, the timeline records the name of the caller's credential in a hold, and only that name or an administrator releases it. A name outlasts renewals and the replacement of a lost key, which a serial would not. One user's holds through two credentials count separately. A hold from before level 3, or from before TLS, has no name, so any supervisor can still release it.
 
-**Test** `TestASupervisorCannotDeleteWhatAnAdministratorHolds` in internal/lab/hostile, which is marked.
+**Test** `TestASupervisorReleasesNoHoldOfAnotherCredential` in `internal/lab/hostile`, which failed without the fix.
+
+**Cost** A directory's owner can no longer release a hold that was set through another credential.

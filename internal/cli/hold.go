@@ -29,6 +29,7 @@ func newSnapshotRelease(asJSON *bool) *cobra.Command {
 		Use:   "release PATH NAME",
 		Short: "Take the hold off a snapshot",
 		Long: `Take your hold off a snapshot. The directory's owner and root take off everybody's.
+With TLS, a hold that another credential has set takes an administrator's.
 Once it has none, a schedule that took it may let it expire.`,
 		Example: "  realmfs snapshot release shots/010 approved",
 		Args:    cobra.ExactArgs(2),
@@ -44,7 +45,7 @@ func changeHold(asJSON *bool, verb, done string, change func(string, client.Snap
 			snapshot, err = change(dir, snapshot)
 			switch err = explainGone(err); {
 			case errors.Is(err, syscall.EPERM):
-				err = fmt.Errorf("it is held by %s, and only they, the directory's owner and root may", userName(holder))
+				err = fmt.Errorf("it is held by %s, and only they, the directory's owner and root may, with the credential that set the hold or an administrator's", userName(holder))
 			case errors.Is(err, syscall.EUSERS):
 				err = errors.New("it is held by as many users as it can be, so yours was not added")
 			}

@@ -150,14 +150,15 @@ func confirmRollback(cmd *cobra.Command, paths ...string) error {
 }
 
 func (r *rollback) find() (err error) {
-	switch r.earlier, err = r.id.recall(r.index, r.path, r.name); {
-	case r.earlier != nil && r.earlier.Undo.Sequence == 0:
-		return client.ErrIDTaken // By a clone.
-	case r.earlier != nil || err != nil:
+	if r.earlier, err = r.id.recall(r.index, r.path); err != nil {
 		return err
 	}
-	r.subject, r.to, err = findSource(r.cmd, r.path, r.name)
-	if errors.Is(err, errAbsentThen) && r.to.IsUndo() && lookIn(r.subject, client.Snapshot{}) == nil {
+	switch r.subject, r.to, err = findSource(r.cmd, r.path, r.name); {
+	case r.earlier != nil && r.earlier.Undo.Sequence == 0:
+		return client.ErrIDTaken // By a clone.
+	case r.earlier != nil:
+		return r.earlier.checkSnapshot(r.name, r.to, err)
+	case errors.Is(err, errAbsentThen) && r.to.IsUndo() && lookIn(r.subject, client.Snapshot{}) == nil:
 		return nil // It is removed again.
 	}
 	return err
@@ -268,16 +269,16 @@ such as the top one, nor clone another user's file that you may not both read an
 }
 
 func clone(cmd *cobra.Command, id restoreID, path, name, destination string) (*restoreReport, error) {
-	earlier, err := id.recall(0, destination, name)
+	earlier, err := id.recall(0, destination)
 	if err != nil {
 		return nil, err
 	}
 	report := &restoreReport{Path: path, Destination: destination, ID: id.text, Repeated: earlier != nil}
 	// A repeat is sent too, so that the cluster compares its source, unless that has gone since.
 	subject, from, err := findSource(cmd, path, name)
-	if err != nil && earlier != nil && earlier.Undo.Sequence == 0 {
+	if err != nil && !errors.Is(err, errAbsentThen) && earlier != nil && earlier.Undo.Sequence == 0 {
 		report.Snapshot = reportSnapshot(earlier.dir, earlier.From)
-		return report, nil
+		return report, earlier.checkSnapshot(name, from, err)
 	} else if err != nil {
 		return nil, err
 	}

@@ -57,7 +57,7 @@ type earlierRestore struct {
 
 // recall returns nil if nothing has been done to a path under the id. It needs neither
 // the path nor the snapshot to exist any more.
-func (id restoreID) recall(index int, path, snapshot string) (*earlierRestore, error) {
+func (id restoreID) recall(index int, path string) (*earlierRestore, error) {
 	if !id.typed {
 		return nil, nil
 	}
@@ -75,10 +75,25 @@ func (id restoreID) recall(index int, path, snapshot string) (*earlierRestore, e
 		return nil, nil
 	case err != nil:
 		return nil, id.explain(err)
-	case client.Snapshot{Name: snapshot}.OwnName() != done.From.OwnName():
-		return nil, client.ErrIDTaken
 	}
 	return &earlierRestore{done, subject.Dir}, nil
+}
+
+// checkSnapshot refuses a repeat that names another snapshot. It takes the outcome of findSource,
+// and goes by the name only if that leads to no snapshot any more.
+func (e *earlierRestore) checkSnapshot(name string, found client.Snapshot, err error) error {
+	own := e.From.OwnName()
+	switch {
+	case found.Sequence == e.From.Sequence:
+		return nil
+	case found.Sequence != 0:
+		return client.ErrIDTaken
+	case !slices.ContainsFunc([]error{errNoSnapshot, os.ErrNotExist, os.ErrPermission, syscall.ENOTDIR}, func(gone error) bool { return errors.Is(err, gone) }):
+		return err
+	case name != own && name != fmt.Sprintf("_%s_%d", own, e.From.Dir):
+		return client.ErrIDTaken
+	}
+	return nil
 }
 
 // await makes a request of the mount. The request cannot be cancelled, so after an

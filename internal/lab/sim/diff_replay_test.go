@@ -20,12 +20,17 @@ func TestADiffLeadsFromTheOldTreeToTheNew(t *testing.T) {
 			s.shuffle(random, top, 20)
 			first, was := s.snapshot(top, "first"), s.contents(top, ".")
 			s.shuffle(random, top, 60)
-			is := s.contents(top, ".")
+			second, is := s.snapshot(top, "second"), s.contents(top, ".")
 			for _, name := range []string{"", "s"} {
 				changes, err := s.boss.Diff(s.ctx, client.Place{Dir: s.dir(top).Dir, Name: name}, first.Sequence, 0, client.DiffOptions{})
 				s.must(err)
 				if err := replay(changes, was, is); err != nil {
 					t.Fatalf("round %d, name %q: %v in %v", round, name, err, changes)
+				}
+				changes, err = s.boss.Diff(s.ctx, client.Place{Dir: s.dir(top).Dir, Name: name}, second.Sequence, first.Sequence, client.DiffOptions{})
+				s.must(err)
+				if err := replay(changes, is, was); err != nil {
+					t.Fatalf("round %d, name %q, backwards: %v in %v", round, name, err, changes)
 				}
 			}
 		}

@@ -1,7 +1,6 @@
 package timeline
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/snapshot/schedule"
@@ -58,7 +58,7 @@ func (u update) setHold(request *pb.KeepRequest_SetHold) *pb.SnapshotOutcome {
 	if snapshot.Hold != nil {
 		before = append([]*pb.Hold{snapshot.Hold}, snapshot.LaterHolds...)
 	}
-	after, errno := changeHolds(before, request)
+	after, errno := u.changeHolds(before, request)
 	if u.level() < level.One && request.Hold != nil && before != nil {
 		after = before // A snapshot had one hold at most.
 	} else if errno != 0 {
@@ -74,23 +74,33 @@ func (u update) setHold(request *pb.KeepRequest_SetHold) *pb.SnapshotOutcome {
 	return &pb.SnapshotOutcome{Snapshot: snapshot, Milestone: u.milestone(u.state, request.Dir)}
 }
 
-// changeHolds keeps one hold for each user, oldest first.
-func changeHolds(holds []*pb.Hold, request *pb.KeepRequest_SetHold) ([]*pb.Hold, syscall.Errno) {
-	hers := cmp.Or(request.Hold, request.Only)
-	i := slices.IndexFunc(holds, func(hold *pb.Hold) bool { return hold.Uid == hers.GetUid() })
-	switch {
-	case request.Hold != nil && i >= 0:
-		return holds, 0
-	case request.Hold != nil && len(holds) >= maxHolds:
-		return nil, syscall.EUSERS
-	case request.Hold != nil:
-		return append(holds, &pb.Hold{Uid: hers.Uid}), 0
-	case request.Only == nil || len(holds) == 0:
-		return nil, 0
-	case i < 0:
-		return nil, syscall.EPERM
+// changeHolds keeps one hold for each user of each credential, oldest first.
+func (u update) changeHolds(holds []*pb.Hold, request *pb.KeepRequest_SetHold) ([]*pb.Hold, syscall.Errno) {
+	if request.Hold == nil {
+		left := slices.DeleteFunc(slices.Clone(holds), func(hold *pb.Hold) bool {
+			return (request.Only == nil || request.Only.Uid == hold.Uid) && u.mayRelease(hold)
+		})
+		if len(left) > 0 && len(left) == len(holds) {
+			return nil, syscall.EPERM
+		}
+		return left, 0
 	}
-	return slices.Concat(holds[:i], holds[i+1:]), 0
+	hers := &pb.Hold{Uid: request.Hold.Uid}
+	if u.level() >= level.Three && u.caller.GetSerial() != 0 { // Without TLS there is no credential.
+		hers.Credential = u.caller.GetName()
+	}
+	switch {
+	case slices.ContainsFunc(holds, func(hold *pb.Hold) bool { return proto.Equal(hold, hers) }):
+		return holds, 0
+	case len(holds) >= maxHolds:
+		return nil, syscall.EUSERS
+	}
+	return append(holds, hers), 0
+}
+
+// mayRelease goes by the credential, since only the caller's own mount vouches for a user.
+func (u update) mayRelease(hold *pb.Hold) bool {
+	return hold.Credential == "" || hold.Credential == u.caller.GetName() || wire.DecodeHolder(u.caller).Role >= credential.Administrator
 }
 
 func (u update) addSchedule(s *pb.Schedule) *pb.SnapshotOutcome {

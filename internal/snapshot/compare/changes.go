@@ -35,6 +35,8 @@ type Change struct {
 type Options struct {
 	// Exact asks for a diff for programs (see exact.go), of a directory and forwards in time.
 	Exact bool
+	// Backwards makes the changes lead from the new tree to the old, which then takes the new one's place in a Change.
+	Backwards bool
 	// MayList, if set, hides all that is below the directories that it refuses. An exact
 	// diff fails with EACCES instead.
 	MayList func(dir *pb.Inode) bool
@@ -85,7 +87,9 @@ func (c *Comparison) Changes(ctx context.Context, options Options) ([]Change, er
 		return d.exactChanges(ctx, gone, came, stayed)
 	}
 	for _, e := range stayed {
-		d.add(Changed, e)
+		if err := d.addKept(ctx, e); err != nil {
+			return nil, err
+		}
 	}
 	if err := d.findSuccessors(ctx, gone, came); err != nil {
 		return nil, err
@@ -100,15 +104,17 @@ func (c *Comparison) Changes(ctx context.Context, options Options) ([]Change, er
 	if err := d.compareDirs(ctx); err != nil {
 		return nil, err
 	}
+	if d.Backwards {
+		reverse(d.changes)
+	}
 	slices.SortFunc(d.changes, byPath)
 	return d.changes, nil
 }
 
 func byPath(a, b Change) int { return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(b.Kind, a.Kind)) }
 
-// Reverse makes the changes lead from the new tree to the old. What was changed
-// keeps its path in the new.
-func Reverse(changes []Change) {
+// reverse leaves alone what was changed, which has its path from addChanged.
+func reverse(changes []Change) {
 	for i := range changes {
 		switch change := &changes[i]; change.Kind {
 		case Added:
@@ -120,11 +126,42 @@ func Reverse(changes []Change) {
 		case Changed:
 		}
 	}
-	slices.SortFunc(changes, byPath)
 }
 
 func (d *differ) add(kind Kind, e Edge) {
 	d.changes = append(d.changes, Change{Kind: kind, Path: cmp.Or(e.Path, "."), Dir: e.IsDir()})
+}
+
+// addChanged lists something by its path in the tree that the diff leads to.
+func (d *differ) addChanged(was, now Edge) {
+	if d.Backwards {
+		now = was
+	}
+	d.add(Changed, now)
+}
+
+// addKept is addChanged for a directory, or a file that has kept its place, where only the new edge is at hand.
+func (d *differ) addKept(ctx context.Context, now Edge) error {
+	if !d.Backwards || d.Old.top == 0 {
+		d.add(Changed, now)
+		return nil
+	}
+	was, dir := now, now.Dir
+	if now.IsDir() {
+		dir, was.Name, was.Dir = now.Ino, "", cmp.Or(d.Rewritten[now.Ino].Was.Parents...)
+	}
+	at, _, err := d.Old.Locate(ctx, dir)
+	if was.Path = path.Join(at, was.Name); err != nil {
+		return err
+	}
+	if err := reserveEdge(ctx, was); err != nil {
+		return err
+	}
+	shown, err := d.mayShow(ctx, d.Old, was)
+	if shown {
+		d.add(Changed, was)
+	}
+	return err
 }
 
 func (d *differ) collect(ctx context.Context, tree *Tree, edges *[]Edge) func(Edge) error {
@@ -246,7 +283,7 @@ func (d *differ) addLink(ctx context.Context, was, now Edge) error {
 		}
 	}
 	if changed {
-		d.add(Changed, now)
+		d.addChanged(was, now)
 	}
 	return nil
 }
@@ -268,7 +305,7 @@ func (d *differ) pairByPlace(ctx context.Context, gone, came []Edge) error {
 		if alike, err := d.alike(ctx, was, now); err != nil {
 			return err
 		} else if !alike {
-			d.add(Changed, now)
+			d.addChanged(was, now)
 		}
 	}
 	for _, e := range arrivals {
@@ -296,10 +333,12 @@ func (d *differ) compareDirs(ctx context.Context) error {
 		if pair.Now == nil || SameAccess(pair.Was, pair.Now) {
 			continue
 		}
-		if e, shown, err := d.edgeOfDir(ctx, dir); err != nil {
+		e, shown, err := d.edgeOfDir(ctx, dir)
+		if shown {
+			err = d.addKept(ctx, e)
+		}
+		if err != nil {
 			return err
-		} else if shown {
-			d.add(Changed, e)
 		}
 	}
 	return nil

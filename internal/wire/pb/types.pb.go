@@ -1262,6 +1262,7 @@ func (x *Hidden) GetExcept() []uint64 {
 type Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
+	Credential    string                 `protobuf:"bytes,2,opt,name=credential,proto3" json:"credential,omitempty"` // The name of the one that set it, from level 3 on. The timeline fills it in.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1301,6 +1302,13 @@ func (x *Hold) GetUid() uint32 {
 		return x.Uid
 	}
 	return 0
+}
+
+func (x *Hold) GetCredential() string {
+	if x != nil {
+		return x.Credential
+	}
+	return ""
 }
 
 // Holder is who a credential was issued to (see package credential).
@@ -3103,9 +3111,12 @@ const file_types_proto_rawDesc = "" +
 	"credential\x18\x01 \x01(\tR\n" +
 	"credential\x12\x16\n" +
 	"\x06within\x18\x02 \x03(\x04R\x06within\x12\x16\n" +
-	"\x06except\x18\x03 \x03(\x04R\x06except\"\x18\n" +
+	"\x06except\x18\x03 \x03(\x04R\x06except\"8\n" +
 	"\x04Hold\x12\x10\n" +
-	"\x03uid\x18\x01 \x01(\rR\x03uid\"\x9d\x01\n" +
+	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x1e\n" +
+	"\n" +
+	"credential\x18\x02 \x01(\tR\n" +
+	"credential\"\x9d\x01\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x12\n" +

@@ -120,7 +120,7 @@ func withHolds(snapshot *pb.Snapshot, copies []*pb.Snapshot) *pb.Snapshot {
 	var holds []*pb.Hold
 	for _, other := range copies {
 		for _, hold := range append([]*pb.Hold{other.Hold}, other.LaterHolds...) {
-			if hold != nil && !slices.ContainsFunc(holds, func(h *pb.Hold) bool { return h.Uid == hold.Uid }) {
+			if hold != nil && !slices.ContainsFunc(holds, func(h *pb.Hold) bool { return proto.Equal(h, hold) }) {
 				holds = append(holds, hold)
 			}
 		}

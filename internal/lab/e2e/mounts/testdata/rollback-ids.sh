@@ -21,6 +21,18 @@ realmfs snapshot clone shot/a approved copy --id job-2 >/dev/null
 realmfs snapshot clone shot/a approved copy --id job-2 | grep 'already been cloned'
 fails 'belongs to another' realmfs snapshot clone shot/b approved copy --id job-2
 fails 'destination exists' realmfs snapshot clone shot/a approved copy --id job-3
+fails 'did not exist then' realmfs snapshot clone shot/never approved copy --id job-2
+
+# Another snapshot of the same name is another snapshot.
+mkdir .snap/approved
+theirs=_approved_$(stat -c %i .)
+fails 'belongs to another' realmfs snapshot rollback shot/a "$theirs" --yes --id job-1
+rmdir .snap/approved shot/.snap/approved
+fails 'belongs to another' realmfs snapshot rollback shot/a "$theirs" --yes --id job-1
+fails 'belongs to another' realmfs snapshot clone shot/a "$theirs" copy --id job-2
+mkdir shot/.snap/approved
+fails 'belongs to another' realmfs snapshot rollback shot/a approved --yes --id job-1
+fails 'belongs to another' realmfs snapshot clone shot/a approved copy --id job-2
 
 # The answer outlasts the clone and all the snapshots.
 rm copy
