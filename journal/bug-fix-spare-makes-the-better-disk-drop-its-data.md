@@ -9,6 +9,7 @@
 **Cause** A member took the roster that unseated it before it had compared eras. The heir had caught up, but with another era.
 
 **Fix** A member first asks its crew. If that has gone on without it, the data is set aside with its old roster. And no spare takes a seat unasked until a recovery is accepted, since the newer roster would unseat the disk again when it is put back.
+At first a member also took the roster if nobody answered while its heir had yet to catch up. A host that was stopping to set its data aside heard nobody, and so stored it after all. The heir must now answer.
 
 **Test** `TestRunbookABetterDiskOutlastsASpare` in `internal/lab/sim`, also with `metas remove`. The reproducer says "right".
 

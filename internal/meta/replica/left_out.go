@@ -105,6 +105,9 @@ func (h *Host) mayTake(news *pb.Cluster) bool {
 	if h.goesOnWithout(fellows, later) {
 		_ = h.disk.leaveOut(leftOutOfEra) // That stops the host.
 	}
-	// An heir that waits for the data may be all that is left of the crew.
-	return len(later) == 0 && (len(fellows.replies) > 0 || roster.Needs(news, id.Tenure))
+	// An heir that waits for the data may be all that is left of the crew. Silence proves nothing.
+	heirWaits := roster.Needs(news, id.Tenure) && slices.ContainsFunc(replies, func(reply *pb.PollReply) bool {
+		return reply != nil && reply.Identity.GetCluster() == 0
+	})
+	return len(later) == 0 && (len(fellows.replies) > 0 || heirWaits)
 }

@@ -63,6 +63,7 @@ func (w *walk) patchFile(ctx context.Context, e *entry, stale []Extent) (patched
 		return false, err
 	}
 	w.copied.Add(1)
+	e.written = true
 	return true, nil
 }
 

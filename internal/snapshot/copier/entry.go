@@ -27,6 +27,7 @@ type entry struct {
 	source     *node
 	old        *node // What the destination has under this name, or nil.
 	private    bool  // No other user can enter dir.
+	written    bool  // This run has given it its contents.
 }
 
 // mend makes one name equal in both trees. If it is a directory, that only joins the queue.
@@ -37,6 +38,7 @@ func (w *walk) mend(ctx context.Context, dir *directory, name string, mayExist b
 		return err
 	}
 	defer e.source.close()
+	defer func() { dir.written.Store(name, e.written) }()
 	if mayExist {
 		if e.old, err = e.dir.child(name); err != nil && !errors.Is(err, unix.ENOENT) {
 			return err
@@ -121,7 +123,7 @@ func (w *walk) replace(e *entry, create func(name string) error) error {
 	if err == nil && name != e.name {
 		err = retry(func() error { return unix.Renameat(e.dir.fd(), name, e.dir.fd(), e.name) })
 	}
-	if err == nil {
+	if e.written = err == nil; e.written {
 		w.copied.Add(1)
 	} else if !errors.Is(err, unix.EEXIST) { // Then the name is somebody else's.
 		_ = retry(func() error { return unix.Unlinkat(e.dir.fd(), name, 0) })

@@ -39,6 +39,7 @@ type directory struct {
 	made bool
 	// unfinished has the source's names that have a mark, and marked has the destination's.
 	unfinished, marked map[string]bool
+	written            sync.Map // By name, entry.written.
 	// pending counts its own visit and its subdirectories. When the last of them
 	// ends, the directory gets its attributes, since any change in it would alter its time.
 	pending atomic.Int64

@@ -21,7 +21,7 @@ type original struct {
 }
 
 // KeepHistory carries the counts of each file that may be a frame, and the order in which its sequence was written.
-func (mountMarks) KeepHistory(source, destination string) error {
+func (mountMarks) KeepHistory(source, destination string, written func(name string) bool) error {
 	originals, err := control.Entries(source)
 	copies, otherErr := control.Entries(destination)
 	if err = errors.Join(err, otherErr); errors.Is(err, control.ErrNotMounted) { // Another file system is mounted within the tree.
@@ -29,16 +29,18 @@ func (mountMarks) KeepHistory(source, destination string) error {
 	} else if err != nil {
 		return err
 	}
-	alike := map[string][]original{} // By their names without digits.
+	alike, stale := map[string][]original{}, map[string]bool{} // By shape. A stale one has a file from before this run.
+	for _, c := range copies {
+		stale[shapeOf(c.Name)] = stale[shapeOf(c.Name)] || !written(c.Name)
+	}
 	for _, e := range originals {
 		i, found := slices.BinarySearchFunc(copies, e.Name, func(c frames.Entry, name string) int { return cmp.Compare(c.Name, name) })
 		if found && e.Mode&syscall.S_IFMT == syscall.S_IFREG && copies[i].Size == e.Size && copies[i].Mtime == e.Mtime && !frames.NeverCounts(e.Name) {
-			shape := strings.Join(strings.FieldsFunc(e.Name, unicode.IsDigit), "#")
-			alike[shape] = append(alike[shape], original{e, copies[i]})
+			alike[shapeOf(e.Name)] = append(alike[shapeOf(e.Name)], original{e, copies[i]})
 		}
 	}
-	for _, files := range alike {
-		for _, change := range historiesFor(files) {
+	for shape, files := range alike {
+		for _, change := range historiesFor(files, !stale[shape]) {
 			if err := control.SetHistory(destination, change.name, change.History); err != nil {
 				return err
 			}
@@ -47,6 +49,8 @@ func (mountMarks) KeepHistory(source, destination string) error {
 	return nil
 }
 
+func shapeOf(name string) string { return strings.Join(strings.FieldsFunc(name, unicode.IsDigit), "#") }
+
 type history struct {
 	name string
 	client.History
@@ -54,7 +58,8 @@ type history struct {
 
 // historiesFor returns what is to be set, in order. Each makes its file the one that was written last. That matters only where
 // the counts differ, and then all that follow must be set too. No count is lowered, since the copy may itself mix two takes.
-func historiesFor(files []original) (changes []history) {
+// It cannot if the whole sequence is new, and then all counts rise alike, until the copies' differ only as their originals' do.
+func historiesFor(files []original, allNew bool) (changes []history) {
 	first := files[0]
 	if len(files) == 1 { // Its sequence may have a directory for each frame, and those are copied in any order.
 		wanted, raised := first.wanted()
@@ -77,6 +82,15 @@ func historiesFor(files []original) (changes []history) {
 	for i, count := range frames.TellingRemovals(entries) { // A copy could not tell which say nothing.
 		files[i].Removals.Count = count
 	}
+	if allNew {
+		var ahead uint32
+		for _, f := range files {
+			ahead = max(ahead, total(f.copy)-min(total(f.copy), total(f.Entry)))
+		}
+		for i := range files {
+			files[i].Rewrites += ahead
+		}
+	}
 	ordered := slices.ContainsFunc(files, func(f original) bool {
 		return f.Rewrites != files[0].Rewrites || f.Removals.Count != files[0].Removals.Count
 	})
@@ -91,14 +105,16 @@ func historiesFor(files []original) (changes []history) {
 
 // wanted returns the original's history if that is the longer, and else the copy's own.
 func (f original) wanted() (_ client.History, raised bool) {
-	if f.Rewrites+f.Removals.Count > f.copy.Rewrites+f.copy.Removals.Count {
+	if total(f.Entry) > total(f.copy) {
 		return historyOf(f.Entry), true
 	}
 	return historyOf(f.copy), false
 }
 
+func total(e frames.Entry) uint32 { return e.Rewrites + e.Removals.Count }
+
 func historyOf(e frames.Entry) client.History {
-	if e.Rewrites+e.Removals.Count == 0 {
+	if total(e) == 0 {
 		return client.History{}
 	}
 	return client.History{Rewrites: e.Rewrites, Removals: e.Removals.Count, ReplacedSize: e.ReplacedSize}

@@ -19,7 +19,7 @@ await finished
 realmfs snapshot frames . finished --trust '*.abc' --mixed | grep -Fx 'Left out: render.log: no picture or cache.'
 
 n=0
-for death in 'os.kill(os.getpid(), 9)' 'os.fsync(f); os.kill(os.getpid(), 15)' 'threading.Thread(target=os.kill, args=[os.getpid(), 1]).start(); time.sleep(99)' \
+for death in 'os.kill(os.getpid(), 9)' 'os.fsync(f); os.kill(os.getpid(), 15)' 'threading.Thread(target=os.kill, args=[os.getpid(), 10]).start(); time.sleep(99)' \
   'os.fork() or (os.write(f, b"part"), os._exit(0)); os.wait(); os.kill(os.getpid(), 9)'; do
   dies sim.2.abc "$death"
   # A later close shows that word of this one has arrived.
