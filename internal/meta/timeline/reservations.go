@@ -111,7 +111,9 @@ func (u update) clearReservations(job *pb.Restore) syscall.Errno {
 // createReserved is for a snapshot that begins a reservation, or replaces one. It returns from a beginning only
 // once the earlier writers have given up their leases, so the caller sees all that they will ever have confirmed.
 func (l *leader) createReserved(ctx context.Context, request *pb.CreateSnapshotRequest) (*pb.SnapshotReply, error) {
-	snapshot := request.Snapshot
+	snapshot := asked(request.Snapshot)
+	snapshot.Reserves = request.Snapshot.Reserves
+	request.Snapshot = snapshot
 	if !snapshot.Reserves { // A close that the shards have yet to record would leave a whole file unfinished for good.
 		if err := l.drain(ctx, &pb.FlushRequest{Dir: snapshot.Dir, Closer: request.Ticket.GetSession()}); err != nil {
 			return nil, err

@@ -154,13 +154,11 @@ func (l *leader) createSnapshot(ctx context.Context, request *pb.CreateSnapshotR
 	if errno := realm.CheckSnapshotName(request.Snapshot.GetName()); errno != 0 {
 		return nil, wire.Refused(errno)
 	}
-	reserves := request.Snapshot.Reserves
-	request.Snapshot = asked(request.Snapshot)
-	if (reserves || request.Replaces != 0) && l.mayReserve() {
-		request.Snapshot.Reserves = reserves
+	if (request.Snapshot.Reserves || request.Replaces != 0) && l.mayReserve() {
 		return l.createReserved(ctx, request)
 	}
 	request.Replaces = 0
+	request.Snapshot = asked(request.Snapshot)
 	if err := l.flush(ctx, request.Ticket, request.Snapshot.Dir, time.Duration(request.FlushNanoseconds)); err != nil {
 		return nil, err
 	}

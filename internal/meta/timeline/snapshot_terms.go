@@ -144,9 +144,11 @@ func (l *leader) confirmSnapshot(ctx context.Context, asked *pb.ConfirmSnapshotR
 	}
 	reply := &pb.ConfirmSnapshotReply{}
 	l.group.View(func(state pebble.Reader) {
+		if kv.Any(state, reservationKeys.Uint(asked.Sequence)) { // Other commands than deletions end it.
+			return
+		}
 		snapshot := kv.Get[pb.Snapshot](state, snapshotKeys.Uint(asked.Dir).Bytes(asked.Name))
 		reply.Promised = snapshot != nil && snapshot.Sequence == asked.Sequence && l.ctx.Err() == nil && !l.machine.isUndoUnderWay(snapshot) &&
-			!snapshot.Reserves && // Other commands than deletions end it.
 			inside(state, wire.Caller(ctx), asked.Dir) && l.snapshotTerms.promise(snapshotName{asked.Dir, string(asked.Name)}, asked.Token)
 	})
 	return reply, nil

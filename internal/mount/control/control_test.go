@@ -41,6 +41,11 @@ func (visitor) Sizes(_ string, limit int) (client.SizesPage, error) {
 func (visitor) OnlyInSnapshots() (uint64, error)           { return 0, nil }
 func (visitor) ExclusiveTogether([]uint64) (uint64, error) { return 0, nil }
 
+func (visitor) Receive(string, client.SnapshotOptions) (client.Snapshot, error) {
+	return largest(1), nil
+}
+func (visitor) StopReceiving() {}
+
 func (visitor) Counters() client.Counters { return client.Counters{} }
 func (visitor) Cluster() uint64           { return 1 }
 func (visitor) Reset() ([]string, error)  { return nil, nil }

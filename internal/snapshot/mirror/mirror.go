@@ -135,7 +135,7 @@ func (m *Mirror) CatchUp(ctx context.Context) error {
 	for outdated := 0; ctx.Err() == nil; {
 		switch done, err := m.pass(ctx); {
 		// A snapshot may have expired since the listing, or the last request of a run that was killed may have made one.
-		case (errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist)) && outdated < maxOutdatedListings:
+		case (errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist) || errors.Is(err, send.ErrContested)) && outdated < maxOutdatedListings:
 			outdated++
 		case done || err != nil:
 			return err

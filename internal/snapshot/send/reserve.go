@@ -32,6 +32,9 @@ const (
 var ErrDiverged = errors.New("the destination has files or changes that did not come from the source; " +
 	"--overwrite keeps them in a snapshot, and then replaces them")
 
+// ErrContested may also be due to the last request of a run that was killed.
+var ErrContested = errors.New("another transfer has reserved the destination, or a directory above or below it")
+
 var errUnreserved = errors.New("the destination is no longer reserved for this transfer: " +
 	"somebody has rolled it back, deleted its snapshot .receiving-TIME, or begun another transfer")
 
@@ -100,8 +103,8 @@ func (s *Send) reserve(h History) error {
 func (s *Send) mark(old client.Snapshot, origin uint64) error {
 	marker, err := s.replace(old, s.markerPrefix()+rand.Text()[:6], client.SnapshotOptions{Origin: origin, Reserves: true})
 	switch {
-	case errors.Is(err, syscall.EBUSY):
-		return errors.New("another transfer has reserved the destination, or a directory above or below it")
+	case errors.Is(err, syscall.EBUSY), errors.Is(err, errUnreserved):
+		return ErrContested
 	case errors.Is(err, syscall.EPERM):
 		return errors.New("only root and the destination's owner can send a snapshot there")
 	case err != nil:
