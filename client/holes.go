@@ -4,8 +4,11 @@ import (
 	"context"
 	"syscall"
 
+	"github.com/realmfs/realmfs/client/internal/objectmap"
 	"github.com/realmfs/realmfs/client/internal/oplog"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 // Each object of a file is data up to some length, and a hole from there to its end.
@@ -22,6 +25,31 @@ func (n *inode) dataIn(index uint64) (length int, known bool) {
 	}
 	object, known := n.Objects.Get(index)
 	return max(min(view.Keep, int(object.GetLength())), view.Dirty.End()), known
+}
+
+// longHole is how far Find steps through a hole, before it asks the shard where that ends.
+const longHole = objectmap.PageObjects * realm.ObjectSize
+
+// skipHoleLocked returns an index before which the file has no data from the first on.
+// It looks at the uncommitted changes first, since they may be committed while it asks.
+func (f *File) skipHoleLocked(ctx context.Context, first uint64) (end uint64, _ error) {
+	c, n := f.client, f.inode
+	end = (n.size() + realm.ObjectSize - 1) / realm.ObjectSize
+	for _, ch := range n.changes {
+		for index := range ch.Patches {
+			if index >= first {
+				end = min(end, index)
+			}
+		}
+	}
+	reply, q, err := inquireLocked(ctx, c, wire.Stat, n.node, false, func(h *pb.Header) *pb.StatRequest {
+		return &pb.StatRequest{Header: h, Snapshot: n.node.Snapshot, Ino: n.node.Ino, FirstObject: first, Objects: 1}
+	})
+	if err != nil {
+		return 0, err
+	}
+	c.finish(q)
+	return min(end, reply.NextObject), nil
 }
 
 // Find returns the first byte of data, or of a hole, from an offset on, as lseek(2)
@@ -41,8 +69,17 @@ func (f *File) Find(ctx context.Context, offset uint64, hole bool) (uint64, erro
 	if offset >= n.size() {
 		return 0, syscall.ENXIO
 	}
-	for offset < n.size() {
+	for asked := offset; offset < n.size(); {
 		index := offset / realm.ObjectSize
+		if !hole && offset-asked >= longHole {
+			end, err := f.skipHoleLocked(ctx, index)
+			if err != nil {
+				return 0, err
+			}
+			offset = max(offset, end*realm.ObjectSize)
+			asked = offset
+			continue
+		}
 		length, known := n.dataIn(index)
 		if !known {
 			if err := c.tree.Refresh(ctx, n.node.id(), index, false); err != nil {

@@ -396,10 +396,10 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [On a full cluster, a snapshot held one page of a write that was waiting for room](bug-write-back-saves-part-of-a-waiting-write.md) | A limit |
 | [A mapping that began just after a fence got EBUSY from its close](bug-mapping-after-a-fence-gets-ebusy.md) | Fixed |
 | [A diff from a newer snapshot to an older one calls the wrong file changed](bug-check-backward-diff-blames-the-wrong-file.md) | Fixed |
-| [`mirror` and `sync` through a `--no-acls` source store wrong modes and ACLs, and succeed](bug-client-mirror-through-no-acls-changes-modes.md) | Open |
+| [`mirror` and `sync` through a `--no-acls` source stored wrong modes and ACLs, and succeeded](bug-client-mirror-through-no-acls-changes-modes.md) | Fixed |
 | [In a user's pinned task, `realmfs` commands ignore her supplementary groups](bug-client-pinned-commands-lose-the-users-groups.md) | Open |
 | [A mirror's copy lacked an empty directory called `.realmfs-sync-renames`](bug-copy-mirror-drops-directory-named-like-its-own.md) | Fixed |
-| [A previous version of a folder gives another folder's files](bug-copy-previous-version-shows-another-folder.md) | Open |
+| [A previous version of a folder gave another folder's files](bug-copy-previous-version-shows-another-folder.md) | Fixed |
 | [`sync` took a snapshot with wrong bytes once the last common one was deleted](bug-copy-sent-snapshot-keeps-old-bytes.md) | Fixed |
 | [After a rollback, two machines hold one exclusive lock](bug-core-rollback-lets-a-second-holder-take-a-lock.md) | Open |
 | [A file that is renamed or linked while it is open is judged by its old size, so any amount passes a quota](bug-core-unsaved-file-passes-a-quota.md) | Open |
@@ -410,7 +410,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Mappings, sendfile and splice showed old bytes without limit](bug-mapped-pages-stay-old.md) | Fixed |
 | [`du --snapshots` says 0 B for a directory whose subdirectory has 4 MiB](bug-meta-du-snapshots-misses-a-moved-shot.md) | Open |
 | [With `--kernel-cache`, `copy_file_range` from an open descriptor ends at the file's old size, long after 1 s](bug-mount-kernel-cache-copy-ends-at-old-size.md) | Open |
-| [restic-snapshot keeps a replaced directory's bytes if it is given the snapshots of an ancestor](bug-operator-restic-backup-has-another-directorys-bytes.md) | Open |
+| [restic-snapshot kept a replaced directory's bytes if it was given the snapshots of an ancestor](bug-operator-restic-backup-has-another-directorys-bytes.md) | Fixed |
 | [A stalled writev keeps its thread's finished writes out of a snapshot](bug-stalled-writev-takes-earlier-writes-along.md) | Open |
 | [A user's parallel commands get a false "permission denied"](bug-stress-parallel-commands-lose-their-groups.md) | Open |
 | [Two pinned tasks on one mount both get a directory's exclusive lock](bug-task-directory-lock-excludes-nobody.md) | Open |
@@ -503,7 +503,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A write waits for a store on a slow link, although other groups could take it](bug-write-waits-for-a-trickling-store.md) | Fixed |
 | [A credential that is renewed during a `remount` leaves the mount refusing everything](bug-client-renewal-during-remount-loses-the-session.md) | Open |
 | [One hard link in a deep directory stopped a mirror](bug-copy-deep-hard-link-stops-the-mirror.md) | Fixed |
-| [One huge empty file stalls a mirror](bug-copy-sparse-file-stalls-the-mirror.md) | Open |
+| [One huge empty file stalled a mirror](bug-copy-sparse-file-stalls-the-mirror.md) | Fixed |
 | [While the metas are away, SIGTERM does not end a `realmfs pin` that is starting](bug-core-pin-ignores-term-in-an-outage.md) | Open |
 | [A mount with an address that can never be dialled succeeds, and every call then waits for ever](bug-field-impossible-address-mounts-and-hangs.md) | Open |
 | [A killed program with many unsaved mapped writes stays until the servers are back](bug-killed-mapper-waits-for-the-servers.md) | Open |
@@ -594,14 +594,14 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Accepting a forced recovery left the cluster without any backup](bug-accepted-recovery-expires-the-last-backup.md) | Fixed |
 | [A read of a shared log gave this mount's append in place of another mount's bytes](bug-append-shows-at-a-former-end.md) | Fixed |
 | [Another mount's append landed in the middle of one `O_APPEND` write](bug-check-append-is-split-by-another.md) | Fixed |
-| [The documented failback never succeeds if a shot with snapshots of its own was renamed meanwhile](bug-client-failback-stops-at-a-snapshotted-shot.md) | Open |
+| [The documented failback never succeeded if a shot with snapshots of its own was renamed meanwhile](bug-client-failback-stops-at-a-snapshotted-shot.md) | Fixed |
 | [With a limited credential, the library refuses `MkdirAll` and `O_CREATE` of what exists](bug-client-library-refuses-what-exists.md) | Open |
-| [One file with many extended attributes stops a mirror](bug-client-many-xattr-names-stop-the-mirror.md) | Open |
+| [One file with many extended attributes stopped a mirror](bug-client-many-xattr-names-stop-the-mirror.md) | Fixed |
 | [After a credential's renewal, `remount` is always refused, and a killed mount's files stay busy](bug-client-renewal-breaks-remount-and-restart.md) | Open |
 | [On a limited mount, an open file goes stale when it is replaced, if it has a link outside the subtree](bug-client-replaced-shared-file-goes-stale.md) | Open |
 | [A limited task loses its pin when the directory is moved out, if another task took that pin earlier](bug-client-shared-pin-goes-stale-for-a-limited-task.md) | Open |
 | [A save could be confirmed with all its copies in one failure domain](bug-commit-in-one-domain.md) | Fixed |
-| [A workstation cannot delete a snapshot that holds anything](bug-copy-samba-cannot-delete-a-snapshot.md) | Open |
+| [The manual said that a workstation can delete a snapshot](bug-copy-samba-cannot-delete-a-snapshot.md) | Fixed |
 | [Any user could take setuid off anybody's file](bug-core-any-user-strips-setuid.md) | Fixed |
 | [One mount in one shot passes a quota on files](bug-core-one-mount-overshoots-a-file-quota.md) | Open |
 | [Under a new leader, a client that waits for the only copy of a base is fenced](bug-fenced-while-waiting-for-the-only-copy.md) | Open |
@@ -667,7 +667,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A pinned task that is ended during an outage leaves the whole node stuck](bug-task-killed-in-an-outage-leaves-mount-stuck.md) | Open |
 | [A failed task's moved directory gives everybody EIO, and no reset helps](bug-task-moved-directory-gives-everybody-eio.md) | Open |
 | [Open directory listings make a `remount` hold all calls for seconds](bug-task-remount-stalls-on-open-listings.md) | Open |
-| [`warm` exits with 0 and leaves out files whose directory is renamed](bug-task-warm-succeeds-and-skips-renamed-files.md) | Open |
+| [`warm` exited with 0 and left out files whose directory was renamed](bug-task-warm-succeeds-and-skips-renamed-files.md) | Fixed |
 | [An `RWF_APPEND` that the mount cannot trace lands beyond the end, after another mount's truncation](bug-unseen-append-after-a-truncation.md) | Open |
 | [The path of an open file with over 17 links in use says "(deleted)"](bug-file-with-many-links-loses-its-path.md) | Open |
 | [After `clients reset`, a program that has lost its lock goes on as if it had it](bug-lock-holder-goes-on-after-a-reset.md) | Open |

@@ -1,6 +1,6 @@
-# The documented failback never succeeds if a shot with snapshots of its own was renamed meanwhile
+# The documented failback never succeeded if a shot with snapshots of its own was renamed meanwhile
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of the clients (a model). Line numbers are those of ced2b657.
 
@@ -15,6 +15,8 @@
 
 **Cause** with changes at the destination, internal/snapshot/send/changes.go compares the trees whole, which makes a rename into a copy and a removal. `remove` (internal/snapshot/copier/entry.go) cannot remove a directory that has snapshots (S28).
 
-**Proposed fix** (not tried): apply the source's renames first, so that snapshots follow their shot. Move a removed directory that has snapshots aside, and say so.
+**Fix** A send renames the directories that the source has renamed before it compares the trees whole, so their snapshots follow. One that must go, and has snapshots, is emptied and moved to `removed-by-copy-TIME` beside the destination.
 
-**Test** `TestReproducers/client-failback-stops-at-a-snapshotted-shot`, which is expected to fail.
+**Test** `TestMirror/the_snapshots_of_a_shot_follow_it,_or_move_aside`.
+
+**Cost** A directory beside the destination, which only its maker can enter. If the mount or the credential has no such place, the send fails, and says to delete those snapshots.

@@ -1,6 +1,6 @@
-# One file with many extended attributes stops a mirror
+# One file with many extended attributes stopped a mirror
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of the clients (a model). Line numbers are those of ced2b657.
 
@@ -16,6 +16,9 @@
 **Cause** Linux lists at most 64 KiB of names, and the shards accept more. So `listxattr` (internal/snapshot/copier/attributes.go:152) gives E2BIG for good.
 By hand, a name with a NUL, which the library's `SetXattr` accepts (client/xattr.go, `changeXattr`), stops a mirror too.
 
-**Proposed fix** (not tried): have the shard refuse a name that takes the list beyond 64 KiB, and one with a NUL. Give operators a way past a snapshot that cannot be sent.
+**Fix** From level 3 on, a shard refuses a name that Linux could not list: ENOSPC beyond 64 KiB, as ext4 gives, and EINVAL for a NUL. A mount no longer lists the names that only the library can set and no program can read.
+docs/mirror.md says how to get past a snapshot that has such a file already.
 
-**Test** `TestReproducers/client-many-xattr-names-stop-the-mirror`, which is expected to fail.
+**Test** `TestMirror/no_extended_attribute_stops_it`.
+
+**Cost** Format level 3, and a limit on the names of one file.

@@ -1,6 +1,6 @@
-# `mirror` and `sync` through a `--no-acls` source store wrong modes and ACLs, and succeed
+# `mirror` and `sync` through a `--no-acls` source stored wrong modes and ACLs, and succeeded
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of the clients (a model). Line numbers are those of ced2b657.
 
@@ -16,6 +16,10 @@
 **Cause** internal/mount/acl.go:155 shows a narrowed mode, while the mount still serves the ACL. `keepAttributes` (internal/snapshot/copier/attributes.go) sets the ACL, and then that mode, which overwrites the mask and the others. By reading, later snapshots go as changes, so a better mount mends nothing.
 By hand, `chmod u+x` on such a mount writes the narrowed mode back in the same way, and locks the others out on every mount.
 
-**Proposed fix** (not tried): where the source has an access ACL, take the permission bits from that. Or refuse such a source.
+**Fix** Where the source has an access ACL, the copier takes the permission bits from that.
 
-**Test** `TestReproducers/client-mirror-through-no-acls-changes-modes`, which is expected to fail.
+A `chmod u+x` on such a mount still stores the narrowed bits. The mount sees only the whole new mode, and keeping the old bits would let in those whom a `chmod o=` was meant to shut out.
+
+**Test** `acls.sh`, which copies from such a mount.
+
+**Cost** None. Earlier copies stay wrong. One `sync --checksum` of a new snapshot mends the tree.

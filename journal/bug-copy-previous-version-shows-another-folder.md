@@ -1,6 +1,6 @@
-# A previous version of a folder gives another folder's files
+# A previous version of a folder gave another folder's files
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of copies and gateways (a model). Line numbers are those of ced2b657.
 
@@ -16,6 +16,11 @@ After a snapshot of `shot`, run `mv render old; mv next render`. Through Samba, 
 
 **Cause** `shadow:snapdirseverywhere` in deploy/samba/smb.conf. Samba walks the live path, and uses the deepest `.snap/_by-time` that has the time. client/by_time.go, `snapshotsIn`, lists an ancestor's snapshot there although the directory had another path in it.
 
-**Proposed fix** (not tried): in `_by-time`, leave out an ancestor's snapshot unless the directory's path from that ancestor is the same in it. Samba then climbs, as it did for a folder that was made anew. Comparing only the last name would pass, and miss renamed parents. Symbolic links need another fix, or a documented limit.
+**Fix** A lookup in `_by-time` is refused if a name on the directory's path led to something else in that snapshot. Samba then climbs, and finds the path as it was. A folder whose present name was free then keeps its own versions.
+Also, a directory that was made or moved in later could have another snapshot under its ancestor's second. Times are now given out from the top of the path down.
 
-**Test** `TestReproducers/copy-previous-version-shows-another-folder`, which is expected to fail.
+**Not ours** Samba 4.17 follows a symbolic link in the live tree before it looks for the version. With the shipped configuration on ext4, and a copy of the tree in `.snap/_by-time`, the old `latest/f` gave `v2/f` too, and a link to a file gave NT_STATUS_NO_MEMORY too. docs/workstations.md says so.
+
+**Test** `samba.bash`.
+
+**Cost** Each lookup by time lists the snapshots of every ancestor.

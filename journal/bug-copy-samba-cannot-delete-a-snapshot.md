@@ -1,6 +1,6 @@
-# A workstation cannot delete a snapshot that holds anything
+# The manual said that a workstation can delete a snapshot
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of copies and gateways (a model). Line numbers are those of ced2b657.
 
@@ -16,6 +16,8 @@
 
 **Cause** smbd evidently refuses a folder that has entries before it calls `rmdir`. internal/lab/e2e/mounts/testdata/samba.bash tests only the making.
 
-**Proposed fix** (not tried): correct the document, which the script accepts, and name the command or the console instead.
+**Fix** The manual was wrong, and now names the command. SMB removes only an empty folder, on any file system: smbd lists it, and answers before the mount hears of the removal. A snapshot cannot be emptied.
 
-**Test** `TestReproducers/copy-samba-cannot-delete-a-snapshot`, which is expected to fail.
+**Test** `samba.bash` checks that the attempt fails, and leaves the snapshot.
+
+**Cost** None.

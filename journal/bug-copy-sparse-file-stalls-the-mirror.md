@@ -1,6 +1,6 @@
-# One huge empty file stalls a mirror
+# One huge empty file stalled a mirror
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of copies and gateways (a model). Line numbers are those of ced2b657.
 
@@ -16,6 +16,8 @@ Any user runs `truncate -s 1000T`. The mirror then sits in one `lseek(SEEK_DATA)
 
 **Cause** client/holes.go:44, `Find`, steps through every MiB, and asks the shard for each page of the map, even if the file has no object.
 
-**Proposed fix** (not tried): have the shard return the next index that has an object. A shortcut for files with no data leaves the bug. By reading, these also take time by size: `staleObjects` (compare/exact.go:142), `sameObjects` (compare/tree.go:215), and `sameBytes` (copier/contents.go:280), which reads every hole after an interrupted transfer.
+**Fix** A shard that is asked for an empty page of a file's map says where the next object is. `SEEK_DATA`, both diffs and a rollback's comparison jump there. The copier compares only what is data on either side.
 
-**Test** `TestReproducers/copy-sparse-file-stalls-the-mirror`, which is expected to fail.
+**Test** `TestMirror/a_huge_hole_takes_no_time`.
+
+**Cost** One more field in a reply.

@@ -1,6 +1,6 @@
-# restic-snapshot keeps a replaced directory's bytes if it is given the snapshots of an ancestor
+# restic-snapshot kept a replaced directory's bytes if it was given the snapshots of an ancestor
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of operators' tools (a model). Line numbers are those of ced2b657.
 
@@ -15,6 +15,8 @@
 
 **Cause** deploy/restic/restic-snapshot:36 recognises the earlier snapshot by its time alone. An inherited name means "the present directory wherever it was then", so the diff and `$earlier` are of `next`, while restic's parent is of the old `render`.
 
-**Proposed fix** Put the directory's inode in the tag, or give `--force` for inherited snapshots.
+**Fix** The tag by which the script knows the earlier backup has the directory's inode too. It checks that again after the diff.
 
-**Test** `TestReproducers/operator-restic-backup-has-another-directorys-bytes`, which is expected to fail.
+**Test** `TestBackingUpWithResticByTheRunbook`.
+
+**Cost** The first backup with the new script reads every file, which also mends what an earlier one got wrong.

@@ -1,6 +1,6 @@
-# `warm` exits with 0 and leaves out files whose directory is renamed
+# `warm` exited with 0 and left out files whose directory was renamed
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of pinned tasks and remounts (a model). Line numbers are those of ced2b657.
 
@@ -16,6 +16,8 @@ While `realmfs warm assets` runs, another mount renames `assets/incoming` to `as
 
 **Cause** The walk and every piece go by absolute path, and `visit` (internal/mount/control/warm.go:97) takes each ENOENT for a removed file. By the code, deleting a snapshot that is being warmed, or renaming a directory above it, also ends in success.
 
-**Proposed fix** Walk by directory descriptors, which follow a rename, and send each piece through its directory's descriptor. After an ENOENT, walk again until a pass meets none, or fail. Not tried. Counting every ENOENT as a failure would pass, but would fail each run beside a temporary file.
+**Fix** `warm` reads a directory from a pin, which no rename changes, and takes everything that it cannot find for a failure. Walking by descriptors would still miss a directory that moves into one that has been listed already.
 
-**Test** `TestReproducers/task-warm-succeeds-and-skips-renamed-files`, which is expected to fail.
+**Test** `TestSiteCaches`.
+
+**Cost** A pin for the length of the run. Other mounts below the directory are no longer entered.

@@ -115,6 +115,9 @@ func runSync(cmd *cobra.Command, source, destination string, options copier.Opti
 	report.Result, err = run.Run(ctx)
 	stop()
 	showing.Wait()
+	if report.SetAside != "" {
+		cmd.PrintErrf("Directories that the source lacks, and that have snapshots of their own, were moved to %s.\n", report.SetAside)
+	}
 	if report.Kept != "" {
 		cmd.PrintErrf("The snapshot %s of %s keeps the files that it had of its own.\n", report.Kept, destination)
 	}

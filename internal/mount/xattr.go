@@ -41,13 +41,15 @@ func (r *request) getXattr(name string) ([]byte, error) {
 	return withinMaxAge(r, func(fresh client.Freshness) ([]byte, error) { return r.client.GetXattr(r.ctx, r.node.ID, name, fresh) })
 }
 
-// xattrNames includes the ACLs. It leaves out an ordinary attribute that a user of the library has given the name of one.
+// xattrNames includes the ACLs. It leaves out the attributes that a user of the library has given names under which no program could read them.
 func (r *request) xattrNames(fresh client.Freshness) ([]string, error) {
 	names, err := r.client.ListXattrs(r.ctx, r.node.ID, fresh)
 	if err != nil {
 		return nil, err
 	}
-	names = slices.DeleteFunc(names, acl.IsName)
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return acl.IsName(name) || isForeign(name) || name == capabilityXattr || strings.ContainsRune(name, 0)
+	})
 	access, inherited, err := r.client.ACLs(r.ctx, r.node.ID, client.Recent)
 	if access != "" {
 		names = append(names, acl.AccessName)

@@ -80,6 +80,8 @@ const (
 	// MaxXattrName and MaxXattrValue are Linux's limits on an extended attribute.
 	MaxXattrName  = 255
 	MaxXattrValue = 64 << 10
+	// MaxXattrNames is for all of a file's names, each with one more byte. Linux lists 64 KiB, and the ACLs must fit too.
+	MaxXattrNames = 64<<10 - 64
 	// NoOwner is the uid or gid -1. Linux locks even root out of an inode that has it.
 	NoOwner = 1<<32 - 1
 	// SnapDir is the hidden directory through which snapshots are reached.

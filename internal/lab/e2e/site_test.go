@@ -4,10 +4,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
@@ -44,12 +46,37 @@ func TestSiteCaches(t *testing.T) {
 		return nil
 	})
 
+	checkWarmingBesideARename(t, reader, writer)
 	checkCacheRefusals(t, cluster)
 	checkCacheCredentials(t, cluster)
 
 	check(t, errors.Join(cluster.Kill(local.Node{Kind: local.Cache}), cluster.Kill(local.Node{Kind: local.Cache, Index: 1})))
 	saveShot(t, writer, "last").verify(t, reader)
 	fails(t, "no answer from", "warm", reader+"/last")
+}
+
+// The directory is renamed as soon as one file is warm. There are more files than can be under way at once.
+func checkWarmingBesideARename(t *testing.T, here, there string) {
+	const files = 400
+	labtest.Shell(t, there, fmt.Sprintf(`mkdir -p assets/incoming; for i in $(seq %d); do echo $i >assets/incoming/$i; done`, files))
+	labtest.Eventually(t, patience, func() error { // On a busy machine a cache may seem to hang.
+		warming := &control.Warming{OnFailure: func(path string, err error) { t.Log(path, err) }}
+		done := make(chan error, 1)
+		go func() { done <- warming.Run(t.Context(), here+"/assets") }()
+		for warming.Progress() == (control.Warmed{}) && len(done) == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		check(t, os.Rename(there+"/assets/incoming", there+"/assets/v2"))
+		check(t, <-done)
+		check(t, os.Rename(there+"/assets/v2", there+"/assets/incoming"))
+		warmed := warming.Progress()
+		if warmed.Files+warmed.Failed != files {
+			t.Fatalf("warming %d files gave %+v", files, warmed)
+		} else if warmed.Failed > 0 {
+			return errors.New("some files are not warm")
+		}
+		return nil
+	})
 }
 
 func checkCacheRefusals(t *testing.T, cluster *local.Cluster) {

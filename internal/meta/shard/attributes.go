@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -94,6 +95,10 @@ func (u *update) setXattr(op *pb.SetXattr, time int64) (*pb.Outcome, error) {
 		return nil, syscall.EEXIST
 	case !found && (op.MustExist || op.Remove):
 		return nil, syscall.ENODATA
+	case !found && u.level() >= level.Three && bytes.IndexByte(name, 0) >= 0:
+		return nil, syscall.EINVAL
+	case !found && u.level() >= level.Three && listedBytes(xattrs)+len(name)+1 > realm.MaxXattrNames:
+		return nil, syscall.ENOSPC
 	case op.Remove:
 		xattrs = slices.Delete(xattrs, i, i+1)
 	case found:
@@ -105,6 +110,14 @@ func (u *update) setXattr(op *pb.SetXattr, time int64) (*pb.Outcome, error) {
 		return nil, syscall.ENOSPC
 	}
 	return u.amend(op.Ino, time, func(inode *pb.Inode) { inode.Xattrs = xattrs })
+}
+
+// listedBytes returns how much the names take in the answer to listxattr(2).
+func listedBytes(xattrs []*pb.Xattr) (size int) {
+	for _, xattr := range xattrs {
+		size += len(xattr.Name) + 1
+	}
+	return size
 }
 
 func (u *update) setLock(session realm.Session, op *pb.SetLock) (*pb.Outcome, error) {

@@ -189,6 +189,16 @@ func objects(r records.Reader, file *pb.Inode, first uint64, count uint32, at re
 	return page
 }
 
+// nextObject returns an index before which a file has no object from the first on. It takes one step, however large the hole is.
+func nextObject(r records.Reader, file *pb.Inode, first uint64, at realm.Position) uint64 {
+	if file.Allocated > 0 {
+		for index := range r.ObjectSteps(realm.Ino(file.Ino), first, objectCount(file.Size), at) {
+			return index
+		}
+	}
+	return objectCount(realm.MaxFileSize)
+}
+
 func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *pb.LookupReply, err error) {
 	if reply = l.lookupInTerm(ctx, request); reply != nil {
 		return reply, nil
@@ -260,6 +270,9 @@ func (l *leader) stat(ctx context.Context, request *pb.StatRequest) (reply *pb.S
 		}
 		g.busyDir(s, reply.Inode)
 		reply.Objects = objects(r, reply.Inode, request.FirstObject, request.Objects, at)
+		if request.Objects > 0 && len(reply.Objects) == 0 {
+			reply.NextObject = nextObject(r, reply.Inode, request.FirstObject, at)
+		}
 		return l.guests.pin(ctx, request.Header, ino, at)
 	})
 	reply.Leases, reply.Crowded = g.answer.Finish(), reply.Crowded || g.answer.Crowded()

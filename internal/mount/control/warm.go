@@ -7,10 +7,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
 )
@@ -48,6 +50,7 @@ type Warming struct {
 	OnFailure func(path string, err error)
 
 	walkers, calls errgroup.Group
+	top, shownTop  string // Where the present run reads, and what its caller calls that.
 
 	mu     sync.Mutex
 	warmed Warmed
@@ -61,24 +64,55 @@ func (w *Warming) Progress() Warmed {
 }
 
 // Run warms a file, or all that is below a directory. Below that, it follows no symbolic links.
+// It reads a directory from a pin, so no rename can hide a file from it, and all that it fails to find counts as a failure.
 func (w *Warming) Run(ctx context.Context, path string) error {
 	path, err := filepath.EvalSymlinks(path)
 	if err != nil {
 		return err
 	}
-	counters, err := Counters(path)
+	dir, name := path, ""
+	counters, err := Counters(dir)
 	if errors.Is(err, syscall.ENOTDIR) {
-		counters, err = Counters(filepath.Dir(path))
+		dir, name = filepath.Dir(path), filepath.Base(path)
+		counters, err = Counters(dir)
 	}
 	if err != nil {
 		return err
 	} else if counters.SiteCaches == 0 {
 		return errors.New("its mount has no site cache: use one that was made with --site-cache")
 	}
+	top, err := openMounted(unix.AT_FDCWD, dir)
+	if err != nil {
+		return err
+	}
+	defer top.Close()
+	if name == "" {
+		if top, err = openPinned(top); err != nil {
+			return fmt.Errorf("cannot pin it: %w", err)
+		}
+		defer top.Close()
+	}
+	w.top, w.shownTop = pathOf(top), dir
 	w.walkers.SetLimit(warmWalkers)
 	w.calls.SetLimit(warmCalls)
-	w.visit(ctx, path)
+	w.visit(ctx, w.top+"/"+name)
 	return errors.Join(w.walkers.Wait(), w.calls.Wait(), ctx.Err())
+}
+
+// pathOf leads to an open directory, wherever that has moved.
+func pathOf(dir *os.File) string { return fmt.Sprint("/proc/self/fd/", dir.Fd()) }
+
+// openPinned opens the present state of a directory, which lasts for as long as the given one stays open.
+func openPinned(dir *os.File) (*os.File, error) {
+	task, err := BeginTask(dir, nil)
+	if err != nil {
+		return nil, err
+	}
+	source, err := task.Pin(dir, 0)
+	if err != nil {
+		return nil, err
+	}
+	return openMounted(unix.AT_FDCWD, task.Path(pathOf(dir), source))
 }
 
 func (w *Warming) visit(ctx context.Context, path string) {
@@ -90,13 +124,16 @@ func (w *Warming) visit(ctx context.Context, path string) {
 	case info.Mode().IsRegular():
 		err = w.warmFile(ctx, path, uint64(info.Size()))
 	}
+	if failure, ok := errors.AsType[*fs.PathError](err); ok {
+		err = failure.Err
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if err == nil && info.Mode().IsRegular() {
 		w.warmed.Files++
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) && ctx.Err() == nil { // What has been removed meanwhile needs no cache.
+	} else if err != nil && ctx.Err() == nil {
 		w.warmed.Failed++
-		w.OnFailure(path, err)
+		w.OnFailure(filepath.Join(w.shownTop, strings.TrimPrefix(path, w.top)), err)
 	}
 }
 

@@ -139,12 +139,12 @@ func (d *differ) staleObjects(ctx context.Context, was, now *pb.Inode) ([]uint64
 		return []uint64{0}, nil
 	}
 	var stale []uint64
-	for first := uint64(0); first*realm.ObjectSize < now.Size; first += wire.MaxObjectsPerPage {
-		old, err := d.Old.objects(ctx, was.Ino, first)
+	for first := uint64(0); first*realm.ObjectSize < now.Size; {
+		old, next, err := d.Old.objects(ctx, was.Ino, first)
 		if err != nil {
 			return nil, err
 		}
-		present, err := d.New.objects(ctx, now.Ino, first)
+		present, otherNext, err := d.New.objects(ctx, now.Ino, first)
 		if err != nil {
 			return nil, err
 		}
@@ -152,7 +152,7 @@ func (d *differ) staleObjects(ctx context.Context, was, now *pb.Inode) ([]uint64
 		if err := reserve(ctx, len(page)*indexMemory); err != nil {
 			return nil, err
 		}
-		stale = append(stale, page...)
+		stale, first = append(stale, page...), min(next, otherNext)
 	}
 	return stale, nil
 }

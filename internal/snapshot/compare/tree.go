@@ -195,15 +195,16 @@ func (t *Tree) Walk(ctx context.Context, e Edge, other *Tree, visit func(Edge) e
 	return err
 }
 
-// objects returns one page of a file's object map. It leaves out the labels, which may differ for one version.
-func (t *Tree) objects(ctx context.Context, ino, first uint64) ([]*pb.Object, error) {
+// objects returns one page of a file's object map, and where the next that may have any begins.
+// It leaves out the labels, which may differ for one version.
+func (t *Tree) objects(ctx context.Context, ino, first uint64) (page []*pb.Object, next uint64, _ error) {
 	shard, header := t.header(ino)
 	reply, err := wire.Stat.Ask(ctx, t.router, shard,
 		&pb.StatRequest{Header: header, Snapshot: t.snapshot, Ino: ino, FirstObject: first, Objects: wire.MaxObjectsPerPage})
 	for _, object := range reply.GetObjects() {
 		object.Version = placement.Plain(object.Version)
 	}
-	return reply.GetObjects(), err
+	return reply.GetObjects(), max(first+wire.MaxObjectsPerPage, reply.GetNextObject()), err
 }
 
 // sameObjects reports whether two files of one size name the same data.
@@ -212,18 +213,19 @@ func (t *Tree) sameObjects(ctx context.Context, file *pb.Inode, other *Tree, oth
 	if file.Allocated != otherFile.Allocated && len(file.Cuts)+len(otherFile.Cuts) == 0 {
 		return false, nil
 	}
-	for first, left := uint64(0), max(file.Allocated, otherFile.Allocated); left > 0 && first*realm.ObjectSize < file.Size; first += wire.MaxObjectsPerPage {
-		ours, err := t.objects(ctx, file.Ino, first)
+	for first, left := uint64(0), max(file.Allocated, otherFile.Allocated); left > 0 && first*realm.ObjectSize < file.Size; {
+		ours, next, err := t.objects(ctx, file.Ino, first)
 		if err != nil {
 			return false, err
 		}
-		theirs, err := other.objects(ctx, otherFile.Ino, first)
+		theirs, otherNext, err := other.objects(ctx, otherFile.Ino, first)
 		if err != nil || !slices.EqualFunc(ours, theirs, equal[*pb.Object]) {
 			return false, err
 		}
 		for _, object := range ours {
 			left -= uint64(object.Length)
 		}
+		first = min(next, otherNext)
 	}
 	return true, nil
 }

@@ -30,6 +30,13 @@ func allowedWithout(name string, value []byte) uint32 {
 	return 0 // Another kind of ACL, which may deny anything.
 }
 
+// modeWith returns the mode that goes with an access ACL, which may be nil. A mount that
+// does not enforce ACLs shows a narrower one, and setting that would change the ACL too.
+func modeWith(value []byte, shown uint32) uint32 {
+	list, _ := acl.Parse(value) // A faulty one leaves the mode alone.
+	return list.ModeAfter(shown)
+}
+
 // leastGranted returns the rights that a POSIX ACL gives to every member of the file's
 // group, and those that it gives to everybody else.
 func leastGranted(value []byte) uint32 {

@@ -47,7 +47,12 @@ func (c *Copier) keepAttributes(path string, source, destination *node) error {
 	if (!owned || !grouped) && !source.isDir() {
 		wanted.Mode &^= privileges // They would lend the wrong user's rights.
 	}
-	allowed, err := c.keepXattrs(path, source, destination)
+	xattrs, err := source.xattrs()
+	var allowed uint32
+	if err == nil {
+		wanted.Mode = modeWith(xattrs[accessACL], wanted.Mode)
+		allowed, err = c.keepXattrs(path, xattrs, source, destination)
+	}
 	if err != nil {
 		c.lose(path, "extended attributes", err)
 	}
@@ -100,11 +105,7 @@ func (n *node) chown(uid, gid uint32) error {
 
 // keepXattrs returns the most that the mode may grant to the group and to others. That is
 // less than all if the destination lacks an ACL of the source, or has one of its own.
-func (c *Copier) keepXattrs(path string, source, destination *node) (allowed uint32, _ error) {
-	wanted, err := source.xattrs()
-	if err != nil {
-		return 0, err
-	}
+func (c *Copier) keepXattrs(path string, wanted map[string][]byte, source, destination *node) (allowed uint32, _ error) {
 	present, err := destination.xattrs()
 	if err != nil {
 		return 0, err

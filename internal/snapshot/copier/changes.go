@@ -32,9 +32,8 @@ var ErrNotApplied = errors.New("the destination could not be rearranged")
 
 // Apply is Copy for a caller that knows the differences, and looks at nothing else.
 func (c *Copier) Apply(ctx context.Context, changes Changes) error {
-	r := rearrangement{Copier: c, Changes: changes, staging: temporaryName(), staged: map[string]string{}}
-	if err := r.run(ctx); err != nil {
-		return fmt.Errorf("%w: %w", ErrNotApplied, err)
+	if err := c.Rearrange(ctx, changes); err != nil {
+		return err
 	}
 	// The names that a file already has come first, so that a new one becomes a link and not a copy.
 	if len(changes.Linked) > 0 {
@@ -42,6 +41,15 @@ func (c *Copier) Apply(ctx context.Context, changes Changes) error {
 	}
 	(&walk{Copier: c, only: byDirectory(changes.Visit), patches: changes.Patches}).run(ctx)
 	return c.finish(ctx)
+}
+
+// Rearrange carries out only the removals and the renames.
+func (c *Copier) Rearrange(ctx context.Context, changes Changes) error {
+	r := rearrangement{Copier: c, Changes: changes, staging: temporaryName(), staged: map[string]string{}}
+	if err := r.run(ctx); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotApplied, err)
+	}
+	return nil
 }
 
 // byDirectory lists the names on the way to some paths.

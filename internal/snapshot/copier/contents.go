@@ -270,22 +270,40 @@ func (t *transfer) verify(ctx context.Context, written *os.File) error {
 	return err
 }
 
-// sameBytes compares two regular files of one size. One that cannot be read in the destination differs.
+// sameBytes compares two regular files of one size, but for the holes that both have. One that cannot be read in the destination differs.
 func sameBytes(ctx context.Context, source, old *node) (bool, error) {
-	sum := func(n *node) (uint64, error) {
-		file, err := n.reopen(os.O_RDONLY)
-		if err != nil {
-			return 0, err
-		}
-		defer file.Close()
-		return hashOf(ctx, file, Extent{0, n.stat.Size})
-	}
-	wanted, err := sum(source)
+	ours, err := source.reopen(os.O_RDONLY)
 	if err != nil {
 		return false, err
 	}
-	present, err := sum(old)
-	return err == nil && present == wanted, ctx.Err()
+	defer ours.Close()
+	theirs, err := old.reopen(os.O_RDONLY)
+	if err != nil {
+		return false, nil //nolint:nilerr // The caller replaces the file.
+	}
+	defer theirs.Close()
+	for rest := (Extent{0, source.stat.Size}); rest.Start < rest.End; {
+		part := rest
+		if rest.End-rest.Start > bufferSize { // Below that, reading is cheaper than seeking.
+			if part, err = nextData(ours, rest); err != nil {
+				return false, err
+			}
+			if other, err := nextData(theirs, rest); err != nil {
+				return false, nil //nolint:nilerr // As above.
+			} else if other.Start < part.Start {
+				part = other
+			}
+		}
+		wanted, err := hashOf(ctx, ours, part)
+		if err != nil {
+			return false, err
+		}
+		if present, err := hashOf(ctx, theirs, part); err != nil || present != wanted {
+			return false, ctx.Err()
+		}
+		rest.Start = part.End
+	}
+	return true, nil
 }
 
 func hashOf(ctx context.Context, file *os.File, parts ...Extent) (uint64, error) {

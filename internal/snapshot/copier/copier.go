@@ -43,6 +43,8 @@ type Options struct {
 	MayRemove func(path string) bool
 	// Keeper, if set, is the top of an earlier state of the destination. Only what that has too is removed.
 	Keeper string
+	// SetAside, if set, gives a place outside the destination for the directories that their snapshots keep from being removed.
+	SetAside func() (dir string, _ error)
 	// Nearby has, by path, the files whose bytes are cheaper to read from another tree than from
 	// the source. It gives the top of that tree, which must have the same bytes at the same path.
 	Nearby map[string]string
@@ -107,7 +109,7 @@ type Copier struct {
 	large chan struct{} // And this for each large one that is being written.
 	links links
 
-	checked, copied, renamed, removed, extra, bytes, reused, failed, notKept atomic.Int64
+	checked, copied, renamed, removed, extra, bytes, reused, failed, notKept, setAside atomic.Int64
 }
 
 // CheckWorkers refuses what Open would refuse as Options.Workers.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -29,11 +30,28 @@ func (c *Copier) remove(ctx context.Context, dir *node, p string) error {
 			return err
 		}
 		err = retry(func() error { return unix.Unlinkat(dir.fd(), name, unix.AT_REMOVEDIR) })
+		if errors.Is(err, unix.ENOTEMPTY) && c.SetAside != nil {
+			err = c.moveAside(dir, name)
+		}
 	}
 	if err == nil {
 		c.removed.Add(1)
 	}
 	return err
+}
+
+// moveAside gives the directory a number, since others may have had its name.
+func (c *Copier) moveAside(dir *node, name string) error {
+	aside, err := c.SetAside()
+	if err == nil {
+		numbered := fmt.Sprint(c.setAside.Add(1), "-", name)
+		to := path.Join(aside, numbered[:min(len(numbered), unix.NAME_MAX)])
+		err = retry(func() error { return unix.Renameat2(dir.fd(), name, unix.AT_FDCWD, to, unix.RENAME_NOREPLACE) })
+	}
+	if err != nil {
+		return fmt.Errorf("it has snapshots of its own, and cannot be moved beside the destination (%v): delete them", err) //nolint:errorlint // A report would show only the errno.
+	}
+	return nil
 }
 
 // empty uses whichever workers are free, and otherwise does the work itself.

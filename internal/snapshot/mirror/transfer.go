@@ -39,6 +39,9 @@ func (m *Mirror) transfer(ctx context.Context, history send.History, next client
 	began, done := time.Now(), m.Progress.follow(run.Copier)
 	result, err := run.Run(ctx)
 	done()
+	if result.SetAside != "" {
+		m.Log.Warn("moved away the directories that the source lacks, and that have snapshots of their own", "to", result.SetAside)
+	}
 	if err != nil {
 		return err
 	}

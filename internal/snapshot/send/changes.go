@@ -44,6 +44,8 @@ func (s *Send) copyChanges(ctx context.Context, h History) (since string, _ erro
 		if err := s.Apply(ctx, planOf(changes)); !errors.Is(err, copier.ErrNotApplied) {
 			return base.Destination.Name, err
 		}
+	} else if s.Keeper == "" { // That goes by the old paths.
+		s.renameDirs(ctx, changes, drift)
 	}
 	s.Suspect = suspectsOf(slices.Concat(changes, drift)).has
 	return "", errNoShortcut

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/realmfs/realmfs/client"
@@ -39,6 +40,8 @@ type Result struct {
 	NotTaken string `json:"not_taken,omitempty"`
 	// Kept is the snapshot that has what the destination had of its own. It is set even with an error.
 	Kept string `json:"kept,omitempty"`
+	// SetAside, likewise, is where directories have gone that had snapshots of their own, and that the source lacks.
+	SetAside string `json:"set_aside,omitempty"`
 }
 
 // Send is one run.
@@ -63,6 +66,7 @@ type Send struct {
 	marker   client.Snapshot // This run's, while it has one.
 	kept     client.Snapshot // If set, it has the destination's own changes,
 	atRisk   []client.Change // which are these.
+	aside    string          // See Result.SetAside.
 }
 
 // Open checks the two directories, and makes the destination if it is missing.
@@ -140,7 +144,7 @@ func (s *Send) Run(ctx context.Context) (result Result, err error) {
 		s.dropKeptIfUnharmed()
 		err = errors.Join(err, s.release())
 	}
-	result.Kept = s.kept.Name
+	result.Kept, result.SetAside = s.kept.Name, s.aside
 	return result, err
 }
 
@@ -152,7 +156,7 @@ func (s *Send) transfer(ctx context.Context, history History) (since string, err
 	if s.OnReady != nil {
 		s.OnReady(s.kept.Name)
 	}
-	s.AwaitCloses = true
+	s.AwaitCloses, s.SetAside = true, sync.OnceValues(s.makeAside)
 	if since, err = s.copyChanges(ctx, history); errors.Is(err, errNoShortcut) {
 		err = s.Copy(ctx)
 	}

@@ -914,6 +914,7 @@ type StatReply struct {
 	Leases        *Leases                `protobuf:"bytes,5,opt,name=leases,proto3" json:"leases,omitempty"`
 	Listings      []*ListReply           `protobuf:"bytes,180,rep,name=listings,proto3" json:"listings,omitempty"` // As in LookupReply.
 	Point         *LogPoint              `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
+	NextObject    uint64                 `protobuf:"varint,630,opt,name=next_object,json=nextObject,proto3" json:"next_object,omitempty"` // If the page that was asked for is empty, there is no object from it up to this index. It may be 0.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +996,13 @@ func (x *StatReply) GetPoint() *LogPoint {
 		return x.Point
 	}
 	return nil
+}
+
+func (x *StatReply) GetNextObject() uint64 {
+	if x != nil {
+		return x.NextObject
+	}
+	return 0
 }
 
 type ListRequest struct {
@@ -5415,7 +5423,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12!\n" +
 	"\ffirst_object\x18\x04 \x01(\x04R\vfirstObject\x12\x18\n" +
 	"\aobjects\x18\x05 \x01(\rR\aobjects\x12\x1b\n" +
-	"\blistings\x18\xb4\x01 \x01(\bR\blistings\"\x96\x02\n" +
+	"\blistings\x18\xb4\x01 \x01(\bR\blistings\"\xb8\x02\n" +
 	"\tStatReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.realmfs.InodeR\x05inode\x12)\n" +
@@ -5423,7 +5431,9 @@ const file_shard_proto_rawDesc = "" +
 	"\acrowded\x18\x04 \x01(\bR\acrowded\x12'\n" +
 	"\x06leases\x18\x05 \x01(\v2\x0f.realmfs.LeasesR\x06leases\x12/\n" +
 	"\blistings\x18\xb4\x01 \x03(\v2\x12.realmfs.ListReplyR\blistings\x12(\n" +
-	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xce\x01\n" +
+	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x12 \n" +
+	"\vnext_object\x18\xf6\x04 \x01(\x04R\n" +
+	"nextObject\"\xce\x01\n" +
 	"\vListRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x10\n" +

@@ -34,6 +34,9 @@ func TestMirror(t *testing.T) {
 		"a request that makes no sense changes nothing":            testMirrorRefusals,
 		"a look-alike is not taken for a rolled-back file":         testLookAlike,
 		"a snapshot that does not fit gets no copy until it does":  testOverQuota,
+		"a huge hole takes no time":                                testHugeHole,
+		"no extended attribute stops it":                           testManyXattrs,
+		"the snapshots of a shot follow it, or move aside":         testInnerSnapshots,
 		"it ends equal after a crash at each step":                 testCrashAtEachStep,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -252,4 +255,41 @@ func TestAMirrorSendsOnlyWhatHasChanged(t *testing.T) {
 		}
 	}
 	s.wantMirrored(t)
+}
+
+func testHugeHole(t *testing.T, s sites) {
+	const put = `put() { printf $1 | dd of=sparse bs=1M seek=$2 conv=notrunc status=none; }; `
+	shell(t, s.first, put+`truncate -s 1000T sparse; mkdir .snap/a; put x 0; put y 300000000; mkdir .snap/b`)
+	s.mirror(t)
+	// With its old time, only the contents show the change.
+	shell(t, s.second, put+`put z 700000000; touch -r .snap/b/sparse sparse`)
+	s.snapshot(t, "c")
+	s.mirror(t, "--overwrite")
+	shell(t, s.second, `get() { dd if=.snap/$1/sparse bs=1 count=1 skip=$2M status=none | tr '\0' 0; }
+		[[ $(get b 0)$(get b 300000000)$(get c 300000000)$(get c 700000000) == xyy0 ]]`)
+}
+
+func testManyXattrs(t *testing.T, s sites) {
+	shell(t, s.first, `touch file; setfacl -m u:7:r file`)
+	var err error
+	for i := 0; err == nil; i++ {
+		err = syscall.Setxattr(s.first+"/file", fmt.Sprintf("user.%0250d", i), nil, 0)
+	}
+	if !errors.Is(err, syscall.ENOSPC) {
+		t.Fatal(err)
+	}
+	s.snapshot(t, "a")
+	s.mirror(t)
+}
+
+func testInnerSnapshots(t *testing.T, top sites) {
+	check(t, os.Mkdir(top.second, 0o755))
+	s := sites{first: top.first, second: top.second + "/shows"}
+	shell(t, s.first, `for shot in left right renamed dropped/deep; do mkdir -p $shot; echo $shot >$shot/frame; done; mkdir .snap/a`)
+	s.mirror(t)
+	shell(t, s.second, `mkdir {left,right,renamed,dropped/deep}/.snap/review; echo unsent >late`)
+	shell(t, s.first, `mv left x; mv right left; mv x right; mkdir new; mv renamed new/name; rm -r dropped; mkdir .snap/b`)
+	s.mirror(t, "--overwrite")
+	s.wantEqualSnapshots(t, "b")
+	shell(t, s.second, `[[ $(cat {left,right,new/name,../removed-by-copy-*/1-deep}/.snap/review/frame | xargs) == 'right left renamed dropped/deep' ]]`)
 }

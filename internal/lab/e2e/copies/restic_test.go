@@ -42,6 +42,16 @@ func TestBackingUpWithResticByTheRunbook(t *testing.T) {
 	shell(t, r.first, `cd shot; mv left other; mv right left`) // The frames keep their sizes and times.
 	backUp("wednesday", "saved")
 
+	// An ancestor's snapshot shows the directory that has the name now, and not the one that was backed up.
+	shell(t, r.disk, prelude+r.paths.Replace(`
+		backUp() {
+			realmfs snapshot create /farm/shows $1
+			name=$(ls /farm/shows/shot/left/.snap | grep $1)
+			/usr/share/realmfs/restic-snapshot /farm/shows/shot/left $name
+		}
+		backUp thursday; mv /farm/shows/shot/{left,right}; mv /farm/shows/shot/{other,left}; backUp friday
+		restic restore latest --tag $name --target friday; diff -r friday /farm/shows/shot/left`))
+
 	r.run(prelude, "Restoring")
 	labtest.WantEqualTrees(t, r.first+"/.snap/monday/shot", elsewhere+"/restored/shot")
 	for _, day := range []string{"tuesday", "wednesday"} {

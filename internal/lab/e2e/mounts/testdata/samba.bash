@@ -35,8 +35,25 @@ is one get '"show/.snap/for the client/shot/notes/b"'
 fails NT_STATUS_ smb "put frame $first/show/shot/frame"
 is one get "$first/show/shot/frame"
 
+# A version has what its paths led to, whatever has been renamed or moved in since.
+mkdir -p "$A"/takes/{render,next}/pass "$A/apart/moved"
+echo approved >"$A/takes/render/pass/frame"
+echo draft >"$A/takes/next/pass/frame"
+echo kept >"$A/takes/next/frame"
+echo stranger >"$A/apart/moved/frame"
+mkdir "$A"/{takes,apart}/.snap/monday
+mv "$A/takes/render" "$A/takes/old"
+mv "$A/takes/next" "$A/takes/render"
+mv "$A/apart/moved" "$A/takes/next"
+monday=$(versions takes)
+ls -l "$B/takes/render/pass/.snap/_by-time" &>/dev/null || true
+is approved get "$monday/takes/render/pass/frame"
+is kept get "$monday/takes/next/frame"
+is approved history takes/old/pass/frame
+
 # A snapshot can be taken and opened by name, and names made of times cannot change snapshots.
 smb 'mkdir show/.snap/approved'
+[[ $(smb 'rmdir show/.snap/approved' || true) == *NOT_EMPTY* ]]
 is four get show/.snap/approved/shot/frame
 fails 'Read-only' mkdir "$A/show/.snap/_by-time/new"
 fails 'Read-only' rmdir "$A/show/.snap/_by-time/$first"
