@@ -14,6 +14,8 @@ Any user runs `truncate -s 1000T`. The mirror then sits in one `lseek(SEEK_DATA)
 
 **Seen** 2 of 2 for 90 s. Once by hand it was in that call after 11 minutes, and SIGTERM had not ended it. With 1 GiB it is right.
 
+A second tester (a model) saw `snapshot diff` hang on such a file after a rollback.
+
 **Cause** client/holes.go:44, `Find`, steps through every MiB, and asks the shard for each page of the map, even if the file has no object.
 
 **Fix** A shard that is asked for an empty page of a file's map says where the next object is. `SEEK_DATA`, both diffs and a rollback's comparison jump there. The copier compares only what is data on either side.

@@ -178,7 +178,7 @@ func pendingAfter(base send.Pair, history send.History) []client.Snapshot {
 		sent[pair.Source.Sequence] = true
 	}
 	return slices.DeleteFunc(history.Source.Own(), func(s client.Snapshot) bool {
-		return s.Sequence < base.Source.Sequence || sent[s.Sequence] || send.IsMarker(s)
+		return s.Sequence < base.Source.Sequence || sent[s.Sequence] || send.IsMarker(s) || s.Remains
 	})
 }
 

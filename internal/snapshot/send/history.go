@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"os"
+	"slices"
 	"syscall"
 
 	"github.com/realmfs/realmfs/client"
@@ -68,14 +69,19 @@ func ReadHistory(source, destination string) (h History, err error) {
 // Pair is a snapshot as each side has it.
 type Pair struct{ Source, Destination client.Snapshot }
 
-// Common returns the snapshots that both sides have, in the destination's order.
-func (h History) Common() (pairs []Pair) {
+// Common returns the snapshots that both sides have whole, in the destination's order.
+func (h History) Common() []Pair {
+	return slices.DeleteFunc(h.received(), func(pair Pair) bool { return pair.Source.Remains })
+}
+
+// received is Common, with those of which a recovery has left the source only remains.
+func (h History) received() (pairs []Pair) {
 	byOrigin := map[uint64]client.Snapshot{}
 	for _, snapshot := range h.Source.Snapshots {
 		byOrigin[h.Source.originOf(snapshot)] = snapshot
 	}
 	for _, received := range h.Destination.Own() {
-		if sent, found := byOrigin[h.Destination.originOf(received)]; found {
+		if sent, found := byOrigin[h.Destination.originOf(received)]; found && !received.Remains {
 			pairs = append(pairs, Pair{sent, received})
 		}
 	}

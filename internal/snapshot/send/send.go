@@ -114,6 +114,8 @@ func (s *Send) findSnapshot() error {
 	s.liveDir = filepath.Dir(snapDir)
 	if s.snapshot, err = control.FindSnapshot(s.liveDir, name); err != nil {
 		return fmt.Errorf("cannot look up snapshot %q: %w", name, err)
+	} else if s.snapshot.Remains {
+		return fmt.Errorf("a recovery has left only a part of snapshot %q: copy the directories in it that you need", name)
 	}
 	return nil
 }
