@@ -116,7 +116,8 @@ func (f *File) refuseWriteBackLocked(err error) error {
 		f.inode.lostMappedWrites, f.inode.lostMappedWritesAt = err, f.client.tree.Stamp().Tick
 	}
 	// What a fence has cost a mapping shows only now, since the kernel had kept the stores.
-	if isFenceError(err) {
+	// Any other such loss must reach a program too, before a later change is accepted (S22).
+	if err != nil && Errno(err) == syscall.EIO {
 		f.noteWriteBackLocked()
 		f.client.holdUpForMappedWritesLocked(append([]*File{f}, f.inode.mappers...))
 	}

@@ -136,7 +136,7 @@ func (c *Client) drainLocked(handles int) (isIdle bool) {
 		if n.lease.state == held {
 			n.lease.yield = true
 			if !n.contended { // A busy mapper would keep taking its pages back. See RegainLease.
-				n.lease.reclaim.deadline = time.Now()
+				n.lease.reclaim.waived = true
 			}
 			c.reviewLocked(n)
 		}

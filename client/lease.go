@@ -36,6 +36,9 @@ type lease struct {
 	failure  *error    // Where the latest request for it leaves its error.
 	reclaim  reclaim
 
+	watched        *error // The failure of the request for which watchHolderLocked runs.
+	holderIsSilent bool   // So the shard has said, of the client for which the latest request waits.
+
 	// A lease on which a size has been announced lasts only until that write is over (see announceLocked).
 	// So does a contended one after an unlock, and one that finds old pages lent.
 	brief      bool
@@ -62,7 +65,7 @@ func (c *Client) awaitLeaseLocked(ctx context.Context, s *session, n *inode) err
 func (c *Client) requestLeaseLocked(s *session, n *inode) {
 	failure := new(error)
 	n.contended = n.contended || c.hasOtherWriterLocked(n)
-	n.lease.state, n.lease.failure, n.lease.asked = acquiring, failure, time.Now()
+	n.lease.state, n.lease.failure, n.lease.asked, n.lease.holderIsSilent = acquiring, failure, time.Now(), false
 	c.track(n)
 	// It outlives an interrupted caller, who could not tell if it was granted.
 	c.spawn(func() { c.acquire(s, n, failure) })
@@ -215,6 +218,8 @@ func (c *Client) yieldContendedLocked(ctx context.Context) {
 			}
 		}
 	}
+	ctx, cancel := context.WithTimeout(ctx, reclaimLimit) // That goes on, but the next holder then depends on this client.
+	defer cancel()
 	for _, n := range yielded {
 		for n.lease.reclaim.running && c.await(ctx, n.changed.next()) == nil {
 		}

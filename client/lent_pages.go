@@ -5,25 +5,31 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/realmfs/realmfs/internal/level"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // The kernel does not say when a program writes to a mapped page, nor which of its bytes. So a write-back can be saved only as a
 // whole page, and only if no other client has changed that page. To bring that about, the pages of a file that could be mapped
 // for writing are lent under its write lease, and reclaimed before that is given up (journal/mapped-pages-under-the-lease.md).
 //
-// Each wait here has a way out, which leaves pages without the lease. That loses nothing in silence, since a write-back
-// checks its page (Write.Basis).
+// A client's fault can end these waits, and leave pages without the lease. So a write-back checks its page (Write.Basis).
+// An outage of the servers must not end them, and only the shard can tell the two apart.
 
 const (
-	// readerPatience is how long a fill waits for the lease, if it may be only for a reader (Y2).
-	readerPatience = 3 * time.Second
+	// askRecallEvery is how often a wait for another client asks the shard whose fault it is.
+	askRecallEvery = 500 * time.Millisecond
 	// tenure lets a program use a page before it is reclaimed, or two mappers could take theirs from each other for ever.
 	tenure = 10 * time.Millisecond
 	// fillPatience bounds the wait for the start of a tenure, since a stream of fills may have no pause.
 	fillPatience = 500 * time.Millisecond
 	// gatePatience is how long a fill waits for a reclaim. It has its page locked, for which the reclaim may be waiting in turn.
 	gatePatience = 100 * time.Millisecond
-	// reclaimLimit gives the lease up in spite of pages, long before the shard would fence this client for keeping it.
+	// reclaimLimit gives the lease up in spite of pages, long before the shard would fence this client for
+	// keeping it. It counts only the time that the shard does.
 	reclaimLimit = 10 * time.Second
 )
 
@@ -40,9 +46,9 @@ type lentPages struct {
 
 // reclaim is the effort to get them back, before one lease is given up.
 type reclaim struct {
-	running  bool
-	closed   bool      // Fills wait for the next lease.
-	deadline time.Time // Zero until it has begun.
+	running bool
+	closed  bool // Fills wait for the next lease.
+	waived  bool // The lease goes in spite of pages.
 }
 
 // OnReclaim names a function that writes back a file's mapped pages, and drops them. It must not wait for the
@@ -122,18 +128,18 @@ func (c *Client) RegainLease(ctx context.Context, file Node) {
 func (f *File) awaitLeaseToFillLocked(ctx context.Context, giveWay <-chan struct{}) (err error) {
 	c, n, began := f.client, f.inode, time.Now()
 	for err == nil && n.mayBeWritten() && (n.lease.state != held || n.lease.reclaim.closed) {
-		deadline := f.fillDeadlineLocked(began)
-		switch {
+		switch l := &n.lease; {
 		case c.session.ended:
 			_, err = c.admitLocked(ctx)
-		case !deadline.IsZero() && !time.Now().Before(deadline):
+		case l.state == held && time.Since(began) >= gatePatience, l.state == acquiring && l.holderIsSilent && f.mayOnlyReadLocked():
 			return nil
-		case n.lease.state == held:
-			err = f.awaitLeaseUntilLocked(ctx, deadline, nil)
+		case l.state == held:
+			err = f.awaitLeaseUntilLocked(ctx, began.Add(gatePatience), nil)
 		case isClosed(giveWay):
 			err = ErrGaveWay
 		default:
-			err = f.awaitLeaseUntilLocked(ctx, deadline, giveWay)
+			c.watchHolderLocked(n)
+			err = f.awaitLeaseUntilLocked(ctx, time.Time{}, giveWay)
 		}
 	}
 	return err
@@ -171,18 +177,52 @@ func isClosed(event <-chan struct{}) bool {
 	}
 }
 
-// fillDeadlineLocked returns zero, for a wait as long as a write's, unless the program may be a mere reader. A mapped
-// write without the lease would wait too, in its write-back, and all of the mount's later changes with it.
-func (f *File) fillDeadlineLocked(began time.Time) time.Time {
-	switch l := &f.inode.lease; {
-	case l.state == held:
-		return began.Add(gatePatience)
-	case f.writtenBackAt != 0, f.mappable && f.client.locksToWriteLocked(f.process):
-		return time.Time{}
-	case l.state == acquiring && l.asked.Before(began): // The next fault of the same reader must not wait again.
-		return l.asked.Add(readerPatience)
+// mayOnlyReadLocked reports whether a fill should not wait for a silent holder (Y2). A mapped write
+// without the lease would wait too, in its write-back, and all of the mount's later changes with it.
+func (f *File) mayOnlyReadLocked() bool {
+	return f.writtenBackAt == 0 && (!f.mappable || !f.client.locksToWriteLocked(f.process))
+}
+
+// watchHolderLocked keeps lease.holderIsSilent up to date, for as long as the present request for the lease lasts.
+func (c *Client) watchHolderLocked(n *inode) {
+	s := c.session
+	if n.lease.state == unleased {
+		c.requestLeaseLocked(s, n)
 	}
-	return began.Add(readerPatience)
+	if n.lease.state != acquiring || n.lease.watched == n.lease.failure {
+		return
+	}
+	request := n.lease.failure
+	n.lease.watched = request
+	c.spawn(func() {
+		for waits := true; waits && wire.Sleep(s.ctx, askRecallEvery) == nil; {
+			c.mu.Lock()
+			waits = n.lease.state == acquiring && n.lease.failure == request
+			c.mu.Unlock()
+			if waits {
+				c.noteHolder(s, n, request)
+			}
+		}
+	})
+}
+
+func (c *Client) noteHolder(s *session, n *inode, request *error) {
+	reply, _ := c.askRecall(s.ctx, s, n.node)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n.lease.failure == request && n.lease.holderIsSilent != reply.GetHolderIsSilent() {
+		n.lease.holderIsSilent = reply.GetHolderIsSilent()
+		n.changed.raise()
+	}
+}
+
+// askRecall waits for the shard. A cluster below level 3 cannot tell.
+func (c *Client) askRecall(ctx context.Context, s *session, file Node) (_ *pb.RecallReply, known bool) {
+	if roster.Level(c.router.Cluster()) < level.Three {
+		return nil, false
+	}
+	reply, err := ask(ctx, c, wire.Recall, file.shard(), &pb.RecallRequest{Header: c.header(file.shard(), s), Ino: file.Ino})
+	return reply, err == nil
 }
 
 // locksToWriteLocked reports whether a process holds an exclusive lock, on any file.
@@ -224,21 +264,30 @@ func (c *Client) hasPagesBackLocked(n *inode) bool {
 	switch {
 	case r.running:
 		return false
-	case !n.lent.any || !r.deadline.IsZero() && !time.Now().Before(r.deadline):
+	case !n.lent.any || r.waived:
 		return true
-	case r.deadline.IsZero():
-		r.deadline = time.Now().Add(reclaimLimit)
 	}
 	r.running = true
-	s, deadline := c.session, r.deadline
-	c.spawn(func() { c.reclaimPages(s, n, deadline) })
+	s := c.session
+	ctx, cancel := context.WithCancel(s.ctx)
+	c.spawn(func() {
+		defer cancel()
+		c.reclaimPages(ctx, s, n)
+	})
+	c.spawn(func() {
+		defer cancel()
+		for began := time.Now(); wire.Sleep(ctx, reclaimLimit/4) == nil; {
+			reply, known := c.askRecall(ctx, s, n.node)
+			if time.Duration(reply.GetCountedMilliseconds())*time.Millisecond >= reclaimLimit || !known && time.Since(began) >= reclaimLimit {
+				return
+			}
+		}
+	})
 	return false
 }
 
 // reclaimPages takes Client.mu. The lease stays meanwhile, unless the session ends.
-func (c *Client) reclaimPages(s *session, n *inode, deadline time.Time) {
-	ctx, cancel := context.WithDeadline(s.ctx, deadline)
-	defer cancel()
+func (c *Client) reclaimPages(ctx context.Context, s *session, n *inode) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// A fill that gets past makes another round necessary.
@@ -254,7 +303,7 @@ func (c *Client) reclaimPages(s *session, n *inode, deadline time.Time) {
 		n.lent.any = n.lent.any || ctx.Err() != nil
 	}
 	if !s.ended {
-		n.lease.reclaim.running = false
+		n.lease.reclaim.running, n.lease.reclaim.waived = false, n.lease.reclaim.waived || ctx.Err() != nil
 		c.reviewLocked(n)
 		n.changed.raise()
 	}

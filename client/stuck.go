@@ -108,8 +108,8 @@ func (c *Client) refuseIfStuckLocked(ctx context.Context) error {
 func (c *Client) sayStuck(ctx context.Context) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s := c.lostSession
-	if s == nil || !c.stuckLocked() && c.resetsSaid == c.resets {
+	s := cmp.Or(c.lostSession, c.session) // A refused write-back costs no session.
+	if !c.stuckLocked() && c.resetsSaid == c.resets {
 		return
 	}
 	request := &pb.HeartbeatRequest{

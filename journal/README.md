@@ -305,6 +305,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [After a forced recovery a spare took the missing meta's seat, and the better disk deleted its data](bug-fix-spare-makes-the-better-disk-drop-its-data.md) | Fixed |
 | [A recovery deleted what was left of users' snapshots, even held ones](bug-recovery-deletes-what-is-left-of-snapshots.md) | Fixed |
 | [A recovery that repeated a rollback took later saves out of the live tree](bug-recovery-takes-later-saves-out-of-the-tree.md) | Fixed |
+| [A short outage of the servers cost a sound mount its mapped write](bug-ledger-outage-fails-a-mapped-write.md) | Fixed |
+| [A refused mapped write was dropped in silence, and `done` was saved after it](bug-ledger-mapped-write-dropped-in-silence.md) | Fixed |
 
 | Wrong answers | State |
 |---|---|

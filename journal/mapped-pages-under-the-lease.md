@@ -26,8 +26,8 @@ The mount keeps a checksum of each page. A write-back of a page that has been wi
 | The release waits for the end of a `write`, which waits in the kernel for a page at the gate | A fill passes the gate after 100 ms, and the reclaim goes round again. |
 | A page is dropped before its thread has used it, for ever | A reclaim begins 10 ms after the first fills have ended. |
 | A cached `write` leaves whole pages in the kernel, with no fill | They count as lent if the lease was held throughout, and are dropped otherwise. |
-| The write-backs wait for room or for the stores, and the shard fences a holder after 30 s | The lease goes after 10 s in any case. |
-| The holder is unreachable | A fill goes on without the lease after 3 s, unless its program is known to write. When the lease comes, the pages are dropped if the file has changed. |
+| The write-backs wait for room or for the stores, and the shard fences a holder after 30 s | The lease goes after 10 s of [the time that the shard counts](bug-ledger-outage-fails-a-mapped-write.md). |
+| The holder is unreachable | A fill goes on without the lease once the shard calls the holder silent, after 3 s, unless its program is known to write. When the lease comes, the pages are dropped if the file has changed. |
 | A page that was loaded before a lock is written under it, and the unlock then holds up the whole mount | An exclusive lock drops the pages that have no lease, and its holder counts as known to write. |
 | A remount gives up every lease, and a busy mapper would never let a reclaim end | Only contended files are reclaimed. The others keep their pages, and take the lease again afterwards. |
 | Mounts that fight over pages leave a remount no still moment | A fill that needs a new lease gives way to the hold, and one in 40 ms goes on, in case the work that the hold waits for needs it. |

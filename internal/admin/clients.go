@@ -28,7 +28,7 @@ type Client struct {
 	// Credential and Serial say whom to revoke. They are empty without TLS.
 	Credential string `json:"credential,omitempty"`
 	Serial     string `json:"serial,omitempty"`
-	// Stuck means that the session has ended, and its client refuses changes
+	// Stuck means that the client refuses changes
 	// until the writes and locks that it lost have been reported (R14).
 	Stuck bool `json:"stuck"`
 	// HeldUpBy names the first few files that it lost those of.

@@ -136,6 +136,7 @@ var (
 	Glance         = Method[pb.GlanceRequest, pb.GlanceReply]{ID: 173, Who: Everyone, Work: glanceWork}
 	Snapshots      = Method[pb.SnapshotsRequest, pb.SnapshotsReply]{ID: 43, Who: Everyone}
 	Acquire        = Method[pb.AcquireRequest, pb.AcquireReply]{ID: 44, Who: Writers, Work: logWork}
+	Recall         = Method[pb.RecallRequest, pb.RecallReply]{ID: 4044, Who: Writers}
 	Attend         = Method[pb.AttendRequest, pb.AttendReply]{ID: 45, Who: Everyone, Patient: true, Work: glanceWork}
 	Commit         = Method[pb.CommitRequest, pb.CommitReply]{ID: 46, Who: Everyone, Work: logWork}
 	Judge          = Method[pb.JudgeRequest, pb.JudgeReply]{ID: 47, Who: Inspectors}

@@ -15,7 +15,7 @@ var methodNames = map[uint16]string{
 	Attend.ID: "attend", Commit.ID: "commit", ShardStatus.ID: "shard_status", Finished.ID: "finished",
 	FindPin.ID: "find_pin", HoldPins.ID: "hold_pins",
 	Quotas.ID: "quotas", ChangedInodes.ID: "changed_inodes", ChangedEntries.ID: "changed_entries", Exclusive.ID: "exclusive",
-	Glance.ID: "glance", Subtree.ID: "subtree", DirSizes.ID: "dir_sizes",
+	Recall.ID: "recall", Glance.ID: "glance", Subtree.ID: "subtree", DirSizes.ID: "dir_sizes",
 	ReadCached.ID: "read_cached",
 	Write.ID:      "write", Read.ID: "read", Ping.ID: "ping", StoreStatus.ID: "store_status", Ping.ID: "ping",
 }

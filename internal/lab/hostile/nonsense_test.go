@@ -227,7 +227,7 @@ func (b *babbler) run(role credential.Role) {
 	commit := babble(b, wire.Commit)
 	calls := []func(){
 		commit, commit, commit, commit, commit, commit, commit, commit, commit, commit, b.babbleAtAStore,
-		babble(b, wire.Lookup), babble(b, wire.Stat), babble(b, wire.List), babble(b, wire.Renew), babble(b, wire.RenewAtOnce), babble(b, wire.ConfirmSnapshot), babble(b, wire.Snapshots), babble(b, wire.Acquire),
+		babble(b, wire.Recall), babble(b, wire.Lookup), babble(b, wire.Stat), babble(b, wire.List), babble(b, wire.Renew), babble(b, wire.RenewAtOnce), babble(b, wire.ConfirmSnapshot), babble(b, wire.Snapshots), babble(b, wire.Acquire),
 		babble(b, wire.Attend), babble(b, wire.Finished), babble(b, wire.Exclusive), babble(b, wire.ChangedInodes), babble(b, wire.ChangedEntries),
 		babble(b, wire.Heartbeat), babble(b, wire.OpenSession), babble(b, wire.Spread), babble(b, wire.Quotas), babble(b, wire.DirSizes), babble(b, wire.CreateSnapshot),
 	}

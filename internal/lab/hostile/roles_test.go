@@ -55,7 +55,7 @@ func TestEachRoleMayCallTheseMethodsOnly(t *testing.T) {
 		wire.Subtree.ID, wire.DirSizes.ID, wire.FindPin.ID, wire.HoldPins.ID,
 	}
 	reading = append(reading, wire.Unreachable.ID)
-	render := append(slices.Clone(reading), wire.Acquire.ID, wire.Write.ID, wire.Ping.ID, wire.Reserve.ID, wire.Prospect.ID, wire.Finished.ID, wire.CreateSnapshot.ID)
+	render := append(slices.Clone(reading), wire.Acquire.ID, wire.Recall.ID, wire.Write.ID, wire.Ping.ID, wire.Reserve.ID, wire.Prospect.ID, wire.Finished.ID, wire.CreateSnapshot.ID)
 	supervisor := append(slices.Clone(render),
 		wire.DeleteSnapshot.ID, wire.Keep.ID, wire.Restore.ID, wire.Arrival.ID, wire.Sessions.ID, wire.Catalog.ID, wire.SaveTimes.ID, wire.Top.ID, wire.Deeds.ID)
 	supervisor = append(supervisor, wire.UpgradeStatus.ID)

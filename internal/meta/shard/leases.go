@@ -93,6 +93,13 @@ func (l *leader) proposeAcquire(ctx context.Context, request *pb.AcquireRequest)
 	return err
 }
 
+func (l *leader) recall(ctx context.Context, request *pb.RecallRequest) (*pb.RecallReply, error) {
+	if err := l.allowLease(ctx, &pb.AcquireRequest{Header: request.Header, Ino: request.Ino}); err != nil {
+		return nil, err
+	}
+	return l.guests.describeRecall(realm.Ino(request.Ino), l.outage()), nil
+}
+
 func errLeased(ino realm.Ino) error {
 	return wire.Unavailable("another client is writing inode %d", ino)
 }

@@ -257,6 +257,23 @@ func (g *guests) recallLocked(ino realm.Ino, holder realm.Session) {
 	}
 }
 
+func (g *guests) describeRecall(ino realm.Ino, outage bool) *pb.RecallReply {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	recall := g.recalls[ino]
+	if recall == nil {
+		return &pb.RecallReply{}
+	}
+	holder := g.sessions[recall.holder]
+	return &pb.RecallReply{
+		HolderIsSilent:      !outage && !holder.attends() && (holder == nil || !holder.unheard),
+		CountedMilliseconds: uint32(recall.ticks) * uint32(tick.Milliseconds()),
+	}
+}
+
+// attends takes nil for a guest that has been forgotten.
+func (s *guest) attends() bool { return s != nil && s.silent <= ticksIn(wire.LongPoll+time.Second) }
+
 func (g *guests) push(id realm.Session, ino realm.Ino, context *pb.Context) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -474,7 +491,7 @@ func (g *guests) tend(m *Machine, outage, degraded func() bool) (overdue []realm
 	hindered := len(g.recalls) > 0 && degraded()
 	for ino, recall := range g.recalls {
 		holder := g.sessions[recall.holder]
-		attends := holder != nil && holder.silent <= ticksIn(wire.LongPoll+time.Second)
+		attends := holder.attends()
 		if attends && holder.sending && recall.spared < ticksIn(sendingLimit) {
 			recall.spared++
 		} else {

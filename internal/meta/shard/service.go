@@ -59,6 +59,7 @@ func Serve(router *wire.Router, outage func() bool, log *slog.Logger) *Dispatche
 	handle(d, wire.Subtree, (*leader).subtree)
 	handle(d, wire.Snapshots, (*leader).snapshots)
 	handle(d, wire.Acquire, (*leader).acquire)
+	handle(d, wire.Recall, (*leader).recall)
 	handle(d, wire.Attend, (*leader).attend)
 	handle(d, wire.Finished, (*leader).finished)
 	handle(d, wire.Unchanged, (*leader).unchanged)

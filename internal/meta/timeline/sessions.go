@@ -206,9 +206,7 @@ func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (r
 		case id == 0:
 		case request.Session > l.machine.totals.Position:
 			err = wire.Unavailable("this node has not heard of session %d", id)
-		case request.Stuck && l.machine.sessions[id] != nil:
-			// A live session stays listed as it was opened, and this does not keep it alive.
-		case request.Stuck:
+		case request.Stuck: // This keeps no session alive.
 			reply.Reset_, err = l.noteStuckLocked(wire.Caller(ctx), request)
 		case l.machine.sessions[id] == nil:
 			err = wire.Ended(id)
@@ -232,7 +230,8 @@ func (l *leader) noteStuckLocked(caller credential.Holder, request *pb.Heartbeat
 	}
 	reset = earlier != nil && earlier.reset && earlier.resets == request.Resets
 	ended := &pb.Session{Id: request.Session, Client: shorten(request.Client, maxClientName), Holder: wire.EncodeHolder(caller)}
-	l.stuck[id] = &stuckClient{session: ended, holdUps: shortenHoldUps(request.HoldUps), reset: reset, resets: request.Resets}
+	// A live session stays listed as it was opened.
+	l.stuck[id] = &stuckClient{session: cmp.Or(l.machine.sessions[id].GetSession(), ended), holdUps: shortenHoldUps(request.HoldUps), reset: reset, resets: request.Resets}
 	l.stuckShare.Note(id, caller.Serial, 1)
 	return reset, nil
 }
@@ -333,7 +332,7 @@ func (l *leader) sessionsAfter(after realm.Session, caller credential.Holder) (a
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		for id, session := range l.machine.sessions {
-			if id > after {
+			if stuck := l.stuck[id]; id > after && (stuck == nil || stuck.freed()) {
 				all = append(all, &pb.SessionsReply_State{Session: session.Session, SilentSeconds: uint32(max(l.silent[id], 0) / time.Second)})
 			}
 		}

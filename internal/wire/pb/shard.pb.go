@@ -69,7 +69,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{38, 0}
+	return file_shard_proto_rawDescGZIP(), []int{40, 0}
 }
 
 type JudgeReply_Verdict int32
@@ -126,7 +126,7 @@ func (x JudgeReply_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JudgeReply_Verdict.Descriptor instead.
 func (JudgeReply_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{41, 0}
+	return file_shard_proto_rawDescGZIP(), []int{43, 0}
 }
 
 // Header opens every request to a shard. The shard catches up with `position`,
@@ -1463,6 +1463,113 @@ func (x *AcquireRequest) GetMark() uint64 {
 	return 0
 }
 
+// RecallRequest asks how the recall of a write lease stands, from level 3 on. Only the shard can
+// tell a client's fault from an outage of the servers.
+type RecallRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Ino           uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecallRequest) Reset() {
+	*x = RecallRequest{}
+	mi := &file_shard_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallRequest) ProtoMessage() {}
+
+func (x *RecallRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
+func (*RecallRequest) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RecallRequest) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *RecallRequest) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+// RecallReply is empty if there is no recall.
+type RecallReply struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	HolderIsSilent      bool                   `protobuf:"varint,1,opt,name=holder_is_silent,json=holderIsSilent,proto3" json:"holder_is_silent,omitempty"`              // Though the servers work, and it has been heard by this leader.
+	CountedMilliseconds uint32                 `protobuf:"varint,2,opt,name=counted_milliseconds,json=countedMilliseconds,proto3" json:"counted_milliseconds,omitempty"` // Towards the holder's fence.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *RecallReply) Reset() {
+	*x = RecallReply{}
+	mi := &file_shard_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallReply) ProtoMessage() {}
+
+func (x *RecallReply) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallReply.ProtoReflect.Descriptor instead.
+func (*RecallReply) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RecallReply) GetHolderIsSilent() bool {
+	if x != nil {
+		return x.HolderIsSilent
+	}
+	return false
+}
+
+func (x *RecallReply) GetCountedMilliseconds() uint32 {
+	if x != nil {
+		return x.CountedMilliseconds
+	}
+	return 0
+}
+
 // A session numbers its requests for leases, and says with each release which it
 // still stands by. Otherwise a late repeat of an old one would take a lease that
 // the client does not know of, and whose recall it would never hear.
@@ -1476,7 +1583,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1595,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1608,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{16}
+	return file_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Claims) GetNext() uint64 {
@@ -1534,7 +1641,7 @@ type AcquireReply struct {
 
 func (x *AcquireReply) Reset() {
 	*x = AcquireReply{}
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1653,7 @@ func (x *AcquireReply) String() string {
 func (*AcquireReply) ProtoMessage() {}
 
 func (x *AcquireReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1666,7 @@ func (x *AcquireReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireReply.ProtoReflect.Descriptor instead.
 func (*AcquireReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{17}
+	return file_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AcquireReply) GetPosition() uint64 {
@@ -1644,7 +1751,7 @@ type AttendRequest struct {
 
 func (x *AttendRequest) Reset() {
 	*x = AttendRequest{}
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1763,7 @@ func (x *AttendRequest) String() string {
 func (*AttendRequest) ProtoMessage() {}
 
 func (x *AttendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1776,7 @@ func (x *AttendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttendRequest.ProtoReflect.Descriptor instead.
 func (*AttendRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{18}
+	return file_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AttendRequest) GetHeader() *Header {
@@ -1754,7 +1861,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1873,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1886,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19}
+	return file_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Mark) GetSession() uint64 {
@@ -1814,7 +1921,7 @@ type FinishedRequest struct {
 
 func (x *FinishedRequest) Reset() {
 	*x = FinishedRequest{}
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1933,7 @@ func (x *FinishedRequest) String() string {
 func (*FinishedRequest) ProtoMessage() {}
 
 func (x *FinishedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1946,7 @@ func (x *FinishedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishedRequest.ProtoReflect.Descriptor instead.
 func (*FinishedRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{20}
+	return file_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FinishedRequest) GetHeader() *Header {
@@ -1875,7 +1982,7 @@ type AttendReply struct {
 
 func (x *AttendReply) Reset() {
 	*x = AttendReply{}
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +1994,7 @@ func (x *AttendReply) String() string {
 func (*AttendReply) ProtoMessage() {}
 
 func (x *AttendReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +2007,7 @@ func (x *AttendReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttendReply.ProtoReflect.Descriptor instead.
 func (*AttendReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{21}
+	return file_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AttendReply) GetPosition() uint64 {
@@ -1973,7 +2080,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2092,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2105,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{22}
+	return file_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CommitRequest) GetHeader() *Header {
@@ -2051,7 +2158,7 @@ type CommitReply struct {
 
 func (x *CommitReply) Reset() {
 	*x = CommitReply{}
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2170,7 @@ func (x *CommitReply) String() string {
 func (*CommitReply) ProtoMessage() {}
 
 func (x *CommitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2183,7 @@ func (x *CommitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitReply.ProtoReflect.Descriptor instead.
 func (*CommitReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{23}
+	return file_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CommitReply) GetPosition() uint64 {
@@ -2139,7 +2246,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2258,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2271,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{24}
+	return file_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Step) GetTime() int64 {
@@ -2353,7 +2460,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2472,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2485,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{25}
+	return file_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Outcome) GetErrno() uint32 {
@@ -2431,7 +2538,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2550,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2563,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{26}
+	return file_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Changes) GetFiles() []*FileChange {
@@ -2525,7 +2632,7 @@ type FileChange struct {
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2644,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2657,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{27}
+	return file_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FileChange) GetIno() uint64 {
@@ -2628,7 +2735,7 @@ type Hole struct {
 
 func (x *Hole) Reset() {
 	*x = Hole{}
-	mi := &file_shard_proto_msgTypes[28]
+	mi := &file_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2640,7 +2747,7 @@ func (x *Hole) String() string {
 func (*Hole) ProtoMessage() {}
 
 func (x *Hole) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[28]
+	mi := &file_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2760,7 @@ func (x *Hole) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hole.ProtoReflect.Descriptor instead.
 func (*Hole) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{28}
+	return file_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Hole) GetFrom() uint64 {
@@ -2681,7 +2788,7 @@ type DropPrivileges struct {
 
 func (x *DropPrivileges) Reset() {
 	*x = DropPrivileges{}
-	mi := &file_shard_proto_msgTypes[29]
+	mi := &file_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2800,7 @@ func (x *DropPrivileges) String() string {
 func (*DropPrivileges) ProtoMessage() {}
 
 func (x *DropPrivileges) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[29]
+	mi := &file_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +2813,7 @@ func (x *DropPrivileges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropPrivileges.ProtoReflect.Descriptor instead.
 func (*DropPrivileges) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{29}
+	return file_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DropPrivileges) GetGroups() []uint32 {
@@ -2726,7 +2833,7 @@ type Staged struct {
 
 func (x *Staged) Reset() {
 	*x = Staged{}
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2845,7 @@ func (x *Staged) String() string {
 func (*Staged) ProtoMessage() {}
 
 func (x *Staged) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2858,7 @@ func (x *Staged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged.ProtoReflect.Descriptor instead.
 func (*Staged) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{30}
+	return file_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Staged) GetObject() *Object {
@@ -2789,7 +2896,7 @@ type Make struct {
 
 func (x *Make) Reset() {
 	*x = Make{}
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +2908,7 @@ func (x *Make) String() string {
 func (*Make) ProtoMessage() {}
 
 func (x *Make) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +2921,7 @@ func (x *Make) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Make.ProtoReflect.Descriptor instead.
 func (*Make) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{31}
+	return file_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Make) GetPlace() *Place {
@@ -2897,7 +3004,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_shard_proto_msgTypes[32]
+	mi := &file_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +3016,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[32]
+	mi := &file_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +3029,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{32}
+	return file_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Link) GetIno() uint64 {
@@ -2950,7 +3057,7 @@ type Remover struct {
 
 func (x *Remover) Reset() {
 	*x = Remover{}
-	mi := &file_shard_proto_msgTypes[33]
+	mi := &file_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3069,7 @@ func (x *Remover) String() string {
 func (*Remover) ProtoMessage() {}
 
 func (x *Remover) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[33]
+	mi := &file_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3082,7 @@ func (x *Remover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remover.ProtoReflect.Descriptor instead.
 func (*Remover) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{33}
+	return file_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Remover) GetUid() uint32 {
@@ -3003,7 +3110,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_shard_proto_msgTypes[34]
+	mi := &file_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3122,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[34]
+	mi := &file_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3135,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{34}
+	return file_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Remove) GetPlace() *Place {
@@ -3065,7 +3172,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_shard_proto_msgTypes[35]
+	mi := &file_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3077,7 +3184,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[35]
+	mi := &file_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3090,7 +3197,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{35}
+	return file_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Rename) GetFrom() *Place {
@@ -3151,7 +3258,7 @@ type SetAttr struct {
 
 func (x *SetAttr) Reset() {
 	*x = SetAttr{}
-	mi := &file_shard_proto_msgTypes[36]
+	mi := &file_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3270,7 @@ func (x *SetAttr) String() string {
 func (*SetAttr) ProtoMessage() {}
 
 func (x *SetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[36]
+	mi := &file_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3283,7 @@ func (x *SetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr.ProtoReflect.Descriptor instead.
 func (*SetAttr) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{36}
+	return file_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetAttr) GetIno() uint64 {
@@ -3283,7 +3390,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_shard_proto_msgTypes[37]
+	mi := &file_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3295,7 +3402,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[37]
+	mi := &file_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3308,7 +3415,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{37}
+	return file_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SetXattr) GetIno() uint64 {
@@ -3362,7 +3469,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_shard_proto_msgTypes[38]
+	mi := &file_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3374,7 +3481,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[38]
+	mi := &file_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3387,7 +3494,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{38}
+	return file_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -3451,7 +3558,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_shard_proto_msgTypes[39]
+	mi := &file_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3463,7 +3570,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[39]
+	mi := &file_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3476,7 +3583,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{39}
+	return file_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SetLock) GetIno() uint64 {
@@ -3513,7 +3620,7 @@ type JudgeRequest struct {
 
 func (x *JudgeRequest) Reset() {
 	*x = JudgeRequest{}
-	mi := &file_shard_proto_msgTypes[40]
+	mi := &file_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3525,7 +3632,7 @@ func (x *JudgeRequest) String() string {
 func (*JudgeRequest) ProtoMessage() {}
 
 func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[40]
+	mi := &file_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3538,7 +3645,7 @@ func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeRequest.ProtoReflect.Descriptor instead.
 func (*JudgeRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{40}
+	return file_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *JudgeRequest) GetHeader() *Header {
@@ -3583,7 +3690,7 @@ type JudgeReply struct {
 
 func (x *JudgeReply) Reset() {
 	*x = JudgeReply{}
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3595,7 +3702,7 @@ func (x *JudgeReply) String() string {
 func (*JudgeReply) ProtoMessage() {}
 
 func (x *JudgeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3608,7 +3715,7 @@ func (x *JudgeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeReply.ProtoReflect.Descriptor instead.
 func (*JudgeReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{41}
+	return file_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *JudgeReply) GetPosition() uint64 {
@@ -3662,7 +3769,7 @@ type NamedRequest struct {
 
 func (x *NamedRequest) Reset() {
 	*x = NamedRequest{}
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3674,7 +3781,7 @@ func (x *NamedRequest) String() string {
 func (*NamedRequest) ProtoMessage() {}
 
 func (x *NamedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3687,7 +3794,7 @@ func (x *NamedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedRequest.ProtoReflect.Descriptor instead.
 func (*NamedRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{42}
+	return file_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *NamedRequest) GetHeader() *Header {
@@ -3730,7 +3837,7 @@ type NamedReply struct {
 
 func (x *NamedReply) Reset() {
 	*x = NamedReply{}
-	mi := &file_shard_proto_msgTypes[43]
+	mi := &file_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3742,7 +3849,7 @@ func (x *NamedReply) String() string {
 func (*NamedReply) ProtoMessage() {}
 
 func (x *NamedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[43]
+	mi := &file_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3755,7 +3862,7 @@ func (x *NamedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedReply.ProtoReflect.Descriptor instead.
 func (*NamedReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{43}
+	return file_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *NamedReply) GetPosition() uint64 {
@@ -3799,7 +3906,7 @@ type ReleasingRequest struct {
 
 func (x *ReleasingRequest) Reset() {
 	*x = ReleasingRequest{}
-	mi := &file_shard_proto_msgTypes[44]
+	mi := &file_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3811,7 +3918,7 @@ func (x *ReleasingRequest) String() string {
 func (*ReleasingRequest) ProtoMessage() {}
 
 func (x *ReleasingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[44]
+	mi := &file_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3824,7 +3931,7 @@ func (x *ReleasingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasingRequest.ProtoReflect.Descriptor instead.
 func (*ReleasingRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{44}
+	return file_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReleasingRequest) GetHeader() *Header {
@@ -3857,7 +3964,7 @@ type ReleasingReply struct {
 
 func (x *ReleasingReply) Reset() {
 	*x = ReleasingReply{}
-	mi := &file_shard_proto_msgTypes[45]
+	mi := &file_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3869,7 +3976,7 @@ func (x *ReleasingReply) String() string {
 func (*ReleasingReply) ProtoMessage() {}
 
 func (x *ReleasingReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[45]
+	mi := &file_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3882,7 +3989,7 @@ func (x *ReleasingReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasingReply.ProtoReflect.Descriptor instead.
 func (*ReleasingReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{45}
+	return file_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ReleasingReply) GetSoon() bool {
@@ -3901,7 +4008,7 @@ type ShardStatusRequest struct {
 
 func (x *ShardStatusRequest) Reset() {
 	*x = ShardStatusRequest{}
-	mi := &file_shard_proto_msgTypes[46]
+	mi := &file_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3913,7 +4020,7 @@ func (x *ShardStatusRequest) String() string {
 func (*ShardStatusRequest) ProtoMessage() {}
 
 func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[46]
+	mi := &file_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3926,7 +4033,7 @@ func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatusRequest.ProtoReflect.Descriptor instead.
 func (*ShardStatusRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{46}
+	return file_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ShardStatusRequest) GetHeader() *Header {
@@ -3963,7 +4070,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_shard_proto_msgTypes[47]
+	mi := &file_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3975,7 +4082,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[47]
+	mi := &file_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3988,7 +4095,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{47}
+	return file_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ShardStatus) GetPosition() uint64 {
@@ -4108,7 +4215,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4120,7 +4227,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4133,7 +4240,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{48}
+	return file_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AuditRequest) GetHeader() *Header {
@@ -4155,7 +4262,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4167,7 +4274,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4180,7 +4287,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{49}
+	return file_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AuditReply) GetPosition() uint64 {
@@ -4224,7 +4331,7 @@ type LossRequest struct {
 
 func (x *LossRequest) Reset() {
 	*x = LossRequest{}
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4236,7 +4343,7 @@ func (x *LossRequest) String() string {
 func (*LossRequest) ProtoMessage() {}
 
 func (x *LossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4249,7 +4356,7 @@ func (x *LossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRequest.ProtoReflect.Descriptor instead.
 func (*LossRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{50}
+	return file_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LossRequest) GetHeader() *Header {
@@ -4280,7 +4387,7 @@ type LossesRequest struct {
 
 func (x *LossesRequest) Reset() {
 	*x = LossesRequest{}
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4292,7 +4399,7 @@ func (x *LossesRequest) String() string {
 func (*LossesRequest) ProtoMessage() {}
 
 func (x *LossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4305,7 +4412,7 @@ func (x *LossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossesRequest.ProtoReflect.Descriptor instead.
 func (*LossesRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{51}
+	return file_shard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LossesRequest) GetHeader() *Header {
@@ -4354,7 +4461,7 @@ type LossesReply struct {
 
 func (x *LossesReply) Reset() {
 	*x = LossesReply{}
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4366,7 +4473,7 @@ func (x *LossesReply) String() string {
 func (*LossesReply) ProtoMessage() {}
 
 func (x *LossesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4379,7 +4486,7 @@ func (x *LossesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossesReply.ProtoReflect.Descriptor instead.
 func (*LossesReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{52}
+	return file_shard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LossesReply) GetGivenUp() bool {
@@ -4416,7 +4523,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4428,7 +4535,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4441,7 +4548,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{53}
+	return file_shard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *LocateRequest) GetHeader() *Header {
@@ -4475,7 +4582,7 @@ type LocateReply struct {
 
 func (x *LocateReply) Reset() {
 	*x = LocateReply{}
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4487,7 +4594,7 @@ func (x *LocateReply) String() string {
 func (*LocateReply) ProtoMessage() {}
 
 func (x *LocateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4500,7 +4607,7 @@ func (x *LocateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply.ProtoReflect.Descriptor instead.
 func (*LocateReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{54}
+	return file_shard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LocateReply) GetUses() []*LocateReply_Use {
@@ -4529,7 +4636,7 @@ type CrossingsRequest struct {
 
 func (x *CrossingsRequest) Reset() {
 	*x = CrossingsRequest{}
-	mi := &file_shard_proto_msgTypes[55]
+	mi := &file_shard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4541,7 +4648,7 @@ func (x *CrossingsRequest) String() string {
 func (*CrossingsRequest) ProtoMessage() {}
 
 func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[55]
+	mi := &file_shard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4554,7 +4661,7 @@ func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsRequest.ProtoReflect.Descriptor instead.
 func (*CrossingsRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{55}
+	return file_shard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *CrossingsRequest) GetHeader() *Header {
@@ -4582,7 +4689,7 @@ type CrossingsReply struct {
 
 func (x *CrossingsReply) Reset() {
 	*x = CrossingsReply{}
-	mi := &file_shard_proto_msgTypes[56]
+	mi := &file_shard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4594,7 +4701,7 @@ func (x *CrossingsReply) String() string {
 func (*CrossingsReply) ProtoMessage() {}
 
 func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[56]
+	mi := &file_shard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4607,7 +4714,7 @@ func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply.ProtoReflect.Descriptor instead.
 func (*CrossingsReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{56}
+	return file_shard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *CrossingsReply) GetPosition() uint64 {
@@ -4646,7 +4753,7 @@ type StripeTotals struct {
 
 func (x *StripeTotals) Reset() {
 	*x = StripeTotals{}
-	mi := &file_shard_proto_msgTypes[57]
+	mi := &file_shard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4658,7 +4765,7 @@ func (x *StripeTotals) String() string {
 func (*StripeTotals) ProtoMessage() {}
 
 func (x *StripeTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[57]
+	mi := &file_shard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4671,7 +4778,7 @@ func (x *StripeTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripeTotals.ProtoReflect.Descriptor instead.
 func (*StripeTotals) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{57}
+	return file_shard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *StripeTotals) GetNext() uint64 {
@@ -4733,7 +4840,7 @@ type CodingStatus struct {
 
 func (x *CodingStatus) Reset() {
 	*x = CodingStatus{}
-	mi := &file_shard_proto_msgTypes[58]
+	mi := &file_shard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4745,7 +4852,7 @@ func (x *CodingStatus) String() string {
 func (*CodingStatus) ProtoMessage() {}
 
 func (x *CodingStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[58]
+	mi := &file_shard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4758,7 +4865,7 @@ func (x *CodingStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CodingStatus.ProtoReflect.Descriptor instead.
 func (*CodingStatus) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{58}
+	return file_shard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CodingStatus) GetTotals() *StripeTotals {
@@ -4816,7 +4923,7 @@ type GlanceReply_File struct {
 
 func (x *GlanceReply_File) Reset() {
 	*x = GlanceReply_File{}
-	mi := &file_shard_proto_msgTypes[59]
+	mi := &file_shard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4828,7 +4935,7 @@ func (x *GlanceReply_File) String() string {
 func (*GlanceReply_File) ProtoMessage() {}
 
 func (x *GlanceReply_File) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[59]
+	mi := &file_shard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4890,7 +4997,7 @@ type ListReply_Map struct {
 
 func (x *ListReply_Map) Reset() {
 	*x = ListReply_Map{}
-	mi := &file_shard_proto_msgTypes[60]
+	mi := &file_shard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4902,7 +5009,7 @@ func (x *ListReply_Map) String() string {
 func (*ListReply_Map) ProtoMessage() {}
 
 func (x *ListReply_Map) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[60]
+	mi := &file_shard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4942,7 +5049,7 @@ type AttendReply_NewContext struct {
 
 func (x *AttendReply_NewContext) Reset() {
 	*x = AttendReply_NewContext{}
-	mi := &file_shard_proto_msgTypes[61]
+	mi := &file_shard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4954,7 +5061,7 @@ func (x *AttendReply_NewContext) String() string {
 func (*AttendReply_NewContext) ProtoMessage() {}
 
 func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[61]
+	mi := &file_shard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4967,7 +5074,7 @@ func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttendReply_NewContext.ProtoReflect.Descriptor instead.
 func (*AttendReply_NewContext) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{21, 0}
+	return file_shard_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *AttendReply_NewContext) GetIno() uint64 {
@@ -4994,7 +5101,7 @@ type CommitReply_Limits struct {
 
 func (x *CommitReply_Limits) Reset() {
 	*x = CommitReply_Limits{}
-	mi := &file_shard_proto_msgTypes[62]
+	mi := &file_shard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5006,7 +5113,7 @@ func (x *CommitReply_Limits) String() string {
 func (*CommitReply_Limits) ProtoMessage() {}
 
 func (x *CommitReply_Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[62]
+	mi := &file_shard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5019,7 +5126,7 @@ func (x *CommitReply_Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitReply_Limits.ProtoReflect.Descriptor instead.
 func (*CommitReply_Limits) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{23, 0}
+	return file_shard_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *CommitReply_Limits) GetIno() uint64 {
@@ -5047,7 +5154,7 @@ type Staged_Holder struct {
 
 func (x *Staged_Holder) Reset() {
 	*x = Staged_Holder{}
-	mi := &file_shard_proto_msgTypes[63]
+	mi := &file_shard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5059,7 +5166,7 @@ func (x *Staged_Holder) String() string {
 func (*Staged_Holder) ProtoMessage() {}
 
 func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[63]
+	mi := &file_shard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5072,7 +5179,7 @@ func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged_Holder.ProtoReflect.Descriptor instead.
 func (*Staged_Holder) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{30, 0}
+	return file_shard_proto_rawDescGZIP(), []int{32, 0}
 }
 
 func (x *Staged_Holder) GetStore() uint32 {
@@ -5109,7 +5216,7 @@ type SetAttr_History struct {
 
 func (x *SetAttr_History) Reset() {
 	*x = SetAttr_History{}
-	mi := &file_shard_proto_msgTypes[64]
+	mi := &file_shard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5121,7 +5228,7 @@ func (x *SetAttr_History) String() string {
 func (*SetAttr_History) ProtoMessage() {}
 
 func (x *SetAttr_History) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[64]
+	mi := &file_shard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5134,7 +5241,7 @@ func (x *SetAttr_History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr_History.ProtoReflect.Descriptor instead.
 func (*SetAttr_History) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{36, 0}
+	return file_shard_proto_rawDescGZIP(), []int{38, 0}
 }
 
 func (x *SetAttr_History) GetRewrites() uint32 {
@@ -5182,7 +5289,7 @@ type LocateReply_Use struct {
 
 func (x *LocateReply_Use) Reset() {
 	*x = LocateReply_Use{}
-	mi := &file_shard_proto_msgTypes[65]
+	mi := &file_shard_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5194,7 +5301,7 @@ func (x *LocateReply_Use) String() string {
 func (*LocateReply_Use) ProtoMessage() {}
 
 func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[65]
+	mi := &file_shard_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5207,7 +5314,7 @@ func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply_Use.ProtoReflect.Descriptor instead.
 func (*LocateReply_Use) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{54, 0}
+	return file_shard_proto_rawDescGZIP(), []int{56, 0}
 }
 
 func (x *LocateReply_Use) GetSnapshot() uint64 {
@@ -5277,7 +5384,7 @@ type CrossingsReply_Crossing struct {
 
 func (x *CrossingsReply_Crossing) Reset() {
 	*x = CrossingsReply_Crossing{}
-	mi := &file_shard_proto_msgTypes[66]
+	mi := &file_shard_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5289,7 +5396,7 @@ func (x *CrossingsReply_Crossing) String() string {
 func (*CrossingsReply_Crossing) ProtoMessage() {}
 
 func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[66]
+	mi := &file_shard_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5302,7 +5409,7 @@ func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply_Crossing.ProtoReflect.Descriptor instead.
 func (*CrossingsReply_Crossing) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{56, 0}
+	return file_shard_proto_rawDescGZIP(), []int{58, 0}
 }
 
 func (x *CrossingsReply_Crossing) GetDir() uint64 {
@@ -5451,7 +5558,13 @@ const file_shard_proto_rawDesc = "" +
 	"write_back\x18\x05 \x01(\bR\twriteBack\x12\x1a\n" +
 	"\bannounce\x18\x06 \x01(\x04R\bannounce\x12\x10\n" +
 	"\x03tag\x18x \x01(\x06R\x03tag\x12\x13\n" +
-	"\x04mark\x18\x8c\x01 \x01(\x04R\x04mark\"6\n" +
+	"\x04mark\x18\x8c\x01 \x01(\x04R\x04mark\"J\n" +
+	"\rRecallRequest\x12'\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
+	"\x03ino\x18\x02 \x01(\x04R\x03ino\"j\n" +
+	"\vRecallReply\x12(\n" +
+	"\x10holder_is_silent\x18\x01 \x01(\bR\x0eholderIsSilent\x121\n" +
+	"\x14counted_milliseconds\x18\x02 \x01(\rR\x13countedMilliseconds\"6\n" +
 	"\x06Claims\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x18\n" +
 	"\apending\x18\x02 \x03(\x04R\apending\"\xaa\x02\n" +
@@ -5796,7 +5909,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_shard_proto_goTypes = []any{
 	(Lock_Kind)(0),                  // 0: realmfs.Lock.Kind
 	(JudgeReply_Verdict)(0),         // 1: realmfs.JudgeReply.Verdict
@@ -5816,178 +5929,181 @@ var file_shard_proto_goTypes = []any{
 	(*SnapshotsRequest)(nil),        // 15: realmfs.SnapshotsRequest
 	(*SnapshotsReply)(nil),          // 16: realmfs.SnapshotsReply
 	(*AcquireRequest)(nil),          // 17: realmfs.AcquireRequest
-	(*Claims)(nil),                  // 18: realmfs.Claims
-	(*AcquireReply)(nil),            // 19: realmfs.AcquireReply
-	(*AttendRequest)(nil),           // 20: realmfs.AttendRequest
-	(*Mark)(nil),                    // 21: realmfs.Mark
-	(*FinishedRequest)(nil),         // 22: realmfs.FinishedRequest
-	(*AttendReply)(nil),             // 23: realmfs.AttendReply
-	(*CommitRequest)(nil),           // 24: realmfs.CommitRequest
-	(*CommitReply)(nil),             // 25: realmfs.CommitReply
-	(*Step)(nil),                    // 26: realmfs.Step
-	(*Outcome)(nil),                 // 27: realmfs.Outcome
-	(*Changes)(nil),                 // 28: realmfs.Changes
-	(*FileChange)(nil),              // 29: realmfs.FileChange
-	(*Hole)(nil),                    // 30: realmfs.Hole
-	(*DropPrivileges)(nil),          // 31: realmfs.DropPrivileges
-	(*Staged)(nil),                  // 32: realmfs.Staged
-	(*Make)(nil),                    // 33: realmfs.Make
-	(*Link)(nil),                    // 34: realmfs.Link
-	(*Remover)(nil),                 // 35: realmfs.Remover
-	(*Remove)(nil),                  // 36: realmfs.Remove
-	(*Rename)(nil),                  // 37: realmfs.Rename
-	(*SetAttr)(nil),                 // 38: realmfs.SetAttr
-	(*SetXattr)(nil),                // 39: realmfs.SetXattr
-	(*Lock)(nil),                    // 40: realmfs.Lock
-	(*SetLock)(nil),                 // 41: realmfs.SetLock
-	(*JudgeRequest)(nil),            // 42: realmfs.JudgeRequest
-	(*JudgeReply)(nil),              // 43: realmfs.JudgeReply
-	(*NamedRequest)(nil),            // 44: realmfs.NamedRequest
-	(*NamedReply)(nil),              // 45: realmfs.NamedReply
-	(*ReleasingRequest)(nil),        // 46: realmfs.ReleasingRequest
-	(*ReleasingReply)(nil),          // 47: realmfs.ReleasingReply
-	(*ShardStatusRequest)(nil),      // 48: realmfs.ShardStatusRequest
-	(*ShardStatus)(nil),             // 49: realmfs.ShardStatus
-	(*AuditRequest)(nil),            // 50: realmfs.AuditRequest
-	(*AuditReply)(nil),              // 51: realmfs.AuditReply
-	(*LossRequest)(nil),             // 52: realmfs.LossRequest
-	(*LossesRequest)(nil),           // 53: realmfs.LossesRequest
-	(*LossesReply)(nil),             // 54: realmfs.LossesReply
-	(*LocateRequest)(nil),           // 55: realmfs.LocateRequest
-	(*LocateReply)(nil),             // 56: realmfs.LocateReply
-	(*CrossingsRequest)(nil),        // 57: realmfs.CrossingsRequest
-	(*CrossingsReply)(nil),          // 58: realmfs.CrossingsReply
-	(*StripeTotals)(nil),            // 59: realmfs.StripeTotals
-	(*CodingStatus)(nil),            // 60: realmfs.CodingStatus
-	(*GlanceReply_File)(nil),        // 61: realmfs.GlanceReply.File
-	(*ListReply_Map)(nil),           // 62: realmfs.ListReply.Map
-	(*AttendReply_NewContext)(nil),  // 63: realmfs.AttendReply.NewContext
-	(*CommitReply_Limits)(nil),      // 64: realmfs.CommitReply.Limits
-	(*Staged_Holder)(nil),           // 65: realmfs.Staged.Holder
-	(*SetAttr_History)(nil),         // 66: realmfs.SetAttr.History
-	(*LocateReply_Use)(nil),         // 67: realmfs.LocateReply.Use
-	(*CrossingsReply_Crossing)(nil), // 68: realmfs.CrossingsReply.Crossing
-	(*LogPoint)(nil),                // 69: realmfs.LogPoint
-	(*Place)(nil),                   // 70: realmfs.Place
-	(*Entry)(nil),                   // 71: realmfs.Entry
-	(*Inode)(nil),                   // 72: realmfs.Inode
-	(*Object)(nil),                  // 73: realmfs.Object
-	(*Holder)(nil),                  // 74: realmfs.Holder
-	(*Snapshot)(nil),                // 75: realmfs.Snapshot
-	(*Context)(nil),                 // 76: realmfs.Context
-	(*Quota)(nil),                   // 77: realmfs.Quota
-	(*Xattr)(nil),                   // 78: realmfs.Xattr
-	(*Version)(nil),                 // 79: realmfs.Version
+	(*RecallRequest)(nil),           // 18: realmfs.RecallRequest
+	(*RecallReply)(nil),             // 19: realmfs.RecallReply
+	(*Claims)(nil),                  // 20: realmfs.Claims
+	(*AcquireReply)(nil),            // 21: realmfs.AcquireReply
+	(*AttendRequest)(nil),           // 22: realmfs.AttendRequest
+	(*Mark)(nil),                    // 23: realmfs.Mark
+	(*FinishedRequest)(nil),         // 24: realmfs.FinishedRequest
+	(*AttendReply)(nil),             // 25: realmfs.AttendReply
+	(*CommitRequest)(nil),           // 26: realmfs.CommitRequest
+	(*CommitReply)(nil),             // 27: realmfs.CommitReply
+	(*Step)(nil),                    // 28: realmfs.Step
+	(*Outcome)(nil),                 // 29: realmfs.Outcome
+	(*Changes)(nil),                 // 30: realmfs.Changes
+	(*FileChange)(nil),              // 31: realmfs.FileChange
+	(*Hole)(nil),                    // 32: realmfs.Hole
+	(*DropPrivileges)(nil),          // 33: realmfs.DropPrivileges
+	(*Staged)(nil),                  // 34: realmfs.Staged
+	(*Make)(nil),                    // 35: realmfs.Make
+	(*Link)(nil),                    // 36: realmfs.Link
+	(*Remover)(nil),                 // 37: realmfs.Remover
+	(*Remove)(nil),                  // 38: realmfs.Remove
+	(*Rename)(nil),                  // 39: realmfs.Rename
+	(*SetAttr)(nil),                 // 40: realmfs.SetAttr
+	(*SetXattr)(nil),                // 41: realmfs.SetXattr
+	(*Lock)(nil),                    // 42: realmfs.Lock
+	(*SetLock)(nil),                 // 43: realmfs.SetLock
+	(*JudgeRequest)(nil),            // 44: realmfs.JudgeRequest
+	(*JudgeReply)(nil),              // 45: realmfs.JudgeReply
+	(*NamedRequest)(nil),            // 46: realmfs.NamedRequest
+	(*NamedReply)(nil),              // 47: realmfs.NamedReply
+	(*ReleasingRequest)(nil),        // 48: realmfs.ReleasingRequest
+	(*ReleasingReply)(nil),          // 49: realmfs.ReleasingReply
+	(*ShardStatusRequest)(nil),      // 50: realmfs.ShardStatusRequest
+	(*ShardStatus)(nil),             // 51: realmfs.ShardStatus
+	(*AuditRequest)(nil),            // 52: realmfs.AuditRequest
+	(*AuditReply)(nil),              // 53: realmfs.AuditReply
+	(*LossRequest)(nil),             // 54: realmfs.LossRequest
+	(*LossesRequest)(nil),           // 55: realmfs.LossesRequest
+	(*LossesReply)(nil),             // 56: realmfs.LossesReply
+	(*LocateRequest)(nil),           // 57: realmfs.LocateRequest
+	(*LocateReply)(nil),             // 58: realmfs.LocateReply
+	(*CrossingsRequest)(nil),        // 59: realmfs.CrossingsRequest
+	(*CrossingsReply)(nil),          // 60: realmfs.CrossingsReply
+	(*StripeTotals)(nil),            // 61: realmfs.StripeTotals
+	(*CodingStatus)(nil),            // 62: realmfs.CodingStatus
+	(*GlanceReply_File)(nil),        // 63: realmfs.GlanceReply.File
+	(*ListReply_Map)(nil),           // 64: realmfs.ListReply.Map
+	(*AttendReply_NewContext)(nil),  // 65: realmfs.AttendReply.NewContext
+	(*CommitReply_Limits)(nil),      // 66: realmfs.CommitReply.Limits
+	(*Staged_Holder)(nil),           // 67: realmfs.Staged.Holder
+	(*SetAttr_History)(nil),         // 68: realmfs.SetAttr.History
+	(*LocateReply_Use)(nil),         // 69: realmfs.LocateReply.Use
+	(*CrossingsReply_Crossing)(nil), // 70: realmfs.CrossingsReply.Crossing
+	(*LogPoint)(nil),                // 71: realmfs.LogPoint
+	(*Place)(nil),                   // 72: realmfs.Place
+	(*Entry)(nil),                   // 73: realmfs.Entry
+	(*Inode)(nil),                   // 74: realmfs.Inode
+	(*Object)(nil),                  // 75: realmfs.Object
+	(*Holder)(nil),                  // 76: realmfs.Holder
+	(*Snapshot)(nil),                // 77: realmfs.Snapshot
+	(*Context)(nil),                 // 78: realmfs.Context
+	(*Quota)(nil),                   // 79: realmfs.Quota
+	(*Xattr)(nil),                   // 80: realmfs.Xattr
+	(*Version)(nil),                 // 81: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
 	3,   // 0: realmfs.Header.leases:type_name -> realmfs.LeaseClaim
-	69,  // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
+	71,  // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
 	2,   // 2: realmfs.RenewRequest.header:type_name -> realmfs.Header
 	4,   // 3: realmfs.RenewReply.leases:type_name -> realmfs.Leases
 	2,   // 4: realmfs.GlanceRequest.header:type_name -> realmfs.Header
-	61,  // 5: realmfs.GlanceReply.files:type_name -> realmfs.GlanceReply.File
+	63,  // 5: realmfs.GlanceReply.files:type_name -> realmfs.GlanceReply.File
 	2,   // 6: realmfs.LookupRequest.header:type_name -> realmfs.Header
-	70,  // 7: realmfs.LookupRequest.place:type_name -> realmfs.Place
-	71,  // 8: realmfs.LookupReply.entry:type_name -> realmfs.Entry
-	72,  // 9: realmfs.LookupReply.inode:type_name -> realmfs.Inode
-	73,  // 10: realmfs.LookupReply.objects:type_name -> realmfs.Object
+	72,  // 7: realmfs.LookupRequest.place:type_name -> realmfs.Place
+	73,  // 8: realmfs.LookupReply.entry:type_name -> realmfs.Entry
+	74,  // 9: realmfs.LookupReply.inode:type_name -> realmfs.Inode
+	75,  // 10: realmfs.LookupReply.objects:type_name -> realmfs.Object
 	4,   // 11: realmfs.LookupReply.leases:type_name -> realmfs.Leases
-	72,  // 12: realmfs.LookupReply.dir:type_name -> realmfs.Inode
+	74,  // 12: realmfs.LookupReply.dir:type_name -> realmfs.Inode
 	14,  // 13: realmfs.LookupReply.listings:type_name -> realmfs.ListReply
-	69,  // 14: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
+	71,  // 14: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
 	2,   // 15: realmfs.StatRequest.header:type_name -> realmfs.Header
-	72,  // 16: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	73,  // 17: realmfs.StatReply.objects:type_name -> realmfs.Object
+	74,  // 16: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	75,  // 17: realmfs.StatReply.objects:type_name -> realmfs.Object
 	4,   // 18: realmfs.StatReply.leases:type_name -> realmfs.Leases
 	14,  // 19: realmfs.StatReply.listings:type_name -> realmfs.ListReply
-	69,  // 20: realmfs.StatReply.point:type_name -> realmfs.LogPoint
+	71,  // 20: realmfs.StatReply.point:type_name -> realmfs.LogPoint
 	2,   // 21: realmfs.ListRequest.header:type_name -> realmfs.Header
-	71,  // 22: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	72,  // 23: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	72,  // 24: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	73,  // 22: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	74,  // 23: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	74,  // 24: realmfs.ListReply.dir:type_name -> realmfs.Inode
 	4,   // 25: realmfs.ListReply.leases:type_name -> realmfs.Leases
-	62,  // 26: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
-	69,  // 27: realmfs.ListReply.point:type_name -> realmfs.LogPoint
+	64,  // 26: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
+	71,  // 27: realmfs.ListReply.point:type_name -> realmfs.LogPoint
 	2,   // 28: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	74,  // 29: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
-	75,  // 30: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	76,  // 29: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
+	77,  // 30: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
 	2,   // 31: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	72,  // 32: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	73,  // 33: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	76,  // 34: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	77,  // 35: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
-	69,  // 36: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
-	2,   // 37: realmfs.AttendRequest.header:type_name -> realmfs.Header
-	2,   // 38: realmfs.FinishedRequest.header:type_name -> realmfs.Header
-	21,  // 39: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
-	4,   // 40: realmfs.AttendReply.leases:type_name -> realmfs.Leases
-	63,  // 41: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
-	2,   // 42: realmfs.CommitRequest.header:type_name -> realmfs.Header
-	26,  // 43: realmfs.CommitRequest.steps:type_name -> realmfs.Step
-	27,  // 44: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	64,  // 45: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
-	69,  // 46: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
-	28,  // 47: realmfs.Step.changes:type_name -> realmfs.Changes
-	33,  // 48: realmfs.Step.make:type_name -> realmfs.Make
-	34,  // 49: realmfs.Step.link:type_name -> realmfs.Link
-	36,  // 50: realmfs.Step.remove:type_name -> realmfs.Remove
-	37,  // 51: realmfs.Step.rename:type_name -> realmfs.Rename
-	38,  // 52: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
-	39,  // 53: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
-	41,  // 54: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	72,  // 55: realmfs.Outcome.inodes:type_name -> realmfs.Inode
-	40,  // 56: realmfs.Outcome.conflict:type_name -> realmfs.Lock
-	29,  // 57: realmfs.Changes.files:type_name -> realmfs.FileChange
-	18,  // 58: realmfs.Changes.claims:type_name -> realmfs.Claims
-	30,  // 59: realmfs.FileChange.holes:type_name -> realmfs.Hole
-	32,  // 60: realmfs.FileChange.objects:type_name -> realmfs.Staged
-	31,  // 61: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
-	73,  // 62: realmfs.Staged.object:type_name -> realmfs.Object
-	65,  // 63: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	70,  // 64: realmfs.Make.place:type_name -> realmfs.Place
-	70,  // 65: realmfs.Link.place:type_name -> realmfs.Place
-	70,  // 66: realmfs.Remove.place:type_name -> realmfs.Place
-	35,  // 67: realmfs.Remove.remover:type_name -> realmfs.Remover
-	70,  // 68: realmfs.Rename.from:type_name -> realmfs.Place
-	70,  // 69: realmfs.Rename.to:type_name -> realmfs.Place
-	35,  // 70: realmfs.Rename.remover:type_name -> realmfs.Remover
-	31,  // 71: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	66,  // 72: realmfs.SetAttr.history:type_name -> realmfs.SetAttr.History
-	78,  // 73: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
-	0,   // 74: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
-	40,  // 75: realmfs.SetLock.lock:type_name -> realmfs.Lock
-	2,   // 76: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	79,  // 77: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
-	1,   // 78: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	79,  // 79: realmfs.JudgeReply.successors:type_name -> realmfs.Version
-	69,  // 80: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
-	2,   // 81: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	79,  // 82: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	79,  // 83: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	69,  // 84: realmfs.NamedReply.point:type_name -> realmfs.LogPoint
-	2,   // 85: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
-	2,   // 86: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	60,  // 87: realmfs.ShardStatus.coding:type_name -> realmfs.CodingStatus
-	2,   // 88: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	2,   // 89: realmfs.LossRequest.header:type_name -> realmfs.Header
-	79,  // 90: realmfs.LossRequest.versions:type_name -> realmfs.Version
-	2,   // 91: realmfs.LossesRequest.header:type_name -> realmfs.Header
-	79,  // 92: realmfs.LossesRequest.versions:type_name -> realmfs.Version
-	2,   // 93: realmfs.LocateRequest.header:type_name -> realmfs.Header
-	79,  // 94: realmfs.LocateRequest.versions:type_name -> realmfs.Version
-	67,  // 95: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
-	2,   // 96: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	68,  // 97: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	59,  // 98: realmfs.CodingStatus.totals:type_name -> realmfs.StripeTotals
-	73,  // 99: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
-	76,  // 100: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	77,  // 101: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	71,  // 102: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
-	103, // [103:103] is the sub-list for method output_type
-	103, // [103:103] is the sub-list for method input_type
-	103, // [103:103] is the sub-list for extension type_name
-	103, // [103:103] is the sub-list for extension extendee
-	0,   // [0:103] is the sub-list for field type_name
+	2,   // 32: realmfs.RecallRequest.header:type_name -> realmfs.Header
+	74,  // 33: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	75,  // 34: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	78,  // 35: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	79,  // 36: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	71,  // 37: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
+	2,   // 38: realmfs.AttendRequest.header:type_name -> realmfs.Header
+	2,   // 39: realmfs.FinishedRequest.header:type_name -> realmfs.Header
+	23,  // 40: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
+	4,   // 41: realmfs.AttendReply.leases:type_name -> realmfs.Leases
+	65,  // 42: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	2,   // 43: realmfs.CommitRequest.header:type_name -> realmfs.Header
+	28,  // 44: realmfs.CommitRequest.steps:type_name -> realmfs.Step
+	29,  // 45: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
+	66,  // 46: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
+	71,  // 47: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
+	30,  // 48: realmfs.Step.changes:type_name -> realmfs.Changes
+	35,  // 49: realmfs.Step.make:type_name -> realmfs.Make
+	36,  // 50: realmfs.Step.link:type_name -> realmfs.Link
+	38,  // 51: realmfs.Step.remove:type_name -> realmfs.Remove
+	39,  // 52: realmfs.Step.rename:type_name -> realmfs.Rename
+	40,  // 53: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
+	41,  // 54: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
+	43,  // 55: realmfs.Step.set_lock:type_name -> realmfs.SetLock
+	74,  // 56: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	42,  // 57: realmfs.Outcome.conflict:type_name -> realmfs.Lock
+	31,  // 58: realmfs.Changes.files:type_name -> realmfs.FileChange
+	20,  // 59: realmfs.Changes.claims:type_name -> realmfs.Claims
+	32,  // 60: realmfs.FileChange.holes:type_name -> realmfs.Hole
+	34,  // 61: realmfs.FileChange.objects:type_name -> realmfs.Staged
+	33,  // 62: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
+	75,  // 63: realmfs.Staged.object:type_name -> realmfs.Object
+	67,  // 64: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	72,  // 65: realmfs.Make.place:type_name -> realmfs.Place
+	72,  // 66: realmfs.Link.place:type_name -> realmfs.Place
+	72,  // 67: realmfs.Remove.place:type_name -> realmfs.Place
+	37,  // 68: realmfs.Remove.remover:type_name -> realmfs.Remover
+	72,  // 69: realmfs.Rename.from:type_name -> realmfs.Place
+	72,  // 70: realmfs.Rename.to:type_name -> realmfs.Place
+	37,  // 71: realmfs.Rename.remover:type_name -> realmfs.Remover
+	33,  // 72: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
+	68,  // 73: realmfs.SetAttr.history:type_name -> realmfs.SetAttr.History
+	80,  // 74: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	0,   // 75: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
+	42,  // 76: realmfs.SetLock.lock:type_name -> realmfs.Lock
+	2,   // 77: realmfs.JudgeRequest.header:type_name -> realmfs.Header
+	81,  // 78: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	1,   // 79: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
+	81,  // 80: realmfs.JudgeReply.successors:type_name -> realmfs.Version
+	71,  // 81: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
+	2,   // 82: realmfs.NamedRequest.header:type_name -> realmfs.Header
+	81,  // 83: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	81,  // 84: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	71,  // 85: realmfs.NamedReply.point:type_name -> realmfs.LogPoint
+	2,   // 86: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
+	2,   // 87: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	62,  // 88: realmfs.ShardStatus.coding:type_name -> realmfs.CodingStatus
+	2,   // 89: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	2,   // 90: realmfs.LossRequest.header:type_name -> realmfs.Header
+	81,  // 91: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	2,   // 92: realmfs.LossesRequest.header:type_name -> realmfs.Header
+	81,  // 93: realmfs.LossesRequest.versions:type_name -> realmfs.Version
+	2,   // 94: realmfs.LocateRequest.header:type_name -> realmfs.Header
+	81,  // 95: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	69,  // 96: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	2,   // 97: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	70,  // 98: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	61,  // 99: realmfs.CodingStatus.totals:type_name -> realmfs.StripeTotals
+	75,  // 100: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
+	78,  // 101: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	79,  // 102: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	73,  // 103: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	104, // [104:104] is the sub-list for method output_type
+	104, // [104:104] is the sub-list for method input_type
+	104, // [104:104] is the sub-list for extension type_name
+	104, // [104:104] is the sub-list for extension extendee
+	0,   // [0:104] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -5996,7 +6112,7 @@ func file_shard_proto_init() {
 		return
 	}
 	file_types_proto_init()
-	file_shard_proto_msgTypes[24].OneofWrappers = []any{
+	file_shard_proto_msgTypes[26].OneofWrappers = []any{
 		(*Step_Changes)(nil),
 		(*Step_Make)(nil),
 		(*Step_Link)(nil),
@@ -6006,15 +6122,15 @@ func file_shard_proto_init() {
 		(*Step_SetXattr)(nil),
 		(*Step_SetLock)(nil),
 	}
-	file_shard_proto_msgTypes[27].OneofWrappers = []any{}
-	file_shard_proto_msgTypes[36].OneofWrappers = []any{}
+	file_shard_proto_msgTypes[29].OneofWrappers = []any{}
+	file_shard_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   67,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

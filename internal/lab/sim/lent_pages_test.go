@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"context"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/admin"
+)
+
+// mapper returns a client whose reclaims run a function, and a file of it that could be mapped for writing.
+func (s supervised) mapper(name string, drop func(context.Context)) (*client.Client, *client.File) {
+	c := s.Connect(name)
+	c.OnReclaim(func(ctx context.Context, _ client.Node) { drop(ctx) })
+	file := s.mapFile(c, "x/f")
+	file.MappedBy(7)
+	return c, file
+}
+
+func (s supervised) pauseFor(d time.Duration, nodes ...string) {
+	for _, node := range nodes {
+		s.Net.Pause(node)
+		time.AfterFunc(d, func() { s.Net.Resume(node) })
+	}
+}
+
+func TestOnlyASilentHolderLeavesAFillWithoutTheLease(t *testing.T) {
+	for name, away := range map[string]func(supervised) []string{
+		"stores": func(s supervised) []string { return Names(s.Stores) },
+		"metas":  func(s supervised) []string { return Names(s.Metas) },
+		"holder": func(supervised) []string { return []string{"rival"} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			supervise(t, func(s supervised) {
+				s.write("x/f", "old")
+				c, file := s.mapper("mapper", func(context.Context) {})
+				s.rival()
+				s.dirty("x/f", []byte("new"))
+				s.pauseFor(20*time.Second, away(s)...)
+				began := time.Now()
+				s.must(file.BeginFill(s.ctx, nil))
+				defer file.EndFill()
+				if took, unleased := time.Since(began), c.HasUnleasedPages(file.Node()); unleased != (name == "holder") || unleased && took >= 5*time.Second {
+					t.Errorf("the fill began after %v; without the lease: %v", took, unleased)
+				}
+			})
+		})
+	}
+}
+
+func TestOnlyTimeInWhichTheServersWorkEndsAReclaim(t *testing.T) {
+	for _, outage := range []time.Duration{0, 40 * time.Second} {
+		t.Run(outage.String(), func(t *testing.T) {
+			supervise(t, func(s supervised) {
+				s.write("x/f", "old")
+				c, file := s.mapper("mapper", func(ctx context.Context) { <-ctx.Done() })
+				s.must(file.BeginFill(s.ctx, nil))
+				file.EndFill()
+				_, next := s.mapper("next", func(context.Context) {})
+				s.pauseFor(outage, Names(s.Stores)...)
+				began := time.Now()
+				s.must(next.BeginFill(s.ctx, nil))
+				defer next.EndFill()
+				if took := time.Since(began) - outage; took < 5*time.Second || took > 20*time.Second {
+					t.Errorf("the lease went %v after the outage", took)
+				}
+				s.wantNoLoss(c)
+			})
+		})
+	}
+}
+
+func TestNoChangeFollowsARefusedWriteBackThatNobodyHasHeardOf(t *testing.T) {
+	for _, heard := range []bool{true, false} {
+		supervise(t, func(s supervised) {
+			s.write("x/f", "old")
+			c, file := s.mapper("mapper", func(context.Context) {})
+			s.wantErrno(file.RefuseWriteBack(syscall.EIO), syscall.EIO)
+			s.wantErrno(c.FS().WriteFile(s.ctx, "x/done", nil), syscall.EIO)
+			if heard {
+				s.wantErrno(file.Sync(s.ctx), syscall.EIO)
+			} else {
+				_ = file.Release(s.ctx) // Its error reaches no program.
+				time.Sleep(2 * time.Second)
+				operator := s.Net.Node("operator")
+				clients, err := admin.Clients(s.ctx, operator, Names(s.Metas))
+				listed := slices.DeleteFunc(clients, func(listed admin.Client) bool { return listed.Session != c.Session() })
+				if err != nil || len(listed) != 1 || !listed[0].Stuck {
+					t.Fatalf("the client is listed as %+v (%v)", listed, err)
+				}
+				_, err = admin.Reset(s.ctx, operator, Names(s.Metas), c.Session())
+				s.must(err)
+			}
+			s.must(c.FS().WriteFile(s.ctx, "x/done", nil))
+			s.wantNoLoss(c)
+		})
+	}
+}
