@@ -130,7 +130,7 @@ func (a *admission) quota(ctx context.Context) (met bool, err error) {
 	c, n, s, wait := a.file.client, a.file.inode, a.session, &a.quotaWait
 	size, asked := a.sizeAfter(n.size()), wait.bound != nil
 	tooLarge := wait.bound.rulesOut(n, size)
-	fits := !tooLarge && (asked || !n.untold) && s.fits(n, size, asked)
+	fits := !tooLarge && (asked || !c.mustAsk(n, size)) && s.fits(n, size, asked)
 	switch {
 	case fits && !s.mustAnnounce(n, size):
 		return true, nil

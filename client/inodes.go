@@ -30,6 +30,7 @@ type inode struct {
 	mark       uint64   // The number of the mark that it has at its shard, or 0.
 	quotas     []uint64 // Those that limit its bytes, as of its lease or its last commit.
 	untold     bool     // Its last commit's answer had no room for those.
+	toldSize   uint64   // Its size when it was last told of those.
 	asking     bool     // For those.
 	quotaNews  int      // How many answers have told of those, or left them untold.
 	writeBacks int      // How many wait to enter the log.

@@ -17,7 +17,7 @@ type Entry struct {
 	Name string
 	Node Node
 	Type uint32 // The S_IFMT bits.
-	Attr *Attr  // If asked for, and not removed meanwhile.
+	Attr *Attr  // If asked for, and neither removed meanwhile nor lost.
 }
 
 // Page is a part of a listing.
@@ -84,7 +84,7 @@ func (c *Client) fillAttrs(ctx context.Context, entries []Entry) error {
 				attr, err := c.Stat(ctx, entry.Node, Latest)
 				if err == nil {
 					entry.Attr = &attr
-				} else if errors.Is(err, syscall.ESTALE) {
+				} else if errors.Is(err, syscall.ESTALE) || entry.Node.Snapshot != 0 && errors.Is(err, syscall.EIO) { // That is lost from remains.
 					return nil
 				}
 				return err

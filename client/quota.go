@@ -139,7 +139,7 @@ type quotaRoom struct {
 // so it lifts no limit, brings back no room and calls off no question. Too little room costs only a question.
 func (c *Client) learnRoom(s *session, n *inode, quotas []*pb.Quota, overtaken bool) {
 	if n.quotaNews++; !overtaken {
-		n.quotas, n.untold = nil, false
+		n.quotas, n.untold, n.toldSize = nil, false, n.size()
 	}
 	for _, q := range quotas {
 		if q.Bytes == 0 {
@@ -216,6 +216,14 @@ func (c *Client) learnLimits(s *session, commit *writelog.Commit, reply *pb.Comm
 		for _, ch := range commit.Entries[i].Changes {
 			if n := ch.Inode.(*inode); outcome.Errno == 0 && n.node.shard() == commit.Shard {
 				leftOut(n) // A large answer, or its repeat, may lack the file itself.
+			}
+		}
+	}
+	if len(reply.Regrouped) > 0 {
+		all := slices.ContainsFunc(reply.Regrouped, func(ino uint64) bool { return realm.Ino(ino).IsDir() })
+		for f := range c.writers {
+			if all || slices.Contains(reply.Regrouped, f.inode.node.Ino) {
+				leftOut(f.inode)
 			}
 		}
 	}
@@ -327,6 +335,11 @@ func (c *Client) announceLocked(ctx context.Context, s *session, n *inode, size 
 	}
 	n.changed.raise()
 	return bound, err
+}
+
+// mustAsk reports whether a file's quotas are too doubtful for a size. Another client may have moved it, or set one.
+func (c *Client) mustAsk(n *inode, size uint64) bool {
+	return n.untold || c.limited.Load() && grows(n, size) && size > n.toldSize+maxUnasked
 }
 
 func (s *session) fits(n *inode, size uint64, justAsked bool) bool {

@@ -390,3 +390,46 @@ func TestOnlyAdministratorsSetQuotasAndSubtreesHideThem(t *testing.T) {
 		w.save(c, mine+"/f", noise(1, 100))
 	})
 }
+
+func TestAnOpenFileIsJudgedByItsPresentSizeAsItEntersAQuota(t *testing.T) {
+	runWith(t, sim.Options{Shards: 1}, func(w *world) {
+		enter := func(way string, before, after uint64) error {
+			name := fmt.Sprint(way, after)
+			f := w.open(w.a, name, create)
+			defer f.Close(w.ctx)
+			w.ok(errors.Join(f.Truncate(w.ctx, before), f.Sync(w.ctx), f.Truncate(w.ctx, after)))
+			if way == "link" {
+				return w.a.FS().Link(w.ctx, name, "show/"+name)
+			}
+			return w.a.FS().Rename(w.ctx, name, "show/"+name, 0)
+		}
+		w.mkdir(w.a, "show")
+		w.limit("show", mib, 0)
+		for _, way := range []string{"rename", "link"} {
+			w.fails(enter(way, 0, 2*mib), syscall.EDQUOT)
+			w.ok(enter(way, 2*mib, 10))
+		}
+	})
+}
+
+func TestAnOpenFileObeysAQuotaThatItHasComeUnder(t *testing.T) {
+	for name, c := range map[string]struct {
+		move func(w *world, from, to string) error
+		size uint64
+	}{
+		"a link":                 {func(w *world, from, to string) error { return w.a.FS().Link(w.ctx, from+"/f", to+"/f") }, 2 * mib},
+		"its directory's rename": {func(w *world, from, to string) error { return w.a.FS().Rename(w.ctx, from, to+"/task", 0) }, 2 * mib},
+		"another client's move":  {func(w *world, from, to string) error { return w.b.FS().Rename(w.ctx, from, to+"/task", 0) }, 66 * mib},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(w *world) {
+				scratch, show := w.twoShards()
+				w.limit(show, mib, 0)
+				f := w.open(w.a, scratch+"/f", create)
+				w.ok(c.move(w, scratch, show))
+				w.fails(f.Extend(w.ctx, c.size), syscall.EDQUOT)
+				w.ok(f.Extend(w.ctx, mib))
+			})
+		})
+	}
+}

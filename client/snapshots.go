@@ -29,6 +29,7 @@ type Snapshot struct {
 	HeldBy    uint32 // by this user's wish, and perhaps by that of later ones.
 	Scheduled bool   // A schedule took it.
 	Origin    uint64 `json:",omitzero"` // See SnapshotOptions.
+	Remains   bool   `json:",omitzero"` // A forced recovery has found a part of it lost.
 	// If a rollback took it first, these are the inode that it rolled back, and the sequence of
 	// the snapshot to which. They are 0 for a rollback from before format level 3.
 	RolledBack, RolledBackTo uint64 `json:",omitzero"`
@@ -43,6 +44,7 @@ func describe(snapshot *pb.Snapshot, from uint64) Snapshot {
 		Name: name, Sequence: snapshot.GetSequence(), Dir: snapshot.GetDir(), Created: time.Unix(0, snapshot.GetCreated()), UID: snapshot.GetUid(),
 		Held: snapshot.GetHold() != nil, HeldBy: snapshot.GetHold().GetUid(), Scheduled: snapshot.GetSchedule() != 0,
 		Origin: snapshot.GetOrigin(), RolledBack: snapshot.GetRolledBack(), RolledBackTo: snapshot.GetRolledBackTo(),
+		Remains: snapshot.GetRemainsSince() != 0,
 	}
 }
 

@@ -307,6 +307,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A recovery that repeated a rollback took later saves out of the live tree](bug-recovery-takes-later-saves-out-of-the-tree.md) | Fixed |
 | [A short outage of the servers cost a sound mount its mapped write](bug-ledger-outage-fails-a-mapped-write.md) | Fixed |
 | [A refused mapped write was dropped in silence, and `done` was saved after it](bug-ledger-mapped-write-dropped-in-silence.md) | Fixed |
+| [Going back to a better disk deleted it, if any meta remembered its removal](bug-fix-idle-spare-makes-the-better-disk-drop-its-data.md) | Fixed |
+| [A repeated rollback took back a later chmod of a directory](bug-fix-repeat-takes-back-a-later-chmod.md) | Fixed |
 
 | Wrong answers | State |
 |---|---|
@@ -403,7 +405,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A previous version of a folder gives another folder's files](bug-copy-previous-version-shows-another-folder.md) | Open |
 | [`sync` took a snapshot with wrong bytes once the last common one was deleted](bug-copy-sent-snapshot-keeps-old-bytes.md) | Fixed |
 | [After a rollback, two machines hold one exclusive lock](bug-core-rollback-lets-a-second-holder-take-a-lock.md) | Open |
-| [A file that is renamed or linked while it is open is judged by its old size, so any amount passes a quota](bug-core-unsaved-file-passes-a-quota.md) | Open |
+| [A file that is renamed or linked while it is open is judged by its old size, so any amount passes a quota](bug-core-unsaved-file-passes-a-quota.md) | Fixed |
 | [A used `--id` reports a rollback to another snapshot as done, if the two snapshots have one name](bug-core-used-id-reports-a-rollback-never-made.md) | Fixed |
 | [A snapshot had one user's marker without another's earlier mapped write](bug-limit-done-without-other-users-mapped-write.md) | Fixed |
 | [A mapped write from before a rollback landed in the restored file](bug-limit-stuck-mapping-writes-into-rollback.md) | Fixed |
@@ -424,6 +426,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A pass with gaps passes for temporary files](bug-fix-pass-taken-for-temporary-files.md) | Fixed |
 | [A `sync` of half a second take onto the first makes it safe](bug-fix-sync-hides-a-mixed-take.md) | Fixed |
 | [Half of a rollback was served to whoever reached it by inode](bug-half-done-is-served-by-inode.md) | Open |
+| [The remains of a snapshot gave another file's bytes under a path](bug-fix-remains-serve-another-files-bytes.md) | Fixed |
 
 | Hangs and crashes | State |
 |---|---|
@@ -619,7 +622,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A recovery that forgets a stripe, together with one lost store, loses old files](bug-forgotten-stripe-and-lost-store.md) | Open |
 | [A cache whose writer was killed after 4 KiB is safe to review](bug-limit-cut-cache-is-safe-to-review.md) | Fixed |
 | [An `O_TMPFILE` file that had lost its writes in a fence could still be linked](bug-lost-unnamed-file-can-be-linked.md) | Fixed |
-| [One mount puts 20 GiB under a quota of 1 MiB, through a file that it had open](bug-meta-open-file-passes-its-new-quota.md) | Open |
+| [One mount puts 20 GiB under a quota of 1 MiB, through a file that it had open](bug-meta-open-file-passes-its-new-quota.md) | Fixed |
 | [A shard's new leader takes a full quota for empty](bug-meta-quota-forgotten-by-a-new-leader.md) | Open |
 | [A restart during `shards add` left the new shard's replicas with different records](bug-meta-shard-added-beside-a-restart-diverges.md) | Fixed |
 | [A snapshot waits for a shard that is down, though that holds nothing of it any more](bug-meta-snapshot-waits-for-a-shard-it-has-left.md) | Open |
@@ -684,3 +687,5 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A hung task that is killed after its retry on the same mount spoils the frame](bug-fix-killed-task-spoils-its-retry.md) | Fixed |
 | [A frame that was removed before its sequence was complete mixes it](bug-fix-missing-frame-is-called-mixed.md) | Fixed |
 | [`--when-complete` waits for a directory whose frames were moved](bug-fix-when-complete-waits-for-a-safe-shot.md) | Fixed |
+| [One lost file made a mount list nothing of its directory in remains](bug-fix-remains-hide-their-kept-directories.md) | Fixed |
+| [While a shot had remains, no later snapshot of it could be checked](bug-fix-remains-break-the-check-of-later-snapshots.md) | Fixed |

@@ -1,6 +1,6 @@
 # A file that is renamed or linked while it is open is judged by its old size, so any amount passes a quota
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of the core, by a recorded check (a model). Line numbers are those of ced2b657.
 
@@ -19,7 +19,8 @@ The other way round, a file that has just been shortened to 10 bytes gets EDQUOT
 **Cause** The client sends the file's writes and the rename as two steps of one commit. `screen` (internal/meta/shard/quotas.go:115) works out every step's demand before any is applied,
 so `addMove` (line 190) takes the size from the stored inode, which lacks the step before. A size of 0 demands nothing, and `quota.Fits` then passes even a full quota.
 
-**Proposed fix** Not tried. End the commit before a link or a rename that has a demand and follows a step of changes, and screen it anew. Taking only that file's size from the earlier step passes the script,
-but misses earlier steps' growth, or freeing, of other files in the quota.
+**Fix** A commit ends before any later step that takes an inode across the edge of a quota. So such a step is always the first of its commit, and is judged by all that came before it.
 
-**Test** `TestReproducers/core-unsaved-file-passes-a-quota`, which is expected to fail.
+**Test** `TestAnOpenFileIsJudgedByItsPresentSizeAsItEntersAQuota` in `client`, which failed without the fix.
+
+**Cost** One more round trip for such a rename, or for any link under a quota, if it has unconfirmed writes before it.

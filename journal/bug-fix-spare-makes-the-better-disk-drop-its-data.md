@@ -11,6 +11,6 @@
 **Fix** A member first asks its crew. If that has gone on without it, the data is set aside with its old roster. And no spare takes a seat unasked until a recovery is accepted, since the newer roster would unseat the disk again when it is put back.
 At first a member also took the roster if nobody answered while its heir had yet to catch up. A host that was stopping to set its data aside heard nobody, and so stored it after all. The heir must now answer.
 
-**Test** `TestRunbookABetterDiskOutlastsASpare` in `internal/lab/sim`, also with `metas remove`. The reproducer says "right".
+**Test** `TestRunbookABetterDiskOutlastsASpare` in `internal/lab/sim`. The reproducer says "right".
 
-**Cost** A crew stays a member short until the recovery is accepted, or an operator drains the missing meta. A drained meta asks its crew once more.
+**Cost** A crew stays a member short until the recovery is accepted, [even if an operator asks](bug-fix-idle-spare-makes-the-better-disk-drop-its-data.md). A drained meta asks its crew once more.

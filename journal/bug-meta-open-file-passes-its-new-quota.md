@@ -1,6 +1,6 @@
 # One mount puts 20 GiB under a quota of 1 MiB, through a file that it had open
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of the metadata (a model). Line numbers are those of ced2b657.
 
@@ -18,7 +18,9 @@ It works with `link`, with `linkat` of an `O_TMPFILE`, and with a rename of the 
 **Cause** `client/quota.go:195`: `learnLimits` marks a file as `untold` only if it is in the outcome. A link's outcome lacks a file of another shard, and a directory's rename lacks all files.
 With no known quota, `fits` and `mustAnnounce` (lines 332 and 340) allow any size.
 
-**Proposed fix** Not tried. Mark the subject of each link and rename, and all leased files after a directory's move. If the cluster has quotas, ask before any growth beyond `maxUnasked`.
-The first alone passes the script, and leaves other mounts' moves and new quotas without a bound.
+**Fix** The answer to a commit names what it has moved across the edge of a quota. The client then asks again before its next write to that file, or to any open file if it was a directory.
+For others' moves and new quotas, a client in a cluster with quotas asks before a file grows by over 64 MiB beyond its size at the last answer.
 
-**Test** `TestReproducers/meta-open-file-passes-its-new-quota`, which is expected to fail.
+**Test** `TestAnOpenFileObeysAQuotaThatItHasComeUnder` in `client`, which failed without the fix in each way.
+
+**Cost** Those questions, each of which waits for the mount's queued commits.

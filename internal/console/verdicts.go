@@ -139,7 +139,7 @@ func surveyNewest(ctx context.Context, l *link, b basis, namesOnly bool) (sequen
 	if err != nil || len(holders) == 0 {
 		return 0, nil, cmp.Or[error](err, syscall.ENOENT)
 	}
-	if plain := slices.DeleteFunc(slices.Clone(holders), client.Snapshot.IsUndo); len(plain) > 0 {
+	if plain := slices.DeleteFunc(slices.Clone(holders), func(s client.Snapshot) bool { return s.IsUndo() || s.Remains }); len(plain) > 0 {
 		holders = plain
 	}
 	newest, pace := holders[len(holders)-1], time.NewTicker(checkStep)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // workOn changes a directory in every way, and returns the check that all of that is still so.
@@ -109,4 +110,30 @@ func TestWorkOnACrewThatWentOnWithoutARollbackIsNotRolledBack(t *testing.T) {
 		aside := expectSetAside(ctx, c, must, "/shot")
 		must(holds(ctx, c.Connect("viewer").FS(), aside+frame[len("/shot"):], "painted"))
 	})
+}
+
+func TestALaterChangeToADirectoryThatARollbackHasBroughtBackIsKept(t *testing.T) {
+	for name, change := range map[string]func(context.Context, *client.FS) error{
+		"closed": func(ctx context.Context, fs *client.FS) error {
+			return fs.SetAttr(ctx, "/shot/take/near", client.AttrChange{Mode: new(uint32(0o700))})
+		},
+		"renamed": func(ctx context.Context, fs *client.FS) error {
+			return fs.Rename(ctx, "/shot/take/near", "/shot/take/renamed", 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+				shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
+				fs := shot.render.FS()
+				must(errors.Join(err, fs.Mkdir(ctx, "/shot/take/near", 0o755)))
+				shot.good, err = shot.render.CreateSnapshot(ctx, shot.dir, "deep", client.SnapshotOptions{})
+				must(errors.Join(err, fs.RemoveAll(ctx, "/shot/take")))
+				backups := []*backup{c.backUp(0), c.backUp(1)}
+				must(shot.rollBack(ctx, client.RestoreOptions{}))
+				near, err := fs.Resolve(ctx, "/shot/take/near")
+				must(errors.Join(err, change(ctx, fs), backups[1-int(realm.Ino(near.Ino).Shard())%2].restore(ctx)))
+				expectSetAside(ctx, c, must, "/shot")
+			})
+		})
+	}
 }

@@ -222,3 +222,39 @@ func TestASnapshotThatWasDeletedOnPurposeLeavesNoRemains(t *testing.T) {
 		must(Await(ctx, c.Tidy))
 	})
 }
+
+// A file stays on the shard of the directory in which it was made, so a lost name can lead to a file that was kept.
+func TestRemainsGiveNoFileUnderANameThatIsLost(t *testing.T) {
+	onEitherCrew(t, func(t *testing.T, ctx context.Context, c *Cluster, must func(error), crew int) {
+		shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
+		must(err)
+		fs, lost, kept := shot.render.FS(), shot.dirOnCrew(crew), shot.dirOnCrew(1-crew)
+		must(errors.Join(fs.WriteFile(ctx, kept+"/one", []byte("rejected")), fs.Link(ctx, kept+"/one", lost+"/published")))
+		must(fs.Link(ctx, lost+"/frame", kept+"/borrowed"))
+		old := c.backUp(crew)
+		must(errors.Join(fs.WriteFile(ctx, kept+"/two", []byte("approved")), fs.Rename(ctx, kept+"/two", lost+"/published", 0)))
+		delivery := shot.deliver(ctx, must)
+		must(old.restore(ctx))
+		_, err = c.awaitRecovery(ctx)
+		must(err)
+
+		viewer := c.Connect("viewer")
+		rest := remainsOf(ctx, viewer, "/shot", delivery, must)
+		list := func(crew int) (names []string) {
+			dir, err := viewer.FS().Resolve(ctx, shot.dirOnCrew(crew)+"/.snap/"+inherited(shot, crew, rest))
+			must(err)
+			page, _ := viewer.List(ctx, dir, "", 1000, true) // The error comes at once if there is nothing to show.
+			for _, e := range page.Entries {
+				names = append(names, e.Name)
+			}
+			return names
+		}
+		if inLost, inKept := list(crew), list(1-crew); slices.Contains(inLost, "published") || !slices.Contains(inKept, "final") ||
+			slices.Contains(inLost, "take") != (lost == "/shot") || !rest.Remains {
+			t.Errorf("%+v lists %q where it is lost, and %q where it is kept", rest, inLost, inKept)
+		}
+		if data, err := viewer.FS().ReadFile(ctx, lost+"/.snap/"+inherited(shot, crew, rest)+"/published"); !errors.Is(err, syscall.EIO) {
+			t.Errorf("the lost name gives %q, %v", data, err)
+		}
+	})
+}

@@ -456,15 +456,15 @@ func TestRunbookABetterDiskOutlastsASpare(t *testing.T) {
 					return err
 				}))
 				if time.Sleep(time.Minute); removed {
-					must(admin.DrainMeta(ctx, operator, Names(c.Metas), "meta2", true))
+					if err := admin.DrainMeta(ctx, operator, Names(c.Metas), "meta2", true); !strings.Contains(fmt.Sprint(err), "until the recovery is accepted") {
+						t.Errorf("removing the missing meta gives %v", err)
+					}
 				}
 				c.Metas[2].Start()
 				time.Sleep(10 * time.Second)
 
 				stopAll(c.Metas)
-				if putBack(c.Metas[:2], copies); removed { // Otherwise the spare has had no part in anything.
-					putBack(c.Metas[3:], copies[3:])
-				}
+				putBack(c.Metas[:2], copies) // The spare keeps its directory.
 				must(putBackWhatWasSetAside(c.Metas[2]))
 				startAll(c.Metas)
 				time.Sleep(20 * time.Second)

@@ -30,7 +30,7 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 	if err := l.guardHolders(ctx, request); err != nil {
 		return nil, err
 	}
-	leave, err := l.screen(ctx, request)
+	moved, leave, err := l.screen(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -62,6 +62,9 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 		}
 	}
 	reply := &pb.CommitReply{}
+	if len(done.outcomes) > 0 && done.outcomes[0].Errno == 0 { // A refusal may be about something hidden.
+		reply.Regrouped = moved
+	}
 	l.group.View(func(state pebble.Reader) {
 		r := l.machine.records.Read(state)
 		reply.Outcomes = scopeOf(ctx, r).shownOutcomes(done.outcomes)

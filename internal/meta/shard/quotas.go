@@ -98,49 +98,65 @@ func (l *leader) outcomeLimits(r records.Reader, outcomes []*pb.Outcome, writer 
 }
 
 // demand is what a step would add to each quota.
-type demand map[uint64]sums.Sum
+type demand struct {
+	added map[uint64]sums.Sum
+	moved []uint64 // The inodes that it takes across the edge of a quota.
+}
 
 // screen marks the steps that a quota has no room for. The mark goes into the Raft log
 // with the step, since the other replicas don't know the usage.
 //
+// A move is judged by what is stored, so the commit ends before any but its first step's.
+//
 // A session's lanes take turns, or each could be given the same room. The caller
 // calls leave once the commit has been carried out.
-func (l *leader) screen(ctx context.Context, request *pb.CommitRequest) (leave func(), err error) {
+func (l *leader) screen(ctx context.Context, request *pb.CommitRequest) (moved []uint64, leave func(), err error) {
 	if !l.machine.meter.Any() {
-		return func() {}, nil
+		return nil, func() {}, nil
 	}
-	steps := request.Steps
-	demands := make([]demand, len(steps))
-	for i, step := range steps {
-		demands[i] = l.demandOf(ctx, step)
+	var demands []demand
+	for i, step := range request.Steps {
+		if i > 0 && l.crossesQuota(step) {
+			request.Steps = request.Steps[:i]
+			break
+		}
+		demands = append(demands, l.demandOf(ctx, step))
 	}
-	if !slices.ContainsFunc(demands, func(d demand) bool { return len(d) > 0 }) {
-		return func() {}, nil
+	if !slices.ContainsFunc(demands, func(d demand) bool { return len(d.added) > 0 }) {
+		return nil, func() {}, nil
 	}
 	if leave, err = l.spenders.enter(ctx, realm.Session(request.Header.Session)); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	// Nothing is refused for figures that are merely old.
-	if l.markSteps(steps, demands) {
+	if l.markSteps(request.Steps, demands) {
 		l.gather(ctx)
-		l.markSteps(steps, demands)
+		l.markSteps(request.Steps, demands)
 	}
-	return leave, nil
+	return demands[0].moved, leave, nil
+}
+
+// crossesQuota reports whether a step may take an inode that exists across the edge of a quota.
+func (l *leader) crossesQuota(step *pb.Step) bool {
+	if rename := step.GetRename(); rename.GetFrom() != nil && rename.GetTo() != nil {
+		return !slices.Equal(l.quotasOver(rename.From.Dir), l.quotasOver(rename.To.Dir))
+	}
+	return step.GetLink() != nil && len(l.quotasOver(step.GetLink().GetPlace().GetDir())) > 0
 }
 
 func (l *leader) markSteps(steps []*pb.Step, demands []demand) (marked bool) {
 	l.group.View(func(pebble.Reader) {
-		taken := demand{}
+		taken := map[uint64]sums.Sum{}
 		for i, step := range steps {
 			step.OverQuota = false
-			for dir, more := range demands[i] {
+			for dir, more := range demands[i].added {
 				described := l.accounts.book.Describe(&l.machine.meter, dir)
 				described.UsedBytes += uint64(max(0, taken[dir].Bytes))
 				described.UsedFiles += uint64(max(0, taken[dir].Files))
 				step.OverQuota = step.OverQuota || !quota.Fits(described, more)
 			}
 			if marked = marked || step.OverQuota; !step.OverQuota {
-				for dir, more := range demands[i] {
+				for dir, more := range demands[i].added {
 					taken[dir] = taken[dir].Plus(more)
 				}
 			}
@@ -157,36 +173,37 @@ func (l *leader) quotasOver(dirs ...uint64) (over []uint64) {
 // demandOf reads records only for a link, and for a rename across the edge of a quota.
 // What it cannot read demands nothing, since the step will meet the same error.
 func (l *leader) demandOf(ctx context.Context, step *pb.Step) demand {
-	d := demand{}
+	d := demand{added: map[uint64]sums.Sum{}}
 	switch op := step.Op.(type) {
 	case *pb.Step_Make:
 		for _, dir := range l.quotasOver(op.Make.GetPlace().GetDir()) {
-			d[dir] = sums.Sum{Files: 1}
+			d.added[dir] = sums.Sum{Files: 1}
 		}
 	case *pb.Step_Link:
-		if to := op.Link.GetPlace().GetDir(); len(l.quotasOver(to)) > 0 {
-			l.addMove(d, l.inodeAnywhere(ctx, op.Link.Ino), 0, to)
+		if l.crossesQuota(step) {
+			l.addMove(&d, l.inodeAnywhere(ctx, op.Link.Ino), 0, op.Link.GetPlace().GetDir())
 		}
 	case *pb.Step_Rename:
-		from, to := op.Rename.GetFrom(), op.Rename.GetTo()
-		if from == nil || to == nil || slices.Equal(l.quotasOver(from.Dir), l.quotasOver(to.Dir)) {
+		if !l.crossesQuota(step) {
 			break
 		}
+		from, to := op.Rename.From, op.Rename.To
 		source, target := l.inodeAt(ctx, from), l.inodeAt(ctx, to)
-		if l.addMove(d, source, from.Dir, to.Dir); op.Rename.Exchange {
-			l.addMove(d, target, to.Dir, from.Dir)
+		if l.addMove(&d, source, from.Dir, to.Dir); op.Rename.Exchange {
+			l.addMove(&d, target, to.Dir, from.Dir)
 		} else {
-			l.addMove(d, target, to.Dir, 0)
+			l.addMove(&d, target, to.Dir, 0)
 		}
 	}
 	return d
 }
 
 // addMove adds the move of one link of an inode, which may be nil. Either directory may be 0.
-func (l *leader) addMove(d demand, inode *pb.Inode, from, to uint64) {
+func (l *leader) addMove(d *demand, inode *pb.Inode, from, to uint64) {
 	if inode == nil {
 		return
 	}
+	d.moved = append(d.moved, inode.Ino)
 	parents, amount := append(slices.Clone(inode.Parents), to), sums.Of(inode)
 	if i := slices.Index(inode.Parents, from); i >= 0 {
 		parents = slices.Delete(parents, i, i+1)
@@ -195,10 +212,10 @@ func (l *leader) addMove(d demand, inode *pb.Inode, from, to uint64) {
 		amount.Bytes = 1 // What is below it is not known, so only a quota that is used up refuses it.
 	}
 	for _, dir := range l.quotasOver(inode.Parents...) {
-		d[dir] = d[dir].Minus(amount)
+		d.added[dir] = d.added[dir].Minus(amount)
 	}
 	for _, dir := range l.quotasOver(parents...) {
-		d[dir] = d[dir].Plus(amount)
+		d.added[dir] = d.added[dir].Plus(amount)
 	}
 }
 

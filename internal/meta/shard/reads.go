@@ -155,7 +155,7 @@ func lookup(r records.Reader, place *pb.Place, at realm.Position) (*pb.Entry, er
 		return nil, wire.Refused(syscall.EINVAL)
 	}
 	entry := r.Entry(dir, place.Name, at)
-	if entry == nil && isLostPart(r, dir, at) {
+	if !realm.Ino(entry.GetIno()).IsDir() && isLostPart(r, dir, at) {
 		return nil, errLostPart
 	} else if entry == nil && r.Inode(dir, at).GetLinks() == 0 {
 		return nil, wire.Refused(syscall.ENOENT)
@@ -298,7 +298,11 @@ func (l *leader) list(ctx context.Context, request *pb.ListRequest) (reply *pb.L
 		err = l.listOn(ctx, request, resume, limit, reply)
 	}
 	if err == nil && reply.Partial {
-		err = leaveOpen(request, reply)
+		var after []byte
+		if after, err = leaveOpen(request, reply); err == nil && len(reply.Entries) == 0 {
+			request.After = after
+			return l.list(ctx, request)
+		}
 	}
 	if err == nil && (request.Inodes || leased) {
 		err = l.addInodes(ctx, request, g, reply)

@@ -11,8 +11,8 @@ import (
 )
 
 // A recovery keeps the remains of a snapshot under another name, but with the same sequence, by which
-// a program may still be reading it. A shard that has lost its part has only older records. So it refuses
-// its files, and never says that a name is absent or that a listing is complete (P3). It shows the
+// a program may still be reading it. A shard that has lost its part has only older records. So it refuses its files and
+// its names of any files, and never says that a name is absent or that a listing is complete (P3). It shows the
 // directories that it has, since they are the way to what the other shards have kept.
 
 var errLostPart = wire.Denied(syscall.EIO, "a recovery has found this part of the snapshot lost")
@@ -25,10 +25,12 @@ func isLostPart(r records.Reader, ino realm.Ino, at realm.Position) bool {
 
 // leaveOpen has the listing of a lost directory end in an error. A mount of the last release
 // gets that at once, since it would take the names between those of a page for absent.
-func leaveOpen(request *pb.ListRequest, page *pb.ListReply) error {
+// If no entry is left of the page, the listing goes on after the name that it returns.
+func leaveOpen(request *pb.ListRequest, page *pb.ListReply) (after []byte, _ error) {
 	if len(page.Entries) == 0 || !request.TakesPartial {
-		return errLostPart
+		return nil, errLostPart
 	}
-	page.More = true
-	return nil
+	after, page.More = page.Entries[len(page.Entries)-1].Name, true
+	page.Entries = slices.DeleteFunc(page.Entries, func(e *pb.Entry) bool { return !realm.Ino(e.Ino).IsDir() })
+	return after, nil
 }

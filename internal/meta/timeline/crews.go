@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math"
 	"slices"
 	"syscall"
 
@@ -85,17 +84,23 @@ func (l *leader) tendCrews() {
 		_ = l.changeRoster(l.ctx, changed, nil) // A failure is tried again at the next tick.
 		return
 	}
-	patience := l.config.ReplaceAfter
-	l.group.View(func(pebble.Reader) {
-		// Until a recovery is accepted an operator may go back, and needs the seat of a silent node for the disk that it has.
-		if recovery := l.machine.totals.Recovery; recovery.GetPending() && !recovery.AwaitsBackup {
-			patience = math.MaxInt64
-		}
-	})
-	changed, from, to := roster.Replace(current, health, patience)
+	if l.mayGoBack() {
+		return
+	}
+	changed, from, to := roster.Replace(current, health, l.config.ReplaceAfter)
 	if changed != nil && l.changeRoster(l.ctx, changed, nil) == nil { // A failure is tried again at the next tick.
 		l.log.Warn("a spare takes a meta node's seat", "from", from, "to", to)
 	}
+}
+
+// mayGoBack reports whether a recovery is yet to be accepted. No seat changes hands until then: an operator may go
+// back to the disk that had it, and any node that remembered the newer roster would have that disk drop its data.
+func (l *leader) mayGoBack() (pending bool) {
+	l.group.View(func(pebble.Reader) {
+		recovery := l.machine.totals.Recovery
+		pending = recovery.GetPending() && !recovery.AwaitsBackup
+	})
+	return pending
 }
 
 func (l *leader) latestRoster(ctx context.Context, _ *pb.Empty) (current *pb.Cluster, err error) {
@@ -144,7 +149,9 @@ func (l *leader) arrange(ctx context.Context, request *pb.ArrangeRequest) (*pb.C
 	var refusal error
 	switch what := request.What.(type) {
 	case *pb.ArrangeRequest_Drain:
-		changed, refusal = roster.Drain(current, health, what.Drain)
+		if changed, refusal = roster.Drain(current, health, what.Drain); roster.Tenure(current, what.Drain) != 0 && l.mayGoBack() {
+			refusal = errors.New("no seat changes hands until the recovery is accepted, since you may yet go back to this node's disk")
+		}
 	case *pb.ArrangeRequest_Forget:
 		changed, refusal = roster.Forget(current, what.Forget)
 	case *pb.ArrangeRequest_Revoke:

@@ -206,6 +206,8 @@ func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (r
 		case id == 0:
 		case request.Session > l.machine.totals.Position:
 			err = wire.Unavailable("this node has not heard of session %d", id)
+		case request.Stuck && l.machine.sessions[id] != nil && len(request.HoldUps) == 0 && request.Resets == 0:
+			// A live session is stuck only by what it names.
 		case request.Stuck: // This keeps no session alive.
 			reply.Reset_, err = l.noteStuckLocked(wire.Caller(ctx), request)
 		case l.machine.sessions[id] == nil:
@@ -230,8 +232,7 @@ func (l *leader) noteStuckLocked(caller credential.Holder, request *pb.Heartbeat
 	}
 	reset = earlier != nil && earlier.reset && earlier.resets == request.Resets
 	ended := &pb.Session{Id: request.Session, Client: shorten(request.Client, maxClientName), Holder: wire.EncodeHolder(caller)}
-	// A live session stays listed as it was opened.
-	l.stuck[id] = &stuckClient{session: cmp.Or(l.machine.sessions[id].GetSession(), ended), holdUps: shortenHoldUps(request.HoldUps), reset: reset, resets: request.Resets}
+	l.stuck[id] = &stuckClient{session: ended, holdUps: shortenHoldUps(request.HoldUps), reset: reset, resets: request.Resets}
 	l.stuckShare.Note(id, caller.Serial, 1)
 	return reset, nil
 }
@@ -337,7 +338,8 @@ func (l *leader) sessionsAfter(after realm.Session, caller credential.Holder) (a
 			}
 		}
 		for id, client := range l.stuck {
-			state := &pb.SessionsReply_State{Session: client.session, Stuck: true, Resets: client.resets}
+			// A live session stays listed as it was opened.
+			state := &pb.SessionsReply_State{Session: cmp.Or(l.machine.sessions[id].GetSession(), client.session), Stuck: true, Resets: client.resets}
 			// The lines name files, which may be anywhere.
 			if len(caller.Subtrees) == 0 || client.session.Holder.GetSerial() == caller.Serial {
 				state.HoldUps = client.holdUps

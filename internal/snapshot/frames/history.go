@@ -65,10 +65,10 @@ func (s *survey) listEarlier(snapshot Snapshot, dir string, r rules) (*listing, 
 }
 
 // excuse returns nil for a failure that leaves the survey able to go on: an earlier snapshot has just
-// been deleted, or the caller may not read it. Fewer rights must not give a kinder verdict.
+// been deleted, or lost that part in a recovery, or the caller may not read it. Fewer rights must not give a kinder verdict.
 func (s *survey) excuse(snapshot Snapshot, dir string, err error) error {
 	switch {
-	case err == nil, errors.Is(err, syscall.ENOENT), errors.Is(err, syscall.ESTALE):
+	case err == nil, errors.Is(err, syscall.ENOENT), errors.Is(err, syscall.ESTALE), snapshot.Remains && errors.Is(err, syscall.EIO):
 		return nil
 	case errors.Is(err, syscall.EACCES):
 		if !s.denied[dir] {

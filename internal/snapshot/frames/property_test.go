@@ -369,3 +369,21 @@ func TestFewerRightsGiveNoKinderVerdict(t *testing.T) {
 		t.Errorf("if it is trusted: %s", got)
 	}
 }
+
+func TestTheLostPartOfRemainsIsNoEvidence(t *testing.T) {
+	s := newStudio()
+	s.declare(".", RangeAttribute, "1")
+	s.write("render/beauty.1.exr", narrow)
+	s.write("fog/fog.1.exr", narrow)
+	s.edit("render", func(n *inode) { n.lost = true })
+	s.snapshot(".")
+	s.snapshots[0].Remains = true
+	s.edit("render", func(n *inode) { n.lost = false })
+	if got := summary(s.from("."), Options{}); got != "safe" {
+		t.Errorf("got %s", got)
+	}
+	s.remove("fog/fog.1.exr")
+	if got := summary(s.from("."), Options{}); got == "safe" {
+		t.Error("a pass that the kept part has is not missed")
+	}
+}

@@ -163,6 +163,8 @@ func (v view) List(dir, _ string) (Page, error) {
 	page := Page{Dir: Entry{Stat: v.at(dir).Stat}}
 	if v.at(dir).secret {
 		return page, syscall.EACCES
+	} else if v.at(dir).lost {
+		return page, syscall.EIO
 	}
 	for p, n := range v.taken.names {
 		if p != "." && path.Dir(p) == path.Join(v.top, dir) {

@@ -2151,6 +2151,7 @@ type CommitReply struct {
 	// Files are left out once the list is long.
 	Limited       bool                  `protobuf:"varint,80,opt,name=limited,proto3" json:"limited,omitempty"`
 	Limits        []*CommitReply_Limits `protobuf:"bytes,81,rep,name=limits,proto3" json:"limits,omitempty"`
+	Regrouped     []uint64              `protobuf:"varint,82,rep,packed,name=regrouped,proto3" json:"regrouped,omitempty"` // The inodes that a link or a rename may have brought under other quotas.
 	Point         *LogPoint             `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2210,6 +2211,13 @@ func (x *CommitReply) GetLimited() bool {
 func (x *CommitReply) GetLimits() []*CommitReply_Limits {
 	if x != nil {
 		return x.Limits
+	}
+	return nil
+}
+
+func (x *CommitReply) GetRegrouped() []uint64 {
+	if x != nil {
+		return x.Regrouped
 	}
 	return nil
 }
@@ -5615,12 +5623,13 @@ const file_shard_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12#\n" +
 	"\x05steps\x18\x03 \x03(\v2\r.realmfs.StepR\x05steps\x12\x14\n" +
 	"\x05local\x18\x04 \x01(\bR\x05local\x12\x13\n" +
-	"\x04lane\x18\xd6\x03 \x01(\rR\x04lane\"\x94\x02\n" +
+	"\x04lane\x18\xd6\x03 \x01(\rR\x04lane\"\xb2\x02\n" +
 	"\vCommitReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12,\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\x12\x18\n" +
 	"\alimited\x18P \x01(\bR\alimited\x123\n" +
-	"\x06limits\x18Q \x03(\v2\x1b.realmfs.CommitReply.LimitsR\x06limits\x12(\n" +
+	"\x06limits\x18Q \x03(\v2\x1b.realmfs.CommitReply.LimitsR\x06limits\x12\x1c\n" +
+	"\tregrouped\x18R \x03(\x04R\tregrouped\x12(\n" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x1aB\n" +
 	"\x06Limits\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12&\n" +

@@ -23,6 +23,8 @@ type repeat struct {
 	*compare.Comparison
 	tied  bool // The shards that lack their part cannot be rolled back alone.
 	saved bool // Something has been saved since on the other shards.
+
+	dirs map[string]compare.Edge // Those that the repeat would bring back, by path.
 }
 
 // sparedBy returns the test for the directories that a rollback must leave as they are.
@@ -31,7 +33,7 @@ func sparedBy(ctx context.Context, job *pb.Restore, difference *compare.Comparis
 	if job.Repeat == nil {
 		return none, nil
 	}
-	r := &repeat{Repeat: job.Repeat, Comparison: difference}
+	r := &repeat{Repeat: job.Repeat, Comparison: difference, dirs: map[string]compare.Edge{}}
 	if err := r.judge(ctx); err != nil {
 		return nil, err
 	}
@@ -61,6 +63,9 @@ func (r *repeat) judge(ctx context.Context) error {
 	// Two repeats make different copies, so a name on a shard with one may have led to a shard that has the other.
 	err := r.Gone(ctx, func(e compare.Edge) error {
 		r.tied = r.tied || r.partOf(e.Dir).GetRestore() != r.partOf(e.Ino).GetRestore()
+		if e.IsDir() {
+			r.dirs[e.Path] = e
+		}
 		return nil
 	})
 	if err != nil {
@@ -94,9 +99,21 @@ func (r *repeat) judgePresent(ctx context.Context, e compare.Edge) error {
 		return err
 	case part != nil:
 		isUntouchedCopy := realm.Ino(e.Ino).IsCopyOf(part.Restore) && (e.IsDir() || inode.GetCtime() == part.Began)
+		if isUntouchedCopy && e.IsDir() { // Its entries have changed its times, so it is compared with its original.
+			isUntouchedCopy, err = r.isAsItWas(ctx, e, inode)
+		}
 		r.saved = r.saved || !isUntouchedCopy
 	case r.StrayedSince < inode.GetCtime() && inode.GetCtime() < r.StrayedUntil:
 		r.tied, r.saved = true, true
 	}
-	return nil
+	return err
+}
+
+func (r *repeat) isAsItWas(ctx context.Context, dir compare.Edge, now *pb.Inode) (bool, error) {
+	original, found := r.dirs[dir.Path]
+	if !found {
+		return false, nil
+	}
+	was, err := r.Old.Target(ctx, original)
+	return compare.SameAccess(was, now), err
 }
