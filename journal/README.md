@@ -309,6 +309,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A refused mapped write was dropped in silence, and `done` was saved after it](bug-ledger-mapped-write-dropped-in-silence.md) | Fixed |
 | [Going back to a better disk deleted it, if any meta remembered its removal](bug-fix-idle-spare-makes-the-better-disk-drop-its-data.md) | Fixed |
 | [A repeated rollback took back a later chmod of a directory](bug-fix-repeat-takes-back-a-later-chmod.md) | Fixed |
+| [A repeated rollback puts old copies where later saves were](bug-fix-repeat-covers-later-saves-with-old-copies.md) | Open |
 
 | Wrong answers | State |
 |---|---|
@@ -427,6 +428,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A `sync` of half a second take onto the first makes it safe](bug-fix-sync-hides-a-mixed-take.md) | Fixed |
 | [Half of a rollback was served to whoever reached it by inode](bug-half-done-is-served-by-inode.md) | Open |
 | [The remains of a snapshot gave another file's bytes under a path](bug-fix-remains-serve-another-files-bytes.md) | Fixed |
+| [In a half-upgraded cluster, remains gave older bytes with no error](bug-fix-half-upgraded-remains-serve-older-bytes.md) | Fixed |
 
 | Hangs and crashes | State |
 |---|---|
@@ -689,3 +691,4 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [`--when-complete` waits for a directory whose frames were moved](bug-fix-when-complete-waits-for-a-safe-shot.md) | Fixed |
 | [One lost file made a mount list nothing of its directory in remains](bug-fix-remains-hide-their-kept-directories.md) | Fixed |
 | [While a shot had remains, no later snapshot of it could be checked](bug-fix-remains-break-the-check-of-later-snapshots.md) | Fixed |
+| [A user's name for a directory locked out limited credentials](bug-ledger-name-of-a-directory-locks-out-a-credential.md) | Fixed |

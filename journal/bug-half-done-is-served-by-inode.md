@@ -16,7 +16,7 @@
 
 **Test** `TestACredentialThatIsLimitedToWhatIsHalfDoneIsNotServed` in `internal/lab/sim/lost_rollback_test.go`, which failed without the fix.
 
-**Cost** Each request of a limited credential climbs from its subtrees to the root, in the shard's cache. A directory that a user has named `NAME.half-done-NUMBER` is closed to such a credential too.
+**Cost** Each request of a limited credential climbs from its subtrees to the root, in the shard's cache. After a recovery, a directory that a user has named so, with a large number, is closed to such a credential too.
 
 **What is left** A working directory or a bind mount from before the recovery still reads the half, if its credential covers more. A shard cannot tell it from an operator who came by the new name.
 The directories would need new tags, and mounts would have to keep the tag of each that they hold. That was not tried. `TestAHolderOfWhatIsHalfDoneIsNotServed` shows it, and is marked.

@@ -44,3 +44,6 @@ Each group keeps for good the sequence of every snapshot that a recovery found d
 
 **What is left** A lost directory shows its older names. If one was given to another directory in the lost time, and that one's shard has kept its part, the name leads to the directory that had it before.
 If a timeline on old disks gives a sequence to a second snapshot before it is noticed, only the first is kept.
+
+**Its tester** found five bugs, four of them made by this fix: the journal's `bug-fix-*remains*`. In 12 random runs with old and then right disks, whole snapshots never changed, remains became whole again, and no deleted snapshot came back.
+It also found that the torture had become less strict, since its load hid all remains from the judge. The judge now allows only those of a snapshot that was unconfirmed at a forced recovery, and has not been deleted.

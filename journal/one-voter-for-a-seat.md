@@ -47,6 +47,7 @@ So (a) is safe however many other disks are old or empty. With (b), every seat o
 - A majority of bad seats. Their state equals one in which the decision was never made.
 - Two old disks in (c), beside a silent member. Four answers after a power cut look the same with two old disks as with none. The stores [may notice](bug-raft-old-disks-make-stores-delete.md).
 - A virtual machine that is put back with its memory. It is the same run, so its rank is right. If it promised to B while C was cut off, and returns to C while B is cut off, then A and C see exactly what they would had it never promised.
+- The polls of a forced recovery and of a restore, which an operator asks for in order to go on without proof.
 - Until the cluster is at level 3, ranks are kept only in memory, and a process of the release before has none, and is heard as it was. Its answers count as proven in (a), and do not deny (c).
 
 ## Options
@@ -79,3 +80,8 @@ So (a) is safe however many other disks are old or empty. With (b), every seat o
 | Ranks | `TestR15AMemberThatWasOnlyCutOffCatchesUpAfterAStandIn`, all four cases, and `TestStandIns` in the simulation |
 | Storing them | `TestR15WhoHadASeatLastIsRememberedThroughRestarts` |
 | Proven answers | `TestR15AnUnprovenDiskVouchesForNobody`, all three cases |
+
+## Its second reader
+
+An independent tester (a model) checked the argument against the code, and found that it holds. It read replays and transfers only as diffs, and saw no promise counted from them.
+Stand-ins held in crews of three and five, and so did the runbook for backups with two crews, a drain and ordinary mistakes. It found [one way to lose a better disk](bug-fix-idle-spare-makes-the-better-disk-drop-its-data.md), of which the argument says nothing.

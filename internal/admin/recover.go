@@ -152,7 +152,7 @@ func stoppedTrouble(job RestoreReport) Trouble {
 	if job.Undo != "" {
 		return Trouble{
 			What:     which + " was half done, and the recovery has repeated it",
-			Response: fmt.Sprintf("what had been saved there since has stayed, unless it was lost; the snapshot %q shows how the recovery found it", job.Undo),
+			Response: fmt.Sprintf("what had been saved there since has stayed, unless it was lost or its directory is now in /%s*; the snapshot %q shows how the recovery found it", mend.FoundPrefix, job.Undo),
 			Advice:   "look at the latest work there, and then delete that snapshot",
 		}
 	}

@@ -52,12 +52,13 @@ func RestoresInEra(era, used uint64) uint64 { return used + RestoreGap + era%(1<
 // HalfDoneMark and an era end the name of what a recovery has set aside.
 const HalfDoneMark = ".half-done-"
 
-// IsHalfDone reports whether a name ends so.
-func IsHalfDone(name []byte) bool {
+// IsHalfDone reports whether a name ends so, with what can be an era up to the present one. A user's own small number is none.
+func IsHalfDone(name []byte, present uint64) bool {
+	const earliest = 1 << 14
 	i := bytes.LastIndex(name, []byte(HalfDoneMark))
 	if i < 0 {
 		return false
 	}
-	_, err := strconv.ParseUint(string(name[i+len(HalfDoneMark):]), 10, 64)
-	return err == nil
+	era, err := strconv.ParseUint(string(name[i+len(HalfDoneMark):]), 10, 64)
+	return err == nil && earliest <= era && era <= present
 }

@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -208,14 +209,30 @@ func (j *judge) judgeOrder(w *writer) {
 	}
 }
 
+var remainsName = regexp.MustCompile(`^` + rescuePrefix + `\d+-remains-\d+\.?(.*)$`)
+
+// RemainsOf returns the former name of a snapshot that a forced recovery has found incomplete.
+func RemainsOf(name string) (former string, is bool) {
+	if match := remainsName.FindStringSubmatch(name); match != nil {
+		return match[1], true
+	}
+	return name, false
+}
+
+// mayLeaveRemains reports whether a snapshot was unconfirmed at a forced recovery before a call.
+func (j *judge) mayLeaveRemains(s *snapshot, e *Event) bool {
+	return j.recoveredBetween(s.request.Start.add(-j.Skew), min(s.final, e.End).add(j.Skew))
+}
+
 // judgeList checks that .snap shows the snapshots that exist, and no others.
 func (j *judge) judgeList(e *Event) {
 	j.report.Checked[checkedListings]++
 	listed := map[string]bool{}
 	for _, name := range e.Names {
 		listed[name] = true
-		s := j.snapshots[name]
-		if s == nil || !Within(e.Path, s.request.Path) || s.gone.add(j.Skew) < e.Start {
+		former, isRemains := RemainsOf(name)
+		s := j.snapshots[former]
+		if s == nil || !Within(e.Path, s.request.Path) || s.gone.add(j.Skew) < e.Start || isRemains && !j.mayLeaveRemains(s, e) {
 			j.violated(Names, e.Start, "%v shows %s, which does not exist there", e, name)
 		}
 	}

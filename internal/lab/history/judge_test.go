@@ -241,6 +241,15 @@ var stories = []tale{
 		s.snapshot("s")
 		s.add(Event{Kind: List, Path: "shot0", Names: either(bad, nil, []string{"s"})})
 	}},
+	{Names, "a confirmed snapshot leaves remains", func(s *story, bad bool) {
+		if !bad {
+			s.fault(ForcedRecovery, 3, "meta.0")
+		}
+		s.snapshot("s")
+		s.add(Event{Kind: List, Path: ".", Names: []string{"s"}})
+		s.fault(ForcedRecovery, 3, "meta.0")
+		s.add(Event{Kind: List, Path: ".", Names: []string{"s", "before-recovery-9-remains-7.s"}})
+	}},
 	{"P4", "a confirmed write is gone in the end", func(s *story, bad bool) {
 		s.saved("a")
 		s.write("a", 1, 20)

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
@@ -112,28 +114,57 @@ func TestWorkOnACrewThatWentOnWithoutARollbackIsNotRolledBack(t *testing.T) {
 	})
 }
 
+// workOnACopy has a rollback bring directories back on both crews, and changes one. Then the other crew loses the rollback.
+func workOnACopy(ctx context.Context, c *Cluster, must func(error), shotIsLost bool, change func(fs *client.FS, dir string) error) (changed string) {
+	shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
+	must(err)
+	fs, dirs, lost := shot.render.FS(), []string{"/shot/a", "/shot/b", "/shot/c", "/shot/d"}, 0
+	if (shot.dirOnCrew(0) == "/shot") != shotIsLost {
+		lost = 1
+	}
+	for _, dir := range dirs {
+		must(errors.Join(fs.Mkdir(ctx, dir, 0o755), fs.WriteFile(ctx, dir+"/frame", []byte("good"))))
+	}
+	shot.good, err = shot.render.CreateSnapshot(ctx, shot.dir, "wide", client.SnapshotOptions{})
+	for _, dir := range dirs {
+		must(errors.Join(err, fs.RemoveAll(ctx, dir)))
+	}
+	old := c.backUp(lost)
+	must(shot.rollBack(ctx, client.RestoreOptions{}))
+	kept := slices.DeleteFunc(slices.Clone(dirs), func(dir string) bool {
+		node, err := fs.Resolve(ctx, dir)
+		must(err)
+		return int(realm.Ino(node.Ino).Shard())%2 == lost
+	})
+	if len(kept) == 0 || len(kept) == len(dirs) {
+		must(fmt.Errorf("the crew that stays has the copies %q", kept))
+	}
+	must(errors.Join(change(fs, kept[0]), old.restore(ctx)))
+	return kept[0]
+}
+
 func TestALaterChangeToADirectoryThatARollbackHasBroughtBackIsKept(t *testing.T) {
-	for name, change := range map[string]func(context.Context, *client.FS) error{
-		"closed": func(ctx context.Context, fs *client.FS) error {
-			return fs.SetAttr(ctx, "/shot/take/near", client.AttrChange{Mode: new(uint32(0o700))})
-		},
-		"renamed": func(ctx context.Context, fs *client.FS) error {
-			return fs.Rename(ctx, "/shot/take/near", "/shot/take/renamed", 0)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
+	for _, renamed := range []bool{false, true} {
+		t.Run(fmt.Sprint("renamed=", renamed), func(t *testing.T) {
 			directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
-				shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
-				fs := shot.render.FS()
-				must(errors.Join(err, fs.Mkdir(ctx, "/shot/take/near", 0o755)))
-				shot.good, err = shot.render.CreateSnapshot(ctx, shot.dir, "deep", client.SnapshotOptions{})
-				must(errors.Join(err, fs.RemoveAll(ctx, "/shot/take")))
-				backups := []*backup{c.backUp(0), c.backUp(1)}
-				must(shot.rollBack(ctx, client.RestoreOptions{}))
-				near, err := fs.Resolve(ctx, "/shot/take/near")
-				must(errors.Join(err, change(ctx, fs), backups[1-int(realm.Ino(near.Ino).Shard())%2].restore(ctx)))
+				workOnACopy(ctx, c, must, false, func(fs *client.FS, dir string) error {
+					if renamed {
+						return fs.Rename(ctx, dir, dir+".old", 0)
+					}
+					return fs.SetAttr(ctx, dir, client.AttrChange{Mode: new(uint32(0o700))})
+				})
 				expectSetAside(ctx, c, must, "/shot")
 			})
 		})
 	}
+}
+
+func TestASaveInACopyThatHasLostItsNameKeepsItsPath(t *testing.T) {
+	known.Bug(t, "fix-repeat-covers-later-saves-with-old-copies", func(t *testing.T) {
+		directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+			dir := workOnACopy(ctx, c, must, true, func(fs *client.FS, dir string) error { return fs.WriteFile(ctx, dir+"/frame", []byte("painted")) })
+			_, err := c.awaitRecovery(ctx)
+			must(errors.Join(err, holds(ctx, c.Connect("viewer").FS(), dir+"/frame", "painted")))
+		})
+	})
 }

@@ -171,6 +171,15 @@ func TestACredentialThatIsLimitedToWhatIsHalfDoneIsNotServed(t *testing.T) {
 	})
 }
 
+func TestAUsersOwnNameSetsNothingAside(t *testing.T) {
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot.half-done-20270109")
+		must(err)
+		c.Net.SetHolder("vendor", credential.Holder{Name: "vendor", Serial: 1, Role: credential.Render, Subtrees: []realm.Ino{realm.Ino(shot.dir.Ino)}})
+		must(holds(ctx, c.Connect("vendor").FS(), shot.path+"/frame", "bad"))
+	})
+}
+
 // The client has held the directory since before the recovery, as a program does its working directory.
 func TestAHolderOfWhatIsHalfDoneIsNotServed(t *testing.T) {
 	known.Bug(t, "half-done-is-served-by-inode", func(t *testing.T) {

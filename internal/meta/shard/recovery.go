@@ -41,6 +41,7 @@ const maxTracedJob = 4 << 10
 
 func (m *Machine) publishEra() {
 	m.era.Store(m.totals.Era)
+	m.records.Era = m.totals.Era
 	m.lost.Store(m.totals.Lost)
 	m.mending.Store(m.totals.Mending)
 }

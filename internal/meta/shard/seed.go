@@ -46,7 +46,7 @@ func (u *update) seed(page *pb.Seed) {
 	if u.totals.Seeded = page.To; len(page.To.Key) == 0 {
 		u.totals.Position, u.totals.Seeded = page.To.Position, nil
 		u.totals.Joined = page.To.Position
-		u.totals.Era, u.totals.Serial = page.Era, page.Era
+		u.totals.Era, u.totals.Serial, u.records.Era = page.Era, page.Era, page.Era
 		u.totals.Lost, u.totals.Intact = false, nil // It had nothing to lose.
 		u.reload()
 	}

@@ -29,7 +29,7 @@ func newScope(r records.Reader, holder credential.Holder) scope {
 
 func isSetAside(r records.Reader, dir realm.Ino) bool {
 	for ; dir != 0; dir = r.Parent(dir, realm.Live) {
-		if realm.IsHalfDone(r.NameOf(dir)) {
+		if realm.IsHalfDone(r.NameOf(dir), r.Era) {
 			return true
 		}
 	}

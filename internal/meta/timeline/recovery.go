@@ -407,7 +407,7 @@ func (l *leader) stopInRecovery(number uint64, cause error) {
 
 func (l *leader) mendGroups(standings []*pb.ShardStanding) error {
 	l.recoveryAwaits.Store(new("the comparison of the shards' directories"))
-	job := &mend.Job{Router: l.router, Standings: standings, Commit: l.commitMend}
+	job := &mend.Job{Router: l.router, Standings: standings, Commit: l.commitMend, MayKeepRemains: func() error { return knowRemains(l.crews()) }}
 	l.group.View(func(state pebble.Reader) {
 		job.Timeline = mend.Timeline{Era: l.machine.era(), Position: l.machine.totals.Position, Dirs: l.allDirs, Dir: l.dir}
 		for _, keys := range []kv.Key{snapshotKeys, pinKeys} {

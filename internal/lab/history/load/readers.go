@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path"
-	"slices"
 	"strings"
 	"time"
 
@@ -47,18 +46,20 @@ func (c *client) delete(s snapshot) bool {
 	return c.change(e, func() error { return c.unlink(s.path(), unix.AT_REMOVEDIR) }) || e.Err == "ENOENT"
 }
 
-// isRemains knows the name that a forced recovery gives to a snapshot which some shard had yet to apply.
-// Had that been confirmed, the judge would miss it under its own name.
+// isRemains reports whether a snapshot can be read only in part.
 func isRemains(name string) bool {
-	return strings.HasPrefix(plainName(name), "before-recovery-") && strings.Contains(name, "-remains-")
+	_, is := history.RemainsOf(plainName(name))
+	return is
 }
 
 func (c *client) list(dir string) (found []snapshot) {
 	e := &history.Event{Kind: history.List, Path: dir}
 	c.observe(e, func() error {
 		names, err := c.readDir(path.Join(dir, snapDir))
-		for _, name := range slices.DeleteFunc(names, isRemains) {
-			e.Names, found = append(e.Names, plainName(name)), append(found, snapshot{dir: dir, name: name, as: dir})
+		for _, name := range names {
+			if e.Names = append(e.Names, plainName(name)); !isRemains(name) {
+				found = append(found, snapshot{dir: dir, name: name, as: dir})
+			}
 		}
 		return err
 	})

@@ -87,6 +87,8 @@ const oldShift = 'a' - 'A'
 
 // Records is what is kept in memory beside the keys.
 type Records struct {
+	Era uint64 // The machine keeps this up to date.
+
 	prefix    kv.Key
 	shard     realm.Shard
 	table     realm.Table

@@ -47,6 +47,8 @@ type Job struct {
 	Standings []*pb.ShardStanding
 	// Commit has the timeline apply a batch, and pass its part on to a shard.
 	Commit func(context.Context, *pb.Mend) error
+	// MayKeepRemains says what to wait for, if a shard might serve its older records as a part of remains.
+	MayKeepRemains func() error
 }
 
 // Run returns once all changes are committed in the timeline.
@@ -70,6 +72,11 @@ func (j *Job) mend(ctx context.Context, doubts *tally) error {
 		return err
 	}
 	staying := j.stayingSnapshots(held)
+	if slices.ContainsFunc(staying, func(snapshot *pb.Snapshot) bool { return snapshot.RemainsSince != 0 && snapshot.RescueOf == 0 }) {
+		if err := j.MayKeepRemains(); err != nil {
+			return err
+		}
+	}
 	for _, snapshot := range staying {
 		stays := plan.placed[snapshot.Dir] || !doubts.inDoubt(snapshot.Dir) && j.Timeline.Dir(snapshot.Dir) != nil
 		if !stays && snapshot.Hidden == nil { // A pin may outlive its directory.
