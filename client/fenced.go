@@ -43,7 +43,12 @@ func (c *Client) OnRolledBack(tell func(file Node)) {
 	c.rolledBack = tell
 }
 
-func (c *Client) noteRolledBackLocked(n *inode) {
+func (c *Client) noteRolledBackLocked(n *inode, mapped bool) {
+	if mapped {
+		for _, mapper := range n.mappers {
+			mapper.users.Fail()
+		}
+	}
 	if c.rolledBack == nil {
 		c.losses++
 	} else {
@@ -107,7 +112,7 @@ func (f *File) tellKernelLocked(err error) error {
 func (f *File) refuseWriteBackLocked(err error) error {
 	if err != nil {
 		if Errno(err) == syscall.ESTALE { // The shard gives this too, for a file that a rollback has removed.
-			f.client.noteRolledBackLocked(f.inode)
+			f.client.noteRolledBackLocked(f.inode, true)
 		} else {
 			for _, mapper := range append([]*File{f}, f.inode.mappers...) {
 				f.client.chargeLocked(mapper.mappersLocked())

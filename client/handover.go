@@ -65,7 +65,7 @@ type fileState struct {
 	Locks                           []Lock // Without their kinds, which only the shard needs.
 }
 
-type taskState struct{ Failed, Ended bool }
+type taskState struct{ Failed, Barred, Ended bool }
 
 // OriginState is an Origin whose tasks have the numbers from Frozen.SaveTask.
 type OriginState struct {
@@ -197,7 +197,7 @@ func (z *Frozen) saveFile(number uint64, f *File) {
 // SaveTask adds a task to the state, unless it is there, and returns its number.
 func (z *Frozen) SaveTask(t *Task) int {
 	if _, found := z.tasks[t]; !found {
-		z.tasks[t], z.State.Tasks = len(z.State.Tasks), append(z.State.Tasks, taskState{t.Failed(), t.Ended()})
+		z.tasks[t], z.State.Tasks = len(z.State.Tasks), append(z.State.Tasks, taskState{t.Failed(), t.barred.Load(), t.Ended()})
 	}
 	return z.tasks[t]
 }

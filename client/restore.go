@@ -244,9 +244,10 @@ func (c *Client) restoreInSession(ctx context.Context, dir Node, job *pb.Restore
 // had begun. Nothing has been dropped from the log, so the session goes on. But the rollback
 // overwrites those writes and its undo snapshot lacks them, so they cannot be confirmed.
 func (c *Client) overtake(ch *writelog.Change) {
-	c.noteRolledBackLocked(ch.Inode.(*inode))
+	c.noteRolledBackLocked(ch.Inode.(*inode), ch.Mapped)
 	for _, author := range ch.Authors {
 		author.(*File).lost = errVoided
+		author.(*File).authors.Fail()
 	}
 	if ch.Mapped { // The stores may have been made through any handle's mapping.
 		ch.Inode.(*inode).overtaken = c.position.Load()

@@ -61,6 +61,7 @@ func (r *Successor) restore() (err error) {
 	for _, saved := range state.Tasks {
 		t := &Task{}
 		t.failed.Store(saved.Failed)
+		t.barred.Store(saved.Barred)
 		t.ended.Store(saved.Ended)
 		r.Tasks = append(r.Tasks, t)
 	}

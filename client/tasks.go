@@ -14,7 +14,10 @@ var errTaskFailed = fmt.Errorf("the caller's task has lost writes or locks: %w",
 // Task stands for some programs whose supervisor asks in the end whether they have lost anything, as 'realmfs pin' does.
 // That answer is the report of their losses, so those do not leave the client stuck. It refuses the task's
 // own changes from then on, and takes everybody else's. The zero value is a task that has not failed.
-type Task struct{ failed, ended atomic.Bool }
+type Task struct{ failed, barred, ended atomic.Bool }
+
+// Bar refuses the task's changes from now on. It fails only if it tries one.
+func (t *Task) Bar() { t.barred.Store(true) }
 
 // End precedes the supervisor's question. No later loss is reported by it.
 func (t *Task) End() { t.ended.Store(true) }
@@ -56,10 +59,13 @@ func (o Origin) Or(other Origin) Origin {
 	return Origin{o.Tasks, o.Outside || other.Outside, o.Unknown || other.Unknown}
 }
 
-// HasFailed reports whether any of the tasks has.
-func (o Origin) HasFailed() bool { return slices.ContainsFunc(o.Tasks, (*Task).Failed) }
+// HasFailed reports whether any of the tasks has, or is barred and so would by a change.
+func (o Origin) HasFailed() bool {
+	return slices.ContainsFunc(o.Tasks, func(t *Task) bool { return t.Failed() || t.barred.Load() })
+}
 
-func (o Origin) fail() {
+// Fail fails all the tasks.
+func (o Origin) Fail() {
 	for _, t := range o.Tasks {
 		t.failed.Store(true)
 	}
@@ -69,7 +75,7 @@ func (o Origin) fail() {
 // of the context's origin fail, since their program may ignore it.
 func FailTasksAfter(ctx context.Context, err error) {
 	if isFenceError(err) || errors.Is(err, errUnknown) || errors.Is(err, errTaskFailed) {
-		originOf(ctx).fail()
+		originOf(ctx).Fail()
 	}
 }
 
@@ -79,7 +85,7 @@ func isFenceError(err error) bool {
 
 // chargeLocked fails the tasks that may have lost something. It reports whether nobody else needs to be told.
 func (c *Client) chargeLocked(o Origin) (reported bool) {
-	if o.fail(); o.Unknown {
+	if o.Fail(); o.Unknown {
 		c.losses++
 	}
 	return !o.Outside && slices.ContainsFunc(o.Tasks, func(t *Task) bool { return !t.Ended() })

@@ -1,9 +1,8 @@
 # With `realmfs pin --live`, a user changes and deletes files of a read-only volume
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of the guards of access (a model). Line numbers are those of ced2b657.
-
 
 **Kind** security.
 
@@ -15,6 +14,13 @@
 
 **Cause** internal/mount/views.go:86 answers a gate's name in every directory, and `tasks.source` serves all of a user's views in each gate. The kernel then applies the flags of the wrong bind. `NewView` (internal/mount/control_tasks.go:80) makes a live view of a directory that was opened through a read-only bind. By reading, the ioctls need no namespace, so forbidding `unshare` would not help.
 
-**Proposed fix** (not tried): serve a live view only in a gate of the bind that it came from, or make it give EROFS unless its directory was proved writable (`UseProof`). A refusal in the command alone, or hiding the name, would pass the script and leave the bug. `noexec` can probably be passed likewise.
+**Fix** A gate shows a source only if it lies in a directory by which the kernel had reached that source's directory. So the kernel applies the flags of a bind that leads there anyway, `noexec` too.
+A view also stays in the first gate that shows it, so its name is of no use in a writable bind above a read-only one.
 
-**Test** `TestReproducers/access-pin-writes-to-a-read-only-volume`, which is expected to fail.
+A program that sends the ioctls itself can still choose that upper gate. It then passes a mount that covers a part of a directory, which docs/security.md says not to rely on.
+
+**What was rejected** A proof that the directory is writable. The last release's `realmfs pin` sends none, and must work with a new mount.
+
+**Test** `TestMounts/pin-users`, with the writable volume beside the other and above it.
+
+**Cost** None.

@@ -1,9 +1,8 @@
 # In a user's pinned task, `realmfs` commands ignore her supplementary groups
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of the clients (a model). Line numbers are those of ced2b657.
-
 
 **Kind** wrong answer (a false "permission denied").
 
@@ -15,6 +14,8 @@
 
 **Cause** internal/mount/control/groups.go:75 proves the groups that `getgroups` gives. In the task's user namespace (internal/pin/namespace/helper.go:62) all those read as 65534.
 
-**Proposed fix** (not tried): have `pin` pass the real numbers on, as in the environment. They are only candidates, which the kernel checks.
+**Fix** The mount reads the groups of a caller that it can see. For one that it cannot, `realmfs pin` passes the numbers on in `REALMFS_GROUPS`, as candidates that the kernel checks.
 
-**Test** `TestReproducers/client-pinned-commands-lose-the-users-groups`, which is expected to fail.
+**Test** `TestMounts/pin-users`, which also claims a group that she is not in.
+
+**Cost** On a mount that cannot see its callers, a task that clears its environment is still refused.

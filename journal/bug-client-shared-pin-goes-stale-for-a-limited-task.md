@@ -1,9 +1,8 @@
 # A limited task loses its pin when the directory is moved out, if another task took that pin earlier
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of the clients (a model). Line numbers are those of ced2b657.
-
 
 **Kind** false errors. The task fails, and `pin` says that the snapshot was deleted, which it was not.
 
@@ -15,6 +14,8 @@
 
 **Cause** internal/meta/timeline/pins.go:77 records `Hidden.Within` when the pin is made. Line 65 shares it with a caller whose subtree is not in that list, since moving an ancestor does not change the tree. `hasDir` (internal/meta/shard/scope.go:59) then depends on the live place.
 
-**Proposed fix** (not tried): share a pin with a limited caller only if `Within` has one of its subtrees.
+**Fix** From level 3, a limited caller shares a pin only if one of its subtrees was above the directory when that was taken. Otherwise it takes a new one, which the others then share.
 
-**Test** `TestReproducers/client-shared-pin-goes-stale-for-a-limited-task`, which is expected to fail.
+**Test** `TestALimitedReaderSharesNoPinThatItCouldLose`.
+
+**Cost** One more pin, and a cold start, after such a move.

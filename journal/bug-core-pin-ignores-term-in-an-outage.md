@@ -1,6 +1,6 @@
 # While the metas are away, SIGTERM does not end a `realmfs pin` that is starting
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of the core, by a recorded check (a model). Line numbers are those of ced2b657.
 
@@ -17,6 +17,8 @@ A render manager cancels a task during an outage. `realmfs pin` has not started 
 **Cause** internal/pin/pin.go:41 (`newLayout`) opens the directories on the main thread. The kernel picks that thread for the signal, and wakes no other. Go has a handler for TERM, so to the mount it is no killing signal,
 and the call goes on waiting. The handler, which would end the process, cannot run until the call returns.
 
-**Proposed fix** Not tried. Keep the main thread out of the mount: lock the main goroutine to it, and make the calls in another goroutine. Or block these signals in the thread that calls.
+**Fix** Every `realmfs` command runs off the first thread, which only waits, and so can always run a handler (cmd/realmfs/main.go).
 
-**Test** `TestReproducers/core-pin-ignores-term-in-an-outage`, which is expected to fail.
+**Test** `TestHowAPinnedTaskEnds/term`.
+
+**Cost** One more thread.

@@ -1,9 +1,8 @@
 # A user's parallel commands get a false "permission denied"
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of heavy use (a model). Line numbers are those of ced2b657.
-
 
 **Kind** Wrong answer (a false error). No data is harmed.
 
@@ -15,6 +14,10 @@
 
 **Cause** internal/mount/access.go:55 drops a user's oldest proof of groups beyond 64. `take` (line 71) then returns no groups, and the request is judged without them. A proof that is dropped between two claims starts again with only the later groups. `exchange` (internal/mount/control/control.go:328) repeats only on `errUnproved`, and without a pause, so changes can keep pushing each other out.
 
-**Proposed fix** Not tried. Tie a proof to the caller's open directory. Or have the message count its claims, answer `errUnproved` if any is missing, and repeat with a backoff. Raising `maxProofs` passes the script and leaves the bug. `Task.Pin` (internal/mount/control/task.go:108) proves in the same way.
+**Fix** A command keeps its directory open while it proves. So a user may have one proof for each open directory, and 64 more, which killed commands have left. The mount also reads the groups of a caller that it can see.
 
-**Test** `TestReproducers/stress-parallel-commands-lose-their-groups`, which is expected to fail.
+**What was rejected** Counting the claims in the message and repeating. An earlier mount would refuse the new field.
+
+**Test** `TestNoProofIsDroppedWhileItsCommandRuns`.
+
+**Cost** None.

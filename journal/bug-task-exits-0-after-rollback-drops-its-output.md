@@ -1,6 +1,6 @@
 # `realmfs pin` exits with 0 though a rollback has discarded its redirected output
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of pinned tasks and remounts (a model). Line numbers are those of ced2b657.
 
@@ -16,6 +16,12 @@ A task runs as `realmfs pin /farm/assets -- render >/farm/shot/frame`. A rollbac
 
 **Cause** `failTasksWriting` (internal/mount/tasks.go:190) chooses tasks only by the directories above the file. `overtake` (client/restore.go:247) has the discarded change's authors, and does not pass them on. A fence does use them.
 
-**Proposed fix** Also fail the tasks in each discarded change's `File.authors`, and in `mappersLocked` for a refused write-back (client/fenced.go:110). Not tried. An `fsync` of stdout in `realmfs pin` would pass, and leave other descriptors.
+**Fix** The client fails the tasks that made a discarded change, or that have the file mapped. A write that is refused with ESTALE fails its task too, since a program may ignore that.
+The mount cannot see a hidden caller, or who stores through an inherited descriptor. So `realmfs pin` names the files that it inherits for writing, and they count as the live directories do (internal/pin/outputs.go).
+It syncs those of a mount in which no directory is named.
 
-**Test** `TestReproducers/task-exits-0-after-rollback-drops-its-output`, which is expected to fail.
+**What was rejected** Counting every loss of unknown origin against all tasks, as a fence does. On a mount in a container, any rollback would fail unrelated tasks.
+
+**Test** `TestHowAPinnedTaskEnds/rollback`: a discarded write, a mapped one, a refused one, and one in another mount.
+
+**Cost** Such a task can change nothing more, as after a fence. Tasks that share an inherited log all fail if a rollback discards writes to it.

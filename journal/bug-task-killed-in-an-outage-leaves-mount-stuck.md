@@ -1,6 +1,6 @@
 # A pinned task that is ended during an outage leaves the whole node stuck
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of pinned tasks and remounts (a model). Line numbers are those of ced2b657.
 
@@ -16,6 +16,8 @@ A node's link fails. Its render manager times a task out in the usual way: TERM,
 
 **Cause** `EndTask` (internal/mount/control_tasks.go:146-152) calls `t.End()` even if `Settle` was interrupted, with the task's writes still in the log. At the fence, `chargeLocked` (client/tasks.go:85) finds only an ended task, and holds the mount up.
 
-**Proposed fix** Return before `t.End()` if `Settle` was interrupted: a killed `realmfs pin` has reported failure already. Not tried. Dropping the test of `Ended` in `chargeLocked` would pass too, but would hide a loss that follows a verdict of success.
+**Fix** A task counts as ended only if its writes have settled. Otherwise `realmfs pin` has been killed or reports a failure, which covers later losses too.
 
-**Test** `TestReproducers/task-killed-in-an-outage-leaves-mount-stuck`, which is expected to fail.
+**Test** `TestHowAPinnedTaskEnds/killed`.
+
+**Cost** None.

@@ -1,6 +1,6 @@
 # A directory named through a link shows an outer snapshot's old files
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of pinned tasks and remounts (a model). Line numbers are those of ced2b657.
 
@@ -20,6 +20,8 @@ This prints the file of `v1`, and exits with 0 and no remark. So does `--live sh
 
 **Cause** `openDirectory` resolves the argument by the live link, so the bind is made at `lib/v2`. `nest` (internal/pin/layout.go:147) drops every link inside a pinned directory: "The snapshot has its own." That one leads elsewhere.
 
-**Proposed fix** Keep the link as a view's entry where the snapshot's differs or is missing, or refuse the command with 125. Not tried. Comparing only for named snapshots would pass, but by the code a hidden pin has the same fault if the link is switched between the walk and the pin.
+**Fix** Each link on the way is compared with the pinned directory's snapshot, named or hidden. If they differ, the task gets a view with the link as it was found. A listing gives it that type.
 
-**Test** `TestReproducers/task-link-in-snapshot-hides-inner-directory`, which is expected to fail.
+**Test** `TestMounts/pin`: the snapshot has another target, a directory, or nothing.
+
+**Cost** Such a task starts with a cold cache in the kernel.

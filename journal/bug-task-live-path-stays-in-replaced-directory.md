@@ -1,6 +1,6 @@
 # Below `--live`, paths stay in a replaced directory, and frames are saved there
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of pinned tasks and remounts (a model). Line numbers are those of ced2b657.
 
@@ -16,6 +16,13 @@ A task runs as `realmfs pin /farm/shot/assets --live /farm`, the form that docs/
 
 **Cause** Each directory on the way to a mount point is a view's entry. `lookupForTask` (internal/mount/views.go:108) binds it to the live inode of its first lookup, and `enterFixed` (views.go:120-132) gives that node for ever.
 
-**Proposed fix** Keep the node, so that the binds stay, but find its backing anew by name at each request. Or give ESTALE and fail the task once the name leads elsewhere. Not tried. Failing the task only at its end would pass, and leave the old reads and misplaced writes.
+**Fix** Each use of a live directory in a view first checks that its path still leads there (internal/mount/view_places.go). If not, the call gets ESTALE, and the task fails.
+That covers the `--live` directory itself, which had the same fault. Passing through to a pinned directory is no use, so a publish by renaming fails no task that only reads its pin.
+If the replaced directory is pinned, the task may go on reading the live one inside it, and fails at its first change.
 
-**Test** `TestReproducers/task-live-path-stays-in-replaced-directory`, which is expected to fail.
+**What was rejected** Finding the backing anew by name. One node stands both for the path and for a working directory, so relative paths would then lead into the wrong tree. A new node would lose the binds below it.
+
+**Test** `TestMounts/pin`, seven cases.
+
+**Cost** A name in such a directory costs the lookups of its path, as it does without `pin`, and a change of one costs them twice. `--kernel-cache` keeps no name there.
+A task whose working directory is a `--live` one fails if that is moved, where a program without `pin` would go on in it.

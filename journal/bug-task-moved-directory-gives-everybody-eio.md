@@ -1,6 +1,6 @@
 # A failed task's moved directory gives everybody EIO, and no reset helps
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of pinned tasks and remounts (a model). Line numbers are those of ced2b657.
 
@@ -18,6 +18,8 @@ Another mount moves a pinned task's working directory out of its `--live` direct
 
 The task itself gets ENOENT for `..` after the move, since its dentry has left the bind.
 
-**Proposed fix** Never let a lookup outside a task's view give a node that has a task: use the alias there. Not tried. Ignoring ended tasks in `findOrigin` would pass, but outsiders would still get EIO while the failed task runs, and a killed task's orphans would lose their guard.
+**Fix** A guide moves a node under its true name only into a directory of the same task, or from none to none. Anywhere else it goes under its alias, which no lookup gives, and others get a node of their own.
 
-**Test** `TestReproducers/task-moved-directory-gives-everybody-eio`, which is expected to fail.
+**Test** `TestHowAPinnedTaskEnds/moved`.
+
+**Cost** None. The task still cannot climb out of a directory that has left its live ones.

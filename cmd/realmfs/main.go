@@ -4,8 +4,16 @@ package main
 
 import (
 	"os"
+	"runtime"
 
 	"github.com/realmfs/realmfs/internal/cli"
 )
 
-func main() { os.Exit(cli.Main(os.Args)) }
+// The kernel gives a signal to the first thread, and wakes no other. A call that waits for a mount in an outage would keep
+// the signal's handler from running, so that thread makes no calls.
+func init() { runtime.LockOSThread() }
+
+func main() {
+	go func() { os.Exit(cli.Main(os.Args)) }()
+	select {}
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/control"
 )
 
@@ -17,7 +18,7 @@ import (
 // requester is who a request comes from.
 type requester struct {
 	fuse.Caller
-	groups []uint32 // Those of its other groups that it has proved.
+	groups []uint32 // Those of its other groups that it has proved, or is seen to have.
 }
 
 // mayAccess checks permissions (fuse.R_OK and so on) by the mode and the ACL.
@@ -25,8 +26,9 @@ func mayAccess(who requester, attr client.Attr, want uint32) bool {
 	return who.Uid == 0 || attr.Access().Allows(who.Uid, append(slices.Clip(who.groups), who.Gid), want)
 }
 
-// maxProofs bounds the tokens that one user has proved groups for and not yet used.
-const maxProofs = 64
+// spareProofs bounds the unused tokens of one user, beyond one for each open directory. A command keeps
+// its directory open from its first claim until its message, so those are what killed commands have left.
+const spareProofs = 64
 
 // proofs keeps the groups that callers have proved, from the proof until the message that
 // uses it (see control.Claim). The zero value is ready.
@@ -43,7 +45,7 @@ type proof struct {
 	writable client.Node
 }
 
-func (p *proofs) add(uid uint32, dir client.Node, claim control.Claim) {
+func (p *proofs) add(uid uint32, dir client.Node, claim control.Claim, openDirs int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.byUser == nil {
@@ -52,7 +54,7 @@ func (p *proofs) add(uid uint32, dir client.Node, claim control.Claim) {
 	all := p.byUser[uid]
 	i := slices.IndexFunc(all, func(other *proof) bool { return other.token == claim.Token })
 	if i < 0 {
-		all = append(all[max(0, len(all)-maxProofs+1):], &proof{token: claim.Token})
+		all = append(all[max(0, len(all)-openDirs-spareProofs+1):], &proof{token: claim.Token})
 		p.byUser[uid], i = all, len(all)-1
 	}
 	if claim.Writable {
@@ -94,5 +96,10 @@ func (f *fileSystem) enterClaim(at place, claim control.Claim, who fuse.Owner, o
 func (r controlled) UseProof(token uint64) (writable bool) {
 	proved := r.proofs.take(r.caller.Uid, token)
 	r.caller.groups = proved.groups
+	if token != 0 && r.caller.Uid != 0 { // In a user namespace, a command may not know which groups to claim.
+		r.kernel.Relieve()
+		seen, _ := caller.Groups(r.caller.Pid)
+		r.caller.groups = append(seen, proved.groups...)
+	}
 	return proved.writable.Ino == r.node.ID.Ino && proved.writable.Snapshot == r.node.ID.Snapshot
 }

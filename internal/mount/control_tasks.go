@@ -3,6 +3,7 @@ package mount
 import (
 	"crypto/rand"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -25,7 +26,7 @@ func (r controlled) Unwatch() {
 func (r controlled) BeginTask(live []uint64) (token uint64, gate string, _ error) {
 	var random [8]byte
 	rand.Read(random[:])
-	t := &task{Task: &client.Task{}, uid: r.caller.Uid, token: binary.BigEndian.Uint64(random[:]), losses: r.client.Losses(), live: live, sources: map[string]source{}}
+	t := &task{Task: &client.Task{}, uid: r.caller.Uid, token: binary.BigEndian.Uint64(random[:]), losses: r.client.Losses(), live: live, sources: map[string]offer{}}
 	t.origin.Tasks = append([]*client.Task{t.Task}, r.origin.Tasks...)
 	if t.leader = caller.Open(r.caller.Pid); !r.tasks.add(r.handle, t) {
 		return 0, "", syscall.EBUSY
@@ -54,7 +55,7 @@ func (r controlled) Pin(token, sequence uint64, covered []uint64) (name string, 
 	if err != nil {
 		return "", err
 	}
-	shared := r.tasks.sharedName(id)
+	shared, gates := r.tasks.sharedName(id), r.gatesAbove()
 	if name = shared; len(guards) > 0 {
 		name = rand.Text()
 	}
@@ -65,13 +66,21 @@ func (r controlled) Pin(token, sequence uint64, covered []uint64) (name string, 
 		if r.tasks.hasMostPinsLocked(t.uid, id.Snapshot) {
 			return syscall.EDQUOT
 		}
-		t.sources[shared], t.releases = source{attr: attr}, append(t.releases, release)
+		t.sources[shared], t.releases = offer{source{attr: attr}, gates}, append(t.releases, release)
 		if len(guards) > 0 {
 			top := newView(t, "")
-			top.guards, t.sources[name] = guards, source{attr, top}
+			top.guards, t.sources[name] = guards, offer{source{attr, top}, gates}
 		}
 		return nil
 	})
+}
+
+// gatesAbove returns the numbers of the request's directory and of those by which the kernel has reached it.
+func (r controlled) gatesAbove() (numbers []uint64) {
+	for n := r.node; n != nil && len(numbers) <= 2*realm.MaxDepth; n = r.table.Parent(n) {
+		numbers = append(numbers, n.Number)
+	}
+	return numbers
 }
 
 // pinned returns the directory in a snapshot. For the present state it is enough that the caller has opened
@@ -92,6 +101,7 @@ func (r controlled) pinned(sequence uint64, covered []uint64) (id client.Node, r
 func (r controlled) NewView(token uint64, at string, backing control.Backing) (name string, _ error) {
 	name = rand.Text()
 	var live client.Attr
+	gates, way := r.gatesAbove(), r.wayAlong(at)
 	if backing.Live {
 		var err error
 		if live, err = r.client.Stat(r.ctx, r.node.ID, client.Recent); err != nil {
@@ -106,14 +116,14 @@ func (r controlled) NewView(token uint64, at string, backing control.Backing) (n
 		pinned, found := t.sources[backing.Pinned]
 		switch top.isBacked = backing.Live || found; {
 		case backing.Live:
-			t.sources[name] = source{live, top}
+			top.way, t.sources[name] = t.markPinned(way), offer{source{live, top}, gates}
 		case found:
 			if pinned.view != nil {
 				top.guards = pinned.view.guards
 			}
-			t.sources[name] = source{pinned.attr, top}
+			t.sources[name] = offer{source{pinned.attr, top}, pinned.gates}
 		default:
-			t.sources[name] = source{top.attr, top}
+			t.sources[name] = offer{source{top.attr, top}, gates}
 		}
 		return nil
 	})
@@ -147,7 +157,7 @@ func (r controlled) AddToView(token uint64, name string, entry control.ViewEntry
 			v.attr.Mode, v.attr.Size, v.target = syscall.S_IFLNK|0o777, uint64(len(entry.Target)), entry.Target
 		}
 		if top.attr.Node == madeUp {
-			t.sources[name] = source{top.view.attr, top.view}
+			t.sources[name] = offer{source{top.view.attr, top.view}, top.gates}
 		}
 		return nil
 	})
@@ -164,14 +174,18 @@ func (r controlled) EndTask(token uint64) (verdict control.Verdict, _ error) {
 		for _, path := range t.refused {
 			verdict.Refused = append(verdict.Refused, []byte(path))
 		}
-		t.End()
-		switch {
-		case t.origin.HasFailed():
-			verdict.Failure = "the command has lost writes or locks, as when its mount is fenced"
+		if unconfirmed == nil { // Otherwise this verdict, or the death of its asker, also reports what is lost later.
+			t.End()
+		}
+		switch failed := slices.ContainsFunc(t.origin.Tasks, (*client.Task).Failed); {
+		case failed && t.displaced != "":
+			verdict.Failure = fmt.Sprintf("the live directory %q was moved, replaced or removed while the command used it", t.displaced)
+		case failed:
+			verdict.Failure = "the command has lost writes or locks, as by a fence of its mount or a rollback"
 		case losses != t.losses:
 			verdict.Failure = "the mount lost writes while the command ran, and they may have been the command's"
 		case t.rolledBack:
-			verdict.Failure = "a rollback cost a file in one of the command's live directories some writes"
+			verdict.Failure = "a rollback discarded writes to a file that the command had inherited, or in one of its live directories"
 		case unconfirmed != nil:
 			verdict.Failure = "the command's writes cannot be confirmed: " + unconfirmed.Error()
 		case t.bereft:

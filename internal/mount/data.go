@@ -76,6 +76,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		return uint32(len(data)), fuse.OK
 	}
 	if err != nil {
+		r.noteRefusedWrite(err)
 		return 0, r.status(err)
 	}
 	return uint32(taken), fuse.OK

@@ -64,7 +64,7 @@ func (l *listing) fetch(r *request, attrs bool) error {
 		return syscall.ESTALE
 	}
 	for _, e := range page.Entries {
-		l.add(e.Name, e.Node, e.Type)
+		l.add(e.Name, e.Node, r.tasks.kindOf(r.node, e))
 	}
 	l.page, l.more = page.Entries, page.More
 	if !l.more && r.node.view != nil {
@@ -90,6 +90,9 @@ func (f *fileSystem) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fu
 	defer r.end()
 	n := r.node
 	if status := r.checkWay(n); !status.Ok() {
+		return status
+	}
+	if status := r.checkPlace(); !status.Ok() {
 		return status
 	}
 	if f.tasks.refusesListing(n) {

@@ -17,13 +17,15 @@ type taskState struct {
 	Sources            map[string]sourceState
 	Entries            int
 	Refused            []string
+	Displaced          string
 	Shown              []placeState
 	RolledBack, Bereft bool
 }
 
 type sourceState struct {
-	Attr client.Attr
-	View int
+	Attr  client.Attr
+	View  int
+	Gates []uint64
 }
 
 type placeState struct {
@@ -38,6 +40,7 @@ type viewState struct {
 	Target   []byte
 	Children map[string]int
 	Guards   []acl.File
+	Way      []wayStep
 	IsBacked bool
 }
 
@@ -60,10 +63,10 @@ func (s saver) saveTask(t *task) int {
 	s.taskNumbers[t] = len(s.state.Tasks) // Its views refer back to it.
 	saved := taskState{
 		Task: s.frozen.SaveTask(t.Task), Origin: s.frozen.SaveOrigin(t.origin), UID: t.uid, Token: t.token, Losses: t.losses, Live: t.live,
-		Sources: map[string]sourceState{}, Entries: t.entries, Refused: t.refused, RolledBack: t.rolledBack, Bereft: t.bereft,
+		Sources: map[string]sourceState{}, Entries: t.entries, Refused: t.refused, RolledBack: t.rolledBack, Bereft: t.bereft, Displaced: t.displaced,
 	}
 	for name, source := range t.sources {
-		saved.Sources[name] = sourceState{source.attr, s.saveView(source.view)}
+		saved.Sources[name] = sourceState{source.attr, s.saveView(source.view), source.gates}
 	}
 	for _, at := range t.shown {
 		saved.Shown = append(saved.Shown, placeState{at.Dir.Number, at.Name})
@@ -79,7 +82,7 @@ func (s saver) saveView(v *view) int {
 	}
 	s.state.Views = append(s.state.Views, viewState{})
 	s.viewNumbers[v] = len(s.state.Views)
-	saved := viewState{Task: s.saveTask(v.task), Path: v.path, Attr: v.attr, Target: v.target, Children: map[string]int{}, Guards: v.guards, IsBacked: v.isBacked}
+	saved := viewState{Task: s.saveTask(v.task), Path: v.path, Attr: v.attr, Target: v.target, Children: map[string]int{}, Guards: v.guards, Way: v.way, IsBacked: v.isBacked}
 	for name, child := range v.children {
 		saved.Children[name] = s.saveView(child)
 	}
@@ -100,7 +103,7 @@ func (r restorer) restoreTasks() {
 	r.tasks.gatePrefix, r.tasks.secret = r.state.GatePrefix, r.state.Secret
 	for i, saved := range r.state.Views {
 		v := r.viewByNumber[i+1]
-		*v = view{task: r.taskByNumber[saved.Task], path: saved.Path, attr: saved.Attr, target: saved.Target, children: map[string]*view{}, guards: saved.Guards, isBacked: saved.IsBacked}
+		*v = view{task: r.taskByNumber[saved.Task], path: saved.Path, attr: saved.Attr, target: saved.Target, children: map[string]*view{}, guards: saved.Guards, way: saved.Way, isBacked: saved.IsBacked}
 		for name, child := range saved.Children {
 			v.children[name] = r.viewByNumber[child]
 		}
@@ -123,10 +126,10 @@ func (r restorer) restoreTasks() {
 func (r restorer) restoreTask(t *task, saved taskState) {
 	*t = task{
 		Task: r.restored.Tasks[saved.Task], origin: r.restored.Origin(saved.Origin), uid: saved.UID, token: saved.Token, losses: saved.Losses, live: saved.Live,
-		sources: map[string]source{}, entries: saved.Entries, refused: saved.Refused, rolledBack: saved.RolledBack, bereft: saved.Bereft,
+		sources: map[string]offer{}, entries: saved.Entries, refused: saved.Refused, rolledBack: saved.RolledBack, bereft: saved.Bereft, displaced: saved.Displaced,
 	}
 	for name, s := range saved.Sources {
-		t.sources[name] = source{s.Attr, r.viewByNumber[s.View]}
+		t.sources[name] = offer{source{s.Attr, r.viewByNumber[s.View]}, s.Gates}
 	}
 	for _, at := range saved.Shown {
 		if dir := r.table.Find(at.Dir); dir != nil {

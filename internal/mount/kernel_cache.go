@@ -49,7 +49,7 @@ func (l *lobby) AnsweredLookup(thread uint32, request uint64) {
 
 // keepName must be the last use of the client in a lookup, since a recall waits for the answer with the client's lock held.
 func (r *request) keepName(in *fuse.InHeader, at place, out *fuse.EntryOut) {
-	if r.kept == nil || !caller.IsVisible(in.Pid) {
+	if r.kept == nil || !caller.IsVisible(in.Pid) || at.Dir.view != nil {
 		return
 	}
 	f, n, byID := r.fileSystem, r.table.Node(out.NodeId), at.ByID()

@@ -311,6 +311,10 @@ func (f *fileSystem) offer(g *guide, at place) bool {
 	if g.arrived || at.Name == g.alias() && g.taken != at.Dir {
 		return false
 	}
+	if at.Name != g.alias() && at.Dir.task.Load() != g.node.task.Load() { // Others would find a task's node there, and pass for that task.
+		g.taken = at.Dir
+		return false
+	}
 	begun, taken := f.table.BeginMove(g.node, at)
 	if begun {
 		g.offered = at

@@ -31,7 +31,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 	defer r.end()
 	if r.node.claim != nil {
 		if in.Flags&syscall.O_ACCMODE == syscall.O_WRONLY {
-			f.proofs.add(in.Uid, r.node.ID, *r.node.claim)
+			f.proofs.add(in.Uid, r.node.ID, *r.node.claim, f.dirs.count())
 			return fuse.Status(control.Noted)
 		}
 		return fuse.EROFS

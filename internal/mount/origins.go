@@ -148,6 +148,7 @@ func (r *request) noteFinder(at place, n *node) {
 
 // attribute gives the request's context its origin. The handle is that of a file, or else 0.
 func (r *request) attribute(handle uint64) {
+	_ = r.checkPlace() // The client refuses the change if that fails.
 	r.origin = r.findOrigin(handle)
 	r.ctx = client.WithOrigin(r.ctx, r.origin)
 }

@@ -46,10 +46,11 @@ type task struct {
 	origin client.Origin  // It has the task, and those that it runs in.
 	leader *caller.Handle // Its 'realmfs pin', or nil if that is hidden.
 
-	live       []uint64 // The directories in which it writes.
+	live       []uint64 // The directories in which it writes, and the files that it has inherited for writing.
+	displaced  string   // A live directory that it has used after the path had ceased to lead there (view_places.go).
 	rolledBack bool     // A rollback has cost it writes.
 
-	sources  map[string]source
+	sources  map[string]offer
 	releases []func() // Of its pins.
 	entries  int
 	refused  []string
@@ -61,6 +62,14 @@ type task struct {
 type source struct {
 	attr client.Attr
 	view *view
+}
+
+// offer is a source in a gate.
+type offer struct {
+	source
+	// gates has the numbers of the directories whose gates may show it. The kernel applies the flags of the bind through which a gate
+	// was reached, such as read-only, so those are only the ones that lead to the source's directory. Nil, from an earlier release, allows all.
+	gates []uint64
 }
 
 func newTasks() *tasks {
@@ -128,16 +137,16 @@ func (all *tasks) withoutUnwatched(handles map[*node]int) map[*node]int {
 	return handles
 }
 
-// source returns what a name in a user's gate stands for.
-func (all *tasks) source(uid uint32, at place) (source, bool) {
+// source returns what a name stands for in a user's gate, which lies in the given directory. A view stays in the first gate that shows it.
+func (all *tasks) source(uid uint32, dir *node, at place) (source, bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for _, t := range all.byHandle {
-		if s, found := t.sources[at.Name]; found && t.uid == uid {
+		if s, found := t.sources[at.Name]; found && t.uid == uid && (s.gates == nil || slices.Contains(s.gates, dir.Number)) {
 			if s.view != nil && !slices.Contains(t.shown, at) && len(t.shown) < maxViewEntries {
-				t.shown = append(t.shown, at)
+				t.shown, t.sources[at.Name] = append(t.shown, at), offer{s.source, []uint64{dir.Number}}
 			}
-			return s, true
+			return s.source, true
 		}
 	}
 	return source{}, false
@@ -186,13 +195,24 @@ func (t *task) charge(entries int) error {
 	return nil
 }
 
-// failTasksWriting follows a rollback that has cost a file some writes. It spares the tasks in whose live directories the file is known not to be.
+// failTasksWriting follows a rollback that has cost a file some writes. The client has failed the tasks that it knows to have made them.
+// This fails those that may have: it spares a task only if the file is known to be neither in its live directories nor inherited.
 func (f *fileSystem) failTasksWriting(file client.Node) {
 	above, known := f.table.DirsAbove(file)
 	f.tasks.mu.Lock()
 	defer f.tasks.mu.Unlock()
 	for _, t := range f.tasks.byHandle {
-		t.rolledBack = t.rolledBack || slices.ContainsFunc(t.live, func(dir uint64) bool { return above[dir] || !known })
+		t.rolledBack = t.rolledBack || slices.ContainsFunc(t.live, func(ino uint64) bool { return above[ino] || ino == file.Ino || !known })
+	}
+}
+
+// noteRefusedWrite fails the tasks whose file a rollback has taken from under them, since their programs may ignore the error.
+func (r *request) noteRefusedWrite(err error) {
+	if client.Errno(err) != syscall.ESTALE {
+		return
+	}
+	if r.origin.Fail(); r.origin.Unknown {
+		r.failTasksWriting(r.node.ID)
 	}
 }
 

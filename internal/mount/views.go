@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"path"
@@ -39,6 +40,7 @@ type view struct {
 	target   []byte      // Of a link.
 	children map[string]*view
 	guards   []acl.File // See view_guards.go.
+	way      []wayStep  // Of a live view's top. See view_places.go.
 	isBacked bool       // The view's top has a backing. It never changes.
 }
 
@@ -93,7 +95,7 @@ func (r *request) lookupForTask(at place, out *fuse.EntryOut) (status fuse.Statu
 		return fuse.OK, false
 	}
 	if dir.task == nil {
-		entry, found := r.tasks.source(dir.attr.UID, at)
+		entry, found := r.tasks.source(dir.attr.UID, cmp.Or(r.table.Parent(at.Dir), at.Dir), at)
 		if !found {
 			return fuse.EACCES, true
 		}
@@ -103,7 +105,8 @@ func (r *request) lookupForTask(at place, out *fuse.EntryOut) (status fuse.Statu
 	entry, isOnTheWay := r.tasks.viewEntry(at)
 	switch hasBacking := at.Dir.ID != madeUp; {
 	case entry.view == nil && hasBacking:
-		return fuse.OK, false
+		status = r.checkPlace()
+		return status, !status.Ok()
 	case entry.view == nil:
 		r.tasks.noteRefused(dir.task, path.Join(dir.path, at.Name))
 		return fuse.EACCES, true
@@ -148,6 +151,14 @@ func (l *listing) addViewEntries(all *tasks, dir *view) {
 	for _, name := range slices.Sorted(maps.Keys(kinds)) {
 		l.add(name, madeUp, kinds[name])
 	}
+}
+
+// kindOf returns the type of an entry of a directory's listing. A view may have a link in the place of its backing's directory, or the reverse.
+func (all *tasks) kindOf(dir *node, e client.Entry) uint32 {
+	if entry, _ := all.viewEntry(place{Dir: dir, Name: e.Name}); entry.view != nil {
+		return entry.attr.Mode & syscall.S_IFMT
+	}
+	return e.Type
 }
 
 // refusesListing is true of a made-up directory, since a listing of only some of the real one's names would hide the others

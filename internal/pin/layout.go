@@ -50,11 +50,12 @@ type mount struct {
 
 // layout is what a task is to see, and the binds that show it.
 type layout struct {
-	task   Task
-	opened []*os.File
-	mounts []*mount // One comes before those below it.
-	binds  []namespace.Bind
-	madeUp []namespace.Bind // Those of binds whose sources the mounts have made for the task.
+	task    Task
+	opened  []*os.File
+	outputs []output
+	mounts  []*mount // One comes before those below it.
+	binds   []namespace.Bind
+	madeUp  []namespace.Bind // Those of binds whose sources the mounts have made for the task.
 }
 
 // newLayout returns a layout that must be closed, even after an error.
@@ -76,6 +77,9 @@ func newLayout(t Task) (*layout, error) {
 		}
 	}
 	table, err := visibleMounts() // Opening a directory may have had it mounted.
+	if err == nil {
+		l.outputs, err = inheritedOutputs(table)
+	}
 	if err == nil {
 		err = l.arrange(items, table)
 	}
@@ -121,7 +125,7 @@ func (l *layout) arrange(items []*item, table []*mountinfo.Info) error {
 		if first < 0 {
 			continue
 		}
-		task, err := control.BeginTask(own[first].dir, inodeNumbers(own, live))
+		task, err := control.BeginTask(own[first].dir, append(inodeNumbers(own, live), l.claimOutputs(info)...))
 		if err != nil {
 			return fmt.Errorf("%q: %w", info.Mountpoint, err)
 		}
@@ -146,7 +150,6 @@ func nest(point string, items []*item) (*item, error) {
 		case outer.path == it.path && (outer.kind != it.kind || outer.detail != it.detail):
 			return nil, fmt.Errorf("%q is named twice, in different ways", it.path)
 		case outer.path == it.path, outer.kind == live && it.kind == live:
-		case outer.kind == pinned && it.kind == link: // The snapshot has its own.
 		default:
 			outer.inner = append(outer.inner, it)
 		}
@@ -205,16 +208,15 @@ func (l *layout) sourceOf(m *mount, it *item) (source string, err error) {
 		} else if err != nil {
 			return "", err
 		}
-		// A view would start with nothing cached, so it is only for a snapshot that lacks a mount point, or guards one differently while the command can change its user.
 		top := m.task.Path(m.point, backing.Pinned)
-		if !slices.ContainsFunc(it.inner, func(inner *item) bool {
-			way := relative(inner.path, it.path)
-			return !isPlainDirectory(top+"/"+way) || os.Geteuid() == 0 && !guardAlike(top, it.path, way)
-		}) {
-			return backing.Pinned, nil
+		if !slices.ContainsFunc(it.inner, func(inner *item) bool { return !it.snapshotSuits(top, inner) }) {
+			return backing.Pinned, nil // A view would start with nothing cached.
 		}
 	}
 	source, err = m.task.NewView(it.dir, it.path, backing)
+	if err == nil && it.kind == live { // From here on the mount checks that.
+		err = checkLeadsTo(it.path, it.dir)
+	}
 	for _, inner := range it.inner {
 		entry := control.ViewEntry{Path: []byte(relative(inner.path, it.path)), Here: inner.dir != nil}
 		if inner.kind == link {
@@ -225,6 +227,17 @@ func (l *layout) sourceOf(m *mount, it *item) (source string, err error) {
 		}
 	}
 	return source, err
+}
+
+// snapshotSuits reports whether a pinned item's snapshot, which is at top, has what an item inside it needs: the
+// same link, or a mount point. If the command can change its user, that must also be guarded as the live one is.
+func (it *item) snapshotSuits(top string, inner *item) bool {
+	way := relative(inner.path, it.path)
+	if inner.kind == link {
+		target, err := os.Readlink(top + "/" + way)
+		return err == nil && target == inner.detail && isPlainDirectory(top+"/"+path.Dir(way))
+	}
+	return isPlainDirectory(top+"/"+way) && (os.Geteuid() != 0 || guardAlike(top, it.path, way))
 }
 
 func (l *layout) pin(m *mount, it *item) (source string, _ error) {

@@ -97,3 +97,13 @@ func followLinks(absolute string) (resolved string, links []*item, _ error) {
 	}
 	return resolved, links, nil
 }
+
+// checkLeadsTo makes sure that a path still leads to an open file.
+func checkLeadsTo(path string, file *os.File) error {
+	found, err := os.Stat(path)
+	opened, openedErr := file.Stat()
+	if err := errors.Join(err, openedErr); err != nil || os.SameFile(found, opened) {
+		return err
+	}
+	return errors.New("another directory has taken its place meanwhile")
+}

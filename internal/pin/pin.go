@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -47,6 +48,11 @@ func (t Task) Run() (syscall.WaitStatus, error) {
 	if err != nil {
 		return 0, err
 	}
+	if os.Geteuid() != 0 {
+		if err := os.Setenv(control.GroupsVariable, strings.Trim(fmt.Sprint(control.Groups()), "[]")); err != nil {
+			return 0, err
+		}
+	}
 	status, err := s.run(l, namespace.Plan{Binds: l.binds, Dir: dir, Command: t.Command})
 	return status, errors.Join(err, t.confirm(l))
 }
@@ -85,19 +91,5 @@ func (t Task) confirm(l *layout) (failures error) {
 			failures = errors.Join(failures, fmt.Errorf("%q: %s", m.point, verdict.Failure))
 		}
 	}
-	if failures != nil {
-		takeInheritedErrors()
-	}
-	return failures
-}
-
-// takeInheritedErrors receives the errors of the task's output, whose writes a mount may not know to be
-// the task's. That mount would otherwise refuse all changes, since no program would ever be told.
-func takeInheritedErrors() {
-	for _, fd := range []int{unix.Stdout, unix.Stderr} {
-		var fs unix.Statfs_t
-		if unix.Fstatfs(fd, &fs) == nil && fs.Type == unix.FUSE_SUPER_MAGIC {
-			_ = unix.Fsync(fd) // The task has failed already.
-		}
-	}
+	return errors.Join(failures, l.syncOutputs(failures != nil))
 }

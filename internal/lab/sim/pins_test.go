@@ -282,3 +282,22 @@ func TestAPinDisregardsOnlyWhatItsTasksDoNotRead(t *testing.T) {
 		s.must(s.seen(whole).differ(s.look("x"), true))
 	})
 }
+
+func TestALimitedReaderSharesNoPinThatItCouldLose(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.write("y/v2/textures/f", "texture")
+		s.write("x/f", "")
+		s.Net.SetHolder("reader", credential.Holder{Name: "reader", Serial: 7, Role: credential.Render, ReadOnly: true, Subtrees: []realm.Ino{realm.Ino(s.dir("x").Dir.Ino)}})
+		reader, was := s.Connect("reader"), s.look("y/v2/textures")
+		s.pin(s.boss, "y/v2/textures")
+		s.must(s.a.Rename(s.ctx, "y/v2", "x/v2", 0))
+		pinned, _ := s.pin(reader, "x/v2/textures")
+		if again, _ := s.pin(reader, "x/v2/textures"); again != pinned {
+			t.Errorf("its next task gets %v, and not %v", again, pinned)
+		}
+		s.must(s.a.Rename(s.ctx, "x/v2", "y/withdrawn", 0))
+		r, err := read(s.ctx, reader, pinned)
+		s.must(err)
+		s.must(r.seen.differ(was, true))
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -54,6 +55,9 @@ func (u update) takePin(choice *pb.PinChoice, holds *pb.PinHolds) (*pb.Snapshot,
 	if pin != nil && pin.Sequence <= choice.Position && pin.Sequence != choice.Unchanged {
 		pin = nil
 	}
+	if pin != nil && u.level() >= level.Three && !staysWith(pin, wire.DecodeHolder(u.caller).Subtrees) {
+		pin = nil
+	}
 	switch {
 	case u.outside(choice.Dir):
 		return nil, syscall.EACCES
@@ -67,6 +71,12 @@ func (u update) takePin(choice *pb.PinChoice, holds *pb.PinHolds) (*pb.Snapshot,
 		return nil, syscall.EAGAIN
 	}
 	return u.createPin(choice.Dir, choice.Except), 0
+}
+
+// staysWith reports whether a caller with these subtrees can read a pin wherever its directory goes. One that was taken before the
+// directory came into them is readable only while it is there.
+func staysWith(pin *pb.Snapshot, subtrees []realm.Ino) bool {
+	return len(subtrees) == 0 || slices.ContainsFunc(pin.Hidden.Within, func(dir uint64) bool { return slices.Contains(subtrees, realm.Ino(dir)) })
 }
 
 func (u update) createPin(dir uint64, except []uint64) *pb.Snapshot {

@@ -361,7 +361,7 @@ func sendProved(dir *os.File, in message, send func(message) error) error {
 		case readOnly != nil:
 			return readOnly
 		}
-		// The mount keeps only a user's latest proofs, and her other commands have pushed this one out.
+		// The mount keeps only a user's latest proofs, and her killed commands have pushed this one out.
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -67,12 +69,28 @@ func ParseClaim(name string) (c Claim, ok bool) {
 	return c, err == nil && c.name() == name
 }
 
+// GroupsVariable names the environment variable in which 'realmfs pin' lists its user's groups, since its user namespace
+// hides their numbers. They are only candidates: the kernel checks each claim.
+const GroupsVariable = "REALMFS_GROUPS"
+
+// Groups returns the numbers of the groups that this process may be in.
+func Groups() []int {
+	groups, _ := os.Getgroups()
+	for word := range strings.FieldsSeq(os.Getenv(GroupsVariable)) {
+		if group, err := strconv.Atoi(word); err == nil {
+			groups = append(groups, group)
+		}
+	}
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}
+
 // prove returns the token, and for a change why the mount could not be proved writable. A
 // group's proof that fails only leaves the caller with fewer rights.
 func prove(dir *os.File, change bool) (token uint64, readOnly error) {
 	var groups []int
 	if os.Geteuid() != 0 {
-		groups, _ = os.Getgroups()
+		groups = Groups()
 	}
 	if !change && len(groups) == 0 {
 		return 0, nil

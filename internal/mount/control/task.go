@@ -87,7 +87,7 @@ type Task struct {
 }
 
 // BeginTask starts a task, which lasts for as long as the given directory stays open.
-// It takes the inode numbers of the directories in which the task writes.
+// It takes the inode numbers of the directories in which the task writes, and of the files that it inherits for writing.
 func BeginTask(anchor *os.File, live []uint64) (*Task, error) {
 	var out message
 	if err := send(anchor, message{Operation: opBeginTask, Task: taskFields{Live: live}}, &out); err != nil {

@@ -23,10 +23,10 @@ func TestMain(m *testing.M) { labtest.Main(m) }
 // certain lists the bugs that show however busy the machine is. The other
 // scripts judge time, or depend on who wins a race.
 var certain = []string{
-	"access-pin-writes-to-a-read-only-volume", "check-backward-diff-blames-the-wrong-file", "client-failback-stops-at-a-snapshotted-shot",
-	"client-many-xattr-names-stop-the-mirror", "client-mirror-through-no-acls-changes-modes", "client-pinned-commands-lose-the-users-groups",
+	"check-backward-diff-blames-the-wrong-file", "client-failback-stops-at-a-snapshotted-shot",
+	"client-many-xattr-names-stop-the-mirror", "client-mirror-through-no-acls-changes-modes",
 	"client-pinned-task-cannot-copy-acls", "copy-previous-version-shows-another-folder", "copy-samba-cannot-delete-a-snapshot",
-	"core-rollback-lets-a-second-holder-take-a-lock", "core-used-id-reports-a-rollback-never-made", "task-link-in-snapshot-hides-inner-directory",
+	"core-rollback-lets-a-second-holder-take-a-lock", "core-used-id-reports-a-rollback-never-made",
 }
 
 func TestReproducers(t *testing.T) {

@@ -25,6 +25,11 @@ for frame in 1 2 3; do realmfs pin "$A/show" --live "$A/show/renders" -- cp "$B/
 is 1 wc -l < <(pins "$A/show")
 is unread realmfs pin "$A/show" -- cat "$A/show/renders/3"
 
+# A task can sync between its directories, unless one is inside the other.
+realmfs pin "$A/other" --live "$A/show" -- sh -ec 'cd "$A/show"; realmfs sync "$A/other" first; realmfs sync first second' >/dev/null
+is unread cat "$B/show/second/unread"
+fails 'inside the other' realmfs pin "$A/show" --live "$A/show/renders" -- realmfs sync "$A/show" "$A/show/renders/all"
+
 # Mounts share a pin, which an administrator can see and break. The next task then takes another.
 number=$(realmfs pin "$B/other" -- stat -c %i "$B/other")
 is "$number" realmfs pin "$A/other" -- stat -c %i "$A/other"

@@ -34,6 +34,27 @@ is 9 echo $status
 as 1001 "${pin[@]}" no-such-program 2>/dev/null || status=$?
 is 127 echo $status
 
+# Her commands have her groups, whatever becomes of her environment.
+mkdir -m 770 "$A/show/out/crew" && chgrp 2000 "$A/show/out/crew"
+as 1001:2000 "${pin[@]}" env -i "$T/realmfs" du "$A/show/out/crew" >/dev/null
+fails 'ermission denied' as 1001:2001 "${pin[@]}" env REALMFS_GROUPS=2000 realmfs du "$A/show/out/crew"
+
+# A container's read-only volume stays so, though its view's name is tried in a writable one: beside it, and above it.
+mkdir -p "$A"/volumes/{assets,out} "$T"/{assets,out,volumes}
+echo original >"$A/volumes/assets/model"
+chown -R 1001 "$A/volumes"
+cat >"$T/through" <<'TASK'
+view=$(awk -v at="$1" '$5 == at { root = $4 } END { print root }' /proc/self/mountinfo)
+cat "$1/model"
+! echo changed >"$2/${view#*/volumes/assets/}/model"
+TASK
+for layout in 'assets out' 'volumes/assets volumes'; do
+  read -r closed open <<<"$layout"
+  is original unshare --mount sh -c 'mount --bind "$A/volumes/out" "$T/out" && mount --bind "$A/volumes" "$T/volumes" &&
+    mount --bind -o ro "$A/volumes/assets" "$0" && setpriv --reuid 1001 --regid 1001 --clear-groups realmfs pin --live "$0" -- sh "$T/through" "$0" "$1"' "$T/$closed" "$T/$open"
+  is original cat "$B/volumes/assets/model"
+done
+
 # Root's task for a user gets her past no directory, whether it is closed now or was in the snapshot.
 mkdir -p "$A/job/shot/render" "$A/job/hidden/plates"
 chmod 777 "$A/job/shot/render"

@@ -48,6 +48,18 @@ is one realmfs pin "$A/software/current@all" --live "$A" -- sh -c "$SWITCH"
 rm "$A/software/v1/tool"
 PATH=$PATH:$A/software/v1 is one realmfs pin "$A/software@all" -- tool
 
+# So does one that the snapshot around it has with another target, as a directory, or not at all.
+echo two >"$A/software/v2/version"
+ln -sfn v2 "$A/software/current"
+ln -s v2 "$A/software/next"
+mv "$A/software/v1" "$A/software/first" && ln -s v2 "$A/software/v1"
+for link in current next v1; do
+  for how in '' --live; do
+    is two realmfs pin "$A/software@all" $how "$A/software/$link" -- cat "$A/software/$link/version"
+  done
+done
+is "$A/software/v1" realmfs pin "$A/software@all" "$A/software/v1" -- find "$A/software" -name v1 -type l
+
 # beside ARGUMENT... starts a pinned shell. ask runs a line in it, and finish gives its status.
 beside() { coproc TASK { exec realmfs pin "$@" -- bash 2>"$T/said"; } && task=$TASK_PID && is up ask 'echo up'; }
 ask() { echo "echo \$({ $1; } 2>&1)" >&"${TASK[1]}" && read -r line <&"${TASK[0]}" && echo "$line"; }
@@ -66,6 +78,26 @@ for outer in "--live=$A" "$A@all"; do
   rm -r "$B/assets"
   mv "$B/former" "$B/assets"
 done
+
+# Once a live directory has been replaced, its path leads to none of its files. Reading the pinned ones still succeeds.
+replaced() {
+  mkdir -p "$A"/{shot,next}/{plates,render} && echo plate >"$A/shot/plates/plate" && echo old | tee "$A"/shot/{,render/}status >/dev/null
+  beside "${@:4}"
+  ask 'cat "$A/shot/render/status"' >/dev/null
+  mv "$B/shot" "$B/trash" && mv "$B/next" "$B/shot"
+  got=$(ask "$1") status=0
+  finish || status=$?
+  [[ $got == *$2 && $status == "$3" && ! -e $B/trash/render/frame && $(stat -c %a "$B/trash") == 755 ]] || { echo "$*: got '$got' and $status" >&2; return 1; }
+  ((status == 0)) || grep -q 'was moved, replaced or removed' "$T/said"
+  rm -r "$B/shot" "$B/trash"
+}
+replaced 'cat "$A/shot/plates/plate"' plate 0 "$A/shot/plates" --live "$A"
+for use in 'cat "$A/shot/status"' 'ls "$A/shot"' 'touch "$A/shot/render/frame"'; do
+  replaced "$use" 'Stale file handle' 125 "$A/shot/plates" --live "$A"
+done
+replaced 'chmod 700 "$A/shot"' 'Input/output error' 125 "$A/shot/plates" --live "$A"
+replaced 'touch "$A/shot/render/frame"' 'Stale file handle' 125 --live "$A/shot/render"
+replaced 'touch "$A/shot/render/frame"' 'Input/output error' 125 "$A/shot" --live "$A/shot/render"
 
 # A working directory that another client moves stays among the task's live files.
 mkdir -p "$A"/out/{rendering/shot,done}

@@ -1,0 +1,83 @@
+package mount
+
+import (
+	"path"
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+// The names of a view never change (views.go), but any client can move or replace the live directory behind one. The view cannot follow the
+// name: its node may also be a working directory, and another node would lose the binds below. So each use of such a directory checks that
+// its path still leads there. If not, the call gets ESTALE and the task fails. Passing through to a mount point is no use of it.
+//
+// A pinned directory keeps its contents when it is replaced, and those include the live directories inside it. A task may go on reading
+// them. But it may change nothing any more, since nobody would find that at the path.
+
+// wayStep says that a live name led to a directory.
+type wayStep struct {
+	At       client.Place
+	Dir      client.Node
+	IsPinned bool // The task has pinned this directory, or one further along the way.
+}
+
+// wayAlong returns the last steps of a path by which the kernel has just reached the request's directory. The last comes first.
+// They end at the top of the caller's bind, above which the path has other names.
+func (r *request) wayAlong(at string) (way []wayStep) {
+	n := r.node
+	for _, name := range r.table.NamesUpFrom(n) {
+		parent := r.table.Parent(n)
+		if name != path.Base(at) || parent == nil || parent.ID.ReadOnly() {
+			break
+		}
+		way = append(way, wayStep{At: client.Place{Dir: parent.ID, Name: name}, Dir: n.ID})
+		n, at = parent, path.Dir(at)
+	}
+	if n.view != nil {
+		way = append(way, n.view.way...) // It is set before the view has a node.
+	}
+	return way
+}
+
+// markPinned sets IsPinned in a result of wayAlong. It needs the lock of tasks.
+func (t *task) markPinned(way []wayStep) []wayStep {
+	for _, s := range t.sources {
+		first := slices.IndexFunc(way, func(step wayStep) bool { return s.view == nil && s.attr.Node.Ino == step.Dir.Ino })
+		for i := first; i >= 0 && i < len(way); i++ {
+			way[i].IsPinned = true
+		}
+	}
+	return way
+}
+
+// checkPlace precedes a use of the request's node. It passes all but the live directories of views.
+func (r *request) checkPlace() fuse.Status {
+	v := r.node.view
+	if v == nil || r.node.ID.ReadOnly() {
+		return fuse.OK
+	}
+	for _, step := range r.wayAlong(v.path) {
+		attr, err := r.client.Lookup(r.ctx, step.At)
+		if err != nil && !isGone(err) {
+			return r.status(err)
+		} else if err == nil && attr.Node == step.Dir {
+			continue
+		}
+		r.tasks.noteDisplaced(v)
+		if step.IsPinned {
+			v.task.Bar()
+			break
+		}
+		v.task.origin.Fail()
+		return r.stale()
+	}
+	return fuse.OK
+}
+
+func (all *tasks) noteDisplaced(v *view) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	v.task.displaced = v.path
+}
