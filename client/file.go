@@ -123,10 +123,23 @@ func (c *Client) Open(ctx context.Context, at Place, options OpenOptions) (*File
 			if !create || !errors.Is(err, syscall.ENOENT) {
 				return f, err
 			}
-		} else if f, err := c.create(ctx, at, options); !errors.Is(err, syscall.EEXIST) {
+		} else if f, err := c.create(ctx, at, options); !errors.Is(err, syscall.EEXIST) && !c.existsDespite(ctx, at, err) {
 			return f, err
 		}
 	}
+}
+
+// isForbidden knows the refusals of a credential, which come before a shard looks whether a name is taken.
+func isForbidden(err error) bool {
+	return errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EACCES)
+}
+
+func (c *Client) existsDespite(ctx context.Context, at Place, refusal error) bool {
+	if !isForbidden(refusal) {
+		return false
+	}
+	_, err := c.Lookup(ctx, at)
+	return err == nil
 }
 
 func (c *Client) mayExist(at Place) bool {

@@ -199,8 +199,8 @@ func (f *FS) MkdirAll(ctx context.Context, p string, perm uint32) error {
 			err = f.Mkdir(ctx, p, perm)
 		}
 	}
-	if errors.Is(err, syscall.EEXIST) {
-		if attr, failure := f.Stat(ctx, p); failure != nil || attr.IsDir() {
+	if exists := errors.Is(err, syscall.EEXIST); exists || isForbidden(err) {
+		if attr, failure := f.Stat(ctx, p); failure == nil && attr.IsDir() || failure != nil && exists {
 			return failure
 		}
 	}

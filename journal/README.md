@@ -601,7 +601,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A read of a shared log gave this mount's append in place of another mount's bytes](bug-append-shows-at-a-former-end.md) | Fixed |
 | [Another mount's append landed in the middle of one `O_APPEND` write](bug-check-append-is-split-by-another.md) | Fixed |
 | [The documented failback never succeeds if a shot with snapshots of its own was renamed meanwhile](bug-client-failback-stops-at-a-snapshotted-shot.md) | Open |
-| [With a limited credential, the library refuses `MkdirAll` and `O_CREATE` of what exists](bug-client-library-refuses-what-exists.md) | Open |
+| [With a limited credential, the library refuses `MkdirAll` and `O_CREATE` of what exists](bug-client-library-refuses-what-exists.md) | Fixed |
 | [One file with many extended attributes stops a mirror](bug-client-many-xattr-names-stop-the-mirror.md) | Open |
 | [After a credential's renewal, `remount` is always refused, and a killed mount's files stay busy](bug-client-renewal-breaks-remount-and-restart.md) | Open |
 | [On a limited mount, an open file goes stale when it is replaced, if it has a link outside the subtree](bug-client-replaced-shared-file-goes-stale.md) | Open |

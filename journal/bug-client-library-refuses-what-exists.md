@@ -1,6 +1,6 @@
 # With a limited credential, the library refuses `MkdirAll` and `O_CREATE` of what exists
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of the clients (a model). Line numbers are those of ced2b657.
 
@@ -15,6 +15,8 @@
 
 **Cause** client/fs.go:194 looks at the path only after EEXIST, and `Open` (client/file.go, by `mayExist`, line 130) likewise. `scope.allow` (internal/meta/shard/scope.go:197) refuses before that.
 
-**Proposed fix** (not tried): look the name up after EROFS and EACCES too.
+**Fix** `MkdirAll` and `Open` look the name up after such a refusal too.
 
-**Test** `TestReproducers/client-library-refuses-what-exists`, which is expected to fail.
+**Test** `TestALimitedClientMayAskForWhatExists` in `internal/lab/hostile`, which failed without the fix.
+
+**Cost** A lookup after each refusal.
