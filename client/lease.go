@@ -39,6 +39,8 @@ type lease struct {
 	watched        *error // The failure of the request for which watchHolderLocked runs.
 	holderIsSilent bool   // So the shard has said, of the client for which the latest request waits.
 
+	receiving []Reservation // Those with which it was asked for.
+
 	// A lease on which a size has been announced lasts only until that write is over (see announceLocked).
 	// So does a contended one after an unlock, and one that finds old pages lent.
 	brief      bool
@@ -122,6 +124,7 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 	header := c.header(shard, s)
 	resume := c.tree.BeginWriting(header, n.Record())
 	request := &pb.AcquireRequest{Header: header, Ino: n.node.Ino, Tag: n.Record().GetTag(), Objects: objectmap.PageObjects, Claim: claim, WriteBack: n.writeBacks > 0}
+	request.Receiving = encodeReservations(n.lease.receiving)
 	c.mu.Unlock()
 	reply, err := ask(s.ctx, c, wire.Acquire, shard, request)
 

@@ -1373,6 +1373,7 @@ type AcquireRequest struct {
 	Announce      uint64                 `protobuf:"varint,6,opt,name=announce,proto3" json:"announce,omitempty"`                    // From a session that has the lease already: raises Inode.announced.
 	Tag           uint64                 `protobuf:"fixed64,120,opt,name=tag,proto3" json:"tag,omitempty"`                           // It gets ESTALE if the inode has another.
 	Mark          uint64                 `protobuf:"varint,140,opt,name=mark,proto3" json:"mark,omitempty"`                          // If set, the session gets a mark with this number, and no lease.
+	Receiving     []*Reservation         `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"`                 // As in Step.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1461,6 +1462,13 @@ func (x *AcquireRequest) GetMark() uint64 {
 		return x.Mark
 	}
 	return 0
+}
+
+func (x *AcquireRequest) GetReceiving() []*Reservation {
+	if x != nil {
+		return x.Receiving
+	}
+	return nil
 }
 
 // RecallRequest asks how the recall of a write lease stands, from level 3 on. Only the shard can
@@ -2243,11 +2251,12 @@ type Step struct {
 	//	*Step_SetAttr
 	//	*Step_SetXattr
 	//	*Step_SetLock
-	Op            isStep_Op `protobuf_oneof:"op"`
-	Tags          []uint64  `protobuf:"fixed64,120,rep,packed,name=tags,proto3" json:"tags,omitempty"`                          // Those that the client knows for wire.NamedInodes, in order, with 0 for any other.
-	OverQuota     bool      `protobuf:"varint,80,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`        // Set by the shard's leader: refuse it, if nothing else does.
-	MayPostpone   bool      `protobuf:"varint,195,opt,name=may_postpone,json=mayPostpone,proto3" json:"may_postpone,omitempty"` // Its caller waits, and offers it again after the outcome wire.Postponed.
-	Postponed     bool      `protobuf:"varint,196,opt,name=postponed,proto3" json:"postponed,omitempty"`                        // Set by the shard's leader: give it that outcome.
+	Op            isStep_Op      `protobuf_oneof:"op"`
+	Tags          []uint64       `protobuf:"fixed64,120,rep,packed,name=tags,proto3" json:"tags,omitempty"`                          // Those that the client knows for wire.NamedInodes, in order, with 0 for any other.
+	OverQuota     bool           `protobuf:"varint,80,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`        // Set by the shard's leader: refuse it, if nothing else does.
+	MayPostpone   bool           `protobuf:"varint,195,opt,name=may_postpone,json=mayPostpone,proto3" json:"may_postpone,omitempty"` // Its caller waits, and offers it again after the outcome wire.Postponed.
+	Postponed     bool           `protobuf:"varint,196,opt,name=postponed,proto3" json:"postponed,omitempty"`                        // Set by the shard's leader: give it that outcome.
+	Receiving     []*Reservation `protobuf:"bytes,630,rep,name=receiving,proto3" json:"receiving,omitempty"`                         // Those that its caller holds, at most wire.MaxReceiving.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2394,6 +2403,13 @@ func (x *Step) GetPostponed() bool {
 		return x.Postponed
 	}
 	return false
+}
+
+func (x *Step) GetReceiving() []*Reservation {
+	if x != nil {
+		return x.Receiving
+	}
+	return nil
 }
 
 type isStep_Op interface {
@@ -5556,7 +5572,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x0eSnapshotsReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12/\n" +
 	"\tsnapshots\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x12\x13\n" +
-	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\xdd\x01\n" +
+	"\x04more\x18\xca\x02 \x01(\bR\x04more\"\x92\x02\n" +
 	"\x0eAcquireRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x18\n" +
@@ -5566,7 +5582,8 @@ const file_shard_proto_rawDesc = "" +
 	"write_back\x18\x05 \x01(\bR\twriteBack\x12\x1a\n" +
 	"\bannounce\x18\x06 \x01(\x04R\bannounce\x12\x10\n" +
 	"\x03tag\x18x \x01(\x06R\x03tag\x12\x13\n" +
-	"\x04mark\x18\x8c\x01 \x01(\x04R\x04mark\"J\n" +
+	"\x04mark\x18\x8c\x01 \x01(\x04R\x04mark\x123\n" +
+	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceiving\"J\n" +
 	"\rRecallRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\"j\n" +
@@ -5633,7 +5650,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x1aB\n" +
 	"\x06Limits\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12&\n" +
-	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\xf4\x03\n" +
+	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\xa9\x04\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12,\n" +
 	"\achanges\x18\x02 \x01(\v2\x10.realmfs.ChangesH\x00R\achanges\x12#\n" +
@@ -5648,7 +5665,8 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"over_quota\x18P \x01(\bR\toverQuota\x12\"\n" +
 	"\fmay_postpone\x18\xc3\x01 \x01(\bR\vmayPostpone\x12\x1d\n" +
-	"\tpostponed\x18\xc4\x01 \x01(\bR\tpostponedB\x04\n" +
+	"\tpostponed\x18\xc4\x01 \x01(\bR\tpostponed\x123\n" +
+	"\treceiving\x18\xf6\x04 \x03(\v2\x14.realmfs.ReservationR\treceivingB\x04\n" +
 	"\x02op\"\x96\x01\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12&\n" +
@@ -5998,10 +6016,11 @@ var file_shard_proto_goTypes = []any{
 	(*Object)(nil),                  // 75: realmfs.Object
 	(*Holder)(nil),                  // 76: realmfs.Holder
 	(*Snapshot)(nil),                // 77: realmfs.Snapshot
-	(*Context)(nil),                 // 78: realmfs.Context
-	(*Quota)(nil),                   // 79: realmfs.Quota
-	(*Xattr)(nil),                   // 80: realmfs.Xattr
-	(*Version)(nil),                 // 81: realmfs.Version
+	(*Reservation)(nil),             // 78: realmfs.Reservation
+	(*Context)(nil),                 // 79: realmfs.Context
+	(*Quota)(nil),                   // 80: realmfs.Quota
+	(*Xattr)(nil),                   // 81: realmfs.Xattr
+	(*Version)(nil),                 // 82: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
 	3,   // 0: realmfs.Header.leases:type_name -> realmfs.LeaseClaim
@@ -6036,83 +6055,85 @@ var file_shard_proto_depIdxs = []int32{
 	76,  // 29: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
 	77,  // 30: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
 	2,   // 31: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	2,   // 32: realmfs.RecallRequest.header:type_name -> realmfs.Header
-	74,  // 33: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	75,  // 34: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	78,  // 35: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	79,  // 36: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
-	71,  // 37: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
-	2,   // 38: realmfs.AttendRequest.header:type_name -> realmfs.Header
-	2,   // 39: realmfs.FinishedRequest.header:type_name -> realmfs.Header
-	23,  // 40: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
-	4,   // 41: realmfs.AttendReply.leases:type_name -> realmfs.Leases
-	65,  // 42: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
-	2,   // 43: realmfs.CommitRequest.header:type_name -> realmfs.Header
-	28,  // 44: realmfs.CommitRequest.steps:type_name -> realmfs.Step
-	29,  // 45: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	66,  // 46: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
-	71,  // 47: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
-	30,  // 48: realmfs.Step.changes:type_name -> realmfs.Changes
-	35,  // 49: realmfs.Step.make:type_name -> realmfs.Make
-	36,  // 50: realmfs.Step.link:type_name -> realmfs.Link
-	38,  // 51: realmfs.Step.remove:type_name -> realmfs.Remove
-	39,  // 52: realmfs.Step.rename:type_name -> realmfs.Rename
-	40,  // 53: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
-	41,  // 54: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
-	43,  // 55: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	74,  // 56: realmfs.Outcome.inodes:type_name -> realmfs.Inode
-	42,  // 57: realmfs.Outcome.conflict:type_name -> realmfs.Lock
-	31,  // 58: realmfs.Changes.files:type_name -> realmfs.FileChange
-	20,  // 59: realmfs.Changes.claims:type_name -> realmfs.Claims
-	32,  // 60: realmfs.FileChange.holes:type_name -> realmfs.Hole
-	34,  // 61: realmfs.FileChange.objects:type_name -> realmfs.Staged
-	33,  // 62: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
-	75,  // 63: realmfs.Staged.object:type_name -> realmfs.Object
-	67,  // 64: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	72,  // 65: realmfs.Make.place:type_name -> realmfs.Place
-	72,  // 66: realmfs.Link.place:type_name -> realmfs.Place
-	72,  // 67: realmfs.Remove.place:type_name -> realmfs.Place
-	37,  // 68: realmfs.Remove.remover:type_name -> realmfs.Remover
-	72,  // 69: realmfs.Rename.from:type_name -> realmfs.Place
-	72,  // 70: realmfs.Rename.to:type_name -> realmfs.Place
-	37,  // 71: realmfs.Rename.remover:type_name -> realmfs.Remover
-	33,  // 72: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	68,  // 73: realmfs.SetAttr.history:type_name -> realmfs.SetAttr.History
-	80,  // 74: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
-	0,   // 75: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
-	42,  // 76: realmfs.SetLock.lock:type_name -> realmfs.Lock
-	2,   // 77: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	81,  // 78: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
-	1,   // 79: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	81,  // 80: realmfs.JudgeReply.successors:type_name -> realmfs.Version
-	71,  // 81: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
-	2,   // 82: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	81,  // 83: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	81,  // 84: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	71,  // 85: realmfs.NamedReply.point:type_name -> realmfs.LogPoint
-	2,   // 86: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
-	2,   // 87: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	62,  // 88: realmfs.ShardStatus.coding:type_name -> realmfs.CodingStatus
-	2,   // 89: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	2,   // 90: realmfs.LossRequest.header:type_name -> realmfs.Header
-	81,  // 91: realmfs.LossRequest.versions:type_name -> realmfs.Version
-	2,   // 92: realmfs.LossesRequest.header:type_name -> realmfs.Header
-	81,  // 93: realmfs.LossesRequest.versions:type_name -> realmfs.Version
-	2,   // 94: realmfs.LocateRequest.header:type_name -> realmfs.Header
-	81,  // 95: realmfs.LocateRequest.versions:type_name -> realmfs.Version
-	69,  // 96: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
-	2,   // 97: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	70,  // 98: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	61,  // 99: realmfs.CodingStatus.totals:type_name -> realmfs.StripeTotals
-	75,  // 100: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
-	78,  // 101: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	79,  // 102: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	73,  // 103: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
-	104, // [104:104] is the sub-list for method output_type
-	104, // [104:104] is the sub-list for method input_type
-	104, // [104:104] is the sub-list for extension type_name
-	104, // [104:104] is the sub-list for extension extendee
-	0,   // [0:104] is the sub-list for field type_name
+	78,  // 32: realmfs.AcquireRequest.receiving:type_name -> realmfs.Reservation
+	2,   // 33: realmfs.RecallRequest.header:type_name -> realmfs.Header
+	74,  // 34: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	75,  // 35: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	79,  // 36: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	80,  // 37: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	71,  // 38: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
+	2,   // 39: realmfs.AttendRequest.header:type_name -> realmfs.Header
+	2,   // 40: realmfs.FinishedRequest.header:type_name -> realmfs.Header
+	23,  // 41: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
+	4,   // 42: realmfs.AttendReply.leases:type_name -> realmfs.Leases
+	65,  // 43: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	2,   // 44: realmfs.CommitRequest.header:type_name -> realmfs.Header
+	28,  // 45: realmfs.CommitRequest.steps:type_name -> realmfs.Step
+	29,  // 46: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
+	66,  // 47: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
+	71,  // 48: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
+	30,  // 49: realmfs.Step.changes:type_name -> realmfs.Changes
+	35,  // 50: realmfs.Step.make:type_name -> realmfs.Make
+	36,  // 51: realmfs.Step.link:type_name -> realmfs.Link
+	38,  // 52: realmfs.Step.remove:type_name -> realmfs.Remove
+	39,  // 53: realmfs.Step.rename:type_name -> realmfs.Rename
+	40,  // 54: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
+	41,  // 55: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
+	43,  // 56: realmfs.Step.set_lock:type_name -> realmfs.SetLock
+	78,  // 57: realmfs.Step.receiving:type_name -> realmfs.Reservation
+	74,  // 58: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	42,  // 59: realmfs.Outcome.conflict:type_name -> realmfs.Lock
+	31,  // 60: realmfs.Changes.files:type_name -> realmfs.FileChange
+	20,  // 61: realmfs.Changes.claims:type_name -> realmfs.Claims
+	32,  // 62: realmfs.FileChange.holes:type_name -> realmfs.Hole
+	34,  // 63: realmfs.FileChange.objects:type_name -> realmfs.Staged
+	33,  // 64: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
+	75,  // 65: realmfs.Staged.object:type_name -> realmfs.Object
+	67,  // 66: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	72,  // 67: realmfs.Make.place:type_name -> realmfs.Place
+	72,  // 68: realmfs.Link.place:type_name -> realmfs.Place
+	72,  // 69: realmfs.Remove.place:type_name -> realmfs.Place
+	37,  // 70: realmfs.Remove.remover:type_name -> realmfs.Remover
+	72,  // 71: realmfs.Rename.from:type_name -> realmfs.Place
+	72,  // 72: realmfs.Rename.to:type_name -> realmfs.Place
+	37,  // 73: realmfs.Rename.remover:type_name -> realmfs.Remover
+	33,  // 74: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
+	68,  // 75: realmfs.SetAttr.history:type_name -> realmfs.SetAttr.History
+	81,  // 76: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	0,   // 77: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
+	42,  // 78: realmfs.SetLock.lock:type_name -> realmfs.Lock
+	2,   // 79: realmfs.JudgeRequest.header:type_name -> realmfs.Header
+	82,  // 80: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	1,   // 81: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
+	82,  // 82: realmfs.JudgeReply.successors:type_name -> realmfs.Version
+	71,  // 83: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
+	2,   // 84: realmfs.NamedRequest.header:type_name -> realmfs.Header
+	82,  // 85: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	82,  // 86: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	71,  // 87: realmfs.NamedReply.point:type_name -> realmfs.LogPoint
+	2,   // 88: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
+	2,   // 89: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	62,  // 90: realmfs.ShardStatus.coding:type_name -> realmfs.CodingStatus
+	2,   // 91: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	2,   // 92: realmfs.LossRequest.header:type_name -> realmfs.Header
+	82,  // 93: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	2,   // 94: realmfs.LossesRequest.header:type_name -> realmfs.Header
+	82,  // 95: realmfs.LossesRequest.versions:type_name -> realmfs.Version
+	2,   // 96: realmfs.LocateRequest.header:type_name -> realmfs.Header
+	82,  // 97: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	69,  // 98: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	2,   // 99: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	70,  // 100: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	61,  // 101: realmfs.CodingStatus.totals:type_name -> realmfs.StripeTotals
+	75,  // 102: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
+	79,  // 103: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	80,  // 104: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	73,  // 105: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	106, // [106:106] is the sub-list for method output_type
+	106, // [106:106] is the sub-list for method input_type
+	106, // [106:106] is the sub-list for extension type_name
+	106, // [106:106] is the sub-list for extension extendee
+	0,   // [0:106] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
