@@ -45,7 +45,7 @@ func describe(snapshot *pb.Snapshot, from uint64) Snapshot {
 		Name: name, Sequence: snapshot.GetSequence(), Dir: snapshot.GetDir(), Created: time.Unix(0, snapshot.GetCreated()), UID: snapshot.GetUid(),
 		Held: snapshot.GetHold() != nil, HeldBy: snapshot.GetHold().GetUid(), Scheduled: snapshot.GetSchedule() != 0,
 		Remains: snapshot.GetRemainsSince() != 0,
-		Origin: snapshot.GetOrigin(), Reserves: snapshot.GetReserves(), RolledBack: snapshot.GetRolledBack(), RolledBackTo: snapshot.GetRolledBackTo(),
+		Origin:  snapshot.GetOrigin(), Reserves: snapshot.GetReserves(), RolledBack: snapshot.GetRolledBack(), RolledBackTo: snapshot.GetRolledBackTo(),
 	}
 }
 
