@@ -66,7 +66,7 @@ type fileState struct {
 	Locks                           []Lock // Without their kinds, which only the shard needs.
 }
 
-type taskState struct{ Failed, Ended bool }
+type taskState struct{ Failed, Barred, Ended bool }
 
 // OriginState is an Origin whose tasks have the numbers from Frozen.SaveTask.
 type OriginState struct {
@@ -137,7 +137,7 @@ func (c *Client) drainLocked(handles int) (isIdle bool) {
 		if n.lease.state == held {
 			n.lease.yield = true
 			if !n.contended { // A busy mapper would keep taking its pages back. See RegainLease.
-				n.lease.reclaim.deadline = time.Now()
+				n.lease.reclaim.waived = true
 			}
 			c.reviewLocked(n)
 		}
@@ -198,7 +198,7 @@ func (z *Frozen) saveFile(number uint64, f *File) {
 // SaveTask adds a task to the state, unless it is there, and returns its number.
 func (z *Frozen) SaveTask(t *Task) int {
 	if _, found := z.tasks[t]; !found {
-		z.tasks[t], z.State.Tasks = len(z.State.Tasks), append(z.State.Tasks, taskState{t.Failed(), t.Ended()})
+		z.tasks[t], z.State.Tasks = len(z.State.Tasks), append(z.State.Tasks, taskState{t.Failed(), t.barred.Load(), t.Ended()})
 	}
 	return z.tasks[t]
 }

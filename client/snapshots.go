@@ -28,6 +28,7 @@ type Snapshot struct {
 	Held      bool   // It cannot be deleted,
 	HeldBy    uint32 // by this user's wish, and perhaps by that of later ones.
 	Scheduled bool   // A schedule took it.
+	Remains   bool   `json:",omitzero"` // A forced recovery has found a part of it lost.
 	Origin    uint64 `json:",omitzero"` // See SnapshotOptions,
 	Reserves  bool   `json:",omitzero"` // for this too.
 	// If a rollback took it first, these are the inode that it rolled back, and the sequence of
@@ -43,7 +44,8 @@ func describe(snapshot *pb.Snapshot, from uint64) Snapshot {
 	return Snapshot{
 		Name: name, Sequence: snapshot.GetSequence(), Dir: snapshot.GetDir(), Created: time.Unix(0, snapshot.GetCreated()), UID: snapshot.GetUid(),
 		Held: snapshot.GetHold() != nil, HeldBy: snapshot.GetHold().GetUid(), Scheduled: snapshot.GetSchedule() != 0,
-		Origin: snapshot.GetOrigin(), Reserves: snapshot.GetReserves(), RolledBack: snapshot.GetRolledBack(), RolledBackTo: snapshot.GetRolledBackTo(),
+		Remains: snapshot.GetRemainsSince() != 0,
+		Origin:  snapshot.GetOrigin(), Reserves: snapshot.GetReserves(), RolledBack: snapshot.GetRolledBack(), RolledBackTo: snapshot.GetRolledBackTo(),
 	}
 }
 

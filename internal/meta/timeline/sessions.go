@@ -206,9 +206,9 @@ func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (r
 		case id == 0:
 		case request.Session > l.machine.totals.Position:
 			err = wire.Unavailable("this node has not heard of session %d", id)
-		case request.Stuck && l.machine.sessions[id] != nil:
-			// A live session stays listed as it was opened, and this does not keep it alive.
-		case request.Stuck:
+		case request.Stuck && l.machine.sessions[id] != nil && len(request.HoldUps) == 0 && request.Resets == 0:
+			// A live session is stuck only by what it names.
+		case request.Stuck: // This keeps no session alive.
 			reply.Reset_, err = l.noteStuckLocked(wire.Caller(ctx), request)
 		case l.machine.sessions[id] == nil:
 			err = wire.Ended(id)
@@ -333,12 +333,13 @@ func (l *leader) sessionsAfter(after realm.Session, caller credential.Holder) (a
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		for id, session := range l.machine.sessions {
-			if id > after {
+			if stuck := l.stuck[id]; id > after && (stuck == nil || stuck.freed()) {
 				all = append(all, &pb.SessionsReply_State{Session: session.Session, SilentSeconds: uint32(max(l.silent[id], 0) / time.Second)})
 			}
 		}
 		for id, client := range l.stuck {
-			state := &pb.SessionsReply_State{Session: client.session, Stuck: true, Resets: client.resets}
+			// A live session stays listed as it was opened.
+			state := &pb.SessionsReply_State{Session: cmp.Or(l.machine.sessions[id].GetSession(), client.session), Stuck: true, Resets: client.resets}
 			// The lines name files, which may be anywhere.
 			if len(caller.Subtrees) == 0 || client.session.Holder.GetSerial() == caller.Serial {
 				state.HoldUps = client.holdUps

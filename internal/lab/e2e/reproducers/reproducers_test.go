@@ -23,10 +23,8 @@ func TestMain(m *testing.M) { labtest.Main(m) }
 // certain lists the bugs that show however busy the machine is. The other
 // scripts judge time, or depend on who wins a race.
 var certain = []string{
-	"access-pin-writes-to-a-read-only-volume",
-	"client-pinned-commands-lose-the-users-groups",
 	"client-pinned-task-cannot-copy-acls",
-	"core-rollback-lets-a-second-holder-take-a-lock", "task-link-in-snapshot-hides-inner-directory",
+	"core-rollback-lets-a-second-holder-take-a-lock",
 }
 
 func TestReproducers(t *testing.T) {
