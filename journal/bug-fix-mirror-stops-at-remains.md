@@ -10,8 +10,8 @@
 
 **Cause** The mirror took remains for a snapshot like any other, though they can be neither read whole nor compared.
 
-**Fix** The mirror skips remains, `sync` refuses them, and neither takes them as a base. Their copy still shows whether the destination has changed.
+**Fix** The mirror skips remains, `sync` refuses them, and neither takes them as a base. Their copy still shows whether the destination has changed, and `--keep` spares it while the remains exist.
 
-**Test** `TestRemainsAreNeitherSentNorABase`.
+**Test** `TestRemainsAreNeitherSentNorABase` and `TestTheWholeCopyOfRemainsDoesNotExpire`.
 
 **Cost** If no whole snapshot is left on both sides, the next transfer compares all contents.

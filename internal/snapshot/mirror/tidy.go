@@ -36,7 +36,7 @@ func (m *Mirror) tidy(history send.History, base send.Pair, pending []client.Sna
 // copies before the base go, so a source that has lost its snapshots costs the destination none.
 func (m *Mirror) expired(history send.History, base send.Pair) (expired []client.Snapshot) {
 	atSource := map[uint64]bool{}
-	for _, pair := range history.Common() {
+	for _, pair := range history.Received() { // The copy of remains is the only whole one.
 		atSource[pair.Destination.Sequence] = true
 	}
 	marker := history.Destination.Marker()

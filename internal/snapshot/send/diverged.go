@@ -16,7 +16,7 @@ var allAdded = []client.Change{{Kind: client.Added, Path: ".", Dir: true}}
 // If that is nothing, all that it has counts as added.
 func (s *Send) ownChanges(h History) ([]client.Change, error) {
 	var shared client.Snapshot
-	if common := h.received(); len(common) > 0 {
+	if common := h.Received(); len(common) > 0 {
 		shared = common[len(common)-1].Destination
 	} else if empty, err := isEmpty(s.destination); empty || err != nil {
 		return nil, err

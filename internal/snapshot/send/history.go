@@ -71,11 +71,11 @@ type Pair struct{ Source, Destination client.Snapshot }
 
 // Common returns the snapshots that both sides have whole, in the destination's order.
 func (h History) Common() []Pair {
-	return slices.DeleteFunc(h.received(), func(pair Pair) bool { return pair.Source.Remains })
+	return slices.DeleteFunc(h.Received(), func(pair Pair) bool { return pair.Source.Remains })
 }
 
-// received is Common, with those of which a recovery has left the source only remains.
-func (h History) received() (pairs []Pair) {
+// Received is Common, with those of which a recovery has left the source only remains.
+func (h History) Received() (pairs []Pair) {
 	byOrigin := map[uint64]client.Snapshot{}
 	for _, snapshot := range h.Source.Snapshots {
 		byOrigin[h.Source.originOf(snapshot)] = snapshot
