@@ -20,9 +20,10 @@ import (
 func (s *Send) renameDirs(ctx context.Context, changes, drift []client.Change) {
 	moved, targets := suspects{}, map[string]bool{}
 	for _, change := range drift {
-		if change.Kind == client.Removed {
+		switch change.Kind {
+		case client.Removed:
 			moved[change.Path] = true
-		} else if change.Kind == client.Renamed {
+		case client.Renamed:
 			moved[change.From] = true
 		}
 	}
