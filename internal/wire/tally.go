@@ -13,7 +13,7 @@ var methodNames = map[uint16]string{
 	Restore.ID: "restore", Roster.ID: "roster", Lookup.ID: "lookup", Stat.ID: "stat",
 	List.ID: "list", Renew.ID: "renew", RenewAtOnce.ID: "renew_at_once", Snapshots.ID: "snapshots", Acquire.ID: "acquire",
 	Attend.ID: "attend", Commit.ID: "commit", ShardStatus.ID: "shard_status", Finished.ID: "finished",
-	FindPin.ID: "find_pin", HoldPins.ID: "hold_pins",
+	FindPin.ID: "find_pin", HoldPins.ID: "hold_pins", DeleteMarker.ID: "delete_marker",
 	Quotas.ID: "quotas", ChangedInodes.ID: "changed_inodes", ChangedEntries.ID: "changed_entries", Exclusive.ID: "exclusive",
 	Recall.ID: "recall", Glance.ID: "glance", Subtree.ID: "subtree", DirSizes.ID: "dir_sizes",
 	ReadCached.ID: "read_cached",

@@ -75,3 +75,46 @@ func TestRunningNodesTakeUpRenewedCredentials(t *testing.T) {
 	}
 	awaitHealth(t, "--dir", dir)
 }
+
+func TestHoldsAndAMirrorOutlastTheirCredential(t *testing.T) {
+	t.Parallel()
+	if labtest.NeedFUSE(t); os.Geteuid() != 0 {
+		labtest.Skip(t, "only root can run a mirror")
+	}
+	dir, keys := labtest.Dir(t), t.TempDir()
+	labtest.Adopt(t, dir)
+	succeeds(t, "up", "--dir", dir, "--tls", "--stores", "3", "--shards", "1", "--mounts", "1", "--detach")
+	cluster, err := local.Open(dir)
+	check(t, err)
+	issue := func(name, file string) {
+		succeeds(t, "credential", "issue", name, "--role", "supervisor", "--out", keys+"/new", "--dir", dir)
+		check(t, os.Rename(keys+"/new", keys+"/"+file))
+	}
+	attach := func(name string) (shows, log string) {
+		issue(name, name)
+		mount := labtest.Dir(t)
+		_, log = background(t, "mount", mount, "--metas", strings.Join(cluster.MetaAddresses(), ","), "--credential", keys+"/"+name)
+		awaitText(t, "/proc/self/mounts", mount)
+		return mount + "/shows", log
+	}
+	send := func(shows, day string) {
+		check(t, errors.Join(os.MkdirAll(shows, 0o755), os.Mkdir(shows+"/.snap/"+day, 0o755)))
+		succeeds(t, "mirror", shows, cluster.MountPath(0)+"/standby", "--once")
+	}
+	shows, log := attach("first")
+	send(shows, "first")
+	names := []string{"first", "second", "third"}
+	for i, name := range names[1:] {
+		issue(name, "first")
+		awaitText(t, log, "name="+name+" ")
+		send(shows, name)
+		check(t, os.Remove(shows+"/.snap/"+names[i]))
+	}
+
+	shows, _ = attach("stranger")
+	send(shows, "monday")
+	send(shows, "tuesday")
+	if os.Remove(shows+"/.snap/third") == nil {
+		t.Error("another credential has released the mirror's hold")
+	}
+}

@@ -56,6 +56,7 @@ func TestEachRoleMayCallTheseMethodsOnly(t *testing.T) {
 	}
 	reading = append(reading, wire.Unreachable.ID)
 	render := append(slices.Clone(reading), wire.Acquire.ID, wire.Recall.ID, wire.Write.ID, wire.Ping.ID, wire.Reserve.ID, wire.Prospect.ID, wire.Finished.ID, wire.CreateSnapshot.ID)
+	render = append(render, wire.DeleteMarker.ID)
 	supervisor := append(slices.Clone(render),
 		wire.DeleteSnapshot.ID, wire.Keep.ID, wire.Restore.ID, wire.Arrival.ID, wire.Sessions.ID, wire.Catalog.ID, wire.SaveTimes.ID, wire.Top.ID, wire.Deeds.ID)
 	supervisor = append(supervisor, wire.UpgradeStatus.ID)
@@ -109,6 +110,24 @@ func TestARenderNodeCanTakeSnapshotsAndNoMore(t *testing.T) {
 		s.refused("removing the directory", c.FS().Rmdir(s.ctx, shot), syscall.ENOTEMPTY)
 		s.refused("replacing it", c.FS().Rename(s.ctx, "show/empty", shot, 0), syscall.ENOTEMPTY)
 		s.holds(shot+"/.snap/s/frame", frame)
+	})
+}
+
+func TestARenderNodeEndsATransferAndDeletesNothingElse(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		c, dir := s.honest("render", s.holder(credential.Render)), s.ref(shot)
+		for name, options := range map[string]client.SnapshotOptions{"reserving": {Reserves: true}, ".receiving-unguarded": {Origin: 2}} {
+			s.ok(second(c.CreateSnapshot(s.ctx, dir, name, options)), c.DeleteSnapshot(s.ctx, dir, name))
+			s.refused("deleting it again", c.DeleteSnapshot(s.ctx, dir, name), syscall.ENOENT)
+		}
+		a := s.attacker("attacker", s.holder(credential.Render))
+		for name, origin := range map[string]uint64{".receiving-plain": 0, ".receiving-copy": 3, "other": 2} {
+			s.ok(second(c.CreateSnapshot(s.ctx, dir, name, client.SnapshotOptions{Origin: origin})))
+			_, err := askTimeline(a, wire.DeleteMarker, &pb.DeleteSnapshotRequest{Ticket: a.ticket(), Dir: dir.Ino, Name: []byte(name)})
+			s.refused(name, err, syscall.EACCES)
+			s.holds(shot+"/.snap/"+name+"/frame", frame)
+		}
+		s.ok(c.FS().Unlink(s.ctx, frame))
 	})
 }
 

@@ -30,6 +30,7 @@ func (m *Machine) loadSchedules(state pebble.Reader) {
 func (u update) keep(request *pb.KeepRequest) *pb.SnapshotOutcome {
 	switch what := request.What.(type) {
 	case *pb.KeepRequest_Hold:
+		u.noteRenewal(request.Ticket.Session)
 		if what.Hold.Hold == nil {
 			return u.recorded(pb.Deed_RELEASE, request.Ticket, u.setHold(what.Hold))
 		}
@@ -103,7 +104,8 @@ func (u update) changeHolds(holds []*pb.Hold, request *pb.KeepRequest_SetHold) (
 
 // mayRelease goes by the credential, since only the caller's own mount vouches for a user.
 func (u update) mayRelease(hold *pb.Hold) bool {
-	return hold.Credential == "" || hold.Credential == u.caller.GetName() || wire.DecodeHolder(u.caller).Role >= credential.Administrator
+	return hold.Credential == "" || slices.Contains(namesOf(u.state, u.caller.GetName()), hold.Credential) ||
+		wire.DecodeHolder(u.caller).Role >= credential.Administrator
 }
 
 func (u update) addSchedule(s *pb.Schedule) *pb.SnapshotOutcome {

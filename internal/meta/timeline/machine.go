@@ -28,6 +28,7 @@
 //	I id                 pb.RestoreRecord: one that was given an id
 //	H number             pb.RestoreTrace: one that the latest recovery has found, and may be half done
 //	P number             pb.Restore: one that begins again as the present recovery ends
+//	N length name former a credential that a running client has renewed under another name
 //	S id                 pb.Schedule
 //	A number             pb.Deed
 //	a shelf              how many deeds it has ever had
@@ -81,6 +82,7 @@ var (
 	sightingKeys = prefix.Byte('v')
 
 	reservationKeys = prefix.Byte('V')
+	renewalKeys     = prefix.Byte('N')
 
 	restoreIDKeys = prefix.Byte('I')
 	postponedKeys = prefix.Byte('P')
@@ -218,6 +220,8 @@ func (u update) apply(command *pb.TimelineCommand) any {
 		return u.discardDirs(what.DiscardRestore)
 	case *pb.TimelineCommand_Keep:
 		return u.once(what.Keep.Ticket, func() *pb.SnapshotOutcome { return u.keep(what.Keep) })
+	case *pb.TimelineCommand_Renewed:
+		u.noteRenewal(what.Renewed)
 	case *pb.TimelineCommand_Quota:
 		return u.once(what.Quota.Ticket, func() *pb.SnapshotOutcome { return u.setQuota(what.Quota.Quota) })
 	case *pb.TimelineCommand_HoldPins:

@@ -1,7 +1,9 @@
 package timeline
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -124,6 +126,32 @@ func (l *leader) createReserved(ctx context.Context, request *pb.CreateSnapshotR
 		return reply, err
 	}
 	return reply, l.drain(ctx, &pb.FlushRequest{Dir: snapshot.Dir, Recall: true})
+}
+
+// deleteMarker narrows the request to what the caller may delete. A refusal too goes through the log, so that the ticket has one answer.
+func (l *leader) deleteMarker(ctx context.Context, request *pb.DeleteSnapshotRequest) (*pb.SnapshotReply, error) {
+	var snapshot *pb.Snapshot
+	l.group.View(func(state pebble.Reader) {
+		snapshot = kv.Get[pb.Snapshot](state, snapshotKeys.Uint(request.Dir).Bytes(request.Name))
+	})
+	switch {
+	case snapshot != nil && !isMarker(snapshot):
+		request.Dir = 0
+	case isMeant(snapshot, request.Sequence):
+		request.Sequence = snapshot.Sequence
+	default:
+		request.Name = nil
+	}
+	reply, err := l.deleteSnapshot(ctx, request)
+	if request.Dir == 0 && errors.Is(err, syscall.ENOENT) {
+		return nil, wire.Refused(syscall.EACCES)
+	}
+	return reply, err
+}
+
+// isMarker also knows those that were taken below level 3, and so reserve nothing.
+func isMarker(snapshot *pb.Snapshot) bool {
+	return snapshot.Reserves || snapshot.Origin != 0 && snapshot.Origin%2 == 0 && bytes.HasPrefix(snapshot.Name, []byte(realm.MarkerPrefix))
 }
 
 // mayReserve is false while some shard might not know of reservations.

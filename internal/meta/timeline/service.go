@@ -62,6 +62,7 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.Reset, (*leader).reset)
 	handle(s, wire.CreateSnapshot, (*leader).createSnapshot)
 	handle(s, wire.DeleteSnapshot, (*leader).deleteSnapshot)
+	handle(s, wire.DeleteMarker, (*leader).deleteMarker)
 	handle(s, wire.ConfirmSnapshot, (*leader).confirmSnapshot)
 	handle(s, wire.FindPin, (*leader).findPin)
 	handle(s, wire.HoldPins, (*leader).holdPins)

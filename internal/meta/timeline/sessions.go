@@ -219,6 +219,7 @@ func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (r
 			reply.RollCall = l.callersLocked(id)
 		}
 	})
+	l.noteRenewal(ctx, request.Session)
 	return reply, err
 }
 

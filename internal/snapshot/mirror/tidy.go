@@ -1,9 +1,11 @@
 package mirror
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
@@ -61,6 +63,8 @@ type holds struct {
 	log *slog.Logger
 	// placed has the sequences that this run holds, so that it need not place a hidden hold on every pass.
 	placed []uint64
+	// foreign has those that it has found held through another credential.
+	foreign []uint64
 }
 
 // keepOnly holds the snapshots that have some sequences, and then releases the others.
@@ -76,8 +80,12 @@ func (h *holds) keepOnly(snapshots []client.Snapshot, sequences ...uint64) error
 	}
 	h.placed = sequences
 	for _, s := range snapshots {
-		if !slices.Contains(sequences, s.Sequence) && s.Held && s.HeldBy == h.uid {
-			if err := control.ReleaseFor(h.uid, h.dir, s); err != nil {
+		if !slices.Contains(sequences, s.Sequence) && s.Held && s.HeldBy == h.uid && !slices.Contains(h.foreign, s.Sequence) {
+			if err := control.ReleaseFor(h.uid, h.dir, s); errors.Is(err, syscall.EPERM) {
+				h.foreign = append(h.foreign, s.Sequence)
+				h.log.Warn("a snapshot stays held through another credential; an administrator can release it", "dir", h.dir, "snapshot", s.Name)
+				continue
+			} else if err != nil {
 				return fmt.Errorf("cannot release snapshot %q of %s: %w", s.Name, h.dir, err)
 			}
 			h.log.Debug("released", "dir", h.dir, "snapshot", s.Name)

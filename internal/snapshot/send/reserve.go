@@ -11,6 +11,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/control"
+	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // A marker is a snapshot that reserves the destination while a snapshot arrives (R21). Each run replaces the marker that
@@ -56,7 +57,7 @@ func (l Listing) Marker() client.Snapshot {
 }
 
 func (s *Send) markerPrefix() string {
-	return ".receiving-" + client.TimeName(s.snapshot.Created) + "-"
+	return realm.MarkerPrefix + client.TimeName(s.snapshot.Created) + "-"
 }
 
 // reserve keeps others out of the destination, and then deals with what they have changed before.

@@ -1451,6 +1451,7 @@ type TimelineCommand struct {
 	//	*TimelineCommand_Roster
 	//	*TimelineCommand_Raise
 	//	*TimelineCommand_Backup
+	//	*TimelineCommand_Renewed
 	What          isTimelineCommand_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1732,6 +1733,15 @@ func (x *TimelineCommand) GetBackup() *BackupRequest {
 	return nil
 }
 
+func (x *TimelineCommand) GetRenewed() uint64 {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_Renewed); ok {
+			return x.Renewed
+		}
+	}
+	return 0
+}
+
 type isTimelineCommand_What interface {
 	isTimelineCommand_What()
 }
@@ -1836,6 +1846,10 @@ type TimelineCommand_Backup struct {
 	Backup *BackupRequest `protobuf:"bytes,380,opt,name=backup,proto3,oneof"`
 }
 
+type TimelineCommand_Renewed struct {
+	Renewed uint64 `protobuf:"varint,631,opt,name=renewed,proto3,oneof"` // From level 3 on: the caller's credential has replaced the one that opened this session.
+}
+
 func (*TimelineCommand_Open) isTimelineCommand_What() {}
 
 func (*TimelineCommand_End) isTimelineCommand_What() {}
@@ -1885,6 +1899,8 @@ func (*TimelineCommand_Roster) isTimelineCommand_What() {}
 func (*TimelineCommand_Raise) isTimelineCommand_What() {}
 
 func (*TimelineCommand_Backup) isTimelineCommand_What() {}
+
+func (*TimelineCommand_Renewed) isTimelineCommand_What() {}
 
 // ShardSighting is how far the timeline has seen a shard get.
 type ShardSighting struct {
@@ -2173,6 +2189,7 @@ type TimelineSession struct {
 	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Decided       []*Attempt             `protobuf:"bytes,3,rep,name=decided,proto3" json:"decided,omitempty"` // See wire.IsDecided.
 	OldestTicket  uint64                 `protobuf:"varint,4,opt,name=oldest_ticket,json=oldestTicket,proto3" json:"oldest_ticket,omitempty"`
+	RenewedAs     string                 `protobuf:"bytes,630,opt,name=renewed_as,json=renewedAs,proto3" json:"renewed_as,omitempty"` // From level 3 on: the latest name of a supervisor's credential that was renewed under another.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2233,6 +2250,13 @@ func (x *TimelineSession) GetOldestTicket() uint64 {
 		return x.OldestTicket
 	}
 	return 0
+}
+
+func (x *TimelineSession) GetRenewedAs() string {
+	if x != nil {
+		return x.RenewedAs
+	}
+	return ""
 }
 
 type TimelineDir struct {
@@ -5965,7 +5989,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x17\n" +
 	"\x06recall\x18\xf6\x04 \x01(\bR\x06recall\x12\x17\n" +
-	"\x06closer\x18\xf7\x04 \x01(\x04R\x06closer\"\x84\n" +
+	"\x06closer\x18\xf7\x04 \x01(\x04R\x06closer\"\xa1\n" +
 	"\n" +
 	"\x0fTimelineCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12'\n" +
@@ -5994,7 +6018,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fdiscard_restore\x18y \x01(\x04H\x00R\x0ediscardRestore\x12*\n" +
 	"\x06roster\x18\x1e \x01(\v2\x10.realmfs.ClusterH\x00R\x06roster\x12\x16\n" +
 	"\x05raise\x18n \x01(\x05H\x00R\x05raise\x121\n" +
-	"\x06backup\x18\xfc\x02 \x01(\v2\x16.realmfs.BackupRequestH\x00R\x06backup\x1aH\n" +
+	"\x06backup\x18\xfc\x02 \x01(\v2\x16.realmfs.BackupRequestH\x00R\x06backup\x12\x1b\n" +
+	"\arenewed\x18\xf7\x04 \x01(\x04H\x00R\arenewed\x1aH\n" +
 	"\x06Replan\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12*\n" +
 	"\x06change\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x06changeB\x06\n" +
@@ -6029,12 +6054,14 @@ const file_meta_proto_rawDesc = "" +
 	"\x05level\x18n \x01(\x05R\x05level\x12\x1f\n" +
 	"\vcounted_dir\x18o \x01(\x04R\n" +
 	"countedDir\x12+\n" +
-	"\abackups\x18\xfc\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\"\xa4\x01\n" +
+	"\abackups\x18\xfc\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\"\xc4\x01\n" +
 	"\x0fTimelineSession\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12*\n" +
 	"\adecided\x18\x03 \x03(\v2\x10.realmfs.AttemptR\adecided\x12#\n" +
-	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\"\xfc\x03\n" +
+	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\x12\x1e\n" +
+	"\n" +
+	"renewed_as\x18\xf6\x04 \x01(\tR\trenewedAs\"\xfc\x03\n" +
 	"\vTimelineDir\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x12\n" +
@@ -6618,6 +6645,7 @@ func file_meta_proto_init() {
 		(*TimelineCommand_Roster)(nil),
 		(*TimelineCommand_Raise)(nil),
 		(*TimelineCommand_Backup)(nil),
+		(*TimelineCommand_Renewed)(nil),
 	}
 	file_meta_proto_msgTypes[23].OneofWrappers = []any{
 		(*ShardCommand_Advance)(nil),
