@@ -16,7 +16,8 @@ import (
 )
 
 // A client can hand its session over to another program, as 'realmfs remount' needs. It first commits its log and gives up its
-// write leases. What is left is its open files, locks and pins, and the numbers by which the servers know repeats. No cache goes along.
+// write leases, except those under which pages are lent. What is left is its open files, locks and pins,
+// and the numbers by which the servers know repeats. No cache goes along.
 
 // State is all that Restore needs. It is a secret, and a part of the format of a mount's hand-over.
 type State struct {
@@ -52,6 +53,7 @@ type inodeState struct {
 	Committed             tree.InodeState
 	Overtaken, Mark       uint64
 	Unfinished, Contended bool
+	Lent                  bool // The kernel may have pages of it, and the session its lease.
 }
 
 type fileState struct {
@@ -61,7 +63,7 @@ type fileState struct {
 	Users                           OriginState
 	Heard, IsMapper                 bool
 	Process                         uint32
-	Writes                          uint64
+	Writes, WrittenBackAt           uint64
 	Locks                           []Lock // Without their kinds, which only the shard needs.
 }
 
@@ -108,10 +110,11 @@ func (c *Client) mayFreezeLocked(files map[uint64]*File) error {
 }
 
 // Freeze takes all the open files, under numbers of the caller's. The caller must have stopped making changes, and repeats it after ErrBusy.
-func (c *Client) Freeze(files map[uint64]*File) (*Frozen, error) {
+// If the next program does not know of lent pages, they are all reclaimed.
+func (c *Client) Freeze(files map[uint64]*File, knowsLentPages bool) (*Frozen, error) {
 	c.mu.Lock()
 	err := c.mayFreezeLocked(files)
-	if err == nil && !c.drainLocked(len(files)) {
+	if err == nil && !c.drainLocked(len(files), knowsLentPages) {
 		err = ErrBusy
 	}
 	if err != nil {
@@ -129,18 +132,16 @@ func (c *Client) Freeze(files map[uint64]*File) (*Frozen, error) {
 func (z *Frozen) Thaw() { z.client.mu.Unlock() }
 
 // drainLocked starts to commit all and to give up the write leases. It reports whether nothing is left.
-func (c *Client) drainLocked(handles int) (isIdle bool) {
+func (c *Client) drainLocked(handles int, keepsPages bool) (isIdle bool) {
 	s, p := c.session, &c.pins
 	isIdle = true
 	for n := range c.tree.All() {
-		if n.lease.state == held {
+		staysLent := keepsPages && n.staysLent()
+		if n.lease.state == held && !staysLent {
 			n.lease.yield = true
-			if !n.contended { // A busy mapper would keep taking its pages back. See RegainLease.
-				n.lease.reclaim.waived = true
-			}
 			c.reviewLocked(n)
 		}
-		isIdle = isIdle && n.lease.state == unleased && n.marking == nil && n.abandoning == 0
+		isIdle = isIdle && (n.lease.state == unleased || staysLent) && n.marking == nil && n.abandoning == 0
 		handles -= n.handles // One that the caller has not listed is being closed.
 	}
 	return s.log.Drain() && isIdle && handles == 0 && !s.ended && !s.credit.asking && c.resetsSaid == c.resets &&
@@ -183,7 +184,7 @@ func (z *Frozen) saveFile(number uint64, f *File) {
 	saved := fileState{
 		Node: n.node, Writable: f.writable, Mappable: f.mappable, Synchronous: f.synchronous,
 		OpenedAt: f.openedAt, Opened: f.opened, SessionsLost: f.sessionsLost, Users: z.SaveOrigin(f.users),
-		Heard: f.heard, IsMapper: slices.Contains(n.mappers, f), Process: f.process, Writes: f.writes,
+		Heard: f.heard, IsMapper: slices.Contains(n.mappers, f), Process: f.process, Writes: f.writes, WrittenBackAt: f.writtenBackAt,
 	}
 	for _, r := range n.locks.held {
 		if r.file == f {
@@ -191,7 +192,7 @@ func (z *Frozen) saveFile(number uint64, f *File) {
 		}
 	}
 	z.State.Files[number] = saved
-	z.State.Inodes[n.node] = inodeState{n.Save(), n.overtaken, n.mark, n.unfinished, n.contended}
+	z.State.Inodes[n.node] = inodeState{n.Save(), n.overtaken, n.mark, n.unfinished, n.contended, n.lent.any}
 }
 
 // SaveTask adds a task to the state, unless it is there, and returns its number.

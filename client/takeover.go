@@ -70,6 +70,7 @@ func (r *Successor) restore() (err error) {
 	for node, saved := range state.Inodes {
 		n := c.inode(node)
 		n.overtaken, n.mark, n.unfinished, n.contended = saved.Overtaken, saved.Mark, saved.Unfinished, saved.Contended
+		n.lent.any = saved.Lent
 		err = errors.Join(err, n.Restore(saved.Committed))
 	}
 	return err
@@ -88,7 +89,7 @@ func (r *Successor) restoreFile(saved fileState) *File {
 	f := &File{
 		client: c, inode: n, writable: saved.Writable, mappable: saved.Mappable, synchronous: saved.Synchronous,
 		openedAt: saved.OpenedAt, opened: saved.Opened, sessionsLost: saved.SessionsLost, users: r.Origin(saved.Users),
-		heard: saved.Heard, process: saved.Process, writes: saved.Writes, flushed: saved.Writes,
+		heard: saved.Heard, process: saved.Process, writes: saved.Writes, flushed: saved.Writes, writtenBackAt: saved.WrittenBackAt,
 	}
 	if n.handles++; f.fencedLocked() {
 		n.fenced++
@@ -125,6 +126,13 @@ func (r *Successor) KeepPin(sequence uint64) (release func()) {
 	return func() {}
 }
 
+// HasPages names a file whose pages the kernel has from a release that did not lend them. Resume asks for its lease.
+func (r *Successor) HasPages(file Node) {
+	r.Client.mu.Lock()
+	defer r.Client.mu.Unlock()
+	r.Client.inode(file).lent.any = true
+}
+
 // Check asks whether the servers would let this client use the session, with the credential that it has read.
 func (r *Successor) Check(ctx context.Context) error {
 	saved := r.state.Session
@@ -145,6 +153,7 @@ func (r *Successor) Resume() (listed <-chan struct{}) {
 	c.giveBackRoomLocked(s)
 	for _, f := range r.Files { // No poll is sent before all of them count as open, since it needs the lock.
 		c.track(f.inode)
+		c.resumeLendingLocked(f.inode)
 	}
 	for shard := range c.interests { // A term may be running there.
 		c.attend(shard)

@@ -81,7 +81,7 @@ func (f *File) Abandon(ctx context.Context, counts func(name string) bool) {
 	c, n := f.client, f.inode
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if f.checkLocked() != nil || !n.unfinished || !f.created && f.writes == 0 && !slices.Contains(n.mappers, f) || !counts(string(n.Record().Name)) {
+	if f.checkLocked() != nil || !n.unfinished || !f.created && f.writes == 0 && f.writtenBackAt == 0 || !counts(string(n.Record().Name)) {
 		return
 	}
 	s := c.session

@@ -102,7 +102,7 @@ func (m *mounter) rehearse(ctx context.Context) error {
 	if err := mount.Rehearse(ctx, m.config); err != nil {
 		return err
 	}
-	return handover.Ready()
+	return handover.Ready(m.config.Takeover.State.LendsPages)
 }
 
 // restoreClient outlasts an outage, as the mount's calls would. A program that has taken its mount back

@@ -168,6 +168,10 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 			return r.status(err)
 		}
 	}
+	if r.ownOpens.isOpening(in.Pid) && r.node.mayHaveLockedPages() {
+		f.forgetAttr(r.node) // With a new mtime the kernel would wait for those pages, and every change of the mount with it.
+		return fuse.OK
+	}
 	r.keepAttr(attr, before, out)
 	r.dropOvertakenACL(in.Unique, attr)
 	if handle == 0 {

@@ -27,6 +27,8 @@ type State struct {
 	Token       uint64 // Of the command that has asked.
 	HeldSince   time.Time
 	Descriptors handover.Descriptors
+	// LendsPages is false for a release that kept no lease for its mapped pages. Any other asks a rehearsal for its version.
+	LendsPages bool
 
 	Client    client.State
 	Device    device.State

@@ -3,7 +3,6 @@ package mount
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
@@ -96,15 +95,14 @@ func (r *request) dropUnleasedPages() {
 	}
 }
 
-// regainLeases follows a remount's hold, for which the client has given up its leases.
-func (f *fileSystem) regainLeases() {
-	ctx, cancel := context.WithTimeout(f.ctx, holdRest) // Another client may have one by now.
-	defer cancel()
-	var all sync.WaitGroup
-	defer all.Wait()
-	for n := range f.table.AllOpen() {
-		if n.mapped.MayHaveWrites() {
-			all.Go(func() { f.client.RegainLease(ctx, n.ID) })
+// dropSources precedes the answer to a piece, whose bytes may have come from pages without the lease.
+func (r *request) dropSources() {
+	for _, id := range r.client.Sources() {
+		for _, n := range r.table.OpenNodes(id) {
+			select {
+			case <-r.beginDropping(n, spans.WholeFile):
+			case <-time.After(lockedPageLimit): // Another thread has written to one, and that write-back waits for the lease.
+			}
 		}
 	}
 }

@@ -120,7 +120,7 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 // keepsUsualNode spares an open its second walk, and is the only chance for one with O_PATH. A reader may have to do with a twin.
 func (r *request) keepsUsualNode(file client.Node) bool {
 	call := r.systemCall()
-	return call.OpensPath() || call.Opens() && !r.table.Usual(file).hasCachedPiece()
+	return call.OpensPath() || call.Opens() && !r.table.Usual(file).mayHaveLockedPages()
 }
 
 // enterFile gives the kernel a live file's usual node.

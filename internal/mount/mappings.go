@@ -161,6 +161,11 @@ func (all *ownOpens) sync(path string, own *ownOpen) error {
 	return err
 }
 
+func (all *ownOpens) isOpening(thread uint32) bool {
+	_, found := all.byThread.Load(thread)
+	return found
+}
+
 // answer answers an open if it is one of sync's.
 func (all *ownOpens) answer(in *fuse.OpenIn, out *fuse.OpenOut) bool {
 	own, found := all.byThread.Load(in.Pid)

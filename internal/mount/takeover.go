@@ -61,7 +61,6 @@ func (l *lobby) takeOver(config Config, owner *sync.WaitGroup) error {
 		l.log.Warn("a remount has failed, and this program has taken the mount back", "error", outcome.Failure)
 	}
 	owner.Go(func() {
-		l.regainLeases()
 		select {
 		case <-listed:
 			l.remounts.finish(outcome)
@@ -139,6 +138,9 @@ func (r restorer) restoreNode(n *node, saved *nodeState) {
 	r.mappings.Restore(&n.mapped, saved.Mapped, r.state.Originals, mappedNode{r.fileSystem, n})
 	for handle := range saved.Pages.Handles {
 		r.restoreHandle(n, handle)
+	}
+	if !r.state.LendsPages && n.mapped.MayHaveWrites() {
+		r.restored.HasPages(n.ID)
 	}
 }
 

@@ -18,10 +18,10 @@ import (
 //
 //   - An open for reading by way of /proc, which makes no lookup and so comes back with the same node. The node is from an
 //     O_PATH open by a caller whom the mount cannot trace (lookup.go).
-//   - An open for reading while a cached write waits long for another client. That write may have a page locked, which the open would have to drop.
+//   - An open for reading while a cached write or a page fault waits long for another client. That may have a page locked, which the reader would need.
 //   - A task that has failed, on a mount that cannot see its callers (origins.go).
 
-// twinPatience is how long a reader waits for such a write.
+// twinPatience is how long a reader waits for those.
 const twinPatience = 2 * time.Second
 
 // isSentBack reports whether an open of a live file must start again.
@@ -49,7 +49,7 @@ func (r *request) sendBack() fuse.Status {
 }
 
 func (r *request) staysHeldUp(usual *node) bool {
-	for began := time.Now(); usual.hasCachedPiece() && r.client.AwaitsOtherWriter(r.ctx, usual.ID); {
+	for began := time.Now(); usual.mayHaveLockedPages() && r.client.AwaitsOtherWriter(r.ctx, usual.ID); {
 		if time.Since(began) >= twinPatience || wire.Sleep(r.ctx, guidePause) != nil {
 			return true
 		}
@@ -57,8 +57,10 @@ func (r *request) staysHeldUp(usual *node) bool {
 	return false
 }
 
-// hasCachedPiece may be called on nil.
-func (n *node) hasCachedPiece() bool { return n != nil && !n.runs.cachedPiece().IsEmpty() }
+// mayHaveLockedPages reports whether a cached write or a fill is waiting. It may be called on nil.
+func (n *node) mayHaveLockedPages() bool {
+	return n != nil && n.pages != nil && (!n.runs.cachedPiece().IsEmpty() || n.pages.HasStalledFill())
+}
 
 // countHandle reports false if the open must start again after all, since another node has been opened meanwhile.
 func (r *request) countHandle(how pagecache.Access) bool {

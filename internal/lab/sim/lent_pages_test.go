@@ -2,7 +2,10 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -96,6 +99,90 @@ func TestNoChangeFollowsARefusedWriteBackThatNobodyHasHeardOf(t *testing.T) {
 			}
 			s.must(c.FS().WriteFile(s.ctx, "x/done", nil))
 			s.wantNoLoss(c)
+		})
+	}
+}
+
+func TestAFreezeEndsNoLeaseWhosePagesAreStillLent(t *testing.T) {
+	for _, nextKnows := range []bool{true, false} {
+		supervise(t, func(s supervised) {
+			s.write("x/f", "old")
+			var reclaimed atomic.Bool
+			c, file := s.mapper("mapper", func(context.Context) { reclaimed.Store(true) })
+			s.must(file.BeginFill(s.ctx, nil))
+			file.EndFill()
+			frozen, err := (*client.Frozen)(nil), client.ErrBusy
+			for ; errors.Is(err, client.ErrBusy); frozen, err = c.Freeze(map[uint64]*client.File{1: file}, nextKnows) {
+				time.Sleep(time.Millisecond)
+			}
+			s.must(err)
+			frozen.Thaw()
+			if reclaimed.Load() == nextKnows {
+				t.Errorf("the next program knows of lent pages: %v, and they are reclaimed: %[1]v", nextKnows)
+			}
+			if s.write("x/f", "new"); !reclaimed.Load() {
+				t.Error("another client has written the file with no reclaim")
+			}
+		})
+	}
+}
+
+type endlessCall struct{}
+
+func (endlessCall) Progress() client.Progress { return client.UnderWay }
+
+func TestWritesThatCopyFromEachOthersFilesGoOn(t *testing.T) {
+	supervise(t, func(s supervised) {
+		paths := []string{"x/f", "x/g"}
+		var copiers []func()
+		for _, path := range paths {
+			s.write(path, "old")
+		}
+		for i, path := range paths {
+			c := s.Connect(path[2:])
+			c.OnReclaim(func(context.Context, client.Node) {})
+			source, target := s.mapFile(c, path), s.mapFile(c, paths[1-i])
+			_, err := target.Write(s.ctx, client.Write{Data: []byte("new"), More: true, Call: endlessCall{}})
+			s.must(err)
+			copiers = append(copiers, func() {
+				s.must(source.BeginFill(s.ctx, nil))
+				source.EndFill()
+				if c.HasUnleasedPages(source.Node()) && !slices.Contains(c.Sources(), source.Node()) {
+					t.Error("nobody would drop the pages that have no lease")
+				}
+				_, err := target.Write(s.ctx, client.Write{Data: []byte("er"), Offset: 3, Call: endlessCall{}})
+				s.must(err)
+			})
+		}
+		var all sync.WaitGroup
+		began := time.Now()
+		for _, copier := range copiers {
+			all.Go(copier)
+		}
+		if all.Wait(); time.Since(began) > 2*time.Second {
+			t.Errorf("the writes took %v", time.Since(began))
+		}
+	})
+}
+
+func TestAMapperThatDiesSpoilsOnlyWhatItHasWritten(t *testing.T) {
+	for _, writes := range []bool{false, true} {
+		supervise(t, func(s supervised) {
+			s.write("x/f", "old")
+			c, file := s.mapper("mapper", func(context.Context) {})
+			s.must(file.BeginFill(s.ctx, nil))
+			file.EndFill()
+			if writes { // The kernel picks any handle for that.
+				other := s.mapFile(c, "x/f")
+				_, err := other.Write(s.ctx, client.Write{Data: []byte("new"), WriteBack: true})
+				s.must(errors.Join(err, other.Close(s.ctx)))
+			}
+			file.Abandon(s.ctx, func(string) bool { return true })
+			s.must(file.Close(s.ctx))
+			time.Sleep(time.Second)
+			if attr, err := c.Stat(s.ctx, file.Node(), client.Latest); err != nil || attr.Writing != writes {
+				t.Errorf("it has written: %v, and the file is unfinished: %v (%v)", writes, attr.Writing, err)
+			}
 		})
 	}
 }

@@ -129,7 +129,7 @@ func (f *File) Patch(offset uint64, data []byte, basis client.Basis) (doubtful s
 			f.overwritten.Remove(part)
 			f.originals.put(copied.part(part), basis)
 		} else if old, found := f.originals[page.Start]; found {
-			f.originals[page.Start] = original{basis: old.basis}
+			f.originals[page.Start] = old.patched(copied.part(part))
 		}
 		if f.recentlyRead[page.Start] || f.dropping[page.Start] {
 			delete(f.recentlyRead, page.Start)

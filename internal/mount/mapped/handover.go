@@ -22,9 +22,8 @@ type OriginalState struct {
 	Offset, Sum uint64
 	Basis       client.Basis
 
-	// An earlier release has copies of the pages here. It does without them, as it does when its memory is short.
-	Bytes  string
-	IsZero bool
+	Bytes  string // See original.inherited.
+	IsZero bool   // Bytes is left out.
 }
 
 // Save adds a file's originals to a list. It returns nil for a file that is not mappable. No request may be answered while the state is in use.
@@ -41,7 +40,11 @@ func (s *Set) Save(f *File, all *[]OriginalState) *State {
 		RecentlyRead: f.recentlyRead, IsMember: s.members[f] != nil, FirstOriginal: len(*all), Originals: len(f.originals),
 	}
 	for offset, o := range f.originals {
-		*all = append(*all, OriginalState{Offset: offset, Sum: o.sum, Basis: o.basis})
+		saved := OriginalState{Offset: offset, Sum: o.sum, Basis: o.basis, IsZero: o.inherited == zeroPage}
+		if !saved.IsZero {
+			saved.Bytes = o.inherited
+		}
+		*all = append(*all, saved)
 	}
 	return state
 }
@@ -56,7 +59,10 @@ func (s *Set) Restore(f *File, state *State, all []OriginalState, inode Inode) {
 	f.originals, f.users = make(originals, state.Originals), map[uint32]bool{}
 	maps.Copy(f.users, state.Users)
 	for _, saved := range all[state.FirstOriginal:][:state.Originals] {
-		f.originals[saved.Offset] = original{saved.Basis, saved.Sum}
+		if saved.IsZero {
+			saved.Bytes = zeroPage
+		}
+		f.originals[saved.Offset] = original{saved.Basis, saved.Sum, saved.Bytes}
 	}
 	if state.IsMember {
 		s.Add(f, inode)

@@ -88,7 +88,7 @@ func (f *File) writeBackPage(ctx context.Context, h Handle, page extent) error {
 			return h.RefuseWriteBack(err)
 		}
 		if !old.is(now) {
-			return h.RefuseWriteBack(errMixedPage)
+			return f.merge(ctx, h, old, page, parts)
 		}
 		basis, err = present, save(ctx, h, page, parts, present)
 	}
@@ -100,6 +100,22 @@ func (f *File) writeBackPage(ctx context.Context, h Handle, page extent) error {
 		}
 	}
 	return err
+}
+
+// merge is for a page that another client has changed.
+func (f *File) merge(ctx context.Context, h Handle, old original, page extent, parts []spans.Span) error {
+	if old.inherited == "" {
+		return h.RefuseWriteBack(errMixedPage)
+	}
+	if err := save(ctx, h, page, old.differences(page, parts), 0); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.handles > 0 {
+		f.originals[page.offset] = old.patched(page)
+	}
+	return nil
 }
 
 // save writes parts of a page, if the file has the given basis or that is 0.

@@ -82,6 +82,13 @@ func (f *File) Stall(pages spans.Span, wait func()) {
 	})
 }
 
+// HasStalledFill reports whether a fill keeps pages locked while it waits for a lease or a smaller size.
+func (f *File) HasStalledFill() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.stalled) > 0
+}
+
 func (f *File) stallLocked(pages spans.Span, wait func()) {
 	f.stalled = append(f.stalled, pages)
 	f.wakeLocked()

@@ -142,6 +142,30 @@ func TestAMappingThatIsKnownToWriteWaitsForAnUnreachableWriter(t *testing.T) {
 	}
 }
 
+func TestAPageFaultThatWaitsHoldsUpNoReaderAndNoOtherSave(t *testing.T) {
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	dir := cluster.MountPath(0)
+	write(t, dir+"/f", "..")
+	memory := mapShared(t, open(t, dir+"/f", os.O_RDWR), page)
+	memory[0] = 'a'
+	other := open(t, cluster.MountPath(1)+"/f", os.O_WRONLY)
+	writeAt(t, other, 1, "b")
+	check(t, cluster.Pause(secondMount))
+	defer cluster.Resume(secondMount)
+	stored := beginStore(t, memory, 'c')
+	select {
+	case <-stored:
+		t.Fatal("a mapped write has been accepted without the lease")
+	case <-time.After(time.Second):
+	}
+	within(t, 20*time.Second, "the other calls", func() error {
+		_, err := os.ReadFile(dir + "/f")
+		return errors.Join(err, os.Chmod(dir+"/f", 0o600), os.Rename(dir+"/f", dir+"/g"), os.WriteFile(dir+"/other", nil, 0o644))
+	})
+	check(t, errors.Join(cluster.Resume(secondMount), <-stored, other.Close(), unix.Msync(memory, unix.MS_SYNC)))
+	wantFile(t, cluster.MountPath(1)+"/g", "cb")
+}
+
 // beginStore has the kernel set a mapping's first byte. A fault in this process's own code would hold up its collector.
 func beginStore(t *testing.T, memory []byte, value byte) <-chan error {
 	var pipe [2]int

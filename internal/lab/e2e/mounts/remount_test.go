@@ -223,7 +223,7 @@ func runBrokenRelease(part *handover.Part) {
 		fmt.Fprintln(os.Stderr, "an early failure")
 		os.Exit(1)
 	case part.Role == handover.Rehearsing:
-		_ = handover.Ready()
+		_ = handover.Ready(true)
 	default:
 		panic(part.GiveBack(errors.New(string(defect))))
 	}
