@@ -46,6 +46,7 @@ type leader struct {
 	sourceless atomic.Pointer[time.Time] // When a store last said that some version has no copy.
 	drivers    turns[laneID]
 	spenders   turns[realm.Session] // See screen.
+	claimants  turns[uint64]        // By quota. See claimLastNames.
 	writers    turns[realm.Ino]
 	readers    *crowds
 	listers    turns[uint64] // By directory, or by snapshot for a subtree.
@@ -104,6 +105,10 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	l.tasks.Go(func() { l.everyTick(l.sweep) })
 	l.tasks.Go(l.keepCounting)
 	l.tasks.Go(l.keepReporting)
+	l.tasks.Go(func() {
+		_ = l.awaitReports(ctx) // So that few calls have to.
+		l.everyTick(l.storeReports)
+	})
 	l.tasks.Go(l.keepCountingBackups)
 	l.tasks.Go(func() { l.coder.Run(ctx) })
 	l.everyTick(l.reap)

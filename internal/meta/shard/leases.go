@@ -29,6 +29,9 @@ func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.A
 	if request.Mark != 0 {
 		return l.markMapped(ctx, request)
 	}
+	if err := l.awaitReports(ctx); err != nil {
+		return nil, err
+	}
 	poll, done := l.poll(ctx)
 	defer done()
 	var holder realm.Session

@@ -35,6 +35,7 @@
 //	H slot                     see replica.Digests
 //	W                          the cluster's secret (see package warrant)
 //	Q dir                      pb.Quota: its limits
+//	U dir shard                pb.Quota: what another shard has last reported of it
 //	z ...                      the sizes of directories (see package sums)
 //	m ...                      the cluster map (see package saved)
 package shard
@@ -68,7 +69,7 @@ const trimBudget = 32
 type keys struct {
 	records, totals, sessions, prepared, leases, marks, locks, lockers, orphans, queues, cluster, restores kv.Key
 
-	secret, quotas, traces, cut, ended, answers, claims kv.Key
+	secret, quotas, reported, traces, cut, ended, answers, claims kv.Key
 
 	reigns, dismissed, departed, terms, sums kv.Key
 
@@ -151,7 +152,7 @@ func NewMachine(id realm.Shard) *Machine {
 		restores: p.Byte('j'), marks: p.Byte('w'), secret: p.Byte('W'), quotas: p.Byte('Q'), traces: p.Byte('J'),
 		reigns: p.Byte('R'), dismissed: p.Byte('D'), departed: p.Byte('d'), digests: replica.Digests(p.Byte('H')),
 		cut: p.Byte('u'), ended: p.Byte('e'), answers: p.Byte('y'), claims: p.Byte('Y'), terms: p.Byte('T'), sums: p.Byte('z'),
-		vacancies: p.Byte('v'), vacancySlots: p.Byte('V'),
+		vacancies: p.Byte('v'), vacancySlots: p.Byte('V'), reported: p.Byte('U'),
 	}, ownFiles: ownFiles, commonFiles: commonFiles}
 }
 
@@ -282,6 +283,8 @@ func (m *Machine) applyDecoded(state *kv.State, index uint64, encoded []byte, co
 		u.sweepSession(realm.Session(what.SweepSession), sweepWeight)
 	case *pb.ShardCommand_Trim:
 		u.Trim(int(what.Trim))
+	case *pb.ShardCommand_Reported_:
+		u.storeReported(what.Reported.Parts)
 	case *pb.ShardCommand_Count:
 		u.summer.Count(int(what.Count))
 	case *pb.ShardCommand_Delivered_:

@@ -28,6 +28,9 @@ const (
 
 func (l *leader) quotas(ctx context.Context, request *pb.QuotasRequest) (reply *pb.QuotasReply, err error) {
 	m, ino := l.machine, realm.Ino(request.Ino)
+	if err := l.awaitReports(ctx); err != nil {
+		return nil, err
+	}
 	reply = &pb.QuotasReply{Unsure: request.Fresh && m.meter.Any() && !l.gather(ctx)}
 	reply.Position, err = l.read(ctx, 0, func(r records.Reader) error {
 		var dirs []uint64
@@ -114,6 +117,9 @@ func (l *leader) screen(ctx context.Context, request *pb.CommitRequest) (moved [
 	if !l.machine.meter.Any() {
 		return nil, func() {}, nil
 	}
+	if err := l.awaitReports(ctx); err != nil {
+		return nil, nil, err
+	}
 	var demands []demand
 	for i, step := range request.Steps {
 		if i > 0 && l.crossesQuota(step) {
@@ -125,15 +131,21 @@ func (l *leader) screen(ctx context.Context, request *pb.CommitRequest) (moved [
 	if !slices.ContainsFunc(demands, func(d demand) bool { return len(d.added) > 0 }) {
 		return nil, func() {}, nil
 	}
-	if leave, err = l.spenders.enter(ctx, realm.Session(request.Header.Session)); err != nil {
+	endTurn, err := l.spenders.enter(ctx, realm.Session(request.Header.Session))
+	if err != nil {
 		return nil, nil, err
 	}
 	// Nothing is refused for figures that are merely old.
-	if l.markSteps(request.Steps, demands) {
+	if slices.Contains(l.markSteps(request.Steps, demands, nil), true) {
 		l.gather(ctx)
-		l.markSteps(request.Steps, demands)
+		l.markSteps(request.Steps, demands, nil)
 	}
-	return demands[0].moved, leave, nil
+	release, err := l.claimLastNames(ctx, request.Steps, demands)
+	if err != nil {
+		endTurn()
+		return nil, nil, err
+	}
+	return demands[0].moved, func() { release(); endTurn() }, nil
 }
 
 // crossesQuota reports whether a step may take an inode that exists across the edge of a quota.
@@ -144,7 +156,8 @@ func (l *leader) crossesQuota(step *pb.Step) bool {
 	return step.GetLink() != nil && len(l.quotasOver(step.GetLink().GetPlace().GetDir())) > 0
 }
 
-func (l *leader) markSteps(steps []*pb.Step, demands []demand) (marked bool) {
+// markSteps returns the marks. It counts the names that others have claimed as used.
+func (l *leader) markSteps(steps []*pb.Step, demands []demand, claimed map[uint64]int64) (marks []bool) {
 	l.group.View(func(pebble.Reader) {
 		taken := map[uint64]sums.Sum{}
 		for i, step := range steps {
@@ -152,17 +165,17 @@ func (l *leader) markSteps(steps []*pb.Step, demands []demand) (marked bool) {
 			for dir, more := range demands[i].added {
 				described := l.accounts.book.Describe(&l.machine.meter, dir)
 				described.UsedBytes += uint64(max(0, taken[dir].Bytes))
-				described.UsedFiles += uint64(max(0, taken[dir].Files))
+				described.UsedFiles += uint64(max(0, taken[dir].Files) + claimed[dir])
 				step.OverQuota = step.OverQuota || !quota.Fits(described, more)
 			}
-			if marked = marked || step.OverQuota; !step.OverQuota {
+			if marks = append(marks, step.OverQuota); !step.OverQuota {
 				for dir, more := range demands[i].added {
 					taken[dir] = taken[dir].Plus(more)
 				}
 			}
 		}
 	})
-	return marked
+	return marks
 }
 
 func (l *leader) quotasOver(dirs ...uint64) (over []uint64) {

@@ -20,6 +20,7 @@ var Schema = kv.Schema{
 	"j": {Message: &pb.Restore{}},
 	"J": {Message: &pb.RestoreTrace{}, Unpack: unpackJob},
 	"Q": {Message: &pb.Quota{}},
+	"U": {Message: &pb.Quota{}},
 	"v": {Message: &pb.Vacancy{}},
 	"m": {Message: &pb.MapChange{}},
 

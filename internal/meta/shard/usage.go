@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/meta/shard/quota"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -25,6 +27,9 @@ func (m *Machine) loadQuotas(state pebble.Reader) {
 	for _, value := range kv.Under(state, m.keys.quotas) {
 		m.startMetering(state, kv.Decode[pb.Quota](value))
 	}
+	for key, value := range kv.Under(state, m.keys.reported) {
+		m.meter.Reported(realm.Shard(key.LastUint()), kv.Decode[pb.Quota](value))
+	}
 }
 
 func (m *Machine) startMetering(state pebble.Reader, limits *pb.Quota) {
@@ -34,6 +39,9 @@ func (m *Machine) startMetering(state pebble.Reader, limits *pb.Quota) {
 func (u *update) setQuota(limits *pb.Quota) {
 	if key := u.keys.quotas.Uint(limits.Dir); limits.Bytes == 0 && limits.Files == 0 {
 		kv.Delete(u.state, key)
+		for key := range kv.Under(u.state, u.keys.reported.Uint(limits.Dir)) {
+			kv.Delete(u.state, key)
+		}
 		u.meter.Remove(limits.Dir)
 	} else {
 		kv.Put(u.state, key, limits)
@@ -41,12 +49,24 @@ func (u *update) setQuota(limits *pb.Quota) {
 	}
 }
 
+func (u *update) storeReported(parts []*pb.ShardCommand_Reported_Part) {
+	for _, part := range parts {
+		if u.meter.Limits[part.Used.Dir] != nil {
+			kv.Put(u.state, u.keys.reported.Uint(part.Used.Dir).Uint(uint64(part.Shard)), part.Used)
+			u.meter.Reported(realm.Shard(part.Shard), part.Used)
+		}
+	}
+}
+
 // accounts is the leader's part.
 type accounts struct {
 	book      *quota.Book
-	urgent    chan struct{} // Holds a token if a report may be due.
-	uncounted chan struct{} // Holds one if the sums may need work.
-	following sync.Map      // Has each realm.Shard whose reports are being fetched.
+	urgent    chan struct{}   // Holds a token if a report may be due.
+	uncounted chan struct{}   // Holds one if the sums may need work.
+	following sync.Map        // Has each realm.Shard whose reports are being fetched.
+	away      sync.Map        // Has each that has left askOthers without an answer, and has said nothing since.
+	informed  atomic.Bool     // See awaitReports,
+	informing turns[struct{}] // for this too.
 
 	gathering turns[struct{}]
 	rounds    atomic.Uint64 // Of gathering, begun.
@@ -95,6 +115,80 @@ func (l *leader) shareUsage() {
 	}
 }
 
+func (l *leader) isAtLevelThree() (is bool) {
+	l.group.View(func(pebble.Reader) { is = l.machine.level() >= level.Three })
+	return is
+}
+
+// storeReports runs at each tick.
+func (l *leader) storeReports() {
+	if !l.machine.meter.Any() || !l.isAtLevelThree() {
+		return
+	}
+	reported := &pb.ShardCommand_Reported{}
+	l.group.View(func(pebble.Reader) { reported.Parts = l.accounts.book.Unstored(&l.machine.meter) })
+	if len(reported.Parts) > 0 {
+		_ = l.run(l.ctx, &pb.ShardCommand{What: &pb.ShardCommand_Reported_{Reported: reported}})
+	}
+}
+
+// awaitReports comes before a leader first judges by a quota, since the stored reports may be old.
+// A shard that has just been added has none, so it asks the others about those that are away.
+func (l *leader) awaitReports(ctx context.Context) error {
+	if !l.machine.meter.Any() || l.accounts.informed.Load() {
+		return nil
+	}
+	leave, err := l.accounts.informing.enter(ctx, struct{}{})
+	if err != nil {
+		return err
+	}
+	defer leave()
+	if l.accounts.informed.Load() {
+		return nil
+	}
+	l.askOthers(ctx, func(realm.Shard) *pb.UsageRequest { return &pb.UsageRequest{} })
+	for _, absent := range l.otherShards() {
+		if l.lastReportOf(absent) == nil && l.isAtLevelThree() {
+			l.askOthers(ctx, func(realm.Shard) *pb.UsageRequest { return &pb.UsageRequest{Of: uint32(absent)} })
+		}
+	}
+	if ctx.Err() == nil {
+		l.accounts.informed.Store(true)
+	}
+	return ctx.Err()
+}
+
+func (l *leader) lastReportOf(shard realm.Shard) (last *pb.UsageReply) {
+	l.group.View(func(pebble.Reader) { last = l.accounts.book.PassOn(&l.machine.meter, shard) })
+	return last
+}
+
+// askOthers enters the answers in the book, and returns them. It waits only once for a shard that is away.
+func (l *leader) askOthers(ctx context.Context, question func(realm.Shard) *pb.UsageRequest) []*pb.UsageReply {
+	bounded, cancel := context.WithTimeout(ctx, gatherLimit)
+	defer cancel()
+	shards := l.otherShards()
+	replies := make([]*pb.UsageReply, len(shards))
+	var calls sync.WaitGroup
+	for i, shard := range shards {
+		if _, away := l.accounts.away.Load(shard); away {
+			continue
+		}
+		calls.Go(func() {
+			request := question(shard)
+			request.Header = &pb.Header{Shard: uint32(shard)}
+			reply, err := wire.Usage.Ask(bounded, l.router, shard, request)
+			if replies[i] = reply; reply.GetTerm() != 0 {
+				l.accounts.book.Learn(cmp.Or(realm.Shard(request.Of), shard), reply)
+			} else if err != nil && ctx.Err() == nil {
+				l.accounts.away.Store(shard, true)
+			}
+		})
+	}
+	calls.Wait()
+	return replies
+}
+
 func (l *leader) followOthers() {
 	if !l.machine.meter.Any() {
 		return
@@ -122,7 +216,7 @@ func (l *leader) followUsage(shard realm.Shard) {
 		if err != nil {
 			return // The next tick starts again.
 		}
-		if reply.Term != 0 {
+		if l.accounts.away.Delete(shard); reply.Term != 0 {
 			l.accounts.book.Learn(shard, reply)
 			request.Term, request.Version = reply.Term, reply.Version
 		}
@@ -130,7 +224,16 @@ func (l *leader) followUsage(shard realm.Shard) {
 }
 
 func (l *leader) usage(ctx context.Context, request *pb.UsageRequest) (*pb.UsageReply, error) {
-	if request.Fresh {
+	switch book := l.accounts.book; {
+	case request.Of != 0:
+		return cmp.Or(l.lastReportOf(realm.Shard(request.Of)), &pb.UsageReply{}), nil
+	case len(request.ClaimsIn) > 0:
+		l.publishUsage()
+		reply, _ := book.Report(request)
+		reply = cmp.Or(reply, &pb.UsageReply{})
+		reply.Claimed = book.Claimed(request.ClaimsIn)
+		return reply, nil
+	case request.Fresh:
 		if err := l.whenExact(ctx, func(pebble.Reader) { l.accounts.book.Publish(&l.machine.meter) }); err != nil {
 			return nil, err
 		}

@@ -2625,6 +2625,7 @@ type ShardCommand struct {
 	//	*ShardCommand_SweepSession
 	//	*ShardCommand_Stripes
 	//	*ShardCommand_ListTerms_
+	//	*ShardCommand_Reported_
 	//	*ShardCommand_Count
 	What          isShardCommand_What `protobuf_oneof:"what"`
 	Finished      []*Mark             `protobuf:"bytes,70,rep,name=finished,proto3" json:"finished,omitempty"`        // These go first, as far as the budget allows.
@@ -2857,6 +2858,15 @@ func (x *ShardCommand) GetListTerms() *ShardCommand_ListTerms {
 	return nil
 }
 
+func (x *ShardCommand) GetReported() *ShardCommand_Reported {
+	if x != nil {
+		if x, ok := x.What.(*ShardCommand_Reported_); ok {
+			return x.Reported
+		}
+	}
+	return nil
+}
+
 func (x *ShardCommand) GetCount() uint32 {
 	if x != nil {
 		if x, ok := x.What.(*ShardCommand_Count); ok {
@@ -2964,6 +2974,10 @@ type ShardCommand_ListTerms_ struct {
 	ListTerms *ShardCommand_ListTerms `protobuf:"bytes,360,opt,name=list_terms,json=listTerms,proto3,oneof"`
 }
 
+type ShardCommand_Reported_ struct {
+	Reported *ShardCommand_Reported `protobuf:"bytes,630,opt,name=reported,proto3,oneof"` // From level 3 on.
+}
+
 type ShardCommand_Count struct {
 	Count uint32 `protobuf:"varint,290,opt,name=count,proto3,oneof"` // The budget of sums.Writer.Count.
 }
@@ -3007,6 +3021,8 @@ func (*ShardCommand_SweepSession) isShardCommand_What() {}
 func (*ShardCommand_Stripes) isShardCommand_What() {}
 
 func (*ShardCommand_ListTerms_) isShardCommand_What() {}
+
+func (*ShardCommand_Reported_) isShardCommand_What() {}
 
 func (*ShardCommand_Count) isShardCommand_What() {}
 
@@ -5528,6 +5544,51 @@ func (x *ShardCommand_ListTerms) GetComplete() bool {
 	return false
 }
 
+// What other shards have last said that they add to some quotas.
+type ShardCommand_Reported struct {
+	state         protoimpl.MessageState        `protogen:"open.v1"`
+	Parts         []*ShardCommand_Reported_Part `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardCommand_Reported) Reset() {
+	*x = ShardCommand_Reported{}
+	mi := &file_meta_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardCommand_Reported) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardCommand_Reported) ProtoMessage() {}
+
+func (x *ShardCommand_Reported) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardCommand_Reported.ProtoReflect.Descriptor instead.
+func (*ShardCommand_Reported) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{23, 6}
+}
+
+func (x *ShardCommand_Reported) GetParts() []*ShardCommand_Reported_Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
 type ShardCommand_Delivered_Stretch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -5540,7 +5601,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5552,7 +5613,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5596,6 +5657,58 @@ func (x *ShardCommand_Delivered_Stretch) GetThrough() uint64 {
 	return 0
 }
 
+type ShardCommand_Reported_Part struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Used          *Quota                 `protobuf:"bytes,2,opt,name=used,proto3" json:"used,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardCommand_Reported_Part) Reset() {
+	*x = ShardCommand_Reported_Part{}
+	mi := &file_meta_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardCommand_Reported_Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardCommand_Reported_Part) ProtoMessage() {}
+
+func (x *ShardCommand_Reported_Part) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardCommand_Reported_Part.ProtoReflect.Descriptor instead.
+func (*ShardCommand_Reported_Part) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{23, 6, 0}
+}
+
+func (x *ShardCommand_Reported_Part) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardCommand_Reported_Part) GetUsed() *Quota {
+	if x != nil {
+		return x.Used
+	}
+	return nil
+}
+
 type ShardSession_Lane struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`      // Of the last commit that this shard answered.
@@ -5606,7 +5719,7 @@ type ShardSession_Lane struct {
 
 func (x *ShardSession_Lane) Reset() {
 	*x = ShardSession_Lane{}
-	mi := &file_meta_proto_msgTypes[58]
+	mi := &file_meta_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5618,7 +5731,7 @@ func (x *ShardSession_Lane) String() string {
 func (*ShardSession_Lane) ProtoMessage() {}
 
 func (x *ShardSession_Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[58]
+	mi := &file_meta_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5663,7 +5776,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[59]
+	mi := &file_meta_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5675,7 +5788,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[59]
+	mi := &file_meta_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5750,7 +5863,7 @@ type RecoveryStep_Stopped struct {
 
 func (x *RecoveryStep_Stopped) Reset() {
 	*x = RecoveryStep_Stopped{}
-	mi := &file_meta_proto_msgTypes[60]
+	mi := &file_meta_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5762,7 +5875,7 @@ func (x *RecoveryStep_Stopped) String() string {
 func (*RecoveryStep_Stopped) ProtoMessage() {}
 
 func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[60]
+	mi := &file_meta_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5798,7 +5911,7 @@ type RecoveryStep_SetAside struct {
 
 func (x *RecoveryStep_SetAside) Reset() {
 	*x = RecoveryStep_SetAside{}
-	mi := &file_meta_proto_msgTypes[61]
+	mi := &file_meta_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5810,7 +5923,7 @@ func (x *RecoveryStep_SetAside) String() string {
 func (*RecoveryStep_SetAside) ProtoMessage() {}
 
 func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[61]
+	mi := &file_meta_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6099,7 +6212,7 @@ const file_meta_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
 	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\x12,\n" +
-	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\xed\r\n" +
+	"\aearlier\x18\xb4\x01 \x01(\v2\x11.realmfs.SnapshotR\aearlier\"\xb6\x0f\n" +
 	"\fShardCommand\x12'\n" +
 	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
@@ -6123,7 +6236,8 @@ const file_meta_proto_rawDesc = "" +
 	"\rsweep_session\x18\xf1\x01 \x01(\x04H\x00R\fsweepSession\x123\n" +
 	"\astripes\x18\x86\x03 \x01(\v2\x16.realmfs.StripeCommandH\x00R\astripes\x12A\n" +
 	"\n" +
-	"list_terms\x18\xe8\x02 \x01(\v2\x1f.realmfs.ShardCommand.ListTermsH\x00R\tlistTerms\x12\x17\n" +
+	"list_terms\x18\xe8\x02 \x01(\v2\x1f.realmfs.ShardCommand.ListTermsH\x00R\tlistTerms\x12=\n" +
+	"\breported\x18\xf6\x04 \x01(\v2\x1e.realmfs.ShardCommand.ReportedH\x00R\breported\x12\x17\n" +
 	"\x05count\x18\xa2\x02 \x01(\rH\x00R\x05count\x12)\n" +
 	"\bfinished\x18F \x03(\v2\r.realmfs.MarkR\bfinished\x12\x1a\n" +
 	"\brecalled\x18\b \x03(\x04R\brecalled\x1a\xfe\x01\n" +
@@ -6156,7 +6270,12 @@ const file_meta_proto_rawDesc = "" +
 	"\tListTerms\x12\x10\n" +
 	"\x03add\x18\x01 \x03(\x04R\x03add\x12\x16\n" +
 	"\x06remove\x18\x02 \x03(\x04R\x06remove\x12\x1a\n" +
-	"\bcomplete\x18\x03 \x01(\bR\bcompleteB\x06\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x1a\x87\x01\n" +
+	"\bReported\x129\n" +
+	"\x05parts\x18\x01 \x03(\v2#.realmfs.ShardCommand.Reported.PartR\x05parts\x1a@\n" +
+	"\x04Part\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
+	"\x04used\x18\x02 \x01(\v2\x0e.realmfs.QuotaR\x04usedB\x06\n" +
 	"\x04what\"\xae\x06\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
@@ -6332,7 +6451,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -6392,202 +6511,207 @@ var file_meta_proto_goTypes = []any{
 	(*ShardCommand_Delivered)(nil),         // 55: realmfs.ShardCommand.Delivered
 	(*ShardCommand_Void)(nil),              // 56: realmfs.ShardCommand.Void
 	(*ShardCommand_ListTerms)(nil),         // 57: realmfs.ShardCommand.ListTerms
-	(*ShardCommand_Delivered_Stretch)(nil), // 58: realmfs.ShardCommand.Delivered.Stretch
-	(*ShardSession_Lane)(nil),              // 59: realmfs.ShardSession.Lane
-	(*RecoveryStep_Begin)(nil),             // 60: realmfs.RecoveryStep.Begin
-	(*RecoveryStep_Stopped)(nil),           // 61: realmfs.RecoveryStep.Stopped
-	(*RecoveryStep_SetAside)(nil),          // 62: realmfs.RecoveryStep.SetAside
-	(*Snapshot)(nil),                       // 63: realmfs.Snapshot
-	(*MapChange)(nil),                      // 64: realmfs.MapChange
-	(*Quota)(nil),                          // 65: realmfs.Quota
-	(*Backups)(nil),                        // 66: realmfs.Backups
-	(*Restore)(nil),                        // 67: realmfs.Restore
-	(*RestoreTrace)(nil),                   // 68: realmfs.RestoreTrace
-	(*EditCounts)(nil),                     // 69: realmfs.EditCounts
-	(*Inode)(nil),                          // 70: realmfs.Inode
-	(*Changes)(nil),                        // 71: realmfs.Changes
-	(*Reservation)(nil),                    // 72: realmfs.Reservation
-	(*Header)(nil),                         // 73: realmfs.Header
-	(*LogPoint)(nil),                       // 74: realmfs.LogPoint
-	(*Holder)(nil),                         // 75: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 76: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 77: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 78: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 79: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 80: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 81: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 82: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 83: realmfs.KeepRequest
-	(*Chore)(nil),                          // 84: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 85: realmfs.SetQuotaRequest
-	(*HoldPinsRequest)(nil),                // 86: realmfs.HoldPinsRequest
-	(*Cluster)(nil),                        // 87: realmfs.Cluster
-	(*BackupRequest)(nil),                  // 88: realmfs.BackupRequest
-	(*Recovery)(nil),                       // 89: realmfs.Recovery
-	(*Session)(nil),                        // 90: realmfs.Session
-	(*Place)(nil),                          // 91: realmfs.Place
-	(*Schedule)(nil),                       // 92: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 93: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 94: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 95: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 96: realmfs.LossRequest
-	(*StripeCommand)(nil),                  // 97: realmfs.StripeCommand
-	(*Mark)(nil),                           // 98: realmfs.Mark
-	(*Outcome)(nil),                        // 99: realmfs.Outcome
-	(*Empty)(nil),                          // 100: realmfs.Empty
-	(*TreeEdit)(nil),                       // 101: realmfs.TreeEdit
-	(*Lock)(nil),                           // 102: realmfs.Lock
-	(*Entry)(nil),                          // 103: realmfs.Entry
+	(*ShardCommand_Reported)(nil),          // 58: realmfs.ShardCommand.Reported
+	(*ShardCommand_Delivered_Stretch)(nil), // 59: realmfs.ShardCommand.Delivered.Stretch
+	(*ShardCommand_Reported_Part)(nil),     // 60: realmfs.ShardCommand.Reported.Part
+	(*ShardSession_Lane)(nil),              // 61: realmfs.ShardSession.Lane
+	(*RecoveryStep_Begin)(nil),             // 62: realmfs.RecoveryStep.Begin
+	(*RecoveryStep_Stopped)(nil),           // 63: realmfs.RecoveryStep.Stopped
+	(*RecoveryStep_SetAside)(nil),          // 64: realmfs.RecoveryStep.SetAside
+	(*Snapshot)(nil),                       // 65: realmfs.Snapshot
+	(*MapChange)(nil),                      // 66: realmfs.MapChange
+	(*Quota)(nil),                          // 67: realmfs.Quota
+	(*Backups)(nil),                        // 68: realmfs.Backups
+	(*Restore)(nil),                        // 69: realmfs.Restore
+	(*RestoreTrace)(nil),                   // 70: realmfs.RestoreTrace
+	(*EditCounts)(nil),                     // 71: realmfs.EditCounts
+	(*Inode)(nil),                          // 72: realmfs.Inode
+	(*Changes)(nil),                        // 73: realmfs.Changes
+	(*Reservation)(nil),                    // 74: realmfs.Reservation
+	(*Header)(nil),                         // 75: realmfs.Header
+	(*LogPoint)(nil),                       // 76: realmfs.LogPoint
+	(*Holder)(nil),                         // 77: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 78: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 79: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 80: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 81: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 82: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 83: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 84: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 85: realmfs.KeepRequest
+	(*Chore)(nil),                          // 86: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 87: realmfs.SetQuotaRequest
+	(*HoldPinsRequest)(nil),                // 88: realmfs.HoldPinsRequest
+	(*Cluster)(nil),                        // 89: realmfs.Cluster
+	(*BackupRequest)(nil),                  // 90: realmfs.BackupRequest
+	(*Recovery)(nil),                       // 91: realmfs.Recovery
+	(*Session)(nil),                        // 92: realmfs.Session
+	(*Place)(nil),                          // 93: realmfs.Place
+	(*Schedule)(nil),                       // 94: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 95: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 96: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 97: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 98: realmfs.LossRequest
+	(*StripeCommand)(nil),                  // 99: realmfs.StripeCommand
+	(*Mark)(nil),                           // 100: realmfs.Mark
+	(*Outcome)(nil),                        // 101: realmfs.Outcome
+	(*Empty)(nil),                          // 102: realmfs.Empty
+	(*TreeEdit)(nil),                       // 103: realmfs.TreeEdit
+	(*Lock)(nil),                           // 104: realmfs.Lock
+	(*Entry)(nil),                          // 105: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	63,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	65,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
 	2,   // 1: realmfs.Event.opened:type_name -> realmfs.Opened
 	6,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	64,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	66,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	4,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	65,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	67,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
 	32,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
 	3,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
-	63,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	66,  // 9: realmfs.Event.backups:type_name -> realmfs.Backups
-	67,  // 10: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	65,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	68,  // 9: realmfs.Event.backups:type_name -> realmfs.Backups
+	69,  // 10: realmfs.Restoring.restore:type_name -> realmfs.Restore
 	41,  // 11: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	68,  // 12: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
-	69,  // 13: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
+	70,  // 12: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
+	71,  // 13: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
 	5,   // 14: realmfs.Decision.attempt:type_name -> realmfs.Attempt
 	41,  // 15: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	70,  // 16: realmfs.Decision.made:type_name -> realmfs.Inode
+	72,  // 16: realmfs.Decision.made:type_name -> realmfs.Inode
 	42,  // 17: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
 	43,  // 18: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
 	44,  // 19: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	71,  // 20: realmfs.Part.changes:type_name -> realmfs.Changes
+	73,  // 20: realmfs.Part.changes:type_name -> realmfs.Changes
 	45,  // 21: realmfs.Part.tags:type_name -> realmfs.Part.Tag
-	72,  // 22: realmfs.Part.receiving:type_name -> realmfs.Reservation
+	74,  // 22: realmfs.Part.receiving:type_name -> realmfs.Reservation
 	5,   // 23: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	7,   // 24: realmfs.Prepared.part:type_name -> realmfs.Part
-	73,  // 25: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	75,  // 25: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	8,   // 26: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
 	46,  // 27: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	74,  // 28: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	74,  // 29: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	76,  // 28: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	76,  // 29: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
 	1,   // 30: realmfs.Events.events:type_name -> realmfs.Event
 	13,  // 31: realmfs.Events.seed:type_name -> realmfs.Seed
 	30,  // 32: realmfs.Events.era:type_name -> realmfs.EraStart
-	74,  // 33: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	76,  // 33: realmfs.Events.seen:type_name -> realmfs.LogPoint
 	46,  // 34: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
 	46,  // 35: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
 	41,  // 36: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	63,  // 37: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	65,  // 37: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
 	47,  // 38: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	64,  // 39: realmfs.Seed.map:type_name -> realmfs.MapChange
-	65,  // 40: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	73,  // 41: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	75,  // 42: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	76,  // 43: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	77,  // 44: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	78,  // 45: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	79,  // 46: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	66,  // 39: realmfs.Seed.map:type_name -> realmfs.MapChange
+	67,  // 40: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	75,  // 41: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	77,  // 42: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	78,  // 43: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	79,  // 44: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	80,  // 45: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	81,  // 46: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
 	6,   // 47: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	80,  // 48: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	82,  // 48: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
 	48,  // 49: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	81,  // 50: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	82,  // 51: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	83,  // 52: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	83,  // 50: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	84,  // 51: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	85,  // 52: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
 	17,  // 53: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	84,  // 54: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	85,  // 55: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	86,  // 56: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
+	86,  // 54: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	87,  // 55: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	88,  // 56: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
 	29,  // 57: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	87,  // 58: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	88,  // 59: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
-	74,  // 60: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	89,  // 61: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	66,  // 62: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
-	90,  // 63: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	89,  // 58: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	90,  // 59: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
+	76,  // 60: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	91,  // 61: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	68,  // 62: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
+	92,  // 63: realmfs.TimelineSession.session:type_name -> realmfs.Session
 	5,   // 64: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
 	49,  // 65: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
 	50,  // 66: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	68,  // 67: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	63,  // 68: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	70,  // 67: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	65,  // 68: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
 	14,  // 69: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	63,  // 70: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
-	91,  // 71: realmfs.RestoreRecord.source:type_name -> realmfs.Place
-	91,  // 72: realmfs.RestoreRecord.target:type_name -> realmfs.Place
+	65,  // 70: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
+	93,  // 71: realmfs.RestoreRecord.source:type_name -> realmfs.Place
+	93,  // 72: realmfs.RestoreRecord.target:type_name -> realmfs.Place
 	14,  // 73: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
-	63,  // 74: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
-	63,  // 75: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	65,  // 74: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
+	65,  // 75: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
 	14,  // 76: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	92,  // 77: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	63,  // 78: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
-	75,  // 79: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	94,  // 77: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	65,  // 78: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
+	77,  // 79: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
 	12,  // 80: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	93,  // 81: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	95,  // 81: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
 	8,   // 82: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
 	52,  // 83: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
 	54,  // 84: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
 	55,  // 85: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	94,  // 86: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	74,  // 87: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	95,  // 88: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	96,  // 86: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	76,  // 87: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	97,  // 88: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
 	56,  // 89: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	96,  // 90: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	96,  // 91: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	97,  // 92: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
+	98,  // 90: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	98,  // 91: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	99,  // 92: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
 	57,  // 93: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
-	98,  // 94: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	46,  // 95: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	59,  // 96: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
-	5,   // 97: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	99,  // 98: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	62,  // 99: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	61,  // 100: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	60,  // 101: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	31,  // 102: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	100, // 103: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	67,  // 104: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	74,  // 105: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	74,  // 106: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	64,  // 107: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	65,  // 108: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	66,  // 109: realmfs.EraStart.backups:type_name -> realmfs.Backups
-	101, // 110: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	63,  // 111: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	63,  // 112: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	32,  // 113: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	41,  // 114: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	7,   // 115: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	63,  // 116: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	70,  // 117: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	73,  // 118: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	64,  // 119: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	68,  // 120: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	63,  // 121: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
-	73,  // 122: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 123: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	43,  // 124: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	70,  // 125: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	41,  // 126: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	63,  // 127: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	102, // 128: realmfs.Locks.locks:type_name -> realmfs.Lock
-	70,  // 129: realmfs.Remains.inode:type_name -> realmfs.Inode
-	75,  // 130: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	103, // 131: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	5,   // 132: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	64,  // 133: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	51,  // 134: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	72,  // 135: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
-	53,  // 136: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	58,  // 137: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	14,  // 138: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	64,  // 139: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	68,  // 140: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	91,  // 141: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	32,  // 142: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	143, // [143:143] is the sub-list for method output_type
-	143, // [143:143] is the sub-list for method input_type
-	143, // [143:143] is the sub-list for extension type_name
-	143, // [143:143] is the sub-list for extension extendee
-	0,   // [0:143] is the sub-list for field type_name
+	58,  // 94: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
+	100, // 95: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	46,  // 96: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	61,  // 97: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	5,   // 98: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	101, // 99: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	64,  // 100: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	63,  // 101: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	62,  // 102: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	31,  // 103: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	102, // 104: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	69,  // 105: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	76,  // 106: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	76,  // 107: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	66,  // 108: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	67,  // 109: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	68,  // 110: realmfs.EraStart.backups:type_name -> realmfs.Backups
+	103, // 111: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	65,  // 112: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	65,  // 113: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	32,  // 114: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	41,  // 115: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 116: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	65,  // 117: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	72,  // 118: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	75,  // 119: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	66,  // 120: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	70,  // 121: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	65,  // 122: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
+	75,  // 123: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 124: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	43,  // 125: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	72,  // 126: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	41,  // 127: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	65,  // 128: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	104, // 129: realmfs.Locks.locks:type_name -> realmfs.Lock
+	72,  // 130: realmfs.Remains.inode:type_name -> realmfs.Inode
+	77,  // 131: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	105, // 132: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	5,   // 133: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	66,  // 134: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	51,  // 135: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	74,  // 136: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
+	53,  // 137: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	59,  // 138: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	60,  // 139: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
+	67,  // 140: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
+	14,  // 141: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	66,  // 142: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	70,  // 143: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	93,  // 144: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	32,  // 145: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	146, // [146:146] is the sub-list for method output_type
+	146, // [146:146] is the sub-list for method input_type
+	146, // [146:146] is the sub-list for extension type_name
+	146, // [146:146] is the sub-list for extension extendee
+	0,   // [0:146] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -6668,6 +6792,7 @@ func file_meta_proto_init() {
 		(*ShardCommand_SweepSession)(nil),
 		(*ShardCommand_Stripes)(nil),
 		(*ShardCommand_ListTerms_)(nil),
+		(*ShardCommand_Reported_)(nil),
 		(*ShardCommand_Count)(nil),
 	}
 	file_meta_proto_msgTypes[24].OneofWrappers = []any{}
@@ -6691,7 +6816,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   62,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

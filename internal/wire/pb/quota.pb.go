@@ -236,11 +236,14 @@ func (x *QuotasReply) GetMore() bool {
 // wire.LongPoll at most, until there is one that the caller lacks, or with `fresh`
 // until the shard has finished counting.
 type UsageRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"` // Of the last answer.
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	Fresh         bool                   `protobuf:"varint,4,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Header  *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Term    uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"` // Of the last answer.
+	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Fresh   bool                   `protobuf:"varint,4,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	// From level 3 on, with either of these the answer comes at once.
+	ClaimsIn      []uint64 `protobuf:"varint,630,rep,packed,name=claims_in,json=claimsIn,proto3" json:"claims_in,omitempty"` // Also say how many names the leader is about to admit to these quotas.
+	Of            uint32   `protobuf:"varint,631,opt,name=of,proto3" json:"of,omitempty"`                                    // Instead, pass on the last report of this shard.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,11 +306,26 @@ func (x *UsageRequest) GetFresh() bool {
 	return false
 }
 
+func (x *UsageRequest) GetClaimsIn() []uint64 {
+	if x != nil {
+		return x.ClaimsIn
+	}
+	return nil
+}
+
+func (x *UsageRequest) GetOf() uint32 {
+	if x != nil {
+		return x.Of
+	}
+	return 0
+}
+
 type UsageReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"` // 0 if there is nothing to tell.
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Used          []*Quota               `protobuf:"bytes,3,rep,name=used,proto3" json:"used,omitempty"` // Without limits.
+	Used          []*Quota               `protobuf:"bytes,3,rep,name=used,proto3" json:"used,omitempty"`                 // Without limits.
+	Claimed       []int64                `protobuf:"varint,630,rep,packed,name=claimed,proto3" json:"claimed,omitempty"` // For each of claims_in.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +381,13 @@ func (x *UsageReply) GetUsed() []*Quota {
 	return nil
 }
 
+func (x *UsageReply) GetClaimed() []int64 {
+	if x != nil {
+		return x.Claimed
+	}
+	return nil
+}
+
 var File_quota_proto protoreflect.FileDescriptor
 
 const file_quota_proto_rawDesc = "" +
@@ -382,17 +407,20 @@ const file_quota_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12&\n" +
 	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\x12\x16\n" +
 	"\x06unsure\x18\x03 \x01(\bR\x06unsure\x12\x12\n" +
-	"\x04more\x18\x04 \x01(\bR\x04more\"{\n" +
+	"\x04more\x18\x04 \x01(\bR\x04more\"\xaa\x01\n" +
 	"\fUsageRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05fresh\x18\x04 \x01(\bR\x05fresh\"^\n" +
+	"\x05fresh\x18\x04 \x01(\bR\x05fresh\x12\x1c\n" +
+	"\tclaims_in\x18\xf6\x04 \x03(\x04R\bclaimsIn\x12\x0f\n" +
+	"\x02of\x18\xf7\x04 \x01(\rR\x02of\"y\n" +
 	"\n" +
 	"UsageReply\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\"\n" +
-	"\x04used\x18\x03 \x03(\v2\x0e.realmfs.QuotaR\x04usedB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\x04used\x18\x03 \x03(\v2\x0e.realmfs.QuotaR\x04used\x12\x19\n" +
+	"\aclaimed\x18\xf6\x04 \x03(\x03R\aclaimedB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_quota_proto_rawDescOnce sync.Once

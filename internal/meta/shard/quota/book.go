@@ -18,6 +18,7 @@ type Book struct {
 	made    uint64 // The meter's, at the last report.
 	others  map[realm.Shard]report
 	own     report
+	claimed Ledger        // The names that the leader is about to admit.
 	changed chan struct{} // Closed when own is replaced.
 }
 
@@ -29,10 +30,10 @@ type report struct {
 
 // NewBook returns the book of the leader of a term.
 func NewBook(term uint64) *Book {
-	return &Book{others: map[realm.Shard]report{}, own: report{term: term}, changed: make(chan struct{})}
+	return &Book{others: map[realm.Shard]report{}, own: report{term: term}, claimed: Ledger{}, changed: make(chan struct{})}
 }
 
-// Describe returns a quota with its usage. What is not known yet counts as nothing.
+// Describe returns a quota with its usage. A shard that has not reported to this leader counts with its stored report.
 func (b *Book) Describe(m *Meter, dir uint64) *pb.Quota {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -63,7 +64,16 @@ func (b *Book) sum(m *Meter, account Account) (sum sums.Sum) {
 	for _, other := range b.others {
 		sum = sum.Plus(other.used[account])
 	}
+	for shard, used := range m.reported {
+		if _, heard := b.others[shard]; !heard {
+			sum = sum.Plus(used[account])
+		}
+	}
 	return sum
+}
+
+func decode(used *pb.Quota) (Account, sums.Sum) {
+	return Account{used.Dir, realm.Session(used.Session)}, sums.Sum{Bytes: int64(used.UsedBytes), Files: int64(used.UsedFiles)}
 }
 
 func encode(account Account, used sums.Sum) *pb.Quota {
@@ -116,21 +126,25 @@ func (b *Book) Report(request *pb.UsageRequest) (*pb.UsageReply, <-chan struct{}
 	if own.version == 0 || request.Term == own.term && request.Version == own.version {
 		return nil, changed
 	}
-	reply := &pb.UsageReply{Term: own.term, Version: own.version}
+	return own.encode(), changed
+}
+
+func (r report) encode() *pb.UsageReply {
+	reply := &pb.UsageReply{Term: r.term, Version: r.version}
 	inOrder := func(a, b Account) int { return cmp.Or(cmp.Compare(a.Dir, b.Dir), cmp.Compare(a.Session, b.Session)) }
-	for _, account := range slices.SortedFunc(maps.Keys(own.used), inOrder) {
+	for _, account := range slices.SortedFunc(maps.Keys(r.used), inOrder) {
 		if account.Session == 0 || account.Session == allSessions || len(reply.Used) < maxReported {
-			reply.Used = append(reply.Used, encode(account, own.used[account]))
+			reply.Used = append(reply.Used, encode(account, r.used[account]))
 		}
 	}
-	return reply, changed
+	return reply
 }
 
 // Learn takes another shard's report, unless a later one has overtaken it.
 func (b *Book) Learn(shard realm.Shard, reply *pb.UsageReply) {
 	next := report{term: reply.Term, version: reply.Version, used: Ledger{}}
 	for _, quota := range reply.Used {
-		next.used[Account{quota.Dir, realm.Session(quota.Session)}] = sums.Sum{Bytes: int64(quota.UsedBytes), Files: int64(quota.UsedFiles)}
+		next.used.set(decode(quota))
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -144,4 +158,74 @@ func (b *Book) ForgetOthers() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	clear(b.others)
+}
+
+// Latest returns the term and version of another shard's report, or zeros.
+func (b *Book) Latest(shard realm.Shard) (term, version uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.others[shard].term, b.others[shard].version
+}
+
+// PassOn returns another shard's last report, or nil. A stored one counts as older than all others.
+func (b *Book) PassOn(m *Meter, shard realm.Shard) *pb.UsageReply {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if last, heard := b.others[shard]; heard {
+		return last.encode()
+	} else if len(m.reported[shard]) > 0 {
+		return report{term: 1, used: m.reported[shard]}.encode()
+	}
+	return nil
+}
+
+// maxUnstored bounds a command.
+const maxUnstored = 1024
+
+// Unstored returns some of what the others have reported, and the meter lacks.
+func (b *Book) Unstored(m *Meter) (parts []*pb.ShardCommand_Reported_Part) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for dir := range m.Limits {
+		for shard, other := range b.others {
+			if account := (Account{Dir: dir}); other.used[account] != m.reported[shard][account] && len(parts) < maxUnstored {
+				parts = append(parts, &pb.ShardCommand_Reported_Part{Shard: uint32(shard), Used: encode(account, other.used[account])})
+			}
+		}
+	}
+	slices.SortFunc(parts, func(x, y *pb.ShardCommand_Reported_Part) int {
+		return cmp.Or(cmp.Compare(x.Used.Dir, y.Used.Dir), cmp.Compare(x.Shard, y.Shard))
+	})
+	return parts
+}
+
+// Claim notes so many names in each of some quotas, until release is called.
+func (b *Book) Claim(names map[uint64]int64) (release func()) {
+	enter := func(apply func(sums.Sum, sums.Sum) sums.Sum) {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		for dir, n := range names {
+			b.claimed.set(Account{Dir: dir}, apply(b.claimed[Account{Dir: dir}], sums.Sum{Files: n}))
+		}
+	}
+	enter(sums.Sum.Plus)
+	return func() { enter(sums.Sum.Minus) }
+}
+
+// Claimed returns how many names are claimed in each of some quotas.
+func (b *Book) Claimed(dirs []uint64) (names []int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, dir := range dirs {
+		names = append(names, b.claimed[Account{Dir: dir}].Files)
+	}
+	return names
+}
+
+// spareNames is room for the names that other shards have admitted, and whose reports are on their way.
+const spareNames = 1024
+
+// IsNearlyFull reports whether a quota might not have room for some names, if every shard admitted as many.
+func IsNearlyFull(quota *pb.Quota, names int64) bool {
+	return !Fits(quota, sums.Sum{Files: urgentShare*names + spareNames})
 }

@@ -2,7 +2,8 @@
 //
 // The usage of a quota is the size of its directory: see package sums. Each shard has the part
 // that its own inodes add, wherever their names are. Every replica's Meter keeps a copy of those
-// parts in memory, and the leader's Book adds what the other shards say.
+// parts in memory, and the leader's Book adds what the other shards say. Their last reports are
+// stored too, for a new leader that cannot reach them.
 //
 // The sizes that writers have announced have accounts of their own. Those are not stored, and a
 // restart works them out from the leased files.
@@ -79,7 +80,8 @@ func (l Limits) Over(tree Tree, dirs ...uint64) (over []uint64) {
 // Meter is part of a shard's machine, and is guarded as that is. Reset makes it ready.
 type Meter struct {
 	Limits    Limits
-	used      Ledger // By this shard's inodes.
+	used      Ledger                 // By this shard's inodes.
+	reported  map[realm.Shard]Ledger // By the others', as it is stored.
 	announced map[uint64]announcement
 	misplaced bool     // The announcements may be under other quotas than they were entered for.
 	changing  []uint64 // The quotas whose usage the present command has changed,
@@ -94,6 +96,7 @@ func (m *Meter) Any() bool { return m.any.Load() }
 // Reset forgets all.
 func (m *Meter) Reset() {
 	m.Limits, m.used, m.announced = Limits{}, Ledger{}, map[uint64]announcement{}
+	m.reported = map[realm.Shard]Ledger{}
 	m.any.Store(false)
 }
 
@@ -112,7 +115,18 @@ func (m *Meter) Set(quota *pb.Quota, used sums.Sum) {
 func (m *Meter) Remove(dir uint64) {
 	delete(m.Limits, dir)
 	maps.DeleteFunc(m.used, func(account Account, _ sums.Sum) bool { return account.Dir == dir })
+	for _, used := range m.reported {
+		delete(used, Account{Dir: dir})
+	}
 	m.any.Store(len(m.Limits) > 0)
+}
+
+// Reported takes another shard's stored part of a quota.
+func (m *Meter) Reported(shard realm.Shard, used *pb.Quota) {
+	if m.reported[shard] == nil {
+		m.reported[shard] = Ledger{}
+	}
+	m.reported[shard].set(decode(used))
 }
 
 // Summed takes the new sum of any directory.

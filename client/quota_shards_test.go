@@ -1,0 +1,86 @@
+package client_test
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/lab/sim"
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// muteUsage keeps the other shards from asking a directory's shard what it holds.
+func (w *world) muteUsage(dir string) {
+	shard := uint32(realm.Ino(w.ref(dir).Ino).Shard())
+	w.Net.SetHook(func(call simnet.Call) simnet.Fate {
+		request := &pb.UsageRequest{}
+		isUsage := call.Request.Method == wire.Usage.ID && proto.Unmarshal(call.Request.Message, request) == nil
+		return simnet.Fate{DropRequest: isUsage && request.Header.Shard == shard || wire.Forwards(call.Request.Method) && call.Request.Method != wire.Forward.ID}
+	})
+}
+
+func TestAQuotaStaysFullWhileTheShardThatFilledItIsSilent(t *testing.T) {
+	for name, change := range map[string]func(*world){
+		"for new leaders": func(w *world) {
+			for _, meta := range w.Metas {
+				meta.Kill()
+				meta.Start()
+			}
+		},
+		"for a new shard": func(w *world) {
+			_, _, err := admin.AddShard(w.ctx, w.Net.Node("operator"), sim.Names(w.Metas))
+			w.ok(err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(w *world) {
+				w.mkdir(w.a, "show")
+				w.limit("show", 100, 0)
+				w.save(w.a, "show/f", noise(1, 100))
+				time.Sleep(time.Second)
+				w.muteUsage("show")
+				change(w)
+				time.Sleep(5 * time.Second)
+				for i := range 8 {
+					w.mkdir(w.a, fmt.Sprint("show/", i))
+					w.fails(w.a.FS().WriteFile(w.ctx, fmt.Sprint("show/", i, "/f"), noise(2, 1)), syscall.EDQUOT)
+				}
+			})
+		})
+	}
+}
+
+func TestThreadsOnSeveralShardsStopExactlyAtAQuotaOnNames(t *testing.T) {
+	run(t, func(w *world) {
+		const passes = 8
+		for round := range 12 {
+			shot, limit, mode := fmt.Sprint("shot", round), 20+round, []uint32{0o644, syscall.S_IFDIR | 0o755}[round%2]
+			for pass := range passes {
+				w.ok(w.a.FS().MkdirAll(w.ctx, fmt.Sprint(shot, "/", pass), 0o755))
+			}
+			w.limit(shot, 0, uint64(limit))
+			var makers []func() error
+			for pass := range passes {
+				dir := w.ref(fmt.Sprint(shot, "/", pass))
+				makers = append(makers, meanwhile(func() (err error) {
+					for i := 0; err == nil; i++ {
+						_, err = w.a.Make(w.ctx, client.Place{Dir: dir, Name: fmt.Sprint(i)}, client.Spec{Mode: mode})
+					}
+					return err
+				}))
+			}
+			for _, maker := range makers {
+				w.fails(maker(), syscall.EDQUOT)
+			}
+			w.uses(shot, 0, limit)
+		}
+	})
+}
