@@ -29,7 +29,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -78,7 +77,7 @@ type Config struct {
 	// small frame that is being closed, if the link has proved fast enough.
 	ForwardAbove int
 	// ReadLeases is the operator's word that this machine's clocks run on while it is paused.
-	// Without it the client relies on its clocks only if it finds that it is on no hypervisor.
+	// Without it the client relies on no clock.
 	ReadLeases bool
 	// NoReadLeases makes the client rely on no clock, whatever ReadLeases says. Every call then asks a shard.
 	NoReadLeases bool
@@ -168,7 +167,7 @@ func connect(ctx context.Context, config Config, getSession func(*Client) error)
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.DirtyBytes = cmp.Or(config.DirtyBytes, defaultDirtyBytes)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	if config.NoReadLeases = !config.takesReadLeases(os.DirFS("/")); config.NoReadLeases {
+	if config.NoReadLeases = !config.takesReadLeases(); config.NoReadLeases {
 		config.Log.Info("relying on no clock, so every call in the live tree asks a server; see --read-leases")
 	}
 	c := &Client{

@@ -385,6 +385,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A recovery served half of the first of two rollbacks, in a directory that had been moved out after both](bug-moved-out-of-an-earlier-torn-rollback.md) | Fixed |
 | [Moving or removing a directory hides its deeds from a limited supervisor](bug-moving-a-directory-hides-its-deeds.md) | Fixed |
 | [Without TLS, a new mount could join another cluster that had taken a meta's address](bug-new-mount-joins-another-cluster.md) | Open |
+| [With `--kernel-cache`, a short pause gave old names, modes and bytes](bug-kernel-cache-is-wrong-after-a-pause.md) | Fixed |
+| [A virtual machine that hid its hypervisor got read leases](bug-hidden-hypervisor-gets-leases.md) | Fixed |
 | [After a pause that its clocks did not show, an open descriptor read bytes that were overwritten long before](bug-paused-vm-reads-old-bytes.md) | Fixed |
 | [A user opened a file after another mount had closed its directory](bug-old-mode-of-a-directory.md) | Fixed |
 | [`df` showed a size of 0 on a new cluster, and after a change of leader](bug-df-shows-no-space.md) | Fixed |
@@ -414,7 +416,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Two nodes both win the same claim by `rename`](bug-limit-two-nodes-win-one-rename.md) | Open |
 | [Mappings, sendfile and splice showed old bytes without limit](bug-mapped-pages-stay-old.md) | Fixed |
 | [`du --snapshots` says 0 B for a directory whose subdirectory has 4 MiB](bug-meta-du-snapshots-misses-a-moved-shot.md) | Open |
-| [With `--kernel-cache`, `copy_file_range` from an open descriptor ends at the file's old size, long after 1 s](bug-mount-kernel-cache-copy-ends-at-old-size.md) | Open |
+| [With `--kernel-cache`, `copy_file_range` from an open descriptor ends at the file's old size, long after 1 s](bug-mount-kernel-cache-copy-ends-at-old-size.md) | Fixed |
 | [restic-snapshot keeps a replaced directory's bytes if it is given the snapshots of an ancestor](bug-operator-restic-backup-has-another-directorys-bytes.md) | Open |
 | [A stalled writev keeps its thread's finished writes out of a snapshot](bug-stalled-writev-takes-earlier-writes-along.md) | Open |
 | [A user's parallel commands get a false "permission denied"](bug-stress-parallel-commands-lose-their-groups.md) | Fixed |

@@ -1,6 +1,6 @@
 # With `--kernel-cache`, `copy_file_range` from an open descriptor ends at the file's old size, long after 1 s
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of the mount (a model). Line numbers are those of ced2b657.
 
@@ -15,6 +15,8 @@
 
 **Cause** The kernel limits `copy_file_range` to the size that it has, without asking. The poll raises that size only for files with a direct reader (internal/mount/poll.go:46). This handle is cached by choice, so nothing raises it.
 
-**Proposed fix** Not tried. Have the poll raise the size for handles that are cached by choice too. Handles that are cached for another reason (`O_RDWR|O_SYNC`, a mapped file, Linux before 6.6) are left out in the same way, in every mode. Where `CopyFileRange` answers ENOTSUP, the kernel copies from its pages, which can be as old as those of `sendfile`. The script checks neither.
+**Fix** [The option is gone](bug-kernel-cache-is-wrong-after-a-pause.md). Handles that are cached for another reason, such as `O_RDWR|O_SYNC`, had the same bug, so the poll now raises the size for every handle that can read.
 
-**Test** `TestReproducers/mount-kernel-cache-copy-ends-at-old-size`, which is expected to fail.
+**Test** `testCopyOfAGrownFile` in `internal/lab/e2e/mounts`, which fails without the fix.
+
+**Cost** None that was measured.

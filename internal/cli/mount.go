@@ -93,11 +93,11 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 	flags.StringSliceVar(&connect.SiteCaches, "site-cache", nil, "read file data through the caches at these `ADDRESSES` (see 'realmfs cache')")
 	flags.Var((*byteCount)(&connect.DirtyBytes), "dirty", "memory for writes that are not yet committed (default 64M)")
 	flags.BoolVar(&connect.ReadLeases, "read-leases", false,
-		"answer from the cache even on a virtual machine; only if its clocks run on while it is paused (or $"+client.ReadLeasesVariable+"=1)")
-	flags.BoolVar(&connect.NoReadLeases, "no-read-leases", false, "rely on no clock, and ask the servers once in every call, as is the default on a virtual machine")
-	kernelCache, _ := strconv.ParseBool(os.Getenv(mount.KernelCacheVariable))
-	flags.BoolVar(&config.KernelCache, "kernel-cache", kernelCache,
-		"--read-leases, and the kernel keeps names and pages too; a pause of the mount or a caller can then give an old answer (or $"+mount.KernelCacheVariable+"=1)")
+		"answer from the cache; only if this machine's clocks run on while it is paused, as without a hypervisor (or $"+client.ReadLeasesVariable+"=1)")
+	flags.BoolVar(&connect.NoReadLeases, "no-read-leases", false, "rely on no clock, and ask the servers once in every call, even with --read-leases")
+	// 'realmfs remount' passes on the arguments of a mount of the last release.
+	flags.BoolVar(&connect.ReadLeases, "kernel-cache", false, "")
+	_ = flags.MarkDeprecated("kernel-cache", "it now means --read-leases")
 	flags.StringSliceVarP(&config.Options, "options", "o", nil, "mount `OPTIONS`, such as suid and dev, which are off by default")
 	flags.DurationVar(&m.patience, "connect-timeout", time.Minute, "give up if the cluster has not answered after this long")
 	flags.BoolVar(&m.keepTrying, "keep-trying", false, "mount after that time all the same, and let calls wait for the cluster")
@@ -182,7 +182,6 @@ func (m *mounter) serve(ctx context.Context) error {
 func (m *mounter) configure() {
 	host, _ := os.Hostname()
 	m.connect.Name = fmt.Sprintf("%s pid %d %s", host, os.Getpid(), m.config.Dir)
-	m.connect.ReadLeases = m.connect.ReadLeases || m.config.KernelCache
 	m.cacheMayGrow = m.connect.CacheBytes == 0
 	m.connect.CacheBytes, m.config.TableBytes = divideCache(cmp.Or(m.connect.CacheBytes, client.DefaultCacheBytes))
 	if m.snapshotName != "" {

@@ -84,8 +84,6 @@ func registerTorture(cmd *cobra.Command, config *faults.Config) {
 	cmd.Flags().DurationVar(&config.Duration, "duration", 2*time.Minute, "how long to inject faults; 0 plays each of --rounds once, in order")
 	cmd.Flags().StringSliceVar(&config.Rounds, "rounds", nil, "only these kinds of round: "+strings.Join(faults.Rounds(), ", "))
 	cmd.Flags().BoolVar(&config.NoReadLeases, "no-read-leases", false, "have the mounts take no read leases")
-	cmd.Flags().BoolVar(&config.KernelCache, "kernel-cache", false, "give the mounts --kernel-cache")
-	cmd.MarkFlagsMutuallyExclusive("no-read-leases", "kernel-cache")
 	cmd.Flags().BoolVar(&config.TLS, "tls", false, "have the nodes use TLS")
 	cmd.Flags().BoolVar(&config.Operator, "operator", false, "also use quotas, drain and restart servers, and with --tls limit and revoke credentials")
 	cmd.Flags().BoolVar(&config.Crowds, "crowds", false, crowdsHelp)

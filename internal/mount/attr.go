@@ -126,13 +126,9 @@ func lastingAttr(attr client.Attr) fuse.Attr {
 func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	r.noteCaller()
 	if r.node.claim != nil || r.node.ID == madeUp { // The kernel distrusts a lookup's answer if it has evicted any inode meanwhile.
 		out.Attr = f.table.LastAttr(r.node)
 		return fuse.OK
-	}
-	if status := r.checkWay(r.node); !status.Ok() {
-		return status
 	}
 	if in.Fh() != 0 && !r.node.ID.IsDir() { // A cached read may follow.
 		if err := r.awaitUsualNode(); err != nil {
@@ -161,14 +157,12 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	if err := r.prepareAnswer(r.node, attr, handle); err != nil {
 		return r.status(err)
 	}
-	before := f.table.LastAttr(r.node)
 	f.answer(r.node, attr, out)
 	if handle == 0 { // The kernel names none before it checks permissions.
 		if err := r.settlePermissions(r.node); err != nil {
 			return r.status(err)
 		}
 	}
-	r.keepAttr(attr, before, out)
 	r.dropOvertakenACL(in.Unique, attr)
 	if handle == 0 {
 		r.revealMtime(attr, out)
@@ -227,9 +221,6 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	defer r.end()
 	if f.moves.hasClimbedAstray(in.Pid, r.node) {
 		return r.stale()
-	}
-	if status := r.checkWay(r.node); !status.Ok() {
-		return status
 	}
 	handle, _ := in.GetFh()
 	r.attribute(handle)

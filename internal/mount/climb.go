@@ -66,7 +66,7 @@ func (r *request) letInAstray() error {
 	m.lastStray = time.Now()
 	m.strays[r.caller.Pid] = stray{dir: r.node, parent: parent, since: m.lastStray}
 	m.mu.Unlock()
-	if parent != nil && (parent.ID == client.Root || r.kept != nil) {
+	if parent != nil && parent.ID == client.Root {
 		r.forgetAttr(parent) // Otherwise the kernel would not ask about it.
 	}
 	return nil

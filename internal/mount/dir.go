@@ -89,9 +89,6 @@ func (f *fileSystem) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fu
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	n := r.node
-	if status := r.checkWay(n); !status.Ok() {
-		return status
-	}
 	if status := r.checkPlace(); !status.Ok() {
 		return status
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/device"
-	"github.com/realmfs/realmfs/internal/mount/kernelcache"
 )
 
 // lobby holds requests back until the file system has a client, so that a machine can
@@ -28,12 +27,6 @@ func (l *lobby) admit(connection Connection) {
 	c.OnFlush(l.saveMappedWrites)
 	c.OnReclaim(l.reclaimPages)
 	c.OnRolledBack(l.failTasksWriting)
-	if l.wantsKernelCache && c.TrustsClocks() {
-		l.kept = kernelcache.New(cachingKernel{l.fileSystem})
-		c.OnRecall(l.kept.Recall)
-	} else if l.wantsKernelCache {
-		l.log.Warn("the kernel's cache stays off, since this mount has been told to rely on no clock")
-	}
 	close(l.open)
 }
 

@@ -87,7 +87,6 @@ type nodeState struct {
 	Claim        *control.Claim
 	StandIn      *standInState
 	ACL          *toldACLState
-	OverdueAt    *client.Place
 	View, Task   int
 	Finders      []int
 	Runs         runsState
@@ -235,11 +234,6 @@ func (s saver) saveNode(n *node, saved *nodeState) (isIdle bool) {
 	}
 	if n.standIn != nil {
 		saved.StandIn = &standInState{numberOf(n.standIn.usual), n.standIn.formerNames}
-	}
-	if n.keptName != nil {
-		if at, isOverdue := s.kept.Overdue(n.keptName); isOverdue {
-			saved.OverdueAt = &at
-		}
 	}
 	n.acl.ifEverSet(func(t *toldACL) { saved.ACL = &toldACLState{t.latest, t.checked, t.removed} })
 	n.finders.mu.Lock()

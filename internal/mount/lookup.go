@@ -13,7 +13,7 @@ import (
 // maxOtherNames bounds how many of a file's hard links one lookup checks.
 const maxOtherNames = 16
 
-// Lookup answers one step of a path. Unless the kernel may keep the name (kernel_cache.go), it
+// Lookup answers one step of a path. The kernel may keep no name of the live tree, so it
 // asks for every step of every call, and each answer is true at some moment of that call.
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	r := f.begin(interrupt, in)
@@ -21,11 +21,8 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	if r.isSecret(name) {
 		return r.answerSecret(name, out)
 	}
-	r.noteCaller()
 	at := place{Dir: r.node, Name: name}
-	if f.kept == nil { // A kept name gets no lookup, and an earlier one would let a change overtake writes (begun.go).
-		f.lookedUp.note(at.ByID(), f.mappings.IsEmpty())
-	}
+	f.lookedUp.note(at.ByID(), f.mappings.IsEmpty())
 	if status, answered := r.lookupForTask(at, out); answered {
 		return status
 	}
@@ -34,9 +31,6 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		if r.lookupForGuide(g, at, out) {
 			return fuse.OK
 		}
-	}
-	if status := r.checkWay(r.node); !status.Ok() {
-		return status
 	}
 	claim, isClaim := control.ParseClaim(name)
 	if isClaim && r.node.ID.SnapDir {
@@ -54,7 +48,6 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	}
 	if err == nil {
 		r.noteFound(name, out)
-		r.keepName(in, at, out)
 	}
 	if !isGone(err) || r.lostPin(err) {
 		return r.status(err)
@@ -78,7 +71,6 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 // found gives the kernel a node for what a lookup has found.
 func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	if attr.IsDir() || attr.Node.ReadOnly() {
-		r.replaceIfRefused(at, attr.Node)
 		r.enterFresh(at, attr, inodes.LinkState{}, out)
 		return nil
 	}
@@ -171,7 +163,6 @@ func (r *request) lostNames(attr client.Attr, others []client.Place) (lost []cli
 }
 
 func (f *fileSystem) Forget(number, lookups uint64) {
-	f.noteForgotten(number)
 	f.table.Forget(number, lookups)
 }
 

@@ -6,7 +6,6 @@
 // The kernel keeps no name of the live tree, so every call by path sees the latest state
 // (lookup.go). Nor does it keep a live directory's attributes (moved.go), except those of the top and
 // of each .snap, for under a second. Package pagecache says what it may hold of a file.
-// Package kernelcache says what else it keeps with Config.KernelCache.
 //
 // # Locks
 //
@@ -17,8 +16,8 @@
 //  3. listing.mu, node.floorMu, and the lock of a refresh in pagecache.File, in that order.
 //  4. The kernel's locks of pages. A read holds them until its answer, and a drop waits for them and for write-backs.
 //  5. node.borrowing, and then the locks that hold back write-backs (mapped.File), in the order of their nodes' numbers.
-//  6. audience.mu or walkers.hiddenMu, and then the client's lock, under which the client asks about runs, and waits for kept names to run out.
-//  7. runs.mu, moves.mu, and the locks of mapped.Set and kernelcache.Cache.
+//  6. audience.mu or walkers.hiddenMu, and then the client's lock, under which the client asks about runs.
+//  7. runs.mu, moves.mu and the lock of mapped.Set.
 //  8. The locks of the table, and of the fields of pagecache.File and mapped.File.
 //  9. All others, under which none is taken.
 //
@@ -46,7 +45,6 @@ import (
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/mount/device"
 	"github.com/realmfs/realmfs/internal/mount/inodes"
-	"github.com/realmfs/realmfs/internal/mount/kernelcache"
 	"github.com/realmfs/realmfs/internal/mount/mapped"
 )
 
@@ -67,10 +65,6 @@ type Config struct {
 	NoACLs bool
 	// TableBytes is the memory for inodes that the kernel knows and does not use.
 	TableBytes int64
-	// KernelCache lets the kernel keep names, attributes and pages under read leases, which spares a warm task five sixths of its
-	// requests. It is off because a pause of the mount or of a caller can then give an old answer for a moment. Turn it on for
-	// tasks that must read the live tree, on machines that are not paused. journal/kernel-cache.md has the measurements.
-	KernelCache bool
 	// HostProc is where the host's procfs is, for a mount whose callers are in another pid namespace. Empty means /proc.
 	HostProc string
 	Trace    bool // Log every request of the kernel.
@@ -101,9 +95,6 @@ type fileSystem struct {
 	proofs proofs
 	files  handles[client.File]
 	dirs   handles[listing]
-
-	wantsKernelCache bool
-	kept             *kernelcache.Cache // It is set with the client, if that is wanted and the client trusts its clocks.
 
 	walkers     walkers
 	reopens     expectedCalls[uint32]      // By their threads (open.go).
@@ -185,8 +176,6 @@ func newLobby(ctx context.Context, dir string, config Config) *lobby {
 		moves:         newMoves(),
 		markers:       make(chan struct{}, maxMarkers),
 		remounts:      remounts{wanted: make(chan *os.File, 1)},
-
-		wantsKernelCache: config.KernelCache,
 	}
 	f.table = inodes.NewTable(f.newNode)
 	f.self = f.newSelf()

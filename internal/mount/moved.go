@@ -220,9 +220,6 @@ type route struct {
 }
 
 func (f *fileSystem) runGuide(g *guide, to route) {
-	if f.kept != nil {
-		f.kept.Rest() // A kept name at the new place would spare the guide its lookup.
-	}
 	m := f.moves
 	m.places <- struct{}{}
 	defer func() { <-m.places }()

@@ -96,9 +96,6 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	if f.tasks.isFixed(at) {
 		return fuse.EBUSY
 	}
-	if status := r.checkWay(r.node); !status.Ok() {
-		return status
-	}
 	victim := f.table.Dentry(at)
 	r.holdsLocksAt(victim)
 	r.beganWithLookupOf(at)
@@ -128,9 +125,6 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	from, to := place{Dir: r.node, Name: oldName}, place{Dir: f.table.Node(in.Newdir), Name: newName}
 	if f.tasks.isFixed(from) || f.tasks.isFixed(to) {
 		return fuse.EBUSY
-	}
-	if status := r.checkWay(from.Dir, to.Dir); !status.Ok() {
-		return status
 	}
 	source, target := f.table.Dentry(from), f.table.Dentry(to)
 	r.holdsLocksAt(source, target)

@@ -10,7 +10,6 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/mount/inodes"
-	"github.com/realmfs/realmfs/internal/mount/kernelcache"
 	"github.com/realmfs/realmfs/internal/mount/mapped"
 	"github.com/realmfs/realmfs/internal/mount/pagecache"
 )
@@ -29,11 +28,10 @@ type node struct {
 	inodes.Inode[*node]
 
 	// These are set before the kernel hears of the node.
-	claim    *control.Claim // Set for a made-up file, whose ID is that of its directory (access.go), and for that of secrets.
-	standIn  *standIn
-	view     *view             // Set for what is made up for tasks (views.go).
-	pages    *pagecache.File   // Nil for a directory.
-	keptName *kernelcache.Name // Set for a live directory or a .snap, if the kernel may keep names.
+	claim   *control.Claim // Set for a made-up file, whose ID is that of its directory (access.go), and for that of secrets.
+	standIn *standIn
+	view    *view           // Set for what is made up for tasks (views.go).
+	pages   *pagecache.File // Nil for a directory.
 
 	// The lock of fileSystem.moves guards these.
 	guide      *guide    // Of a directory: whoever is moving its dentry (moved.go).
@@ -66,8 +64,6 @@ func (f *fileSystem) newNode(attr client.Attr) *node {
 	n := &node{floor: lastingAttr(attr)}
 	if !attr.IsDir() {
 		n.pages, n.runs.size = pagecache.New(f.ctx, kernelInode{f, n}, attr.Size), attr.Size
-	} else if f.kept != nil && attr.Node.Snapshot == 0 {
-		n.keptName = &kernelcache.Name{}
 	}
 	return n
 }

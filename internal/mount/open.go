@@ -108,9 +108,6 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	if status := r.checkWay(r.node); !status.Ok() { // No lookup in this directory has come first.
-		return status
-	}
 	file, err := f.client.CreateUnnamed(r.ctx, r.node.ID, client.OpenOptions{
 		Flags: int(in.Flags) & syscall.O_ACCMODE, Mode: in.Mode & 0o7777, Umask: in.Umask, UID: in.Uid, GID: in.Gid,
 	})

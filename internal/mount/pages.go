@@ -20,29 +20,29 @@ import (
 // And one that can map a file whose mapping is in use must not break rule 5 by an mmap.
 //
 // A read-only handle may also be cached by choice (see prefersPages).
-func (r *request) accessFor(flags uint32, attr client.Attr) pagecache.Access {
+func (r *request) accessFor(flags uint32) pagecache.Access {
 	mode := flags & syscall.O_ACCMODE
 	cached := r.node.ID.ReadOnly() ||
 		mode != syscall.O_WRONLY && !r.kernel.MapsDirectHandles() ||
 		mode != syscall.O_RDONLY && flags&syscall.O_DSYNC != 0 ||
 		mode != syscall.O_WRONLY && r.mayHaveMappedWrites(r.node.ID)
-	byChoice := !cached && mode == syscall.O_RDONLY && r.prefersPages(flags, attr)
+	byChoice := !cached && mode == syscall.O_RDONLY && r.prefersPages(flags)
 	return pagecache.Access{
 		Direct: !cached && !byChoice, ByChoice: byChoice, Mappable: mode == syscall.O_RDWR,
 		Reads: mode != syscall.O_WRONLY, Writes: mode != syscall.O_RDONLY, Appends: flags&syscall.O_APPEND != 0,
 	}
 }
 
-// prefersPages is true of the open that execve makes, even without --kernel-cache. The kernel drops all of a file's pages
+// prefersPages is true of the open that execve makes. The kernel drops all of a file's pages
 // at each mmap of a direct handle, also from under those who are running it. No program can read through that handle.
-func (r *request) prefersPages(flags uint32, attr client.Attr) bool {
+func (r *request) prefersPages(flags uint32) bool {
 	const forExec = 0x20 // FMODE_EXEC in linux/fs.h.
-	return flags&forExec != 0 && r.client.TrustsClocks() || r.mayKeepPages(attr)
+	return flags&forExec != 0 && r.client.TrustsClocks()
 }
 
 // admit sets up the cache for a new handle, and returns the flags for the kernel.
 func (r *request) admit(handle uint64, flags uint32, attr client.Attr) (uint32, error) {
-	n, how := r.node, r.accessFor(flags, attr)
+	n, how := r.node, r.accessFor(flags)
 	if !r.countHandle(how) {
 		return 0, errWalkAgain
 	}

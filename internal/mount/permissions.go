@@ -182,10 +182,6 @@ func (r *request) mayBeJudgedByLag(attr client.Attr) bool {
 	if isMaker || r.needsWalk() || attr.IsDir() || attr.Node.ReadOnly() || r.caller.Uid == 0 {
 		return false
 	}
-	var isLeased bool
-	if r.client.LendAttr(attr, func(client.Loan) { isLeased = true }); isLeased {
-		return false
-	}
 	var watch caller.Watch
 	defer watch.Close()
 	return !watch.SystemCall(r.caller.Pid).IsStat()

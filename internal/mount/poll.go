@@ -22,7 +22,7 @@ func (f *fileSystem) pollOpenNodes() {
 	for wire.AwaitTick(f.ctx, openPoll) == nil {
 		isOpen, polled := f.tasks.withoutUnwatched(f.table.AllOpen()), map[client.Node][]*node{}
 		for n, handles := range isOpen {
-			if handles > 0 && !n.ID.ReadOnly() && (wasOpen[n] > 0 || n.hasDirectReader() || n.mayHavePages()) { // A brief listing or save costs no call.
+			if handles > 0 && !n.ID.ReadOnly() && (wasOpen[n] > 0 || n.hasReader() || n.mayHavePages()) { // A brief listing or save costs no call.
 				polled[n.ID] = append(polled[n.ID], n)
 			}
 		}
@@ -33,7 +33,7 @@ func (f *fileSystem) pollOpenNodes() {
 	}
 }
 
-func (n *node) hasDirectReader() bool { return !n.ID.IsDir() && n.pages.HasDirectReader() }
+func (n *node) hasReader() bool { return !n.ID.IsDir() && n.pages.HasReader() }
 
 func (n *node) mayHavePages() bool { return !n.ID.IsDir() && n.pages.MayHavePages() }
 
@@ -47,7 +47,7 @@ func (f *fileSystem) catchUpAll(polled map[client.Node][]*node) {
 		for _, n := range polled[seen.Node] {
 			if n.mayHavePages() && !n.pages.Mirror.Shows(seen) && n.pages.IsIdle() { // Otherwise a drop may be stuck, and more would pile up.
 				round.Go(func() { r.renewPages(n) })
-			} else if n.hasDirectReader() && !n.pages.Reaches(seen.Size) {
+			} else if n.hasReader() && !n.pages.Reaches(seen.Size) {
 				round.Go(func() { r.catchUp(n, client.Latest) })
 			}
 			if f.isOpenWithOtherOwner(n, client.Attr{UID: seen.UID, GID: seen.GID}) {

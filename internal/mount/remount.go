@@ -186,8 +186,8 @@ func (f *fileSystem) hold(launch Launch, do func(*State) error) error {
 	defer f.kernel.EndHold()
 	for ; ; time.Sleep(holdPoll) {
 		err := errCallsUnderWay
-		hasBusyNodes, keepsNothing := filter.review(), f.kept == nil || f.kept.TakeBack()
-		if f.kernel.ReviewHeld() == 0 && !hasBusyNodes && keepsNothing {
+		hasBusyNodes := filter.review()
+		if f.kernel.ReviewHeld() == 0 && !hasBusyNodes {
 			err = f.whileFrozen(&State{Launch: launch, Release: level.Release(), HeldSince: began}, do)
 		}
 		if !isPassing(err) || time.Since(began) > holdLimit {
@@ -203,7 +203,7 @@ func (f *fileSystem) whileFrozen(state *State, do func(*State) error) error {
 		return errCallsUnderWay
 	}
 	defer thaw()
-	if !f.desk.IsIdle() || f.kept != nil && !f.kept.TakeBack() {
+	if !f.desk.IsIdle() {
 		return errCallsUnderWay
 	}
 	frozen, err := f.client.Freeze(f.files.all())

@@ -13,7 +13,6 @@ import (
 	"github.com/realmfs/realmfs/internal/mount/device"
 	"github.com/realmfs/realmfs/internal/mount/handover"
 	"github.com/realmfs/realmfs/internal/mount/inodes"
-	"github.com/realmfs/realmfs/internal/mount/kernelcache"
 )
 
 // Takeover is a mount that an earlier program has handed over (remount.go).
@@ -121,9 +120,6 @@ func (r restorer) restoreNode(n *node, saved *nodeState) {
 	}
 	if saved.StandIn != nil {
 		n.standIn = &standIn{r.table.Find(saved.StandIn.Usual), saved.StandIn.FormerNames}
-	}
-	if saved.OverdueAt != nil && r.kept != nil {
-		n.keptName = kernelcache.OverdueName(*saved.OverdueAt)
 	}
 	if n.acl.lastAsked.Store(saved.ACLAsked); saved.ACL != nil {
 		n.acl.told.Store(&toldACL{latest: saved.ACL.Latest, checked: saved.ACL.Checked, removed: saved.ACL.Removed})

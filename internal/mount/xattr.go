@@ -90,9 +90,6 @@ func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, na
 	if r.waitsUnlocked {
 		return r.stale()
 	}
-	if status := r.checkWay(r.node); !status.Ok() {
-		return status
-	}
 	if acl.IsName(name) {
 		return r.status(r.setACL(name, value, in.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0))
 	}
@@ -117,9 +114,6 @@ func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, in *fuse.InHeader, n
 	defer r.end()
 	if r.waitsUnlocked {
 		return r.stale()
-	}
-	if status := r.checkWay(r.node); !status.Ok() {
-		return status
 	}
 	if acl.IsName(name) {
 		return r.status(r.setACL(name, nil, false))

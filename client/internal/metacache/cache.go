@@ -141,7 +141,6 @@ type Cache struct {
 	termLength time.Duration
 	terms      map[realm.Shard]*term
 	own        ownChanges
-	onRecall   func(wire.ReadLease) // It may be nil.
 }
 
 // New returns a cache that takes about so many bytes at most, and whose terms have the given length.
@@ -301,9 +300,6 @@ func (c *Cache) dropTree(in tree) {
 func (c *Cache) drop(h *holding) {
 	if h == nil {
 		return
-	}
-	if h.key.tree.snapshot == 0 {
-		c.recall(h.key.lease)
 	}
 	for ino := range h.files {
 		id := ID{h.key.tree.snapshot, ino}

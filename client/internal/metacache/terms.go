@@ -158,7 +158,6 @@ func (o *ownChanges) isRecent(lease wire.ReadLease) bool {
 // then need not wait for this client to acknowledge their recall. It spares what is kept, which may be nil.
 func (c *Cache) Surrender(leases []wire.ReadLease, kept *Kept) {
 	for _, lease := range leases {
-		c.recall(lease)
 		for shard := range c.terms {
 			if h := c.holdings[tree{shard: shard}][lease]; !kept.has(h) {
 				c.drop(h)

@@ -31,7 +31,7 @@ func (t *Tree[I]) consult(ctx context.Context, r reading, find func() (metacache
 // cachedFile returns nil unless the cache has all that a caller wants of an inode.
 func (t *Tree[I]) cachedFile(id ID, want Intent[I]) *metacache.File {
 	file := t.cache.File(id)
-	if file == nil || want.Uncached || t.cache.LacksPlace(id, file.Inode) || want.of(file).Objects > 0 && (!file.Mapped || want.start >= objectmap.PageObjects) {
+	if file == nil || want.Uncached || want.of(file).Objects > 0 && (!file.Mapped || want.start >= objectmap.PageObjects) {
 		return nil
 	}
 	return file

@@ -15,7 +15,6 @@ import (
 
 	"github.com/realmfs/realmfs/client/internal/metacache"
 	"github.com/realmfs/realmfs/internal/realm"
-	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -61,7 +60,6 @@ type Tree[I HostInode] struct {
 	cache     *metacache.Cache
 	renewals  map[realm.Shard][]*renewal // Under way, oldest first.
 	crossings map[ID][]crossing
-	onRecall  func(wire.ReadLease)
 }
 
 // New returns an empty Tree.
@@ -83,13 +81,7 @@ func (t *Tree[I]) SetCacheBytes(limit int64) {
 
 // ResetCache replaces the metadata cache, at the end of a session or an era. Answers that are still
 // on their way fill only the old one.
-func (t *Tree[I]) ResetCache() {
-	if t.onRecall != nil {
-		t.cache.RecallAll()
-	}
-	t.cache = metacache.New(t.config.CacheBytes, t.config.Term)
-	t.cache.OnRecall(t.onRecall)
-}
+func (t *Tree[I]) ResetCache() { t.cache = metacache.New(t.config.CacheBytes, t.config.Term) }
 
 // Query is one read of a shard's records.
 type Query struct {

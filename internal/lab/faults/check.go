@@ -11,7 +11,7 @@ import (
 )
 
 // Plan returns the runs of a whole check, with consecutive seeds and the longest first. It plays
-// every kind of round but the upgrades, which need a second program, twice: with read leases, and without them as on a virtual machine.
+// every kind of round but the upgrades, which need a second program, twice: with read leases, and without them.
 func Plan(dir string, seed uint64, progress io.Writer) (runs []Config) {
 	everything := Config{TLS: true, Operator: true, Harsh: true, Crowds: true, Wide: true, Scenarios: true, Metas: 3}
 	plain := Config{Wide: true, Scenarios: true, Metas: 3}
@@ -21,7 +21,7 @@ func Plan(dir string, seed uint64, progress io.Writer) (runs []Config) {
 	narrow.Wide = false // These rounds leave too little room, or too slow a link, for its large writes.
 	features := Config{Features: true, Light: true, Metas: 3}
 	everyScenario := Config{Scenarios: true, Tasks: true, Features: true, Light: true, Metas: 3}
-	kernelCache := Config{KernelCache: true, Scenarios: true, Tasks: true, Features: true, Metas: 3}
+	busyScenarios := Config{Scenarios: true, Tasks: true, Features: true, Metas: 3}
 	for _, run := range []struct {
 		Config
 		rounds string
@@ -42,11 +42,10 @@ func Plan(dir string, seed uint64, progress io.Writer) (runs []Config) {
 		{coded, "storm blackout drain hard-case"},
 		{features, "leaders storm blackout wake full hard-case fences"},
 		{everyScenario, "remount remount-faults remount-kills"},
-		{kernelCache, "leaders storm wake"},
+		{busyScenarios, "leaders storm wake"},
 		{Config{Site: true, Metas: 3}, "leaders storm wake"},
 	} {
 		for _, leaseless := range []bool{false, true} {
-			run.KernelCache = run.KernelCache && !leaseless // It needs leases.
 			run.Dir, run.Seed, run.Progress = dir, seed+uint64(len(runs)), progress
 			run.Rounds, run.NoReadLeases = strings.Fields(run.rounds), leaseless
 			runs = append(runs, run.Config)

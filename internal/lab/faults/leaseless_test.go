@@ -8,7 +8,7 @@ import (
 	"github.com/realmfs/realmfs/internal/lab/history"
 )
 
-// That is how a mount on a virtual machine works, unless its operator says otherwise.
+// That is how a mount works, unless its operator says otherwise.
 func TestPromisesHoldWithoutReadLeases(t *testing.T) {
 	report := torture(t, "--no-read-leases", "--duration", "40s")
 	if len(report.Faults) < 3 || report.Checked[history.CheckedSnapshots] < 20 || report.Checked[history.CheckedLookups] == 0 {

@@ -111,9 +111,6 @@ func (r *rig) prepare(node local.Node, cmd *exec.Cmd) {
 		cmd.Args = append(cmd.Args, "--cache", "16MiB") // So that reading again reaches the stores.
 		cmd.Args = append(cmd.Args, r.cacheFlags(node)...)
 		cmd.Args = append(cmd.Args, "--read-leases", "--no-read-leases="+strconv.FormatBool(r.config.NoReadLeases))
-		if r.config.KernelCache {
-			cmd.Args = append(cmd.Args, "--kernel-cache")
-		}
 		r.keepAtHome(node, cmd)
 		if node.Index == containedMount {
 			cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWPID

@@ -45,10 +45,8 @@ type Config struct {
 	Duration time.Duration // 0 plays each of Rounds once.
 	Rounds   []string      // Which of Rounds to draw from; all by default.
 	TLS      bool
-	// NoReadLeases has the mounts work as they do by default on a virtual machine.
+	// NoReadLeases has the mounts work as they do by default.
 	NoReadLeases bool
-	// KernelCache gives the mounts --kernel-cache.
-	KernelCache bool
 	// Operator adds quotas and an operator's rounds, and with TLS lesser and revoked credentials.
 	Operator bool
 	// Harsh adds locks, partial faults, fences and drains of metas, and with Operator and TLS a render node.
@@ -87,7 +85,7 @@ func (c Config) Flags() []string {
 		flags = append(flags, "--old-release", c.OldRelease)
 	}
 	switches := map[string]bool{
-		"--no-read-leases": c.NoReadLeases, "--kernel-cache": c.KernelCache, "--tls": c.TLS, "--operator": c.Operator, "--crowds": c.Crowds,
+		"--no-read-leases": c.NoReadLeases, "--tls": c.TLS, "--operator": c.Operator, "--crowds": c.Crowds,
 		"--wide": c.Wide, "--scenarios": c.Scenarios, "--tasks": c.Tasks, "--light": c.Light, "--harsh": c.Harsh, "--disk-cache": c.DiskCache,
 		"--site": c.Site, "--erasure": c.Erasure, "--features": c.Features,
 	}

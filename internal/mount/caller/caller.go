@@ -105,31 +105,6 @@ func (s stat) value(number int) (parsed uint64) {
 	return parsed
 }
 
-// State says whether a thread is running.
-type State int
-
-// The states of a thread.
-const (
-	Runnable State = iota // Or it cannot be seen.
-	Blocked               // It waits inside the kernel, as for a lock or for memory.
-	Idle                  // It sleeps, is stopped or has gone.
-)
-
-// Progress returns a thread's time on processors, in ticks, and its state.
-func Progress(thread uint32) (ticks uint64, state State) {
-	const userTime, systemTime = 14, 15
-	s := statOf(thread)
-	switch {
-	case len(s) == 0 && !errors.Is(unix.Kill(int(thread), 0), unix.ESRCH), len(s) > 0 && s[0] == "R":
-		state = Runnable
-	case len(s) > 0 && s[0] == "D":
-		state = Blocked
-	default:
-		state = Idle
-	}
-	return s.value(userTime) + s.value(systemTime), state
-}
-
 // IsDying reports whether a fatal signal is pending for a thread, or has begun to end it.
 func IsDying(thread uint32) bool {
 	const flags, pending, exitCode = 9, 31, 52

@@ -17,7 +17,7 @@ func mountAsRoot(t *testing.T, fs fuse.RawFileSystem) *Device {
 	if labtest.NeedFUSE(t); os.Geteuid() != 0 {
 		t.Skip("only root can abort a mount")
 	}
-	d, err := Mount(t.TempDir(), plain{fs}, fuse.MountOptions{FsName: "test", Name: "test", EnableLocks: true}, slog.Default())
+	d, err := Mount(t.TempDir(), fs, fuse.MountOptions{FsName: "test", Name: "test", EnableLocks: true}, slog.Default())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -97,7 +97,3 @@ func TestCallsThroughTheMountsOwnHandleAreRefused(t *testing.T) {
 		}
 	}
 }
-
-type plain struct{ fuse.RawFileSystem }
-
-func (plain) AnsweredLookup(uint32, uint64) {}

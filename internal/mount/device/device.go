@@ -56,16 +56,8 @@ const (
 	briefWrite = 257 << 10
 )
 
-// FileSystem answers the requests.
-type FileSystem interface {
-	fuse.RawFileSystem
-	// AnsweredLookup is called once the kernel has taken the answer to a lookup. It must not wait.
-	AnsweredLookup(thread uint32, request uint64)
-}
-
 // Device is the connection of one mount.
 type Device struct {
-	fs       FileSystem
 	dir      string
 	number   uint64 // Of its file system, or 0 if that is unknown.
 	file     *os.File
@@ -90,7 +82,7 @@ type Device struct {
 
 // Mount mounts a file system, whose requests wait until Serve is called. Of the
 // options for mounting, it heeds FsName, Name and Options.
-func Mount(dir string, fs FileSystem, options fuse.MountOptions, log *slog.Logger) (*Device, error) {
+func Mount(dir string, fs fuse.RawFileSystem, options fuse.MountOptions, log *slog.Logger) (*Device, error) {
 	fd, err := attach(dir, options)
 	if err != nil {
 		return nil, err
@@ -104,10 +96,10 @@ func Mount(dir string, fs FileSystem, options fuse.MountOptions, log *slog.Logge
 	return d, nil
 }
 
-func newDevice(dir string, fs FileSystem, options fuse.MountOptions, log *slog.Logger) *Device {
+func newDevice(dir string, fs fuse.RawFileSystem, options fuse.MountOptions, log *slog.Logger) *Device {
 	options.MaxWrite = MaxWrite
 	return &Device{
-		protocol: fuse.NewProtocolServer(fs, &options), fs: fs, log: log,
+		protocol: fuse.NewProtocolServer(fs, &options), log: log,
 		dir: dir, start: make(chan *buffer), ended: make(chan error), reader: reader{mayPoll: runtime.GOMAXPROCS(0) > 1},
 	}
 }
@@ -241,9 +233,6 @@ func (d *Device) answer(request []byte) {
 	errno := d.write(answer.bytes[:size], mayDropPages(request))
 	if errno != 0 && errno != unix.ENOENT && errno != unix.ENODEV { // The request or the mount has gone.
 		d.log.Warn("the kernel refused an answer", "operation", header.Opcode, "error", errno)
-	}
-	if header.Opcode == opLookup {
-		d.fs.AnsweredLookup(header.Pid, header.Unique)
 	}
 }
 

@@ -56,7 +56,7 @@ func TestARequestThatWaitsHoldsUpNeitherOthersNorTheEnd(t *testing.T) {
 		t.Skip("only root can abort a mount")
 	}
 	dir, fs := t.TempDir(), &stalling{RawFileSystem: fuse.NewDefaultRawFileSystem(), stalled: make(chan struct{}), abandoned: make(chan struct{})}
-	d, err := Mount(dir, plain{fs}, fuse.MountOptions{FsName: "test", Name: "test"}, slog.Default())
+	d, err := Mount(dir, fs, fuse.MountOptions{FsName: "test", Name: "test"}, slog.Default())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -84,7 +84,7 @@ func TestAnotherFileSystemAtTheDirectoryIsLeftAlone(t *testing.T) {
 		t.Skip("only root can mount a tmpfs")
 	}
 	dir := t.TempDir()
-	d, err := Mount(dir, plain{fuse.NewDefaultRawFileSystem()}, fuse.MountOptions{FsName: "test", Name: "test"}, slog.Default())
+	d, err := Mount(dir, fuse.NewDefaultRawFileSystem(), fuse.MountOptions{FsName: "test", Name: "test"}, slog.Default())
 	if err != nil {
 		t.Fatal(err)
 	}

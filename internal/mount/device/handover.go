@@ -69,7 +69,7 @@ func (d *Device) Unguarded(do func()) {
 }
 
 // Restore makes the device of an earlier program's connection, and does not touch that yet. Resume must precede Serve.
-func Restore(state State, dir string, fs FileSystem, options fuse.MountOptions, log *slog.Logger) (*Device, error) {
+func Restore(state State, dir string, fs fuse.RawFileSystem, options fuse.MountOptions, log *slog.Logger) (*Device, error) {
 	d, answer := newDevice(dir, fs, options, log), take(0)
 	defer answer.free()
 	d.protocol.HandleRequest([][]byte{state.Init}, [][]byte{answer.bytes})

@@ -163,9 +163,9 @@ func (f *File) IsByChoice(handle uint64) bool {
 	return f.handles[handle].ByChoice
 }
 
-// HasDirectReader reports whether any handle reads past the cache.
-func (f *File) HasDirectReader() bool {
-	return f.hasHandle(func(how Access) bool { return how.Direct && how.Reads })
+// HasReader reports whether any handle can read.
+func (f *File) HasReader() bool {
+	return f.hasHandle(func(how Access) bool { return how.Reads })
 }
 
 // HasAppender reports whether any handle was opened with O_APPEND.

@@ -145,7 +145,7 @@ func testRandomAccess(t *testing.T, d dirs) {
 }
 
 // mountModes has the flag for each way in which a mount may trust its clocks.
-var mountModes = []string{"--no-read-leases", "--read-leases", "--kernel-cache"}
+var mountModes = []string{"--no-read-leases", "--read-leases"}
 
 func TestACLs(t *testing.T) {
 	t.Parallel()

@@ -40,6 +40,7 @@ func TestReadsOfChangingFiles(t *testing.T) {
 		scenario{"a truncation under a new name reaches old descriptors", testTruncationAfterMove},
 		scenario{"a lock brings the new length", testLengthAfterLock},
 		scenario{"a copy goes past the kernel's pages", testCopyOfAShrunkFile},
+		scenario{"a copy from a cached handle reaches a grown end", testCopyOfAGrownFile},
 		scenario{"a removed file can still be mapped", testMappingARemovedFile},
 		scenario{"every link of a mapped file can be opened", testManyLinksOfAMapping},
 	)
@@ -176,6 +177,22 @@ func testCopyOfAShrunkFile(t *testing.T, d dirs) {
 	if n != len(want) {
 		t.Errorf("%d bytes were copied, of %d", n, len(want))
 	}
+	wantFile(t, d.a+"/copy", want)
+}
+
+// The kernel ends a copy at the size that it has, and has no page here that would make the mount look.
+func testCopyOfAGrownFile(t *testing.T, d dirs) {
+	write(t, d.a+"/log", "a")
+	source, target := open(t, d.b+"/log", os.O_RDWR|os.O_SYNC), open(t, d.b+"/copy", os.O_CREATE|os.O_WRONLY)
+	want := random(10000)
+	write(t, d.a+"/log", want)
+	labtest.Eventually(t, 20*time.Second, func() error {
+		if n, err := unix.CopyFileRange(int(source.Fd()), new(int64), int(target.Fd()), new(int64), 1<<30, 0); n != len(want) {
+			return errors.Join(fmt.Errorf("%d bytes were copied, of %d", n, len(want)), err)
+		}
+		return nil
+	})
+	check(t, target.Close())
 	wantFile(t, d.a+"/copy", want)
 }
 
