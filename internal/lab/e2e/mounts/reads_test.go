@@ -187,12 +187,14 @@ func testCopyOfAGrownFile(t *testing.T, d dirs) {
 	want := random(10000)
 	write(t, d.a+"/log", want)
 	labtest.Eventually(t, 20*time.Second, func() error {
-		if n, err := unix.CopyFileRange(int(source.Fd()), new(int64), int(target.Fd()), new(int64), 1<<30, 0); n != len(want) {
-			return errors.Join(fmt.Errorf("%d bytes were copied, of %d", n, len(want)), err)
+		var kept unix.Statx_t
+		if check(t, unix.Statx(int(source.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &kept)); kept.Size != uint64(len(want)) {
+			return fmt.Errorf("the kernel has a size of %d", kept.Size)
 		}
 		return nil
 	})
-	check(t, target.Close())
+	_, err := unix.CopyFileRange(int(source.Fd()), nil, int(target.Fd()), nil, 1<<30, 0)
+	check(t, errors.Join(err, target.Close()))
 	wantFile(t, d.a+"/copy", want)
 }
 
