@@ -17,4 +17,7 @@
 
 **Proposed fix** (not tried): have root's mount, or a privileged helper, make the mount namespace or write identity maps. The recipe with root and `setpriv` has no user namespace.
 
+**What failed** We had `realmfs pin` get and set ACLs in the task's place, through [a seccomp listener](bug-task-directory-lock-excludes-nobody.md). `cp -a` then kept 3,100 ACLs of 3,100.
+But under a timer of 100 Hz, 113 and 152 of 5,000 copies on a local disk failed with EINTR, and `ls -l` of 3,000 files took 3.6 s in place of 0.04. So it was left out.
+
 **Test** `TestReproducers/client-pinned-task-cannot-copy-acls`, which is expected to fail.

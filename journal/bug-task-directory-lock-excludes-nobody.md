@@ -18,4 +18,11 @@ Two tasks on one node each add 1 to a counter three times, under `flock DIR`. Wi
 
 **Proposed fix** FUSE sends no request for these locks, so only sharing the nodes mends it, at least where the mount can tell tasks by their processes. Otherwise docs/pin.md, docs/semantics.md and the known issues should say that a directory's lock holds only within one task. Not tried.
 
+**What failed** We had `realmfs pin` take these locks in the task's place, on the inodes that everybody else has, through a seccomp listener. That excluded rightly, also across a remount.
+An independent tester of the fix (a model) then found that it did more harm, so it was left out:
+
+- After `kill -9` of `realmfs pin`, surviving workers got ENOSYS from every `flock`, on local files too.
+- A threaded program that waited for such a lock got EINTR in spite of `SA_RESTART`.
+- A removed directory's lock had two holders. A nested pin, and a program whose main thread had ended, got ENOLCK.
+
 **Test** `TestReproducers/task-directory-lock-excludes-nobody`, which is expected to fail.
