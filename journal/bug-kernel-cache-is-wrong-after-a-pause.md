@@ -18,7 +18,7 @@ the kernel adds it to its clock when the caller wakes with the answer. So take a
 A second process that sends the notifications can be paused too. A timer in the kernel that sends them repeatedly leaves the time between two of its ticks. So only a timeout of zero is right.
 
 **Fix** The option's code, the client's loans, and their tests and promises (S54, S68) are deleted. The flag is still read, as `--read-leases`, because `realmfs remount` passes on a running mount's arguments.
-The last release takes back all that the kernel keeps before it hands over.
+The last release takes back all that the kernel keeps before it hands over. It also hands over which directories a pause may have let somebody enter by an old name. That is dropped, so such a process, which got ESTALE before, is then in a directory that has been renamed.
 
 **Test** `TestTheKernelAsksForEveryLiveNameWhateverTheOptions` in `internal/lab/e2e/mounts`, which fails on ced2b657.
 
