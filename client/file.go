@@ -91,6 +91,7 @@ func (c *Client) newFile(n *inode, options OpenOptions) *File {
 		sessionsLost: c.counters.SessionsLost, users: options.origin, restarts: n.restarts, receiving: options.receiving,
 	}
 	f.reads.NoReadAhead = options.NoReadAhead
+	f.countReceiver(1)
 	if n.handles++; f.writable {
 		n.writers++
 		c.writers[f] = true
@@ -181,7 +182,7 @@ func (c *Client) useIfUnleased(node Node, use func(*inode)) bool {
 func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent) error) (*File, error) {
 	var f *File
 	var attr Attr
-	var readOnly bool
+	var readOnly, contested bool
 	began := time.Now()
 	if options.origin, options.receiving = originOf(ctx), receivingOf(ctx); options.changes() {
 		// A handle that is opened after a fence must not be counted with the old session.
@@ -197,6 +198,7 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 		if options.has(os.O_TRUNC) {
 			held.Flags |= os.O_WRONLY
 		}
+		contested = c.meetsRivalLocked(n, options)
 		f, attr = c.newFile(n, held), c.attr(n)
 		if n.Record().LeaseVoid {
 			c.reviewLocked(n) // The new handle must not write under a lease that a rollback has voided.
@@ -214,6 +216,9 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 	}
 	if err == nil && (readOnly || attr.Node.ReadOnly()) && options.changes() {
 		err = syscall.EROFS
+	}
+	if err == nil && contested {
+		err = syscall.EBUSY
 	}
 	if err == nil && options.changes() && options.origin.HasFailed() {
 		err = errTaskFailed // A write-back has no caller, so it could not be refused later.
@@ -408,6 +413,7 @@ func (f *File) dropLocked() {
 	f.closed = true
 	f.endSaveLocked()
 	n.handles--
+	f.countReceiver(-1)
 	delete(c.writers, f)
 	n.mappers = slices.DeleteFunc(n.mappers, func(other *File) bool { return other == f })
 	if f.fencedLocked() {

@@ -21,6 +21,7 @@ type inode struct {
 	lent               lentPages
 
 	handles    int
+	receivers  int       // The handles that were opened under a reservation.
 	writers    int       // The handles that may write.
 	fenced     int       // Those that could until a session was lost.
 	overtaken  uint64    // Writers that were opened before this position have failed. See overtake.

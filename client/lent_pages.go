@@ -69,7 +69,7 @@ func (f *File) BeginFill(ctx context.Context, giveWay <-chan struct{}) error {
 	defer c.mu.Unlock()
 	// Whatever refuses a lease for a while makes the request for a mark wait, so one more try is worthwhile after that.
 	for range 2 {
-		refusal := f.awaitLeaseToFillLocked(ctx, giveWay)
+		refusal := f.awaitUnreservedToFillLocked(ctx, giveWay)
 		if errors.Is(refusal, ErrGaveWay) {
 			c.reviewLocked(n)
 			return refusal

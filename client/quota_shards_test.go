@@ -61,6 +61,14 @@ func TestAQuotaStaysFullWhileTheShardThatFilledItIsSilent(t *testing.T) {
 func TestThreadsOnSeveralShardsStopExactlyAtAQuotaOnNames(t *testing.T) {
 	run(t, func(w *world) {
 		const passes = 8
+		w.Net.SetHook(func(call simnet.Call) simnet.Fate { // No report comes in time by chance.
+			if call.Request.Method != wire.Usage.ID {
+				return simnet.Fate{}
+			}
+			late := make(chan struct{})
+			time.AfterFunc(20*time.Millisecond, func() { close(late) })
+			return simnet.Fate{HoldReply: late}
+		})
 		for round := range 12 {
 			shot, limit, mode := fmt.Sprint("shot", round), 20+round, []uint32{0o644, syscall.S_IFDIR | 0o755}[round%2]
 			for pass := range passes {

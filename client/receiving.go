@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"syscall"
 
@@ -61,4 +62,41 @@ func (f *File) displaceLeaseLocked(ctx context.Context, writeBack bool) error {
 	n.lease.yield = true
 	c.reviewLocked(n)
 	return c.await(ctx, n.changed.next())
+}
+
+// awaitUnreservedToFillLocked is awaitLeaseToFillLocked that outlasts another's reservation, under which no store to the pages could be saved.
+func (f *File) awaitUnreservedToFillLocked(ctx context.Context, giveWay <-chan struct{}) error {
+	for backoff := (wire.Backoff{}); ; {
+		err := f.awaitLeaseToFillLocked(ctx, giveWay)
+		keptOut := errors.Is(err, syscall.EBUSY) || err == nil && f.inode.lease.state == held && !f.fitsLeaseLocked()
+		if !keptOut || len(f.receiving) > 0 {
+			return err
+		}
+		f.client.mu.Unlock()
+		err = backoff.Wait(ctx)
+		if f.client.mu.Lock(); err != nil {
+			return interrupted(ctx)
+		}
+	}
+}
+
+// meetsRivalLocked reports whether an open would give a file both a receiver's handle and another's that can be mapped.
+// A fill would then wait for the reservation's end with its pages locked, and the receiver for those pages.
+func (c *Client) meetsRivalLocked(n *inode, options OpenOptions) bool {
+	if len(options.receiving) == 0 {
+		return n.receivers > 0 && options.has(os.O_RDWR)
+	}
+	for f := range c.writers {
+		if f.inode == n && f.mappable && len(f.receiving) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// countReceiver accompanies each change to inode.handles.
+func (f *File) countReceiver(more int) {
+	if len(f.receiving) > 0 {
+		f.inode.receivers += more
+	}
 }

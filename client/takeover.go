@@ -93,6 +93,7 @@ func (r *Successor) restoreFile(saved fileState) *File {
 		heard: saved.Heard, process: saved.Process, writes: saved.Writes, flushed: saved.Writes, receiving: saved.Receiving,
 		writtenBackAt: saved.WrittenBackAt,
 	}
+	f.countReceiver(1)
 	if n.handles++; f.fencedLocked() {
 		n.fenced++
 	} else if f.writable {

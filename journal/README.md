@@ -520,6 +520,9 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A credential that is renewed during a `remount` leaves the mount refusing everything](bug-client-renewal-during-remount-loses-the-session.md) | Open |
 | [One hard link in a deep directory stopped a mirror](bug-copy-deep-hard-link-stops-the-mirror.md) | Fixed |
 | [A mirror stopped for good at the remains of a snapshot](bug-fix-mirror-stops-at-remains.md) | Fixed |
+| [A mirror overwrote a hard link outside its destination](bug-library-mirror-overwrites-a-link-outside.md) | Fixed |
+| [A mirror and a program that mapped a file of its destination waited for each other](bug-library-mirror-and-mapping-wait-for-each-other.md) | Fixed |
+| [A reservation dropped a store to a mapping](bug-library-sync-drops-a-mapped-write.md) | Fixed |
 | [`sync` with a render credential left its destination reserved](bug-library-render-sync-leaves-destination-reserved.md) | Fixed |
 | [A mirror stopped for good once its credential was renewed under another name](bug-library-renewed-credential-stops-the-mirror.md) | Fixed |
 | [One huge empty file stalled a mirror](bug-copy-sparse-file-stalls-the-mirror.md) | Fixed |
@@ -622,7 +625,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A save could be confirmed with all its copies in one failure domain](bug-commit-in-one-domain.md) | Fixed |
 | [The manual said that a workstation can delete a snapshot](bug-copy-samba-cannot-delete-a-snapshot.md) | Fixed |
 | [Any user could take setuid off anybody's file](bug-core-any-user-strips-setuid.md) | Fixed |
-| [One mount in one shot passes a quota on files](bug-core-one-mount-overshoots-a-file-quota.md) | Open |
+| [One mount in one shot passed a quota on files](bug-core-one-mount-overshoots-a-file-quota.md) | Fixed |
 | [Under a new leader, a client that waits for the only copy of a base is fenced](bug-fenced-while-waiting-for-the-only-copy.md) | Open |
 | [With a directory for each frame, a pass that has lost every frame is not missed](bug-field-frame-directories-hide-a-lost-pass.md) | Fixed |
 | [A pass that is a link to nothing, or into an ignored directory, is safe](bug-field-link-to-nothing-passes-for-a-pass.md) | Fixed |
@@ -638,7 +641,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A cache whose writer was killed after 4 KiB is safe to review](bug-limit-cut-cache-is-safe-to-review.md) | Fixed |
 | [An `O_TMPFILE` file that had lost its writes in a fence could still be linked](bug-lost-unnamed-file-can-be-linked.md) | Fixed |
 | [One mount puts 20 GiB under a quota of 1 MiB, through a file that it had open](bug-meta-open-file-passes-its-new-quota.md) | Fixed |
-| [A shard's new leader takes a full quota for empty](bug-meta-quota-forgotten-by-a-new-leader.md) | Open |
+| [A shard's new leader took a full quota for empty](bug-meta-quota-forgotten-by-a-new-leader.md) | Fixed |
 | [A restart during `shards add` left the new shard's replicas with different records](bug-meta-shard-added-beside-a-restart-diverges.md) | Fixed |
 | [A snapshot waits for a shard that is down, though that holds nothing of it any more](bug-meta-snapshot-waits-for-a-shard-it-has-left.md) | Open |
 | [With no snapshot of the first take, frames that come in new directories mix nothing](bug-mixed-take-in-new-directories.md) | Open |

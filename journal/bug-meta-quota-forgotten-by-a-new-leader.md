@@ -1,24 +1,16 @@
-# A shard's new leader takes a full quota for empty
+# A shard's new leader took a full quota for empty
 
-**State** Open.
+**State** Fixed.
 
-**Found by** An independent tester of the metadata (a model). Line numbers are those of ced2b657.
+**Found by** An independent tester of the metadata servers (a model).
 
-A quota of 100 MiB and 100 files is used up on one shard, whose crew is then paused. The leader of another shard is restarted.
-One mount now saves 90 more frames there, none is refused, and the quota ends at 190%.
+**Seen** 3 of 3. A quota was used up on one shard, whose crew was then paused. After another shard's leader had been restarted, one mount filled the quota to 190% there.
 
-**Kind** Other broken promise.
+**Cause** Only the leader's memory had the other shards' reports.
 
-**Promise** S41 and S43. docs/semantics.md, Quotas: the usage "holds through moves and changes of leader", and "a shard that is down counts with its last report".
+**Fix** At each tick a leader commits what has changed in those reports. A new leader asks every shard before it judges anything, and counts one that is silent for a second with its stored report.
+A shard that has just been added gets that report from the others. Waiting for every shard would have let one crew's outage stop all growth under every quota.
 
-**Needs** A change of leader while another shard is away. Without an outage the gap is short: on three metas, rolling restarts let one name through, in the one run that tried it.
+**Test** `TestAQuotaStaysFullWhileTheShardThatFilledItIsSilent` in client, for a new leader and for a new shard.
 
-**Seen** 3 of 3 runs. The control, with the pause but no restart, saves nothing.
-
-**Cause** Only the leader's memory has the other shards' reports. Each leader starts with an empty book (`internal/meta/shard/leader.go:83`), in which "what is not known yet counts as nothing" (`quota/book.go:35`).
-`screen` gathers only before a refusal (`quotas.go:125`), and `byteLimits` tells writers of the same false room.
-
-**Proposed fix** Not tried. Keep each shard's last report in the replicated state, or have followers fetch the reports too. Until a leader has a report from every shard that holds a part of a quota, let growth under it wait.
-Stored reports alone pass the script, but can be old: gather once before admitting anything. By reading, a shard that has just been added has the same gap.
-
-**Test** `TestReproducers/meta-quota-forgotten-by-a-new-leader`, which is expected to fail.
+**Cost** It needs level 3. Up to four more commands a second on each shard while usage changes. With quotas, a new leader's first commits wait a second if a shard is away.

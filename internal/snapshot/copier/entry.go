@@ -1,9 +1,11 @@
 package copier
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
 	"path"
 	"strings"
 
@@ -83,14 +85,30 @@ func (w *walk) mendFile(ctx context.Context, e *entry) error {
 // reuse mends the old file in its place, if that is possible.
 func (w *walk) reuse(ctx context.Context, e *entry) (reused bool, err error) {
 	stale, known := w.patches[e.path]
+	if e.old.stat.Nlink > e.source.stat.Nlink && (len(stale) > 0 || !e.looksSame()) {
+		return false, nil // Its other names, which may be outside the destination, must keep what they have.
+	}
 	if known && e.source.kind() == unix.S_IFREG {
 		return w.patchFile(ctx, e, stale)
 	}
 	same, err := w.sameContents(ctx, e)
-	if !same || err != nil {
+	if errors.Is(err, unix.EBUSY) { // Another program may have mapped it.
+		return false, nil
+	} else if !same || err != nil {
 		return false, err
 	}
 	return true, w.keepAttributes(e.path, e.source, e.old)
+}
+
+// looksSame reports whether the old file has the source's size and attributes.
+func (e *entry) looksSame() bool {
+	ours, theirs := &e.source.stat, &e.old.stat
+	if ours.Size != theirs.Size || ours.Mtim != theirs.Mtim || ours.Mode != theirs.Mode || ours.Uid != theirs.Uid || ours.Gid != theirs.Gid {
+		return false
+	}
+	wanted, err := e.source.xattrs()
+	present, otherErr := e.old.xattrs()
+	return err == nil && otherErr == nil && maps.EqualFunc(wanted, present, bytes.Equal)
 }
 
 func (w *walk) sameContents(ctx context.Context, e *entry) (bool, error) {

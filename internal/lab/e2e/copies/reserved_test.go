@@ -1,7 +1,11 @@
 package copies
 
 import (
+	"bufio"
+	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -34,6 +38,9 @@ func TestOthersAtADestination(t *testing.T) {
 		"stop the mirror if they come just before its marker": testChangeBeforeTheCheck,
 		"do not include the receiver's own late close":        testLateClose,
 		"cannot reserve a directory that is not their own":    testOnlyOwnersReserve,
+		"lose no store to a mapping":                          testEarlierMapping,
+		"hold up no transfer by mapping a file":               testMappingInTheWay,
+		"keep the bytes of their own hard links":              testLinkOutside,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -160,4 +167,79 @@ func testLateClose(t *testing.T, s neighbours) {
 	if unfinished, err := control.Unfinished(s.second + "/.snap/copy"); err != nil || len(unfinished) > 0 {
 		t.Errorf("the copy has %v as unfinished (%v)", unfinished, err)
 	}
+}
+
+// mapper is another process that has a file open for reading and writing. Each line that it is told, it first repeats and then runs.
+type mapper struct {
+	*exec.Cmd
+	in  io.WriteCloser
+	out *bufio.Reader
+}
+
+func startMapper(t *testing.T, file string) mapper {
+	labtest.NeedTool(t, "python3")
+	cmd := exec.CommandContext(t.Context(), "python3", "-uc", `
+import mmap, os, sys
+m = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+for line in sys.stdin:
+    print(line, end="")
+    exec(line)`, file)
+	cmd.Stderr = os.Stderr
+	in, err := cmd.StdinPipe()
+	out, otherErr := cmd.StdoutPipe()
+	check(t, err, otherErr, cmd.Start())
+	return mapper{cmd, in, bufio.NewReader(out)}
+}
+
+// begin returns once all statements but the last have ended.
+func (m mapper) begin(t *testing.T, statements ...string) {
+	for _, statement := range statements {
+		_, err := io.WriteString(m.in, statement+"\n")
+		_, otherErr := m.out.ReadString('\n')
+		check(t, err, otherErr)
+	}
+}
+
+// awaitRest waits until it sleeps, be that in a page fault or for its next line.
+func (m mapper) awaitRest(t *testing.T) {
+	labtest.Eventually(t, time.Minute, func() error {
+		if stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", m.Process.Pid)); err != nil || strings.Contains(string(stat), ") R ") {
+			return fmt.Errorf("it has %q: %w", stat, err)
+		}
+		return nil
+	})
+}
+
+func testEarlierMapping(t *testing.T, s neighbours) {
+	m := startMapper(t, s.elsewhere+"/shot/still")
+	m.begin(t, "m[0]", "")
+	receiver, err := control.OpenReceiver(s.second)
+	check(t, err)
+	marker, err := receiver.Snapshot("marker", client.SnapshotOptions{Reserves: true})
+	receiver.Close()
+	check(t, err)
+	m.begin(t, `m[:1] = b"x"; m.flush()`)
+	time.Sleep(time.Second) // The store must wait, so there is nothing to wait for.
+	check(t, control.DeleteSnapshot(s.second, marker), m.in.Close(), m.Wait())
+	shell(t, s.second, `[[ $(cat shot/still) == x ]]`)
+}
+
+func testMappingInTheWay(t *testing.T, s neighbours) {
+	m := startMapper(t, s.second+"/shot/frame")
+	m.begin(t, "")
+	defer time.AfterFunc(time.Minute, func() { _ = m.Process.Kill() }).Stop()
+	check(t, s.during(t, func() {
+		m.begin(t, "m[0]")
+		m.awaitRest(t)
+	}))
+	check(t, m.in.Close(), m.Wait())
+	s.wantEqualSnapshots(t, "b")
+}
+
+func testLinkOutside(t *testing.T, s neighbours) {
+	shell(t, s.second, `cp -al shot ../delivery`)
+	shell(t, s.first, `chmod 600 shot/still; mkdir .snap/c`)
+	s.mirror(t)
+	s.wantEqualSnapshots(t, "c")
+	shell(t, s.second, `[[ $(cat ../delivery/frame) == 1 && $(stat -c %a ../delivery/still) != 600 ]]`)
 }
