@@ -111,6 +111,3 @@ func CheckSnapshotName(name []byte) syscall.Errno {
 	}
 	return 0
 }
-
-// MarkerPrefix starts the name of the snapshot that a transfer takes of its destination as it begins. Its origin is even, unlike a copy's.
-const MarkerPrefix = ".receiving-"

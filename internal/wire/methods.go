@@ -87,7 +87,7 @@ var (
 	Reset          = Method[pb.ResetRequest, pb.Empty]{ID: 24, Who: Administrators}
 	CreateSnapshot = Method[pb.CreateSnapshotRequest, pb.SnapshotReply]{ID: 25, Who: Writers, Work: timelineWork}
 	DeleteSnapshot = Method[pb.DeleteSnapshotRequest, pb.SnapshotReply]{ID: 26, Who: Supervisors, Work: timelineWork}
-	// DeleteMarker deletes only a snapshot that stands for a transfer, which whoever can begin one must be able to end.
+	// DeleteMarker deletes only a snapshot that reserves its directory: whoever can begin a reservation must be able to end it.
 	DeleteMarker   = Method[pb.DeleteSnapshotRequest, pb.SnapshotReply]{ID: 630, Who: Writers, Work: timelineWork}
 	Join           = Method[pb.JoinRequest, pb.JoinReply]{ID: 27, Who: Servers}
 	Report         = Method[pb.ReportRequest, pb.ReportReply]{ID: 28, Who: Servers}

@@ -116,12 +116,10 @@ func TestARenderNodeCanTakeSnapshotsAndNoMore(t *testing.T) {
 func TestARenderNodeEndsATransferAndDeletesNothingElse(t *testing.T) {
 	inStudio(t, func(s *studio) {
 		c, dir := s.honest("render", s.holder(credential.Render)), s.ref(shot)
-		for name, options := range map[string]client.SnapshotOptions{"reserving": {Reserves: true}, ".receiving-unguarded": {Origin: 2}} {
-			s.ok(second(c.CreateSnapshot(s.ctx, dir, name, options)), c.DeleteSnapshot(s.ctx, dir, name))
-			s.refused("deleting it again", c.DeleteSnapshot(s.ctx, dir, name), syscall.ENOENT)
-		}
+		s.ok(second(c.CreateSnapshot(s.ctx, dir, "marker", client.SnapshotOptions{Reserves: true})), c.DeleteSnapshot(s.ctx, dir, "marker"))
+		s.refused("deleting it again", c.DeleteSnapshot(s.ctx, dir, "marker"), syscall.ENOENT)
 		a := s.attacker("attacker", s.holder(credential.Render))
-		for name, origin := range map[string]uint64{".receiving-plain": 0, ".receiving-copy": 3, "other": 2} {
+		for name, origin := range map[string]uint64{".receiving-plain": 0, ".receiving-copy": 3, ".receiving-unguarded": 2} {
 			s.ok(second(c.CreateSnapshot(s.ctx, dir, name, client.SnapshotOptions{Origin: origin})))
 			_, err := askTimeline(a, wire.DeleteMarker, &pb.DeleteSnapshotRequest{Ticket: a.ticket(), Dir: dir.Ino, Name: []byte(name)})
 			s.refused(name, err, syscall.EACCES)

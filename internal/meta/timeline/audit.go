@@ -3,10 +3,12 @@ package timeline
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -19,6 +21,8 @@ import (
 const (
 	// maxDeeds is how many each shelf keeps.
 	maxDeeds = 20_000
+	// sparedFor is how long a deletion or a rollback is kept at least. Whoever floods the audit could as well keep a snapshot for each line.
+	sparedFor = 90 * 24 * time.Hour
 	// maxDeedPath is how much of the end of a path is recorded.
 	maxDeedPath = 1024
 	// maxWithin is how many of the directories on that path are.
@@ -33,13 +37,14 @@ const (
 	bySchedules shelf = iota
 	creations
 	decisions
+	spared // It is no ring, but has the numbers of the deeds that isSpared has kept.
 )
 
 func shelfOf(deed *pb.Deed) shelf {
 	switch {
 	case deed.Credential == nil:
 		return bySchedules
-	case deed.Action == pb.Deed_CREATE:
+	case deed.Action == pb.Deed_CREATE, deed.Action == pb.Deed_DELETE && credential.Role(deed.Credential.Role) == credential.Render:
 		return creations
 	}
 	return decisions
@@ -78,11 +83,35 @@ func (u update) record(deed *pb.Deed, ticket *pb.Ticket) uint64 {
 	count := kv.GetUint(u.state, places)
 	place := places.Uint(count % maxDeeds)
 	if count >= maxDeeds {
-		kv.Delete(u.state, deedKeys.Uint(kv.GetUint(u.state, place)))
+		u.pushOut(kv.GetUint(u.state, place))
 	}
 	kv.PutUint(u.state, place, deed.Number)
 	kv.PutUint(u.state, places, count+1)
 	return deed.Number
+}
+
+func (u update) isSpared(number uint64) bool {
+	deed := kv.Get[pb.Deed](u.state, deedKeys.Uint(number))
+	destroys := deed.GetAction() == pb.Deed_DELETE || deed.GetAction() == pb.Deed_ROLLBACK
+	return u.level() >= level.Three && destroys && shelfOf(deed) == decisions && time.Duration(u.time-deed.Time) < sparedFor
+}
+
+// pushOut takes a deed off its shelf. It also drops two spared ones whose time is over, which outpaces their coming.
+func (u update) pushOut(number uint64) {
+	waiting, dropped := shelfKeys.Byte(byte(spared)), 0
+	for key := range kv.Range(u.state, waiting.Uint(kv.GetUint(u.state, waiting)), waiting.End()) {
+		if dropped++; dropped > 2 || u.isSpared(key.LastUint()) {
+			break
+		}
+		kv.PutUint(u.state, waiting, key.LastUint())
+		kv.Delete(u.state, deedKeys.Uint(key.LastUint()))
+		kv.Delete(u.state, key)
+	}
+	if u.isSpared(number) {
+		kv.Set(u.state, waiting.Uint(number), nil)
+	} else {
+		kv.Delete(u.state, deedKeys.Uint(number))
+	}
 }
 
 // recorded notes what a request has done to a snapshot or a schedule, unless it was

@@ -33,6 +33,8 @@
 //	A number             pb.Deed
 //	a shelf              how many deeds it has ever had
 //	a shelf place        a deed's number
+//	a spared             the last deed that has left that shelf
+//	a spared number      empty: a deed that is too young to go
 //	w                    the cluster's secret (see package warrant)
 //	Q dir                pb.Quota
 //	r reign              the Raft index at which it ended (see wire.Includes)

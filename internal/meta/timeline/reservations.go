@@ -1,7 +1,6 @@
 package timeline
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"syscall"
@@ -135,7 +134,7 @@ func (l *leader) deleteMarker(ctx context.Context, request *pb.DeleteSnapshotReq
 		snapshot = kv.Get[pb.Snapshot](state, snapshotKeys.Uint(request.Dir).Bytes(request.Name))
 	})
 	switch {
-	case snapshot != nil && !isMarker(snapshot):
+	case snapshot != nil && !snapshot.Reserves:
 		request.Dir = 0
 	case isMeant(snapshot, request.Sequence):
 		request.Sequence = snapshot.Sequence
@@ -147,11 +146,6 @@ func (l *leader) deleteMarker(ctx context.Context, request *pb.DeleteSnapshotReq
 		return nil, wire.Refused(syscall.EACCES)
 	}
 	return reply, err
-}
-
-// isMarker also knows those that were taken below level 3, and so reserve nothing.
-func isMarker(snapshot *pb.Snapshot) bool {
-	return snapshot.Reserves || snapshot.Origin != 0 && snapshot.Origin%2 == 0 && bytes.HasPrefix(snapshot.Name, []byte(realm.MarkerPrefix))
 }
 
 // mayReserve is false while some shard might not know of reservations.

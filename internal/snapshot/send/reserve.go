@@ -11,7 +11,6 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/mount/control"
-	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // A marker is a snapshot that reserves the destination while a snapshot arrives (R21). Each run replaces the marker that
@@ -57,7 +56,7 @@ func (l Listing) Marker() client.Snapshot {
 }
 
 func (s *Send) markerPrefix() string {
-	return realm.MarkerPrefix + client.TimeName(s.snapshot.Created) + "-"
+	return ".receiving-" + client.TimeName(s.snapshot.Created) + "-"
 }
 
 // reserve keeps others out of the destination, and then deals with what they have changed before.
@@ -92,6 +91,8 @@ func (s *Send) reserve(h History) error {
 	switch empty, err := isEmpty(s.destination); {
 	case err != nil:
 		return err
+	case !s.marker.Reserves && !s.Persistent: // Nobody resumes it, and a render node could not delete the marker.
+		return nil
 	case !s.marker.Reserves:
 		return s.mark(s.marker, unguarded)
 	case empty:
@@ -135,7 +136,7 @@ func (s *Send) release() error {
 	if s.marker = (client.Snapshot{}); marker.Sequence == 0 {
 		return nil
 	}
-	if err := control.DeleteSnapshot(s.destination, marker); err != nil && !errors.Is(err, syscall.ENOENT) {
+	if err := control.DeleteSnapshot(s.destination, marker); err != nil && !errors.Is(err, syscall.ENOENT) && marker.Reserves {
 		return fmt.Errorf("the destination stays reserved until its snapshot %q is deleted: %w", marker.Name, err)
 	}
 	return nil
