@@ -160,6 +160,33 @@ func TestWhatSeveralSnapshotsShareIsShown(t *testing.T) {
 	})
 }
 
+func TestWhatOnlySnapshotsHoldIsFoundAfterAMove(t *testing.T) {
+	run(t, func(w *world) {
+		fs := w.a.FS()
+		for _, dir := range []string{"wip", "wip/shot", "final", "from", "to", "other"} {
+			w.mkdir(w.a, dir)
+		}
+		w.save(w.a, "wip/shot/f", noise(1, 1000))
+		w.save(w.a, "from/f", noise(2, 30))
+		for _, snapshot := range []string{"wip/shot/.snap/review", "wip/.snap/nightly", "from/.snap/s", "other/.snap/s"} {
+			w.mkdir(w.a, snapshot)
+		}
+		w.ok(fs.Unlink(w.ctx, "wip/shot/f"))
+		w.ok(fs.Rename(w.ctx, "wip/shot", "final/shot", 0))
+		w.ok(fs.Rename(w.ctx, "from/f", "to/f", 0))
+		w.mkdir(w.a, "to/.snap/s")
+		w.ok(fs.Unlink(w.ctx, "to/f"))
+		for range 2 { // Before and after the removed files are reaped.
+			for dir, want := range map[string]int{"/": 1030, "final": 1000, "final/shot": 1000, "wip": 1000, "from": 30, "to": 30, "other": 0} {
+				bytes, err := w.b.OnlyInSnapshots(w.ctx, w.ref(dir))
+				w.ok(err)
+				w.equal("only in snapshots, below "+dir, bytes, want)
+			}
+			w.tidy()
+		}
+	})
+}
+
 func TestALimitedCredentialGetsNoSizesOutsideItsSubtrees(t *testing.T) {
 	run(t, func(w *world) {
 		mine, theirs := w.twoShards()

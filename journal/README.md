@@ -420,7 +420,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A mapped write from before a rollback landed in the restored file](bug-limit-stuck-mapping-writes-into-rollback.md) | Fixed |
 | [Two nodes both win the same claim by `rename`](bug-limit-two-nodes-win-one-rename.md) | Open |
 | [Mappings, sendfile and splice showed old bytes without limit](bug-mapped-pages-stay-old.md) | Fixed |
-| [`du --snapshots` says 0 B for a directory whose subdirectory has 4 MiB](bug-meta-du-snapshots-misses-a-moved-shot.md) | Open |
+| [`du --snapshots` missed a shot that was moved in](bug-meta-du-snapshots-misses-a-moved-shot.md) | Fixed |
 | [With `--kernel-cache`, `copy_file_range` from an open descriptor ends at the file's old size, long after 1 s](bug-mount-kernel-cache-copy-ends-at-old-size.md) | Fixed |
 | [restic-snapshot keeps a replaced directory's bytes if it is given the snapshots of an ancestor](bug-operator-restic-backup-has-another-directorys-bytes.md) | Open |
 | [With `--kernel-cache`, `copy_file_range` from an open descriptor ends at the file's old size, long after 1 s](bug-mount-kernel-cache-copy-ends-at-old-size.md) | Open |
@@ -520,6 +520,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A credential that is renewed during a `remount` leaves the mount refusing everything](bug-client-renewal-during-remount-loses-the-session.md) | Open |
 | [One hard link in a deep directory stopped a mirror](bug-copy-deep-hard-link-stops-the-mirror.md) | Fixed |
 | [A mirror stopped for good at the remains of a snapshot](bug-fix-mirror-stops-at-remains.md) | Fixed |
+| [A supervisor could push a deletion out of the audit](bug-supervisor-floods-the-audit.md) | Fixed |
+| [A user's `sync` of a read-only directory left its destination reserved](bug-library-read-only-copy-stays-reserved.md) | Fixed |
 | [A mirror overwrote a hard link outside its destination](bug-library-mirror-overwrites-a-link-outside.md) | Fixed |
 | [A mirror and a program that mapped a file of its destination waited for each other](bug-library-mirror-and-mapping-wait-for-each-other.md) | Fixed |
 | [A reservation dropped a store to a mapping](bug-library-sync-drops-a-mapped-write.md) | Fixed |
@@ -636,7 +638,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A rollback to a mixed snapshot makes its frames safe](bug-field-rollback-makes-a-mixed-snapshot-safe.md) | Fixed |
 | [An unfinished pass called `texture` is safe if the check starts at `render`](bug-field-texture-pass-unchecked-from-render.md) | Fixed |
 | [After the rollback of any file, a pass that is then removed is not missed](bug-field-unrelated-rollback-hides-an-emptied-pass.md) | Fixed |
-| [`--flush` waits without bound while the timeline keeps changing its leader](bug-flush-begins-again-under-each-leader.md) | Open |
+| [`--flush` waited without bound while the timeline kept changing its leader](bug-flush-begins-again-under-each-leader.md) | Fixed |
 | [A recovery that forgets a stripe, together with one lost store, loses old files](bug-forgotten-stripe-and-lost-store.md) | Open |
 | [A cache whose writer was killed after 4 KiB is safe to review](bug-limit-cut-cache-is-safe-to-review.md) | Fixed |
 | [An `O_TMPFILE` file that had lost its writes in a fence could still be linked](bug-lost-unnamed-file-can-be-linked.md) | Fixed |
@@ -672,7 +674,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A drained meta reported rot that was not there](bug-raft-drained-meta-reports-rot.md) | Fixed |
 | [In a crew of five, an old disk vouched for an empty one](bug-raft-old-disk-vouches-for-an-empty-one.md) | Fixed |
 | [A meta that was only cut off voted again after an empty one had stood in for it](bug-raft-replaced-meta-returns-and-votes.md) | Fixed |
-| [`status` calls it safe to stop a meta though the other two cannot reach each other](bug-raft-safe-to-stop-beside-a-broken-link.md) | Open |
+| [`status` called it safe to stop a meta though the others could not reach each other](bug-raft-safe-to-stop-beside-a-broken-link.md) | Fixed |
 | [A reader's mapping can miss this mount's stores](bug-second-inode-of-a-reader.md) | Open |
 | [`--since 02:30` takes the wrong time when summer time ends](bug-since-in-the-repeated-hour.md) | Fixed |
 | [A mapping can show an append that has stalled in place of another mount's bytes, for an instant](bug-stalled-append-shows-at-a-former-end.md) | Open |

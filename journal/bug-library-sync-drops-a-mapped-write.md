@@ -13,6 +13,6 @@
 **Fix** Pages are now [lent under the lease](mapped-pages-under-the-lease.md), so the reservation's recall saves and drops them. A fill whose lease is refused with EBUSY waits, mark or no mark.
 Refusing to reserve while any file has a mark would have let one open log stop a mirror.
 
-**Test** `TestOthersAtADestination`, "lose no store to a mapping".
+**Test** `TestOthersAtADestination`, "lose no store to a mapping". The tester's script wants its store to return during the transfer. Without that one line it passes.
 
 **Cost** Such a program waits until the reservation ends, even to read.

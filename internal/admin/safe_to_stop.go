@@ -56,24 +56,30 @@ func (r *Report) SafeToStop(names []string) StopVerdict {
 	return verdict
 }
 
-// crewsAtRisk wants a majority of each crew left that has caught up. A meta that is still recovering
+// crewsAtRisk wants a majority of each crew left that has caught up and is in touch. A meta that is still recovering
 // does not vote, and the one that is stopped must hear from such a majority when it starts again (R15).
 func (r *Report) crewsAtRisk(stopping map[string]bool) (reasons []string) {
 	for crew, members := range r.roster.GetCrews() {
 		var unwell []string
-		concerned, left := false, 0
+		var staying []MetaReport
+		concerned := false
 		for _, meta := range r.Metas {
 			switch {
 			case meta.Crew != crew:
 			case stopping[meta.Address]:
 				concerned = true
 			case meta.State == Up:
-				left++
+				staying = append(staying, meta)
 			default:
 				unwell = append(unwell, fmt.Sprintf("%s is %s", meta.Name, meta.State))
 			}
 		}
-		if seats := len(members.Seats); concerned && left <= seats/2 {
+		for _, l := range r.broken {
+			if slices.Contains(staying, l.from) && slices.Contains(staying, l.to) {
+				unwell = append(unwell, l.String())
+			}
+		}
+		if left, seats := r.mostInTouch(staying), len(members.Seats); concerned && left <= seats/2 {
 			reasons = append(reasons, fmt.Sprintf("crew %d would have %d of its %d metas working, and needs %d%s", crew, left, seats, seats/2+1, because(unwell)))
 		}
 	}

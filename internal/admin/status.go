@@ -101,6 +101,7 @@ type Report struct {
 	roster  *pb.Cluster
 	stripes []*pb.CodingStatus // Of the shards that have answered.
 	cluster *placement.Map     // Nil unless the timeline and all shards have answered.
+	broken  []link
 }
 
 // ExpiringCredential is one that a running node uses, and that must soon be renewed.
@@ -191,6 +192,8 @@ func Status(ctx context.Context, network wire.Network, target Target) (*Report, 
 	if err := s.askMetas(ctx); err != nil {
 		return nil, err
 	}
+	broken, metas := make(chan []link), slices.Clone(s.Metas)
+	go func() { broken <- findBrokenLinks(ctx, s.node, metas) }()
 	cluster := s.askTimeline(ctx)
 	uninformed := s.askShards(ctx)
 	if !s.Partial {
@@ -198,6 +201,8 @@ func Status(ctx context.Context, network wire.Network, target Target) (*Report, 
 	}
 	s.askStores(ctx, cluster, uninformed)
 	s.explainClocks()
+	s.broken = <-broken
+	s.explainLinks()
 	return &s.Report, ctx.Err()
 }
 

@@ -17,12 +17,13 @@ func (r controlled) here() client.Node { return r.node.ID }
 
 func (r controlled) isRootOr(uid uint32) bool { return r.caller.Uid == 0 || r.caller.Uid == uid }
 
-// DeleteSnapshot asks for what rmdir in .snap does.
+// DeleteSnapshot asks for what rmdir in .snap does, unless a process ends its own reservation.
 func (r controlled) DeleteSnapshot(name string, sequence uint64) error {
-	dir, err := r.dir(fuse.W_OK | fuse.X_OK)
-	if err != nil {
+	switch dir, err := r.dir(fuse.W_OK | fuse.X_OK); {
+	case slices.Contains(r.receivers.heldBy(r.caller.Pid), client.Reservation{Dir: r.here().Ino, Sequence: sequence}):
+	case err != nil:
 		return err
-	} else if dir.Mode&syscall.S_ISVTX != 0 && !r.isRootOr(dir.UID) {
+	case dir.Mode&syscall.S_ISVTX != 0 && !r.isRootOr(dir.UID):
 		return syscall.EPERM
 	}
 	return r.client.DeleteSnapshot(client.OnlySnapshot(client.AsUser(r.ctx, r.caller.Uid), sequence), r.here(), name)

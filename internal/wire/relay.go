@@ -115,8 +115,13 @@ func (r *Router) through(via string) *Node {
 	if via == "" {
 		return r.Node
 	}
-	node := &Node{network: detour{r.Node.network, via}}
-	node.SetCluster(r.Node.Cluster())
+	return r.Node.Through(via)
+}
+
+// Through returns a node whose calls to a meta go by way of another.
+func (n *Node) Through(via string) *Node {
+	node := &Node{network: detour{n.network, via}}
+	node.SetCluster(n.Cluster())
 	return node
 }
 

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package sim
 
 import (
@@ -7,36 +5,33 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/lab/known"
 )
 
 func TestTheWaitForWritersEndsThoughTheLeaderKeepsChanging(t *testing.T) {
-	known.Bug(t, "flush-begins-again-under-each-leader", func(t *testing.T) {
-		supervise(t, func(s supervised) {
-			const flush, reign = 10 * time.Second, 8 * time.Second
-			s.write("x/paused", "old")
-			s.rival()
-			s.dirty("x/paused", []byte(" late"))
-			s.Net.Pause("rival")
-			x, taken := s.dir("x").Dir, make(chan error, 1)
-			go func() {
-				_, err := s.boss.CreateSnapshot(s.ctx, x, "s", client.SnapshotOptions{Flush: flush})
-				taken <- err
-			}()
-			for range 4 {
-				if time.Sleep(reign); len(taken) > 0 {
-					break
-				}
-				for _, meta := range s.Metas {
-					meta.Stop()
-					meta.Start()
-				}
+	supervise(t, func(s supervised) {
+		const flush, reign = 10 * time.Second, 8 * time.Second
+		s.write("x/paused", "old")
+		s.rival()
+		s.dirty("x/paused", []byte(" late"))
+		s.Net.Pause("rival")
+		x, taken := s.dir("x").Dir, make(chan error, 1)
+		go func() {
+			_, err := s.boss.CreateSnapshot(s.ctx, x, "s", client.SnapshotOptions{Flush: flush})
+			taken <- err
+		}()
+		for range 4 {
+			if time.Sleep(reign); len(taken) > 0 {
+				break
 			}
-			if len(taken) == 0 {
-				t.Errorf("a snapshot that was to wait %v for writers has waited %v", flush, 4*reign)
+			for _, meta := range s.Metas {
+				meta.Stop()
+				meta.Start()
 			}
-			s.must(<-taken)
-			s.Net.Resume("rival")
-		})
+		}
+		if len(taken) == 0 {
+			t.Errorf("a snapshot that was to wait %v for writers has waited %v", flush, 4*reign)
+		}
+		s.must(<-taken)
+		s.Net.Resume("rival")
 	})
 }

@@ -214,3 +214,20 @@ func TestAMetaIsSafeToStopOnlyIfItsCrewGoesOnAndTakesItBack(t *testing.T) {
 		})
 	}
 }
+
+func TestMetasAreNotSafeToStopIfTheOthersCannotReachEachOther(t *testing.T) {
+	inWarehouse(t, Options{Shards: 1, Metas: 5}, func(w *warehouse) {
+		time.Sleep(30 * time.Second) // The leaders have found their places.
+		groups := w.status().Groups
+		idle := slices.DeleteFunc(Names(w.Metas), func(name string) bool { return name == groups[0].Leader || name == groups[1].Leader })[:3]
+		others := slices.DeleteFunc(Names(w.Metas), func(name string) bool { return slices.Contains(idle, name) })
+		w.Net.Partition(idle[:1], idle[1:2])
+		if w.wantVerdict("", others...); w.status().Healthy {
+			t.Error("a broken link passes for healthy")
+		}
+		w.Net.Partition(idle[:1], idle[2:])
+		w.wantVerdict("cannot reach", others...)
+		w.Net.Heal()
+		w.wantVerdict("", others...)
+	})
+}

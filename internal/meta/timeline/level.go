@@ -78,3 +78,8 @@ func (l *leader) raiseLevel() error {
 		}
 	}
 }
+
+func (l *leader) isAtLevelThree() (is bool) {
+	l.group.View(func(pebble.Reader) { is = l.machine.level() >= level.Three })
+	return is
+}

@@ -222,6 +222,8 @@ func (u update) apply(command *pb.TimelineCommand) any {
 		return u.discardDirs(what.DiscardRestore)
 	case *pb.TimelineCommand_Keep:
 		return u.once(what.Keep.Ticket, func() *pb.SnapshotOutcome { return u.keep(what.Keep) })
+	case *pb.TimelineCommand_Flushing:
+		u.noteFlushing(what.Flushing)
 	case *pb.TimelineCommand_Renewed:
 		u.noteRenewal(what.Renewed)
 	case *pb.TimelineCommand_Quota:

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -146,12 +145,6 @@ func (l *leader) deleteMarker(ctx context.Context, request *pb.DeleteSnapshotReq
 		return nil, wire.Refused(syscall.EACCES)
 	}
 	return reply, err
-}
-
-// mayReserve is false while some shard might not know of reservations.
-func (l *leader) mayReserve() (may bool) {
-	l.group.View(func(pebble.Reader) { may = l.machine.level() >= level.Three })
-	return may
 }
 
 // drain sends a request to each shard of a directory, if that is reserved.

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -109,7 +110,7 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 		return refusal(syscall.ENOENT)
 	case job.Occupant != job.Target.Dir && u.under(job.Target.Dir, job.Occupant) && u.level() >= level.One:
 		return refusal(syscall.ESTALE) // A name cannot lead to a directory above it, and the undo snapshot would wait for ever.
-	case !u.hasNumberFor(request.Asker):
+	case !u.hasNumberFor(u.spender(request)):
 		return refusal(syscall.ENOSPC)
 	case u.era() != 0 && !u.recovering() && !kv.Any(u.state, joinKeys):
 		return refusal(syscall.EAGAIN) // A store may know of higher numbers: see realm.RestoresInEra.
@@ -139,7 +140,7 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 	if errno := u.clearReservations(job); errno != 0 {
 		return refusal(errno)
 	}
-	u.takeNumber(request.Asker)
+	u.takeNumber(u.spender(request))
 	u.totals.Frozen = u.next()
 	job.Number, job.Stage, job.Ticket, job.Time, job.Applied = u.totals.Restores, pb.Restore_BUILDING, request.Ticket, u.time, 0
 	job.Asker = request.Asker
@@ -156,8 +157,16 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 	return &pb.SnapshotOutcome{} // Until answerRestore.
 }
 
+// spender returns the serial of a request's credential if that has only a share of the numbers, and otherwise 0.
+func (u update) spender(request *pb.RestoreRequest) uint64 {
+	if credential.Role(u.caller.GetRole()) == credential.Supervisor && u.level() >= level.Three {
+		return u.caller.Serial
+	}
+	return request.Asker
+}
+
 // hasNumberFor reports whether an asker may begin one more restore. No number is ever
-// used again, so a limited credential never takes more of them than it leaves.
+// used again, so a spender never takes more of them than it leaves.
 func (u update) hasNumberFor(asker uint64) bool {
 	return u.totals.Restores+kv.GetUint(u.state, begunKeys.Uint(asker)) < realm.MaxRestores
 }

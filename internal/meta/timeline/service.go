@@ -155,7 +155,7 @@ func (l *leader) createSnapshot(ctx context.Context, request *pb.CreateSnapshotR
 	if errno := realm.CheckSnapshotName(request.Snapshot.GetName()); errno != 0 {
 		return nil, wire.Refused(errno)
 	}
-	if (request.Snapshot.Reserves || request.Replaces != 0) && l.mayReserve() {
+	if (request.Snapshot.Reserves || request.Replaces != 0) && l.isAtLevelThree() {
 		return l.createReserved(ctx, request)
 	}
 	request.Replaces = 0
@@ -220,7 +220,7 @@ func (l *leader) flushDeadline(caller credential.Holder, request *pb.Ticket, wai
 			// This must not be final, since an earlier leader may have carried the ticket out. The session's own share soon comes free.
 			return time.Time{}, wire.Unavailable("the credential %q has lately asked too often to wait for writers", caller.Name)
 		}
-		l.flushes[ticket] = flushWait{time.Now().Add(min(wait, maxFlush)), caller.Serial}
+		l.flushes[ticket] = flushWait{time.Now().Add(wait), caller.Serial}
 		l.flushShare.Note(id, caller.Serial, l.flushShare.Held(id)+1)
 	}
 	return l.flushes[ticket].deadline, nil
@@ -234,7 +234,9 @@ func (l *leader) flush(ctx context.Context, request *pb.Ticket, top uint64, wait
 	var dir *pb.TimelineDir
 	var position uint64
 	var ended bool
+	var waited time.Duration
 	l.group.View(func(state pebble.Reader) {
+		waited = l.machine.waitedFor(request.GetSession(), request.GetNumber())
 		ended = l.machine.hasEnded(realm.Session(request.GetSession()))
 		if inside(state, wire.Caller(ctx), top) {
 			dir, position = readDir(state, top), l.machine.totals.Position
@@ -243,13 +245,16 @@ func (l *leader) flush(ctx context.Context, request *pb.Ticket, top uint64, wait
 	if ended {
 		return nil // The request can no longer begin anything, and its session has no share.
 	}
-	deadline, err := l.flushDeadline(wire.Caller(ctx), request, wait)
+	wait = min(wait, maxFlush)
+	deadline, err := l.flushDeadline(wire.Caller(ctx), request, wait-waited)
 	if err != nil {
 		return err
 	}
+	var calls, noting sync.WaitGroup
+	defer noting.Wait()
 	bounded, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	var calls sync.WaitGroup
+	noting.Go(func() { l.keepNotingFlush(bounded, request, deadline.Add(-wait)) })
 	for _, shard := range dir.GetShards() {
 		calls.Go(func() {
 			// Whoever has not flushed in time falls after the snapshot.

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/snapshot/schedule"
@@ -122,5 +123,20 @@ func TestALimitedSupervisorCannotUseUpTheNumbersOfRollbacks(t *testing.T) {
 		if begun, errno := u.totals.Restores-before, clone(c.asker); begun != c.want || errno != syscall.ENOSPC {
 			t.Errorf("credential %d has begun %d clones, not %d, and then gets %v", c.asker, begun, c.want, errno)
 		}
+	}
+}
+
+func TestASupervisorWithoutLimitsLeavesNumbersOfRollbacksToo(t *testing.T) {
+	u, clone := cloner(t)
+	u.totals.Restores, u.totals.Level = realm.MaxRestores-100, int32(level.Three)
+	u.caller = &pb.Holder{Serial: 7, Role: uint32(credential.Supervisor)}
+	from := kv.Get[pb.Snapshot](u.state, snapshotKeys.Uint(top).Bytes([]byte("s")))
+	for errno := uint32(0); errno == 0; {
+		job := &pb.Restore{Snapshot: from, Source: &pb.Place{Dir: top}, Target: &pb.Place{Dir: top, Name: []byte("clone")}}
+		errno = u.beginRestore(&pb.RestoreRequest{Ticket: &pb.Ticket{}, Restore: job, SnapshotName: from.Name}).Errno
+		u.forgetRestore(job)
+	}
+	if left := realm.MaxRestores - u.totals.Restores; left != 50 || clone(0) != 0 {
+		t.Errorf("it has left %d of 100", left)
 	}
 }

@@ -162,11 +162,14 @@ func (m *Mirror) pass(ctx context.Context) (done bool, _ error) {
 	if err := m.tidy(history, base, pending); err != nil {
 		return false, err
 	}
-	if len(pending) == 0 {
+	next, name := base.Source, base.Destination.Name // Sending this again takes back a transfer whose snapshot has gone.
+	if len(pending) > 0 {
+		next, name = pending[0], freeName(pending[0], history.Destination.Own())
+	} else if !history.Destination.Marker().Reserves {
 		return true, nil
 	}
-	if err := m.transfer(ctx, history, pending[0]); err != nil {
-		return false, fmt.Errorf("snapshot %q: %w", pending[0].Name, err)
+	if err := m.transfer(ctx, next, name); err != nil {
+		return false, fmt.Errorf("snapshot %q: %w", next.Name, err)
 	}
 	return false, nil
 }

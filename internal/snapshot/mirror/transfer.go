@@ -16,7 +16,7 @@ import (
 func everyPath(string) bool { return true }
 
 // transfer sends one snapshot, which is held.
-func (m *Mirror) transfer(ctx context.Context, history send.History, next client.Snapshot) error {
+func (m *Mirror) transfer(ctx context.Context, next client.Snapshot, name string) error {
 	options := copier.Options{Workers: m.Workers, ReadBack: copier.Auto, MayRemove: everyPath, Report: m.logProblem}
 	run, err := send.Open(filepath.Join(m.Source, realm.SnapDir, next.Name), m.Destination, options)
 	if err != nil {
@@ -33,7 +33,7 @@ func (m *Mirror) transfer(ctx context.Context, history send.History, next client
 		}
 		m.Log.Info("sending", "snapshot", next.Name)
 	}
-	if run.Name = freeName(next, history.Destination.Own()); run.Name != next.Name {
+	if run.Name = name; name != next.Name {
 		m.Log.Warn("the destination has another snapshot of this name", "snapshot", next.Name, "copy", run.Name)
 	}
 	began, done := time.Now(), m.Progress.follow(run.Copier)

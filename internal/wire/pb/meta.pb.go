@@ -73,7 +73,7 @@ func (x SurveyRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SurveyRequest_Kind.Descriptor instead.
 func (SurveyRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34, 0}
+	return file_meta_proto_rawDescGZIP(), []int{35, 0}
 }
 
 // Event is one entry of the timeline, which every shard applies in order.
@@ -1451,6 +1451,7 @@ type TimelineCommand struct {
 	//	*TimelineCommand_Roster
 	//	*TimelineCommand_Raise
 	//	*TimelineCommand_Backup
+	//	*TimelineCommand_Flushing
 	//	*TimelineCommand_Renewed
 	What          isTimelineCommand_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
@@ -1733,6 +1734,15 @@ func (x *TimelineCommand) GetBackup() *BackupRequest {
 	return nil
 }
 
+func (x *TimelineCommand) GetFlushing() *FlushProgress {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_Flushing); ok {
+			return x.Flushing
+		}
+	}
+	return nil
+}
+
 func (x *TimelineCommand) GetRenewed() uint64 {
 	if x != nil {
 		if x, ok := x.What.(*TimelineCommand_Renewed); ok {
@@ -1846,6 +1856,10 @@ type TimelineCommand_Backup struct {
 	Backup *BackupRequest `protobuf:"bytes,380,opt,name=backup,proto3,oneof"`
 }
 
+type TimelineCommand_Flushing struct {
+	Flushing *FlushProgress `protobuf:"bytes,632,opt,name=flushing,proto3,oneof"` // From level 3 on.
+}
+
 type TimelineCommand_Renewed struct {
 	Renewed uint64 `protobuf:"varint,631,opt,name=renewed,proto3,oneof"` // From level 3 on: the caller's credential has replaced the one that opened this session.
 }
@@ -1900,7 +1914,70 @@ func (*TimelineCommand_Raise) isTimelineCommand_What() {}
 
 func (*TimelineCommand_Backup) isTimelineCommand_What() {}
 
+func (*TimelineCommand_Flushing) isTimelineCommand_What() {}
+
 func (*TimelineCommand_Renewed) isTimelineCommand_What() {}
+
+// FlushProgress is how long the leaders have waited for writers so far, for one request.
+type FlushProgress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Ticket        uint64                 `protobuf:"varint,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Nanoseconds   int64                  `protobuf:"varint,3,opt,name=nanoseconds,proto3" json:"nanoseconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FlushProgress) Reset() {
+	*x = FlushProgress{}
+	mi := &file_meta_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FlushProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FlushProgress) ProtoMessage() {}
+
+func (x *FlushProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FlushProgress.ProtoReflect.Descriptor instead.
+func (*FlushProgress) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *FlushProgress) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *FlushProgress) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *FlushProgress) GetNanoseconds() int64 {
+	if x != nil {
+		return x.Nanoseconds
+	}
+	return 0
+}
 
 // ShardSighting is how far the timeline has seen a shard get.
 type ShardSighting struct {
@@ -1914,7 +1991,7 @@ type ShardSighting struct {
 
 func (x *ShardSighting) Reset() {
 	*x = ShardSighting{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2003,7 @@ func (x *ShardSighting) String() string {
 func (*ShardSighting) ProtoMessage() {}
 
 func (x *ShardSighting) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2016,7 @@ func (x *ShardSighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSighting.ProtoReflect.Descriptor instead.
 func (*ShardSighting) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardSighting) GetShard() uint32 {
@@ -1994,7 +2071,7 @@ type TimelineTotals struct {
 
 func (x *TimelineTotals) Reset() {
 	*x = TimelineTotals{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2083,7 @@ func (x *TimelineTotals) String() string {
 func (*TimelineTotals) ProtoMessage() {}
 
 func (x *TimelineTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2096,7 @@ func (x *TimelineTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineTotals.ProtoReflect.Descriptor instead.
 func (*TimelineTotals) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TimelineTotals) GetPosition() uint64 {
@@ -2189,6 +2266,7 @@ type TimelineSession struct {
 	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Decided       []*Attempt             `protobuf:"bytes,3,rep,name=decided,proto3" json:"decided,omitempty"` // See wire.IsDecided.
 	OldestTicket  uint64                 `protobuf:"varint,4,opt,name=oldest_ticket,json=oldestTicket,proto3" json:"oldest_ticket,omitempty"`
+	Flushes       []*FlushProgress       `protobuf:"bytes,631,rep,name=flushes,proto3" json:"flushes,omitempty"`                      // The latest few.
 	RenewedAs     string                 `protobuf:"bytes,630,opt,name=renewed_as,json=renewedAs,proto3" json:"renewed_as,omitempty"` // From level 3 on: the latest name of a supervisor's credential that was renewed under another.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2196,7 +2274,7 @@ type TimelineSession struct {
 
 func (x *TimelineSession) Reset() {
 	*x = TimelineSession{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2286,7 @@ func (x *TimelineSession) String() string {
 func (*TimelineSession) ProtoMessage() {}
 
 func (x *TimelineSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2299,7 @@ func (x *TimelineSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineSession.ProtoReflect.Descriptor instead.
 func (*TimelineSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TimelineSession) GetSession() *Session {
@@ -2252,6 +2330,13 @@ func (x *TimelineSession) GetOldestTicket() uint64 {
 	return 0
 }
 
+func (x *TimelineSession) GetFlushes() []*FlushProgress {
+	if x != nil {
+		return x.Flushes
+	}
+	return nil
+}
+
 func (x *TimelineSession) GetRenewedAs() string {
 	if x != nil {
 		return x.RenewedAs
@@ -2277,7 +2362,7 @@ type TimelineDir struct {
 
 func (x *TimelineDir) Reset() {
 	*x = TimelineDir{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2374,7 @@ func (x *TimelineDir) String() string {
 func (*TimelineDir) ProtoMessage() {}
 
 func (x *TimelineDir) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2387,7 @@ func (x *TimelineDir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir.ProtoReflect.Descriptor instead.
 func (*TimelineDir) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TimelineDir) GetParent() uint64 {
@@ -2375,7 +2460,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2472,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2485,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Receipt) GetSession() uint64 {
@@ -2453,7 +2538,7 @@ type RestoreRecord struct {
 
 func (x *RestoreRecord) Reset() {
 	*x = RestoreRecord{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2550,7 @@ func (x *RestoreRecord) String() string {
 func (*RestoreRecord) ProtoMessage() {}
 
 func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2563,7 @@ func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecord.ProtoReflect.Descriptor instead.
 func (*RestoreRecord) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RestoreRecord) GetSnapshot() *Snapshot {
@@ -2537,7 +2622,7 @@ type SnapshotOutcome struct {
 
 func (x *SnapshotOutcome) Reset() {
 	*x = SnapshotOutcome{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2634,7 @@ func (x *SnapshotOutcome) String() string {
 func (*SnapshotOutcome) ProtoMessage() {}
 
 func (x *SnapshotOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2647,7 @@ func (x *SnapshotOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOutcome.ProtoReflect.Descriptor instead.
 func (*SnapshotOutcome) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SnapshotOutcome) GetErrno() uint32 {
@@ -2636,7 +2721,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2733,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2746,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardCommand) GetLimits() *Holder {
@@ -3062,7 +3147,7 @@ type ShardTotals struct {
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3074,7 +3159,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3087,7 +3172,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardTotals) GetPosition() uint64 {
@@ -3294,7 +3379,7 @@ type Vacancy struct {
 
 func (x *Vacancy) Reset() {
 	*x = Vacancy{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3306,7 +3391,7 @@ func (x *Vacancy) String() string {
 func (*Vacancy) ProtoMessage() {}
 
 func (x *Vacancy) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3319,7 +3404,7 @@ func (x *Vacancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vacancy.ProtoReflect.Descriptor instead.
 func (*Vacancy) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Vacancy) GetNumber() uint64 {
@@ -3377,7 +3462,7 @@ type ShardSession struct {
 
 func (x *ShardSession) Reset() {
 	*x = ShardSession{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3389,7 +3474,7 @@ func (x *ShardSession) String() string {
 func (*ShardSession) ProtoMessage() {}
 
 func (x *ShardSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3402,7 +3487,7 @@ func (x *ShardSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSession.ProtoReflect.Descriptor instead.
 func (*ShardSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardSession) GetLanes() []*ShardSession_Lane {
@@ -3450,7 +3535,7 @@ type ShardAnswer struct {
 
 func (x *ShardAnswer) Reset() {
 	*x = ShardAnswer{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3462,7 +3547,7 @@ func (x *ShardAnswer) String() string {
 func (*ShardAnswer) ProtoMessage() {}
 
 func (x *ShardAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3475,7 +3560,7 @@ func (x *ShardAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAnswer.ProtoReflect.Descriptor instead.
 func (*ShardAnswer) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShardAnswer) GetOutcomes() []*Outcome {
@@ -3509,7 +3594,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3521,7 +3606,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3534,7 +3619,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecoveryStep) GetWhat() isRecoveryStep_What {
@@ -3736,7 +3821,7 @@ type EraStart struct {
 
 func (x *EraStart) Reset() {
 	*x = EraStart{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3748,7 +3833,7 @@ func (x *EraStart) String() string {
 func (*EraStart) ProtoMessage() {}
 
 func (x *EraStart) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3761,7 +3846,7 @@ func (x *EraStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraStart.ProtoReflect.Descriptor instead.
 func (*EraStart) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EraStart) GetEra() uint64 {
@@ -3828,7 +3913,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3840,7 +3925,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3853,7 +3938,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Mend) GetTree() []*TreeEdit {
@@ -3913,7 +3998,7 @@ type ShardMend struct {
 
 func (x *ShardMend) Reset() {
 	*x = ShardMend{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3925,7 +4010,7 @@ func (x *ShardMend) String() string {
 func (*ShardMend) ProtoMessage() {}
 
 func (x *ShardMend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3938,7 +4023,7 @@ func (x *ShardMend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMend.ProtoReflect.Descriptor instead.
 func (*ShardMend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShardMend) GetShard() uint32 {
@@ -3994,7 +4079,7 @@ type StandingRequest struct {
 
 func (x *StandingRequest) Reset() {
 	*x = StandingRequest{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4006,7 +4091,7 @@ func (x *StandingRequest) String() string {
 func (*StandingRequest) ProtoMessage() {}
 
 func (x *StandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4019,7 +4104,7 @@ func (x *StandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingRequest.ProtoReflect.Descriptor instead.
 func (*StandingRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StandingRequest) GetHeader() *Header {
@@ -4069,7 +4154,7 @@ type ShardStanding struct {
 
 func (x *ShardStanding) Reset() {
 	*x = ShardStanding{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4081,7 +4166,7 @@ func (x *ShardStanding) String() string {
 func (*ShardStanding) ProtoMessage() {}
 
 func (x *ShardStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4094,7 +4179,7 @@ func (x *ShardStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStanding.ProtoReflect.Descriptor instead.
 func (*ShardStanding) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ShardStanding) GetPosition() uint64 {
@@ -4207,7 +4292,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4219,7 +4304,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4232,7 +4317,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SurveyRequest) GetHeader() *Header {
@@ -4269,7 +4354,7 @@ type SurveyReply struct {
 
 func (x *SurveyReply) Reset() {
 	*x = SurveyReply{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4281,7 +4366,7 @@ func (x *SurveyReply) String() string {
 func (*SurveyReply) ProtoMessage() {}
 
 func (x *SurveyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4294,7 +4379,7 @@ func (x *SurveyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyReply.ProtoReflect.Descriptor instead.
 func (*SurveyReply) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SurveyReply) GetEntries() []*Part_EntryEdit {
@@ -4344,7 +4429,7 @@ type TreeLink struct {
 
 func (x *TreeLink) Reset() {
 	*x = TreeLink{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4356,7 +4441,7 @@ func (x *TreeLink) String() string {
 func (*TreeLink) ProtoMessage() {}
 
 func (x *TreeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4369,7 +4454,7 @@ func (x *TreeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeLink.ProtoReflect.Descriptor instead.
 func (*TreeLink) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *TreeLink) GetParent() uint64 {
@@ -4402,7 +4487,7 @@ type Locks struct {
 
 func (x *Locks) Reset() {
 	*x = Locks{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4414,7 +4499,7 @@ func (x *Locks) String() string {
 func (*Locks) ProtoMessage() {}
 
 func (x *Locks) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4427,7 +4512,7 @@ func (x *Locks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locks.ProtoReflect.Descriptor instead.
 func (*Locks) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Locks) GetLocks() []*Lock {
@@ -4448,7 +4533,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4460,7 +4545,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4473,7 +4558,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Remains) GetInode() *Inode {
@@ -4504,7 +4589,7 @@ type Relayed struct {
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4516,7 +4601,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4529,7 +4614,7 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Relayed) GetAddress() string {
@@ -4578,7 +4663,7 @@ type Decision_Move struct {
 
 func (x *Decision_Move) Reset() {
 	*x = Decision_Move{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4590,7 +4675,7 @@ func (x *Decision_Move) String() string {
 func (*Decision_Move) ProtoMessage() {}
 
 func (x *Decision_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4637,7 +4722,7 @@ type Decision_Reach struct {
 
 func (x *Decision_Reach) Reset() {
 	*x = Decision_Reach{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4649,7 +4734,7 @@ func (x *Decision_Reach) String() string {
 func (*Decision_Reach) ProtoMessage() {}
 
 func (x *Decision_Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4690,7 +4775,7 @@ type Part_EntryEdit struct {
 
 func (x *Part_EntryEdit) Reset() {
 	*x = Part_EntryEdit{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4702,7 +4787,7 @@ func (x *Part_EntryEdit) String() string {
 func (*Part_EntryEdit) ProtoMessage() {}
 
 func (x *Part_EntryEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4751,7 +4836,7 @@ type Part_LinkEdit struct {
 
 func (x *Part_LinkEdit) Reset() {
 	*x = Part_LinkEdit{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4763,7 +4848,7 @@ func (x *Part_LinkEdit) String() string {
 func (*Part_LinkEdit) ProtoMessage() {}
 
 func (x *Part_LinkEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4817,7 +4902,7 @@ type Part_Tag struct {
 
 func (x *Part_Tag) Reset() {
 	*x = Part_Tag{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4829,7 +4914,7 @@ func (x *Part_Tag) String() string {
 func (*Part_Tag) ProtoMessage() {}
 
 func (x *Part_Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4869,7 +4954,7 @@ type Seed_Mark struct {
 
 func (x *Seed_Mark) Reset() {
 	*x = Seed_Mark{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4881,7 +4966,7 @@ func (x *Seed_Mark) String() string {
 func (*Seed_Mark) ProtoMessage() {}
 
 func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4922,7 +5007,7 @@ type Seed_Session struct {
 
 func (x *Seed_Session) Reset() {
 	*x = Seed_Session{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4934,7 +5019,7 @@ func (x *Seed_Session) String() string {
 func (*Seed_Session) ProtoMessage() {}
 
 func (x *Seed_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4981,7 +5066,7 @@ type TimelineCommand_Replan struct {
 
 func (x *TimelineCommand_Replan) Reset() {
 	*x = TimelineCommand_Replan{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4993,7 +5078,7 @@ func (x *TimelineCommand_Replan) String() string {
 func (*TimelineCommand_Replan) ProtoMessage() {}
 
 func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5035,7 +5120,7 @@ type TimelineDir_Branches struct {
 
 func (x *TimelineDir_Branches) Reset() {
 	*x = TimelineDir_Branches{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5047,7 +5132,7 @@ func (x *TimelineDir_Branches) String() string {
 func (*TimelineDir_Branches) ProtoMessage() {}
 
 func (x *TimelineDir_Branches) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5060,7 +5145,7 @@ func (x *TimelineDir_Branches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir_Branches.ProtoReflect.Descriptor instead.
 func (*TimelineDir_Branches) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19, 0}
+	return file_meta_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *TimelineDir_Branches) GetHeight() uint32 {
@@ -5088,7 +5173,7 @@ type TimelineDir_Move struct {
 
 func (x *TimelineDir_Move) Reset() {
 	*x = TimelineDir_Move{}
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5100,7 +5185,7 @@ func (x *TimelineDir_Move) String() string {
 func (*TimelineDir_Move) ProtoMessage() {}
 
 func (x *TimelineDir_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5113,7 +5198,7 @@ func (x *TimelineDir_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir_Move.ProtoReflect.Descriptor instead.
 func (*TimelineDir_Move) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19, 1}
+	return file_meta_proto_rawDescGZIP(), []int{20, 1}
 }
 
 func (x *TimelineDir_Move) GetPosition() uint64 {
@@ -5141,7 +5226,7 @@ type TimelineDir_Move_Stay struct {
 
 func (x *TimelineDir_Move_Stay) Reset() {
 	*x = TimelineDir_Move_Stay{}
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5153,7 +5238,7 @@ func (x *TimelineDir_Move_Stay) String() string {
 func (*TimelineDir_Move_Stay) ProtoMessage() {}
 
 func (x *TimelineDir_Move_Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5166,7 +5251,7 @@ func (x *TimelineDir_Move_Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir_Move_Stay.ProtoReflect.Descriptor instead.
 func (*TimelineDir_Move_Stay) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19, 1, 0}
+	return file_meta_proto_rawDescGZIP(), []int{20, 1, 0}
 }
 
 func (x *TimelineDir_Move_Stay) GetWithin() uint64 {
@@ -5200,7 +5285,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5212,7 +5297,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5225,7 +5310,7 @@ func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Acquire.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Acquire) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23, 0}
+	return file_meta_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *ShardCommand_Acquire) GetSession() uint64 {
@@ -5301,7 +5386,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5313,7 +5398,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5326,7 +5411,7 @@ func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Orphan.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Orphan) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23, 1}
+	return file_meta_proto_rawDescGZIP(), []int{24, 1}
 }
 
 func (x *ShardCommand_Orphan) GetSince() uint64 {
@@ -5352,7 +5437,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5364,7 +5449,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5377,7 +5462,7 @@ func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Reap.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Reap) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23, 2}
+	return file_meta_proto_rawDescGZIP(), []int{24, 2}
 }
 
 func (x *ShardCommand_Reap) GetOrphans() []*ShardCommand_Orphan {
@@ -5396,7 +5481,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5408,7 +5493,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5421,7 +5506,7 @@ func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Delivered.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Delivered) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23, 3}
+	return file_meta_proto_rawDescGZIP(), []int{24, 3}
 }
 
 func (x *ShardCommand_Delivered) GetStretches() []*ShardCommand_Delivered_Stretch {
@@ -5441,7 +5526,7 @@ type ShardCommand_Void struct {
 
 func (x *ShardCommand_Void) Reset() {
 	*x = ShardCommand_Void{}
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5453,7 +5538,7 @@ func (x *ShardCommand_Void) String() string {
 func (*ShardCommand_Void) ProtoMessage() {}
 
 func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5466,7 +5551,7 @@ func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Void.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Void) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23, 4}
+	return file_meta_proto_rawDescGZIP(), []int{24, 4}
 }
 
 func (x *ShardCommand_Void) GetRestore() uint64 {
@@ -5495,7 +5580,7 @@ type ShardCommand_ListTerms struct {
 
 func (x *ShardCommand_ListTerms) Reset() {
 	*x = ShardCommand_ListTerms{}
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5507,7 +5592,7 @@ func (x *ShardCommand_ListTerms) String() string {
 func (*ShardCommand_ListTerms) ProtoMessage() {}
 
 func (x *ShardCommand_ListTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5520,7 +5605,7 @@ func (x *ShardCommand_ListTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_ListTerms.ProtoReflect.Descriptor instead.
 func (*ShardCommand_ListTerms) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23, 5}
+	return file_meta_proto_rawDescGZIP(), []int{24, 5}
 }
 
 func (x *ShardCommand_ListTerms) GetAdd() []uint64 {
@@ -5554,7 +5639,7 @@ type ShardCommand_Reported struct {
 
 func (x *ShardCommand_Reported) Reset() {
 	*x = ShardCommand_Reported{}
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5566,7 +5651,7 @@ func (x *ShardCommand_Reported) String() string {
 func (*ShardCommand_Reported) ProtoMessage() {}
 
 func (x *ShardCommand_Reported) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[57]
+	mi := &file_meta_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5579,7 +5664,7 @@ func (x *ShardCommand_Reported) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Reported.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Reported) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23, 6}
+	return file_meta_proto_rawDescGZIP(), []int{24, 6}
 }
 
 func (x *ShardCommand_Reported) GetParts() []*ShardCommand_Reported_Part {
@@ -5601,7 +5686,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[58]
+	mi := &file_meta_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5613,7 +5698,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[58]
+	mi := &file_meta_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5626,7 +5711,7 @@ func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Delivered_Stretch.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Delivered_Stretch) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23, 3, 0}
+	return file_meta_proto_rawDescGZIP(), []int{24, 3, 0}
 }
 
 func (x *ShardCommand_Delivered_Stretch) GetStore() uint32 {
@@ -5667,7 +5752,7 @@ type ShardCommand_Reported_Part struct {
 
 func (x *ShardCommand_Reported_Part) Reset() {
 	*x = ShardCommand_Reported_Part{}
-	mi := &file_meta_proto_msgTypes[59]
+	mi := &file_meta_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5679,7 +5764,7 @@ func (x *ShardCommand_Reported_Part) String() string {
 func (*ShardCommand_Reported_Part) ProtoMessage() {}
 
 func (x *ShardCommand_Reported_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[59]
+	mi := &file_meta_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5692,7 +5777,7 @@ func (x *ShardCommand_Reported_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Reported_Part.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Reported_Part) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23, 6, 0}
+	return file_meta_proto_rawDescGZIP(), []int{24, 6, 0}
 }
 
 func (x *ShardCommand_Reported_Part) GetShard() uint32 {
@@ -5719,7 +5804,7 @@ type ShardSession_Lane struct {
 
 func (x *ShardSession_Lane) Reset() {
 	*x = ShardSession_Lane{}
-	mi := &file_meta_proto_msgTypes[60]
+	mi := &file_meta_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5731,7 +5816,7 @@ func (x *ShardSession_Lane) String() string {
 func (*ShardSession_Lane) ProtoMessage() {}
 
 func (x *ShardSession_Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[60]
+	mi := &file_meta_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5744,7 +5829,7 @@ func (x *ShardSession_Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSession_Lane.ProtoReflect.Descriptor instead.
 func (*ShardSession_Lane) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26, 0}
+	return file_meta_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *ShardSession_Lane) GetNumber() uint64 {
@@ -5776,7 +5861,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[61]
+	mi := &file_meta_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5788,7 +5873,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[61]
+	mi := &file_meta_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5801,7 +5886,7 @@ func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_Begin.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_Begin) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28, 0}
+	return file_meta_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *RecoveryStep_Begin) GetEra() uint64 {
@@ -5863,7 +5948,7 @@ type RecoveryStep_Stopped struct {
 
 func (x *RecoveryStep_Stopped) Reset() {
 	*x = RecoveryStep_Stopped{}
-	mi := &file_meta_proto_msgTypes[62]
+	mi := &file_meta_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5875,7 +5960,7 @@ func (x *RecoveryStep_Stopped) String() string {
 func (*RecoveryStep_Stopped) ProtoMessage() {}
 
 func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[62]
+	mi := &file_meta_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5888,7 +5973,7 @@ func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_Stopped.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_Stopped) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28, 1}
+	return file_meta_proto_rawDescGZIP(), []int{29, 1}
 }
 
 func (x *RecoveryStep_Stopped) GetTraces() []*RestoreTrace {
@@ -5911,7 +5996,7 @@ type RecoveryStep_SetAside struct {
 
 func (x *RecoveryStep_SetAside) Reset() {
 	*x = RecoveryStep_SetAside{}
-	mi := &file_meta_proto_msgTypes[63]
+	mi := &file_meta_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5923,7 +6008,7 @@ func (x *RecoveryStep_SetAside) String() string {
 func (*RecoveryStep_SetAside) ProtoMessage() {}
 
 func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[63]
+	mi := &file_meta_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5936,7 +6021,7 @@ func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_SetAside.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_SetAside) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28, 2}
+	return file_meta_proto_rawDescGZIP(), []int{29, 2}
 }
 
 func (x *RecoveryStep_SetAside) GetRestore() uint64 {
@@ -6102,7 +6187,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x17\n" +
 	"\x06recall\x18\xf6\x04 \x01(\bR\x06recall\x12\x17\n" +
-	"\x06closer\x18\xf7\x04 \x01(\x04R\x06closer\"\xa1\n" +
+	"\x06closer\x18\xf7\x04 \x01(\x04R\x06closer\"\xd8\n" +
 	"\n" +
 	"\x0fTimelineCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12'\n" +
@@ -6131,12 +6216,17 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fdiscard_restore\x18y \x01(\x04H\x00R\x0ediscardRestore\x12*\n" +
 	"\x06roster\x18\x1e \x01(\v2\x10.realmfs.ClusterH\x00R\x06roster\x12\x16\n" +
 	"\x05raise\x18n \x01(\x05H\x00R\x05raise\x121\n" +
-	"\x06backup\x18\xfc\x02 \x01(\v2\x16.realmfs.BackupRequestH\x00R\x06backup\x12\x1b\n" +
+	"\x06backup\x18\xfc\x02 \x01(\v2\x16.realmfs.BackupRequestH\x00R\x06backup\x125\n" +
+	"\bflushing\x18\xf8\x04 \x01(\v2\x16.realmfs.FlushProgressH\x00R\bflushing\x12\x1b\n" +
 	"\arenewed\x18\xf7\x04 \x01(\x04H\x00R\arenewed\x1aH\n" +
 	"\x06Replan\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12*\n" +
 	"\x06change\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x06changeB\x06\n" +
-	"\x04what\"h\n" +
+	"\x04what\"c\n" +
+	"\rFlushProgress\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
+	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12 \n" +
+	"\vnanoseconds\x18\x03 \x01(\x03R\vnanoseconds\"h\n" +
 	"\rShardSighting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12'\n" +
@@ -6167,12 +6257,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x05level\x18n \x01(\x05R\x05level\x12\x1f\n" +
 	"\vcounted_dir\x18o \x01(\x04R\n" +
 	"countedDir\x12+\n" +
-	"\abackups\x18\xfc\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\"\xc4\x01\n" +
+	"\abackups\x18\xfc\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\"\xf7\x01\n" +
 	"\x0fTimelineSession\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12*\n" +
 	"\adecided\x18\x03 \x03(\v2\x10.realmfs.AttemptR\adecided\x12#\n" +
-	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\x12\x1e\n" +
+	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\x121\n" +
+	"\aflushes\x18\xf7\x04 \x03(\v2\x16.realmfs.FlushProgressR\aflushes\x12\x1e\n" +
 	"\n" +
 	"renewed_as\x18\xf6\x04 \x01(\tR\trenewedAs\"\xfc\x03\n" +
 	"\vTimelineDir\x12\x16\n" +
@@ -6451,7 +6542,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -6470,248 +6561,251 @@ var file_meta_proto_goTypes = []any{
 	(*Milestone)(nil),                      // 14: realmfs.Milestone
 	(*FlushRequest)(nil),                   // 15: realmfs.FlushRequest
 	(*TimelineCommand)(nil),                // 16: realmfs.TimelineCommand
-	(*ShardSighting)(nil),                  // 17: realmfs.ShardSighting
-	(*TimelineTotals)(nil),                 // 18: realmfs.TimelineTotals
-	(*TimelineSession)(nil),                // 19: realmfs.TimelineSession
-	(*TimelineDir)(nil),                    // 20: realmfs.TimelineDir
-	(*Receipt)(nil),                        // 21: realmfs.Receipt
-	(*RestoreRecord)(nil),                  // 22: realmfs.RestoreRecord
-	(*SnapshotOutcome)(nil),                // 23: realmfs.SnapshotOutcome
-	(*ShardCommand)(nil),                   // 24: realmfs.ShardCommand
-	(*ShardTotals)(nil),                    // 25: realmfs.ShardTotals
-	(*Vacancy)(nil),                        // 26: realmfs.Vacancy
-	(*ShardSession)(nil),                   // 27: realmfs.ShardSession
-	(*ShardAnswer)(nil),                    // 28: realmfs.ShardAnswer
-	(*RecoveryStep)(nil),                   // 29: realmfs.RecoveryStep
-	(*EraStart)(nil),                       // 30: realmfs.EraStart
-	(*Mend)(nil),                           // 31: realmfs.Mend
-	(*ShardMend)(nil),                      // 32: realmfs.ShardMend
-	(*StandingRequest)(nil),                // 33: realmfs.StandingRequest
-	(*ShardStanding)(nil),                  // 34: realmfs.ShardStanding
-	(*SurveyRequest)(nil),                  // 35: realmfs.SurveyRequest
-	(*SurveyReply)(nil),                    // 36: realmfs.SurveyReply
-	(*TreeLink)(nil),                       // 37: realmfs.TreeLink
-	(*Locks)(nil),                          // 38: realmfs.Locks
-	(*Remains)(nil),                        // 39: realmfs.Remains
-	(*Relayed)(nil),                        // 40: realmfs.Relayed
-	(*Decision_Move)(nil),                  // 41: realmfs.Decision.Move
-	(*Decision_Reach)(nil),                 // 42: realmfs.Decision.Reach
-	(*Part_EntryEdit)(nil),                 // 43: realmfs.Part.EntryEdit
-	(*Part_LinkEdit)(nil),                  // 44: realmfs.Part.LinkEdit
-	(*Part_Tag)(nil),                       // 45: realmfs.Part.Tag
-	(*Seed_Mark)(nil),                      // 46: realmfs.Seed.Mark
-	(*Seed_Session)(nil),                   // 47: realmfs.Seed.Session
-	(*TimelineCommand_Replan)(nil),         // 48: realmfs.TimelineCommand.Replan
-	(*TimelineDir_Branches)(nil),           // 49: realmfs.TimelineDir.Branches
-	(*TimelineDir_Move)(nil),               // 50: realmfs.TimelineDir.Move
-	(*TimelineDir_Move_Stay)(nil),          // 51: realmfs.TimelineDir.Move.Stay
-	(*ShardCommand_Acquire)(nil),           // 52: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 53: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 54: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 55: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Void)(nil),              // 56: realmfs.ShardCommand.Void
-	(*ShardCommand_ListTerms)(nil),         // 57: realmfs.ShardCommand.ListTerms
-	(*ShardCommand_Reported)(nil),          // 58: realmfs.ShardCommand.Reported
-	(*ShardCommand_Delivered_Stretch)(nil), // 59: realmfs.ShardCommand.Delivered.Stretch
-	(*ShardCommand_Reported_Part)(nil),     // 60: realmfs.ShardCommand.Reported.Part
-	(*ShardSession_Lane)(nil),              // 61: realmfs.ShardSession.Lane
-	(*RecoveryStep_Begin)(nil),             // 62: realmfs.RecoveryStep.Begin
-	(*RecoveryStep_Stopped)(nil),           // 63: realmfs.RecoveryStep.Stopped
-	(*RecoveryStep_SetAside)(nil),          // 64: realmfs.RecoveryStep.SetAside
-	(*Snapshot)(nil),                       // 65: realmfs.Snapshot
-	(*MapChange)(nil),                      // 66: realmfs.MapChange
-	(*Quota)(nil),                          // 67: realmfs.Quota
-	(*Backups)(nil),                        // 68: realmfs.Backups
-	(*Restore)(nil),                        // 69: realmfs.Restore
-	(*RestoreTrace)(nil),                   // 70: realmfs.RestoreTrace
-	(*EditCounts)(nil),                     // 71: realmfs.EditCounts
-	(*Inode)(nil),                          // 72: realmfs.Inode
-	(*Changes)(nil),                        // 73: realmfs.Changes
-	(*Reservation)(nil),                    // 74: realmfs.Reservation
-	(*Header)(nil),                         // 75: realmfs.Header
-	(*LogPoint)(nil),                       // 76: realmfs.LogPoint
-	(*Holder)(nil),                         // 77: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 78: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 79: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 80: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 81: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 82: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 83: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 84: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 85: realmfs.KeepRequest
-	(*Chore)(nil),                          // 86: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 87: realmfs.SetQuotaRequest
-	(*HoldPinsRequest)(nil),                // 88: realmfs.HoldPinsRequest
-	(*Cluster)(nil),                        // 89: realmfs.Cluster
-	(*BackupRequest)(nil),                  // 90: realmfs.BackupRequest
-	(*Recovery)(nil),                       // 91: realmfs.Recovery
-	(*Session)(nil),                        // 92: realmfs.Session
-	(*Place)(nil),                          // 93: realmfs.Place
-	(*Schedule)(nil),                       // 94: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 95: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 96: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 97: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 98: realmfs.LossRequest
-	(*StripeCommand)(nil),                  // 99: realmfs.StripeCommand
-	(*Mark)(nil),                           // 100: realmfs.Mark
-	(*Outcome)(nil),                        // 101: realmfs.Outcome
-	(*Empty)(nil),                          // 102: realmfs.Empty
-	(*TreeEdit)(nil),                       // 103: realmfs.TreeEdit
-	(*Lock)(nil),                           // 104: realmfs.Lock
-	(*Entry)(nil),                          // 105: realmfs.Entry
+	(*FlushProgress)(nil),                  // 17: realmfs.FlushProgress
+	(*ShardSighting)(nil),                  // 18: realmfs.ShardSighting
+	(*TimelineTotals)(nil),                 // 19: realmfs.TimelineTotals
+	(*TimelineSession)(nil),                // 20: realmfs.TimelineSession
+	(*TimelineDir)(nil),                    // 21: realmfs.TimelineDir
+	(*Receipt)(nil),                        // 22: realmfs.Receipt
+	(*RestoreRecord)(nil),                  // 23: realmfs.RestoreRecord
+	(*SnapshotOutcome)(nil),                // 24: realmfs.SnapshotOutcome
+	(*ShardCommand)(nil),                   // 25: realmfs.ShardCommand
+	(*ShardTotals)(nil),                    // 26: realmfs.ShardTotals
+	(*Vacancy)(nil),                        // 27: realmfs.Vacancy
+	(*ShardSession)(nil),                   // 28: realmfs.ShardSession
+	(*ShardAnswer)(nil),                    // 29: realmfs.ShardAnswer
+	(*RecoveryStep)(nil),                   // 30: realmfs.RecoveryStep
+	(*EraStart)(nil),                       // 31: realmfs.EraStart
+	(*Mend)(nil),                           // 32: realmfs.Mend
+	(*ShardMend)(nil),                      // 33: realmfs.ShardMend
+	(*StandingRequest)(nil),                // 34: realmfs.StandingRequest
+	(*ShardStanding)(nil),                  // 35: realmfs.ShardStanding
+	(*SurveyRequest)(nil),                  // 36: realmfs.SurveyRequest
+	(*SurveyReply)(nil),                    // 37: realmfs.SurveyReply
+	(*TreeLink)(nil),                       // 38: realmfs.TreeLink
+	(*Locks)(nil),                          // 39: realmfs.Locks
+	(*Remains)(nil),                        // 40: realmfs.Remains
+	(*Relayed)(nil),                        // 41: realmfs.Relayed
+	(*Decision_Move)(nil),                  // 42: realmfs.Decision.Move
+	(*Decision_Reach)(nil),                 // 43: realmfs.Decision.Reach
+	(*Part_EntryEdit)(nil),                 // 44: realmfs.Part.EntryEdit
+	(*Part_LinkEdit)(nil),                  // 45: realmfs.Part.LinkEdit
+	(*Part_Tag)(nil),                       // 46: realmfs.Part.Tag
+	(*Seed_Mark)(nil),                      // 47: realmfs.Seed.Mark
+	(*Seed_Session)(nil),                   // 48: realmfs.Seed.Session
+	(*TimelineCommand_Replan)(nil),         // 49: realmfs.TimelineCommand.Replan
+	(*TimelineDir_Branches)(nil),           // 50: realmfs.TimelineDir.Branches
+	(*TimelineDir_Move)(nil),               // 51: realmfs.TimelineDir.Move
+	(*TimelineDir_Move_Stay)(nil),          // 52: realmfs.TimelineDir.Move.Stay
+	(*ShardCommand_Acquire)(nil),           // 53: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 54: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 55: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 56: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Void)(nil),              // 57: realmfs.ShardCommand.Void
+	(*ShardCommand_ListTerms)(nil),         // 58: realmfs.ShardCommand.ListTerms
+	(*ShardCommand_Reported)(nil),          // 59: realmfs.ShardCommand.Reported
+	(*ShardCommand_Delivered_Stretch)(nil), // 60: realmfs.ShardCommand.Delivered.Stretch
+	(*ShardCommand_Reported_Part)(nil),     // 61: realmfs.ShardCommand.Reported.Part
+	(*ShardSession_Lane)(nil),              // 62: realmfs.ShardSession.Lane
+	(*RecoveryStep_Begin)(nil),             // 63: realmfs.RecoveryStep.Begin
+	(*RecoveryStep_Stopped)(nil),           // 64: realmfs.RecoveryStep.Stopped
+	(*RecoveryStep_SetAside)(nil),          // 65: realmfs.RecoveryStep.SetAside
+	(*Snapshot)(nil),                       // 66: realmfs.Snapshot
+	(*MapChange)(nil),                      // 67: realmfs.MapChange
+	(*Quota)(nil),                          // 68: realmfs.Quota
+	(*Backups)(nil),                        // 69: realmfs.Backups
+	(*Restore)(nil),                        // 70: realmfs.Restore
+	(*RestoreTrace)(nil),                   // 71: realmfs.RestoreTrace
+	(*EditCounts)(nil),                     // 72: realmfs.EditCounts
+	(*Inode)(nil),                          // 73: realmfs.Inode
+	(*Changes)(nil),                        // 74: realmfs.Changes
+	(*Reservation)(nil),                    // 75: realmfs.Reservation
+	(*Header)(nil),                         // 76: realmfs.Header
+	(*LogPoint)(nil),                       // 77: realmfs.LogPoint
+	(*Holder)(nil),                         // 78: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 79: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 80: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 81: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 82: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 83: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 84: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 85: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 86: realmfs.KeepRequest
+	(*Chore)(nil),                          // 87: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 88: realmfs.SetQuotaRequest
+	(*HoldPinsRequest)(nil),                // 89: realmfs.HoldPinsRequest
+	(*Cluster)(nil),                        // 90: realmfs.Cluster
+	(*BackupRequest)(nil),                  // 91: realmfs.BackupRequest
+	(*Recovery)(nil),                       // 92: realmfs.Recovery
+	(*Session)(nil),                        // 93: realmfs.Session
+	(*Place)(nil),                          // 94: realmfs.Place
+	(*Schedule)(nil),                       // 95: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 96: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 97: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 98: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 99: realmfs.LossRequest
+	(*StripeCommand)(nil),                  // 100: realmfs.StripeCommand
+	(*Mark)(nil),                           // 101: realmfs.Mark
+	(*Outcome)(nil),                        // 102: realmfs.Outcome
+	(*Empty)(nil),                          // 103: realmfs.Empty
+	(*TreeEdit)(nil),                       // 104: realmfs.TreeEdit
+	(*Lock)(nil),                           // 105: realmfs.Lock
+	(*Entry)(nil),                          // 106: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	65,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	66,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
 	2,   // 1: realmfs.Event.opened:type_name -> realmfs.Opened
 	6,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	66,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	67,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	4,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	67,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
-	32,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
+	68,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	33,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
 	3,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
-	65,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	68,  // 9: realmfs.Event.backups:type_name -> realmfs.Backups
-	69,  // 10: realmfs.Restoring.restore:type_name -> realmfs.Restore
-	41,  // 11: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	70,  // 12: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
-	71,  // 13: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
+	66,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	69,  // 9: realmfs.Event.backups:type_name -> realmfs.Backups
+	70,  // 10: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	42,  // 11: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	71,  // 12: realmfs.Restoring.departure:type_name -> realmfs.RestoreTrace
+	72,  // 13: realmfs.Restoring.edits:type_name -> realmfs.EditCounts
 	5,   // 14: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	41,  // 15: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	72,  // 16: realmfs.Decision.made:type_name -> realmfs.Inode
-	42,  // 17: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	43,  // 18: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	44,  // 19: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	73,  // 20: realmfs.Part.changes:type_name -> realmfs.Changes
-	45,  // 21: realmfs.Part.tags:type_name -> realmfs.Part.Tag
-	74,  // 22: realmfs.Part.receiving:type_name -> realmfs.Reservation
+	42,  // 15: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	73,  // 16: realmfs.Decision.made:type_name -> realmfs.Inode
+	43,  // 17: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	44,  // 18: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	45,  // 19: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	74,  // 20: realmfs.Part.changes:type_name -> realmfs.Changes
+	46,  // 21: realmfs.Part.tags:type_name -> realmfs.Part.Tag
+	75,  // 22: realmfs.Part.receiving:type_name -> realmfs.Reservation
 	5,   // 23: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	7,   // 24: realmfs.Prepared.part:type_name -> realmfs.Part
-	75,  // 25: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	76,  // 25: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	8,   // 26: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	46,  // 27: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	76,  // 28: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	76,  // 29: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	47,  // 27: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	77,  // 28: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	77,  // 29: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
 	1,   // 30: realmfs.Events.events:type_name -> realmfs.Event
 	13,  // 31: realmfs.Events.seed:type_name -> realmfs.Seed
-	30,  // 32: realmfs.Events.era:type_name -> realmfs.EraStart
-	76,  // 33: realmfs.Events.seen:type_name -> realmfs.LogPoint
-	46,  // 34: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	46,  // 35: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	41,  // 36: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	65,  // 37: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	47,  // 38: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	66,  // 39: realmfs.Seed.map:type_name -> realmfs.MapChange
-	67,  // 40: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	75,  // 41: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	77,  // 42: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	78,  // 43: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	79,  // 44: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	80,  // 45: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	81,  // 46: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	31,  // 32: realmfs.Events.era:type_name -> realmfs.EraStart
+	77,  // 33: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	47,  // 34: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	47,  // 35: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	42,  // 36: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	66,  // 37: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	48,  // 38: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	67,  // 39: realmfs.Seed.map:type_name -> realmfs.MapChange
+	68,  // 40: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	76,  // 41: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	78,  // 42: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	79,  // 43: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	80,  // 44: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	81,  // 45: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	82,  // 46: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
 	6,   // 47: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	82,  // 48: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	48,  // 49: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	83,  // 50: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	84,  // 51: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	85,  // 52: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	17,  // 53: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	86,  // 54: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	87,  // 55: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	88,  // 56: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
-	29,  // 57: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	89,  // 58: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	90,  // 59: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
-	76,  // 60: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	91,  // 61: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	68,  // 62: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
-	92,  // 63: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	5,   // 64: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	49,  // 65: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	50,  // 66: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	70,  // 67: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
-	65,  // 68: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
-	14,  // 69: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	65,  // 70: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
-	93,  // 71: realmfs.RestoreRecord.source:type_name -> realmfs.Place
-	93,  // 72: realmfs.RestoreRecord.target:type_name -> realmfs.Place
-	14,  // 73: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
-	65,  // 74: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
-	65,  // 75: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	14,  // 76: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	94,  // 77: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	65,  // 78: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
-	77,  // 79: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	12,  // 80: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	95,  // 81: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	8,   // 82: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	52,  // 83: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	54,  // 84: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	55,  // 85: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	96,  // 86: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	76,  // 87: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	97,  // 88: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	56,  // 89: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	98,  // 90: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	98,  // 91: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	99,  // 92: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
-	57,  // 93: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
-	58,  // 94: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
-	100, // 95: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	46,  // 96: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	61,  // 97: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
-	5,   // 98: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	101, // 99: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
-	64,  // 100: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	63,  // 101: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
-	62,  // 102: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	31,  // 103: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	102, // 104: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	69,  // 105: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	76,  // 106: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	76,  // 107: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	66,  // 108: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	67,  // 109: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	68,  // 110: realmfs.EraStart.backups:type_name -> realmfs.Backups
-	103, // 111: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	65,  // 112: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	65,  // 113: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	32,  // 114: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	41,  // 115: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	7,   // 116: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	65,  // 117: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	72,  // 118: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	75,  // 119: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	66,  // 120: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	70,  // 121: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	65,  // 122: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
-	75,  // 123: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 124: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	43,  // 125: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	72,  // 126: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	41,  // 127: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	65,  // 128: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	104, // 129: realmfs.Locks.locks:type_name -> realmfs.Lock
-	72,  // 130: realmfs.Remains.inode:type_name -> realmfs.Inode
-	77,  // 131: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	105, // 132: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	5,   // 133: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	66,  // 134: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	51,  // 135: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	74,  // 136: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
-	53,  // 137: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	59,  // 138: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	60,  // 139: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
-	67,  // 140: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
-	14,  // 141: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
-	66,  // 142: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	70,  // 143: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
-	93,  // 144: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	32,  // 145: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	146, // [146:146] is the sub-list for method output_type
-	146, // [146:146] is the sub-list for method input_type
-	146, // [146:146] is the sub-list for extension type_name
-	146, // [146:146] is the sub-list for extension extendee
-	0,   // [0:146] is the sub-list for field type_name
+	83,  // 48: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	49,  // 49: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	84,  // 50: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	85,  // 51: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	86,  // 52: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	18,  // 53: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
+	87,  // 54: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	88,  // 55: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	89,  // 56: realmfs.TimelineCommand.hold_pins:type_name -> realmfs.HoldPinsRequest
+	30,  // 57: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	90,  // 58: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	91,  // 59: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
+	17,  // 60: realmfs.TimelineCommand.flushing:type_name -> realmfs.FlushProgress
+	77,  // 61: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	92,  // 62: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	69,  // 63: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
+	93,  // 64: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	5,   // 65: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	17,  // 66: realmfs.TimelineSession.flushes:type_name -> realmfs.FlushProgress
+	50,  // 67: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	51,  // 68: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	71,  // 69: realmfs.TimelineDir.restored:type_name -> realmfs.RestoreTrace
+	66,  // 70: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	14,  // 71: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
+	66,  // 72: realmfs.RestoreRecord.snapshot:type_name -> realmfs.Snapshot
+	94,  // 73: realmfs.RestoreRecord.source:type_name -> realmfs.Place
+	94,  // 74: realmfs.RestoreRecord.target:type_name -> realmfs.Place
+	14,  // 75: realmfs.RestoreRecord.end:type_name -> realmfs.Milestone
+	66,  // 76: realmfs.RestoreRecord.undo:type_name -> realmfs.Snapshot
+	66,  // 77: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	14,  // 78: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	95,  // 79: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	66,  // 80: realmfs.SnapshotOutcome.earlier:type_name -> realmfs.Snapshot
+	78,  // 81: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	12,  // 82: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	96,  // 83: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	8,   // 84: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	53,  // 85: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	55,  // 86: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	56,  // 87: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	97,  // 88: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	77,  // 89: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	98,  // 90: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	57,  // 91: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	99,  // 92: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	99,  // 93: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	100, // 94: realmfs.ShardCommand.stripes:type_name -> realmfs.StripeCommand
+	58,  // 95: realmfs.ShardCommand.list_terms:type_name -> realmfs.ShardCommand.ListTerms
+	59,  // 96: realmfs.ShardCommand.reported:type_name -> realmfs.ShardCommand.Reported
+	101, // 97: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	47,  // 98: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	62,  // 99: realmfs.ShardSession.lanes:type_name -> realmfs.ShardSession.Lane
+	5,   // 100: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	102, // 101: realmfs.ShardAnswer.outcomes:type_name -> realmfs.Outcome
+	65,  // 102: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	64,  // 103: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	63,  // 104: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	32,  // 105: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	103, // 106: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	70,  // 107: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	77,  // 108: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	77,  // 109: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	67,  // 110: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	68,  // 111: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	69,  // 112: realmfs.EraStart.backups:type_name -> realmfs.Backups
+	104, // 113: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	66,  // 114: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	66,  // 115: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	33,  // 116: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	42,  // 117: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	7,   // 118: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	66,  // 119: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	73,  // 120: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	76,  // 121: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	67,  // 122: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	71,  // 123: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	66,  // 124: realmfs.ShardStanding.snapshots:type_name -> realmfs.Snapshot
+	76,  // 125: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 126: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	44,  // 127: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	73,  // 128: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	42,  // 129: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	66,  // 130: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	105, // 131: realmfs.Locks.locks:type_name -> realmfs.Lock
+	73,  // 132: realmfs.Remains.inode:type_name -> realmfs.Inode
+	78,  // 133: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	106, // 134: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	5,   // 135: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	67,  // 136: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	52,  // 137: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	75,  // 138: realmfs.ShardCommand.Acquire.receiving:type_name -> realmfs.Reservation
+	54,  // 139: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	60,  // 140: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	61,  // 141: realmfs.ShardCommand.Reported.parts:type_name -> realmfs.ShardCommand.Reported.Part
+	68,  // 142: realmfs.ShardCommand.Reported.Part.used:type_name -> realmfs.Quota
+	14,  // 143: realmfs.ShardSession.Lane.milestone:type_name -> realmfs.Milestone
+	67,  // 144: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	71,  // 145: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	94,  // 146: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	33,  // 147: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	148, // [148:148] is the sub-list for method output_type
+	148, // [148:148] is the sub-list for method input_type
+	148, // [148:148] is the sub-list for extension type_name
+	148, // [148:148] is the sub-list for extension extendee
+	0,   // [0:148] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -6769,9 +6863,10 @@ func file_meta_proto_init() {
 		(*TimelineCommand_Roster)(nil),
 		(*TimelineCommand_Raise)(nil),
 		(*TimelineCommand_Backup)(nil),
+		(*TimelineCommand_Flushing)(nil),
 		(*TimelineCommand_Renewed)(nil),
 	}
-	file_meta_proto_msgTypes[23].OneofWrappers = []any{
+	file_meta_proto_msgTypes[24].OneofWrappers = []any{
 		(*ShardCommand_Advance)(nil),
 		(*ShardCommand_Commit)(nil),
 		(*ShardCommand_Prepare)(nil),
@@ -6795,8 +6890,8 @@ func file_meta_proto_init() {
 		(*ShardCommand_Reported_)(nil),
 		(*ShardCommand_Count)(nil),
 	}
-	file_meta_proto_msgTypes[24].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[28].OneofWrappers = []any{
+	file_meta_proto_msgTypes[25].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[29].OneofWrappers = []any{
 		(*RecoveryStep_SetAside_)(nil),
 		(*RecoveryStep_Stopped_)(nil),
 		(*RecoveryStep_Halt)(nil),
@@ -6809,14 +6904,14 @@ func file_meta_proto_init() {
 		(*RecoveryStep_Witness)(nil),
 		(*RecoveryStep_Untold)(nil),
 	}
-	file_meta_proto_msgTypes[33].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   64,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,6 +41,8 @@ func TestOthersAtADestination(t *testing.T) {
 		"lose no store to a mapping":                          testEarlierMapping,
 		"hold up no transfer by mapping a file":               testMappingInTheWay,
 		"keep the bytes of their own hard links":              testLinkOutside,
+		"get in again after a user's read-only copy":          testReadOnlyCopy,
+		"get in again if the snapshot on its way is deleted":  testSourceDeleted,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -242,4 +244,24 @@ func testLinkOutside(t *testing.T, s neighbours) {
 	s.mirror(t)
 	s.wantEqualSnapshots(t, "c")
 	shell(t, s.second, `[[ $(cat ../delivery/frame) == 1 && $(stat -c %a ../delivery/still) != 600 ]]`)
+}
+
+func testReadOnlyCopy(t *testing.T, s neighbours) {
+	shell(t, s.first, `mkdir ../hers; chown -R 1000:1000 . ../hers; chmod 555 .; mkdir .snap/c`)
+	for range 2 {
+		cmd := command(t, s.first+"/.snap/c", s.first+"/../hers")
+		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 1000, Gid: 1000}}
+		if r := outcome(cmd); r.err != nil {
+			t.Errorf("her sync gave %+v", r)
+		}
+	}
+	shell(t, s.first, `chmod 755 ../hers`)
+}
+
+func testSourceDeleted(t *testing.T, s neighbours) {
+	s.crash(t, func(step string) bool { return step == "sending" })
+	shell(t, s.first, `realmfs snapshot release . b; rmdir .snap/b`)
+	s.mirror(t, "--name=test")
+	wantSnapshots(t, s.second, "a", "a")
+	shell(t, s.elsewhere, `[[ $(cat shot/frame) == 1 ]]; echo x >new`)
 }

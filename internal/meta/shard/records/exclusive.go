@@ -34,8 +34,10 @@ const inOrphans = 0xff
 func (r Reader) Exclusive(request *pb.ExclusiveRequest, orphans kv.Key, budget int) *pb.ExclusiveReply {
 	t := &tally{r, &pb.ExclusiveReply{}, request.Snapshots, request.Together, realm.Ino(request.Below), wire.FiguresOf(request), budget}
 	t.Bytes = make([]uint64, len(t.figures))
-	if t.below != 0 {
-		t.wanted = t.filedAround(t.below)
+	if t.below != 0 { // After a move, a record of its tree may be filed under any snapshot.
+		for sequence := range t.filed {
+			t.wanted = append(t.wanted, uint64(sequence))
+		}
 	}
 	resume := kv.Key(request.Resume)
 	if len(resume) > 8 && resume[0] == inOrphans {
@@ -44,20 +46,6 @@ func (r Reader) Exclusive(request *pb.ExclusiveRequest, orphans kv.Key, budget i
 		t.Resume = t.addOrphans(orphans, nil, 0)
 	}
 	return t.ExclusiveReply
-}
-
-// filedAround returns the snapshots under which old versions of a directory's tree may be filed.
-func (t *tally) filedAround(dir realm.Ino) (sequences []uint64) {
-	below := t.Below(dir)
-	for sequence := range t.filed {
-		if s := t.snapshots[sequence]; s != nil && below([]uint64{s.Dir}) {
-			sequences = append(sequences, s.Sequence)
-		}
-	}
-	for s := range t.Holders(dir, 0, false) {
-		sequences = append(sequences, s.Sequence)
-	}
-	return sequences
 }
 
 func (t *tally) addFiled(resume kv.Key) kv.Key {
@@ -80,7 +68,7 @@ func (t *tally) addFiled(resume kv.Key) kv.Key {
 				return bytes.Clone(key[len(t.prefix)+1:])
 			}
 			ino, died := realm.Ino(key.UintAt(len(objects))), realm.Position(key.LastUint())
-			kv.Read(t.state, t.prefix.Bytes(key[len(objects)-1:]), func(v []byte) { t.add(ino, v, died, file) })
+			kv.Read(t.state, t.prefix.Bytes(key[len(objects)-1:]), func(v []byte) { t.add(ino, v, died) })
 		}
 	}
 	return nil
@@ -96,20 +84,17 @@ func (t *tally) addOrphans(orphans, from kv.Key, first uint64) kv.Key {
 			if t.budget--; t.budget < 0 {
 				return kv.Key{inOrphans}.Bytes(rest).Uint(id.LastUint())
 			}
-			t.add(ino, v, realm.Forever, 0)
+			t.add(ino, v, realm.Forever)
 		}
 	}
 	return nil
 }
 
-// add weighs an object record that was current until a position, and is filed under a snapshot or under 0.
-func (t *tally) add(ino realm.Ino, v value, died, filed realm.Position) {
+// add weighs an object record that was current until a position.
+func (t *tally) add(ino realm.Ino, v value, died realm.Position) {
 	var figure uint64 // It stays 0 for a record that only waits to be dropped.
 	if newest := t.objectHolder(ino, realm.Span{Born: v.born(), Died: died}); newest != 0 {
-		if t.snapshots[filed] == nil {
-			filed = newest
-		}
-		if figure = t.figureFor(ino, v.born(), newest, filed); figure == 0 {
+		if figure = t.figureFor(ino, v.born(), newest); figure == 0 {
 			return
 		}
 	}
@@ -121,10 +106,10 @@ func (t *tally) add(ino realm.Ino, v value, died, filed realm.Position) {
 	}
 }
 
-// figureFor returns the figure that a record counts for, or 0. It takes two of the record's holders.
-func (t *tally) figureFor(ino realm.Ino, born, newest, filed realm.Position) uint64 {
+// figureFor returns the figure that a record counts for, or 0. It takes the record's newest holder.
+func (t *tally) figureFor(ino realm.Ino, born, newest realm.Position) uint64 {
 	if t.below != 0 {
-		if t.wasBelow(ino, filed) {
+		if t.wasBelow(ino, realm.Span{Born: born, Died: newest}) {
 			return wire.AllTogether
 		}
 		return 0
@@ -143,17 +128,18 @@ func (t *tally) figureFor(ino realm.Ino, born, newest, filed realm.Position) uin
 	return 0
 }
 
-// wasBelow reports whether a snapshot that holds a file has it below the tally's directory.
-func (t *tally) wasBelow(ino realm.Ino, at realm.Position) bool {
-	if t.Under(realm.Ino(t.snapshots[at].Dir), t.below) {
-		return true
-	}
-	if t.Holder(t.below, at) == nil {
-		return false
-	}
-	for dir := range t.Above(at, t.Inode(ino, at).GetParents()...) {
-		if dir == t.below {
-			return true
+// wasBelow reports whether any snapshot in a span has a file below the tally's directory: one that
+// holds that directory, or one of a directory that is below it now.
+func (t *tally) wasBelow(ino realm.Ino, span realm.Span) (was bool) {
+	for v, part := range t.older(inodeKind, idOf(ino), span) {
+		for _, parent := range decode[pb.Inode](v).Parents {
+			t.budget--
+			t.table.Ancestors(t.Reader, realm.Ino(parent), part, func(dir realm.Ino, while realm.Span) {
+				was = was || dir == t.below && t.DirHolder(dir, while) != 0 || t.table.Own(dir, while) != 0 && t.Under(dir, t.below)
+			})
+			if was {
+				return true
+			}
 		}
 	}
 	return false
