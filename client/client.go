@@ -144,10 +144,11 @@ type Client struct {
 
 	writers     map[*File]bool    // The handles that are open for writing in this session.
 	holdUps     map[*File]*holdUp // What keeps the client stuck.
-	lostSession *session          // The latest that was lost, under which a stuck client is listed.
-	losses      uint64            // See Losses.
-	resets      uint64            // How many it has carried out.
-	resetsSaid  uint64            // How many of those the timeline has heard of.
+	lostLocks   lostLocks
+	lostSession *session // The latest that was lost, under which a stuck client is listed.
+	losses      uint64   // See Losses.
+	resets      uint64   // How many it has carried out.
+	resetsSaid  uint64   // How many of those the timeline has heard of.
 
 	tree      *tree.Tree[*inode]
 	interests map[realm.Shard]*interest
@@ -157,11 +158,11 @@ type Client struct {
 
 // Connect finds the cluster and opens a session. The context bounds only that.
 func Connect(ctx context.Context, config Config) (*Client, error) {
-	return connect(ctx, config, func(c *Client) error { return c.openFirstSession(ctx) })
+	return connect(ctx, config, transport.Identity{}, func(c *Client) error { return c.openFirstSession(ctx) })
 }
 
 // connect calls a function that gives the client its session, once it has found the cluster.
-func connect(ctx context.Context, config Config, getSession func(*Client) error) (*Client, error) {
+func connect(ctx context.Context, config Config, earlier transport.Identity, getSession func(*Client) error) (*Client, error) {
 	if config.CacheBytes < 0 || config.DirtyBytes < 0 {
 		return nil, fmt.Errorf("a client's memory limits cannot be negative: %w", syscall.EINVAL)
 	}
@@ -181,7 +182,7 @@ func connect(ctx context.Context, config Config, getSession func(*Client) error)
 	c.tree = newTree(c)
 	if config.Network == nil {
 		var err error
-		if c.sockets, err = transport.Open(config.Credential); err != nil {
+		if c.sockets, err = transport.Reopen(config.Credential, earlier); err != nil {
 			return nil, err
 		}
 		config.Network = c.sockets

@@ -13,6 +13,7 @@ import (
 	"github.com/realmfs/realmfs/client/internal/writelog"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/roster"
+	"github.com/realmfs/realmfs/internal/wire/transport"
 )
 
 // A client can hand its session over to another program, as 'realmfs remount' needs. It first commits its log and gives up its
@@ -23,6 +24,7 @@ import (
 type State struct {
 	Cluster                      uint64
 	Metas                        []string
+	Identity                     transport.Identity
 	Position, Era, Tick          uint64
 	SessionsLost, Losses, Resets uint64
 	Limited                      bool
@@ -154,7 +156,7 @@ func (c *Client) saveLocked() State {
 	s := c.session
 	state := State{
 		Cluster: c.router.Node.Cluster(), Position: c.position.Load(), Era: c.era.Load(), Tick: c.tree.Stamp().Tick,
-		SessionsLost: c.counters.SessionsLost, Losses: c.losses, Resets: c.resets, Limited: c.limited.Load(),
+		Identity: c.sockets.Identity(), SessionsLost: c.counters.SessionsLost, Losses: c.losses, Resets: c.resets, Limited: c.limited.Load(),
 		Session: sessionState{
 			ID: s.id, Pass: s.pass, ReadOnly: s.readOnly, AliveAt: time.Now().Add(-time.Since(s.aliveAt)),
 			Nonce: s.nonce, NextClaim: s.nextClaim, LastTicket: s.lastTicket, Log: s.log.Save(), Stores: s.credit.reservation.Save(),

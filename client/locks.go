@@ -251,6 +251,7 @@ func (c *Client) loseLocksLocked(n *inode) {
 			r.file.lost, n.locks.lost = errLocks, append(n.locks.lost, r)
 			if !c.chargeLocked(r.file.users) {
 				c.holdUpLocked(r.file)
+				c.lostLocks.add(r.file)
 			}
 		}
 	}

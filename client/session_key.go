@@ -8,7 +8,7 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// SessionKey lets another client with the same credential end a session. It is a secret. See Config.OnSession.
+// SessionKey lets another client with the same credential, or a renewal of it, end a session. It is a secret. See Config.OnSession.
 type SessionKey struct {
 	Cluster uint64 `json:"cluster"`
 	Session uint64 `json:"session"`

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -28,7 +29,7 @@ func Restore(ctx context.Context, config Config, state *State) (*Successor, erro
 	r := &Successor{state: state, Files: map[uint64]*File{}}
 	config.Cluster = state.Cluster
 	config.Metas = slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.Metas, state.Metas)))) // The first ones may have been replaced.
-	_, err := connect(ctx, config, func(c *Client) error {
+	_, err := connect(ctx, config, state.Identity, func(c *Client) error {
 		r.Client = c
 		return r.restore()
 	})
@@ -135,7 +136,7 @@ func (r *Successor) HasPages(file Node) {
 	r.Client.inode(file).lent.any = true
 }
 
-// Check asks whether the servers would let this client use the session, with the credential that it has read.
+// Check asks whether the servers would let this client use the session, with its credential.
 func (r *Successor) Check(ctx context.Context) error {
 	saved := r.state.Session
 	if _, err := ask(ctx, r.Client, wire.Heartbeat, realm.Timeline, &pb.HeartbeatRequest{Session: uint64(saved.ID), Pass: saved.Pass}); err != nil {
@@ -178,7 +179,8 @@ func (c *Client) tellProgram(s *session) {
 		if err == nil && reply.Session != uint64(s.id) { // It has been fenced meanwhile, so that has opened another.
 			_, _ = ask(c.ctx, c, wire.EndSession, realm.Timeline, &pb.EndSessionRequest{Session: reply.Session, Pass: reply.Pass}) // Or its silence ends it.
 		}
-		if err == nil || wire.Barred(err) || wire.Sleep(s.ctx, wire.HeartbeatEvery) != nil {
+		// Below level 3, a renewed credential is refused the repeat.
+		if err == nil || wire.Barred(err) || errors.Is(err, syscall.EACCES) || wire.Sleep(s.ctx, wire.HeartbeatEvery) != nil {
 			return
 		}
 	}

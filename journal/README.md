@@ -307,6 +307,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A recovery deleted what was left of users' snapshots, even held ones](bug-recovery-deletes-what-is-left-of-snapshots.md) | Fixed |
 | [A recovery that repeated a rollback took later saves out of the live tree](bug-recovery-takes-later-saves-out-of-the-tree.md) | Fixed |
 | [A short outage of the servers cost a sound mount its mapped write](bug-ledger-outage-fails-a-mapped-write.md) | Fixed |
+| [A socket or a FIFO was cut off once another mount had renamed it 17 times](bug-fix-many-renames-cut-a-socket.md) | Fixed |
 | [A killed program that had only read a mapped frame left it unfinished](bug-fix-killed-reader-spoils-a-finished-frame.md) | Fixed |
 | [A page fault that waited for a paused mount held up readers, and saves of other files](bug-fix-waiting-page-fault-holds-up-readers.md) | Fixed |
 | [Two mounts that wrote from a mapping into each other's file waited for each other](bug-fix-crossed-copies-from-mappings-deadlock.md) | Fixed |
@@ -411,12 +412,12 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A mirror's copy lacked an empty directory called `.realmfs-sync-renames`](bug-copy-mirror-drops-directory-named-like-its-own.md) | Fixed |
 | [A previous version of a folder gives another folder's files](bug-copy-previous-version-shows-another-folder.md) | Open |
 | [`sync` took a snapshot with wrong bytes once the last common one was deleted](bug-copy-sent-snapshot-keeps-old-bytes.md) | Fixed |
-| [After a rollback, two machines hold one exclusive lock](bug-core-rollback-lets-a-second-holder-take-a-lock.md) | Open |
+| [After a rollback, two machines hold one exclusive lock](bug-core-rollback-lets-a-second-holder-take-a-lock.md) | Fixed |
 | [A file that is renamed or linked while it is open is judged by its old size, so any amount passes a quota](bug-core-unsaved-file-passes-a-quota.md) | Fixed |
 | [A used `--id` reports a rollback to another snapshot as done, if the two snapshots have one name](bug-core-used-id-reports-a-rollback-never-made.md) | Fixed |
 | [A snapshot had one user's marker without another's earlier mapped write](bug-limit-done-without-other-users-mapped-write.md) | Fixed |
 | [A mapped write from before a rollback landed in the restored file](bug-limit-stuck-mapping-writes-into-rollback.md) | Fixed |
-| [Two nodes both win the same claim by `rename`](bug-limit-two-nodes-win-one-rename.md) | Open |
+| [Two nodes both win the same claim by `rename`](bug-limit-two-nodes-win-one-rename.md) | Fixed |
 | [Mappings, sendfile and splice showed old bytes without limit](bug-mapped-pages-stay-old.md) | Fixed |
 | [`du --snapshots` says 0 B for a directory whose subdirectory has 4 MiB](bug-meta-du-snapshots-misses-a-moved-shot.md) | Open |
 | [With `--kernel-cache`, `copy_file_range` from an open descriptor ends at the file's old size, long after 1 s](bug-mount-kernel-cache-copy-ends-at-old-size.md) | Open |
@@ -513,13 +514,13 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Adding stores that only the servers can call makes old files unreadable](bug-store-that-clients-cannot-call-gets-data.md) | A limit |
 | [All writes stop while the metas cannot call the stores, though clients can](bug-stores-all-fall-silent.md) | Fixed |
 | [A write waits for a store on a slow link, although other groups could take it](bug-write-waits-for-a-trickling-store.md) | Fixed |
-| [A credential that is renewed during a `remount` leaves the mount refusing everything](bug-client-renewal-during-remount-loses-the-session.md) | Open |
+| [A credential that is renewed during a `remount` leaves the mount refusing everything](bug-client-renewal-during-remount-loses-the-session.md) | Fixed |
 | [One hard link in a deep directory stopped a mirror](bug-copy-deep-hard-link-stops-the-mirror.md) | Fixed |
 | [One huge empty file stalls a mirror](bug-copy-sparse-file-stalls-the-mirror.md) | Open |
 | [While the metas are away, SIGTERM does not end a `realmfs pin` that is starting](bug-core-pin-ignores-term-in-an-outage.md) | Fixed |
-| [A mount with an address that can never be dialled succeeds, and every call then waits for ever](bug-field-impossible-address-mounts-and-hangs.md) | Open |
+| [A mount with an address that can never be dialled succeeds, and every call then waits for ever](bug-field-impossible-address-mounts-and-hangs.md) | Fixed |
 | [A killed program with many unsaved mapped writes stays until the servers are back](bug-killed-mapper-waits-for-the-servers.md) | Open |
-| [Two programs that turn a shared `flock` into an exclusive one wait for ever](bug-mount-flock-upgrades-hang.md) | Open |
+| [Two programs that turn a shared `flock` into an exclusive one wait for ever](bug-mount-flock-upgrades-hang.md) | Fixed |
 | [With a hung cache disk, `remount` stops the mount and gets it fenced](bug-task-remount-hangs-on-a-hung-cache-disk.md) | Open |
 | [After a threaded writer is killed, `remount` is refused](bug-fix-killed-writer-blocks-remount.md) | Fixed |
 | [During a rolling upgrade, four of five metas did not come back from a power cut](bug-fix-mixed-crew-of-five-stays-down-after-a-power-cut.md) | Fixed |
@@ -609,7 +610,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [The documented failback never succeeds if a shot with snapshots of its own was renamed meanwhile](bug-client-failback-stops-at-a-snapshotted-shot.md) | Open |
 | [With a limited credential, the library refuses `MkdirAll` and `O_CREATE` of what exists](bug-client-library-refuses-what-exists.md) | Fixed |
 | [One file with many extended attributes stops a mirror](bug-client-many-xattr-names-stop-the-mirror.md) | Open |
-| [After a credential's renewal, `remount` is always refused, and a killed mount's files stay busy](bug-client-renewal-breaks-remount-and-restart.md) | Open |
+| [After a credential's renewal, `remount` is always refused, and a killed mount's files stay busy](bug-client-renewal-breaks-remount-and-restart.md) | Fixed |
 | [On a limited mount, an open file goes stale when it is replaced, if it has a link outside the subtree](bug-client-replaced-shared-file-goes-stale.md) | Open |
 | [A limited task loses its pin when the directory is moved out, if another task took that pin earlier](bug-client-shared-pin-goes-stale-for-a-limited-task.md) | Fixed |
 | [A save could be confirmed with all its copies in one failure domain](bug-commit-in-one-domain.md) | Fixed |
@@ -686,9 +687,9 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [`warm` exits with 0 and leaves out files whose directory is renamed](bug-task-warm-succeeds-and-skips-renamed-files.md) | Open |
 | [An `RWF_APPEND` that the mount cannot trace lands beyond the end, after another mount's truncation](bug-unseen-append-after-a-truncation.md) | Open |
 | [The path of an open file with over 17 links in use says "(deleted)"](bug-file-with-many-links-loses-its-path.md) | Open |
-| [After `clients reset`, a program that has lost its lock goes on as if it had it](bug-lock-holder-goes-on-after-a-reset.md) | Open |
+| [After `clients reset`, a program that has lost its lock goes on as if it had it](bug-lock-holder-goes-on-after-a-reset.md) | Partly fixed |
 | [For ten seconds after an ACL is removed, a caller that the mount cannot trace reads a made-up one](bug-removed-acl-shows-in-a-container.md) | Open |
-| [A write by a member of a supplementary group clears setgid](bug-second-group-clears-setgid.md) | Open |
+| [A write by a member of a supplementary group clears setgid](bug-second-group-clears-setgid.md) | Partly fixed |
 | [A mount that cannot reach itself lets a snapshot hold half a write](bug-unreachable-mount-cuts-a-write.md) | Open |
 | [In a container, a root without `CAP_FOWNER` can change a file that it has just lost](bug-unseen-root-passes-for-the-former-owner.md) | Open |
 | [A meta whose disk takes just under 5 s for each call keeps leading](bug-meta-with-a-crawling-disk-keeps-leading.md) | Open |

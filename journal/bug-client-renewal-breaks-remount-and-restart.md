@@ -1,9 +1,8 @@
 # After a credential's renewal, `remount` is always refused, and a killed mount's files stay busy
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of the clients (a model). Line numbers are those of ced2b657.
-
 
 **Kind** other broken promises.
 
@@ -15,6 +14,9 @@
 
 **Cause** passes are bound to the serial with which the process started (internal/credential/renewal.go), and only that process has the first key. The next program loads just the new file (client/client.go:183), so `guardSession` (internal/meta/timeline/guard.go) refuses both `Successor.Check` and `EndDeadSession`.
 
-**Proposed fix** (not tried): hand the first credential over in a remount's state. For the restart, keep the endorsement in the session file, or let a holder with the same limits who shows the pass end that session.
+**Fix** A remount hands over the first credential and the present one. From level 3 on, the next program can also report its release under the renewed one.
+A restarted mount may end a session if it shows that session's pass and has the same limits.
 
-**Test** `TestReproducers/client-renewal-breaks-remount-and-restart`, which is expected to fail.
+**Test** `TestARenewedMountCanBeRemountedAndRestarted`. The reproducer says "right".
+
+**Cost** The state of a remount, which is only in memory, now has the keys. ced2b657 hands over none, so a mount of it that has taken up a renewal must be mounted anew.

@@ -1,9 +1,8 @@
 # A credential that is renewed during a `remount` leaves the mount refusing everything
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of the clients (a model). Line numbers are those of ced2b657.
-
 
 **Kind** hang, and false errors for all users of the mount.
 
@@ -15,6 +14,8 @@
 
 **Cause** the new program reads the file anew (client/client.go:183), so its `FirstSerial` is another, and the session's pass is void. Only the rehearsal calls `Successor.Check` (internal/mount/takeover.go:31). The real take-over commits without it, and "the session is another client's" does not end the session. See also client-renewal-breaks-remount-and-restart.
 
-**Proposed fix** (not tried): hand the first and the present credential over in the state, and do not read the file. Treat that refusal as a fence.
+**Fix** The new program takes its credentials from the state, and meets the new file as any renewal. ced2b657 hands over none, so do not renew during that one remount.
 
-**Test** `TestReproducers/client-renewal-during-remount-loses-the-session`, which is expected to fail.
+**Test** `TestARenewedMountCanBeRemountedAndRestarted`. The reproducer says "right".
+
+**Cost** None.

@@ -1,6 +1,6 @@
 # After a rollback, two machines hold one exclusive lock
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of the core, by a recorded check (a model). Line numbers are those of ced2b657.
 
@@ -17,7 +17,9 @@ Afterwards another machine's `flock -n shot/.lock` succeeds. The first job still
 
 **Cause** internal/snapshot/compare/compare.go:225, with restore/restore.go:181. A file with a mark (`OpenIn`) counts as altered, so the name gets a copy. Locks are kept by inode number (shard/attributes.go, `setLock`), and stay with the old inode, which has no name.
 
-**Proposed fix** Not tried. Let locks follow a file into the copy that replaces it: key them by an id that the copy inherits. Or treat them as lost in a fence, so that the holder's changes fail until it lets go.
-Sparing unchanged files passes the script, but leaves a lock file with a pid in it, and a database, that have changed since the snapshot.
+**Fix** From level 3 on, the copy that a rollback puts in a file's place names that file in `locked_as`, and the shard keeps the locks of both in one record. A file that lives on outside the tree shares none with its copy.
+Treating the lock as lost would have broken S38. Sparing unchanged files would have left a pid file or a database.
 
-**Test** `TestReproducers/core-rollback-lets-a-second-holder-take-a-lock`, which is expected to fail.
+**Test** `TestALockFollowsItsFileThroughRollbacks` in `internal/lab/sim`. The reproducer says "right".
+
+**Cost** Two fields, and each lock reads its inode.

@@ -1,9 +1,8 @@
 # A mount with an address that can never be dialled succeeds, and every call then waits for ever
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of supervisors' work (a model). Line numbers are those of ced2b657.
-
 
 **Kind** Hang, after a mistake in fstab.
 
@@ -15,6 +14,8 @@
 
 **Cause** `CheckAddress` (internal/wire/transport/transport.go:186) accepts any text as a port. The fix for a space after a comma mended only spaces.
 
-**Proposed fix** Parse the port, wherever an address is taken. Not tried.
+**Fix** `CheckAddress` reads the port as the dialler will, and refuses a slash in the host.
 
-**Test** `TestReproducers/field-impossible-address-mounts-and-hangs`, which is expected to fail.
+**Test** `TestAnAddressThatCannotBeDialledIsRefused`. The reproducer says "right".
+
+**Cost** None.

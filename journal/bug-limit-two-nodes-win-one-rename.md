@@ -1,6 +1,6 @@
 # Two nodes both win the same claim by `rename`
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of the known limits (a model). Line numbers are those of ced2b657.
 
@@ -16,6 +16,9 @@ Two mounts rename `todo.N` to `doing.N` at once, and both succeed. So a job woul
 
 **Cause** All hidden callers are thread 0, so `mayBeSecondWalk` (internal/mount/lookup.go:89) holds for everybody. Both names then get one node, and the kernel reports success without asking.
 
-**Proposed fix** Never skip the check for a moved file for a hidden caller, at the price of a rare ESTALE from `open`. Or refuse such mounts. Not tried. Keying the exemption by file would pass the script, and leave a job file that is itself opened. By the code, a visible thread also stays exempt for 10 s if its second walk ends in ENOENT.
+**Fix** A lookup that may be a rename's never skips the check for a move (`mayBeRenamesTarget`). That is every lookup of a hidden caller, and of a visible thread whose second walk has ended without an open.
+A thread that is visible but cannot be traced is checked once it has found one file under two names, as a rename must. A file whose write waits for another mount skipped the check too.
 
-**Test** `TestReproducers/limit-two-nodes-win-one-rename`, which is expected to fail.
+**Test** `TestOnlyOneContainerWinsARename`. The reproducer says "right".
+
+**Cost** In a container, opening a file that is open there can give ESTALE if others rename it twice during the call.

@@ -1,6 +1,6 @@
 # After `clients reset`, a program that has lost its lock goes on as if it had it
 
-**State** Open.
+**State** Partly fixed.
 
 **Found by** developers (models), who had recorded it as a limit. An independent review (a model) judged that it has a fix.
 
@@ -8,6 +8,11 @@
 
 **Cause** A reset ends the refusal of changes for all of the mount.
 
-**What is left to try** Going on refusing the process that lost the lock, as is done for pinned tasks.
+**Fix** The mount finds the processes that have the file open. It refuses their changes, and their descendants', until the lock has been let go (`internal/mount/lost_locks.go`).
+Going by the caller of `flock` would miss a shell, for which `flock(1)` takes the lock and exits.
 
-**Test** `TestAResetLetsNoProgramGoOnWithoutItsLock` is expected to fail.
+**What is left** A mount in a container cannot tell the holder's changes from others'. It could only refuse them all, and then a reset would not free it, against O8. Its user is no sign either, since daemons change theirs after locking.
+
+**Test** `TestAResetLetsNoProgramGoOnWithoutItsLock`. `TestAResetLetsNoUnseenProgramGoOnWithoutItsLock` is expected to fail.
+
+**Cost** A process that only had the file open is refused too. Until the holder lets go, each change reads its caller's ancestors in procfs.

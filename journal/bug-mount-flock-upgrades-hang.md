@@ -1,9 +1,8 @@
 # Two programs that turn a shared `flock` into an exclusive one wait for ever
 
-**State** Open.
+**State** Fixed.
 
 **Found by** An independent tester of the mount (a model). Line numbers are those of ced2b657.
-
 
 **Kind** Hang.
 
@@ -15,6 +14,8 @@
 
 **Cause** The shard treats a `flock` like an `fcntl` lock: at a conflict it keeps what the owner holds (internal/meta/shard/attributes.go:116). `AwaitLock` (client/locks.go) then tries again without end.
 
-**Proposed fix** Not tried. When a `flock` of another kind meets a conflict, unlock the owner's old one. The client can do that, and must also update `locks.held`. That unlock must follow the user's mapped writes, so `MayUnlock` has to count it. Returning EDEADLK would be no fix.
+**Fix** A `flock` that has to wait first gives up the handle's old one, by the same way as any unlock, and so after its mapped writes. One with `LOCK_NB` keeps it.
 
-**Test** `TestReproducers/mount-flock-upgrades-hang`, which is expected to fail.
+**Test** `TestTwoHoldersOfASharedFlockGetAnExclusiveOneInTurn`. The reproducer says "right".
+
+**Cost** A lock that has to wait asks once more.

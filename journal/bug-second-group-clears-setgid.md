@@ -1,6 +1,6 @@
 # A write by a member of a supplementary group clears setgid
 
-**State** Open.
+**State** Partly fixed.
 
 **Found by** developers (models), who had recorded it as a limit. An independent review (a model) judged that it has a fix.
 
@@ -8,6 +8,10 @@
 
 **Cause** FUSE names only a caller's primary group.
 
-**What is left to try** Reading the other groups from procfs.
+**Fix** For a setgid file of another group than the caller's first, the mount reads the others from procfs.
 
-**Test** `TestAWriteByAMemberOfItsGroupLeavesAFileSetgid` is expected to fail.
+**What is left to try** A mount in a container sees no groups, and clears the bit, which is the safe side. It could search the host's procfs, but would have to at each write.
+
+**Test** `TestAWriteByAMemberOfItsGroupLeavesAFileSetgid`. `TestAWriteByAnUnseenMemberOfItsGroupLeavesAFileSetgid` is expected to fail.
+
+**Cost** A read in procfs for each write to such a file.

@@ -70,13 +70,37 @@ func Load(path string) (*Credential, error) {
 	if len(certificates) != 2 {
 		return nil, fmt.Errorf("%s is not a credential: 'realmfs credential issue' makes one", path)
 	}
-	c := &Credential{authority: certificates[1], signed: &sync.Map{}, Certificate: tls.Certificate{
-		Certificate: [][]byte{certificates[0].Raw}, Leaf: certificates[0], PrivateKey: key,
-	}}
-	if c.Grant, err = c.Verify(certificates[0]); err != nil {
+	c, err := assemble(certificates[0], certificates[1], key)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return c, nil
+}
+
+func assemble(leaf, authority *x509.Certificate, key ed25519.PrivateKey) (c *Credential, err error) {
+	c = &Credential{authority: authority, signed: &sync.Map{}, Certificate: tls.Certificate{
+		Certificate: [][]byte{leaf.Raw}, Leaf: leaf, PrivateKey: key,
+	}}
+	c.Grant, err = c.Verify(leaf)
+	return c, err
+}
+
+// Saved is what a credential's file held, for another program of the same process.
+type Saved struct{ Certificate, Authority, Key []byte }
+
+// Save leaves out the proof of a renewal.
+func (c *Credential) Save() Saved {
+	return Saved{c.Certificate.Leaf.Raw, c.authority.Raw, c.Certificate.PrivateKey.(ed25519.PrivateKey)}
+}
+
+// Restore undoes Save.
+func (s Saved) Restore() (*Credential, error) {
+	leaf, leafErr := x509.ParseCertificate(s.Certificate)
+	authority, err := x509.ParseCertificate(s.Authority)
+	if err = errors.Join(leafErr, err); err != nil {
+		return nil, err
+	}
+	return assemble(leaf, authority, s.Key)
 }
 
 // Verify returns what a peer's certificate grants, if the same authority signed it.

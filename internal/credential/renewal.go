@@ -21,6 +21,12 @@ var (
 	errNotEndorsed = errors.New("it names an earlier credential whose key it does not have")
 )
 
+// HasLimitsOf reports whether one holder's credential could be a renewal of the other's.
+func (h Holder) HasLimitsOf(other Holder) bool {
+	return h.Role == other.Role && h.ReadOnly == other.ReadOnly &&
+		slices.Equal(slices.Sorted(slices.Values(h.Subtrees)), slices.Sorted(slices.Values(other.Subtrees)))
+}
+
 // Renewed returns next, with the proof that its holder also holds c.
 func (c *Credential) Renewed(next *Credential) (*Credential, error) {
 	first, leaf := c.Certificate.Leaf, next.Certificate.Leaf
@@ -50,8 +56,7 @@ func (c *Credential) VerifyChain(chain []*x509.Certificate) (Grant, error) {
 	if err != nil {
 		return Grant{}, err
 	}
-	if first.Role != grant.Role || first.ReadOnly != grant.ReadOnly ||
-		!slices.Equal(slices.Sorted(slices.Values(first.Subtrees)), slices.Sorted(slices.Values(grant.Subtrees))) {
+	if !first.HasLimitsOf(grant.Holder) {
 		return Grant{}, errOtherLimits
 	}
 	endorsed, _ := endorsement.PublicKey.(ed25519.PublicKey)

@@ -108,11 +108,11 @@ func (r *request) lock(in *fuse.LkIn, signalled <-chan struct{}) error {
 			return err
 		}
 	}
-	var err error
-	if signalled != nil {
-		err = file.AwaitLock(r.ctx, lock, signalled)
-	} else {
-		err = file.SetLock(r.ctx, lock)
+	err := file.SetLock(r.ctx, lock)
+	if signalled != nil && client.Errno(err) == syscall.EAGAIN {
+		if err = r.leaveFlock(in); err == nil {
+			err = file.AwaitLock(r.ctx, lock, signalled)
+		}
 	}
 	if err != nil || lock.Kind == client.Unlocked {
 		return err
@@ -127,6 +127,17 @@ func (r *request) lock(in *fuse.LkIn, signalled <-chan struct{}) error {
 		r.refreshOtherFiles()
 	}
 	return err
+}
+
+// leaveFlock gives up the handle's flock before it waits for another kind, as Linux does.
+// Two holders of a shared one would otherwise wait for each other.
+func (r *request) leaveFlock(in *fuse.LkIn) error {
+	if in.LkFlags&fuse.LK_FLOCK == 0 {
+		return nil
+	}
+	unlock := *in
+	unlock.Lk.Typ = syscall.F_UNLCK
+	return r.lock(&unlock, nil)
 }
 
 // refreshOtherFiles gives the kernel the size of each open file, and drops its outdated pages. A mapping or a copy uses both without asking.

@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/caller"
 	"github.com/realmfs/realmfs/internal/mount/control"
 	"github.com/realmfs/realmfs/internal/mount/inodes"
 )
@@ -90,15 +91,13 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	// The kernel keeps a node locked while a write to it waits. Whoever removes or renames
 	// that node then waits too, with the directory locked, and so holds up every snapshot
 	// and every save there (P5). A node of its own keeps this caller out of that queue.
-	switch waits := r.client.AwaitsOtherWriter(r.ctx, attr.Node); {
-	case waits && (isSecond || r.keepsUsualNode(attr.Node)):
-		r.enterFresh(at, attr, inodes.LinkState{}, out) // The write may have a page locked, for which only the open should wait.
-		return nil
-	case waits:
+	waits := r.client.AwaitsOtherWriter(r.ctx, attr.Node)
+	switch {
+	case waits && !isSecond && !r.keepsUsualNode(attr.Node):
 		r.enterStandIn(at, attr, &standIn{}, out)
 		return nil
-	case isSecond:
-		return r.enterFile(at, attr, inodes.LinkState{}, out)
+	case waits && !isSecond, isSecond && !r.mayBeRenamesTarget(at, attr.Node):
+		return r.enterFile(at, attr, inodes.LinkState{}, waits, out)
 	}
 	known, others, checked := r.table.UncheckedNames(at, attr, maxOtherNames+1)
 	lost, simultaneous, err := r.lostNames(attr, others)
@@ -106,7 +105,7 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	switch {
 	case err != nil:
 		return err
-	case len(lost) > 0 && len(others) <= maxOtherNames && !r.systemCall().MayRename():
+	case len(lost) > 0 && (len(others) <= maxOtherNames || isEndpoint(attr)) && !r.systemCall().MayRename():
 		checked = inodes.LinkState{} // The node may be in use without a handle: by O_PATH, or as a socket or a FIFO.
 	case len(lost) > 0 && r.table.RetireUnlessOpen(known):
 		checked = inodes.LinkState{}
@@ -114,7 +113,34 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 		r.enterStandIn(at, attr, &standIn{known, others}, out)
 		return nil
 	}
-	return r.enterFile(at, attr, checked, out)
+	return r.enterFile(at, attr, checked, waits, out)
+}
+
+// sighting is what a thread's lookup has found.
+type sighting struct {
+	file client.Node
+	at   client.Place // Zero once it has been found under two names in a row.
+}
+
+// mayBeRenamesTarget is for a lookup that may belong to an open's second walk. It may also belong to a later call, or to
+// another hidden caller's. A rename must pass the check for a move, or two mounts could both win it (see lostNames).
+func (r *request) mayBeRenamesTarget(at place, file client.Node) bool {
+	if call := r.systemCall(); call != caller.Unknown || r.caller.Pid == 0 || !r.reopens.has(r.caller.Pid) {
+		return call.MayRename()
+	}
+	// The lookup of its source comes just before, and each name may be looked up twice.
+	now := sighting{file, at.ByID()}
+	if last, found := r.sightings.Load(r.caller.Pid); found && last.(sighting).file == file && last != now {
+		now.at = client.Place{}
+	}
+	r.sightings.Store(r.caller.Pid, now)
+	return now.at == client.Place{}
+}
+
+// isEndpoint reports whether programs meet at a file's node, so that a new one would part them.
+func isEndpoint(attr client.Attr) bool {
+	kind := attr.Mode & syscall.S_IFMT
+	return kind == syscall.S_IFSOCK || kind == syscall.S_IFIFO
 }
 
 // keepsUsualNode spares an open its second walk, and is the only chance for one with O_PATH. A reader may have to do with a twin.
@@ -123,10 +149,10 @@ func (r *request) keepsUsualNode(file client.Node) bool {
 	return call.OpensPath() || call.Opens() && !r.table.Usual(file).mayHaveLockedPages()
 }
 
-// enterFile gives the kernel a live file's usual node.
-func (r *request) enterFile(at place, attr client.Attr, checked inodes.LinkState, out *fuse.EntryOut) error {
+// enterFile gives the kernel a live file's usual node. A write that waits may have a page locked, for which only the open should wait.
+func (r *request) enterFile(at place, attr client.Attr, checked inodes.LinkState, writeWaits bool, out *fuse.EntryOut) error {
 	// An answer with a new owner must not be discarded (owner.go).
-	if n := r.table.Usual(attr.Node); n != nil && !r.hasOtherOwner(n, attr) {
+	if n := r.table.Usual(attr.Node); n != nil && !writeWaits && !r.hasOtherOwner(n, attr) {
 		if err := r.prepareAnswer(n, attr, 0); err != nil {
 			return err
 		}

@@ -105,13 +105,15 @@ type fileSystem struct {
 	wantsKernelCache bool
 	kept             *kernelcache.Cache // It is set with the client, if that is wanted and the client trusts its clocks.
 
-	walkers     walkers
-	reopens     expectedCalls[uint32]      // By their threads (open.go).
-	renewals    expectedCalls[client.Node] // By their files (origins.go, twins.go).
-	secondWalks secondWalks
-	lockedOpens atomic.Int32 // See excludeAppends.
-	relinks     expectedCalls[linkCall]
-	lookedUp    lookupTimes
+	walkers       walkers
+	formerHolders formerHolders
+	sightings     sync.Map                   // Has the latest sighting of each thread that may be in a second walk (lookup.go).
+	reopens       expectedCalls[uint32]      // By their threads (open.go).
+	renewals      expectedCalls[client.Node] // By their files (origins.go, twins.go).
+	secondWalks   secondWalks
+	lockedOpens   atomic.Int32 // See excludeAppends.
+	relinks       expectedCalls[linkCall]
+	lookedUp      lookupTimes
 
 	mappings mapped.Set
 	ownOpens ownOpens

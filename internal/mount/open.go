@@ -74,6 +74,7 @@ func (r *request) open(in *fuse.OpenIn, out *fuse.OpenOut) error {
 
 // endOpen gives the answer to an open, and remembers the thread if the kernel will try again.
 func (r *request) endOpen(err error) fuse.Status {
+	r.sightings.Delete(r.caller.Pid)
 	status := fuse.Status(syscall.ESTALE)
 	if !errors.Is(err, errWalkAgain) {
 		status = r.status(err)

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -12,18 +13,29 @@ import (
 
 // dropPrivileges makes the request's change clear setuid and setgid too. The kernel
 // asks for that whatever it believes the mode to be, and the shard knows the mode.
-// FUSE names only the caller's primary group, so no other counts as membership.
 func (r *request) dropPrivileges() {
 	var group *uint32
 	if r.caller.Uid != 0 {
-		group = &r.caller.Gid
+		told := r.table.LastAttr(r.node)
+		group = new(r.groupFor(told.Mode, told.Gid))
 	}
 	r.ctx = client.DropPrivileges(r.ctx, group)
 }
 
+// groupFor returns a setgid file's group if the caller is seen to be a member, and otherwise the one that FUSE names.
+func (r *request) groupFor(mode, group uint32) uint32 {
+	if mode&syscall.S_ISGID != 0 && mode&syscall.S_IFMT == syscall.S_IFREG && group != r.caller.Gid {
+		r.kernel.Relieve()
+		if others, _ := caller.Groups(r.caller.Pid); slices.Contains(others, group) {
+			return group
+		}
+	}
+	return r.caller.Gid
+}
+
 // hasPrivileges reports whether dropPrivileges would change a file.
 func (r *request) hasPrivileges(attr client.Attr) bool {
-	dropsGroup := attr.Mode&syscall.S_IXGRP != 0 || r.caller.Uid != 0 && r.caller.Gid != attr.GID
+	dropsGroup := attr.Mode&syscall.S_IXGRP != 0 || r.caller.Uid != 0 && r.groupFor(attr.Mode, attr.GID) != attr.GID
 	return !attr.IsDir() && (attr.Mode&syscall.S_ISUID != 0 || attr.Mode&syscall.S_ISGID != 0 && dropsGroup)
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -74,4 +75,38 @@ func TestRunningNodesTakeUpRenewedCredentials(t *testing.T) {
 		t.Errorf("read %d bytes of the asset's %d: %v", len(got), len(content), err)
 	}
 	awaitHealth(t, "--dir", dir)
+}
+
+func TestARenewedMountCanBeRemountedAndRestarted(t *testing.T) {
+	t.Parallel()
+	labtest.NeedFUSE(t)
+	dir, mount, file := labtest.Dir(t), labtest.Dir(t), filepath.Join(t.TempDir(), "render.pem")
+	labtest.Adopt(t, dir)
+	succeeds(t, "up", "--dir", dir, "--tls", "--stores", "3", "--shards", "1", "--mounts", "1", "--detach")
+	cluster, err := local.Open(dir)
+	check(t, err)
+	renew := func(name string) {
+		succeeds(t, "credential", "issue", name, "--out", file+".new", "--dir", dir, "--role", "render")
+		check(t, os.Rename(file+".new", file))
+	}
+	renew("first")
+	command := []string{"mount", mount, "--metas", strings.Join(cluster.MetaAddresses(), ","), "--credential", file}
+	log, doomed := filepath.Join(t.TempDir(), "log"), exec.CommandContext(t.Context(), labtest.Binary(t), command...)
+	output, err := os.Create(log)
+	check(t, err)
+	doomed.Stderr = output
+	check(t, errors.Join(doomed.Start(), output.Close()))
+	awaitText(t, "/proc/self/mounts", mount)
+	for _, name := range []string{"second", "third"} { // As a rule, the mount has not yet read the file that it finds.
+		renew(name)
+		labtest.Eventually(t, patience, func() error { return exec.Command(labtest.Binary(t), "remount", mount).Run() })
+		check(t, os.WriteFile(mount+"/"+name, []byte("frame"), 0o644))
+		awaitText(t, log, `took up a new credential" name=`+name)
+	}
+	check(t, doomed.Process.Kill())
+	_ = doomed.Wait() // It has been killed.
+	_, log = background(t, command...)
+	awaitText(t, log, "ending the session of a dead mount")
+	awaitText(t, log, "error=<nil>")
+	awaitText(t, log, "msg=mounted")
 }

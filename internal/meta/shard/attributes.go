@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -113,7 +114,14 @@ func (u *update) setLock(session realm.Session, op *pb.SetLock) (*pb.Outcome, er
 		return nil, syscall.EINVAL
 	}
 	want.Session = uint64(session)
-	held := kv.Get[pb.Locks](u.state, u.keys.locks.Uint(op.Ino)).GetLocks()
+	file := op.Ino
+	if u.Level >= level.Three {
+		want.Copy = 0
+		if original := u.Inode(realm.Ino(op.Ino), realm.Live).GetLockedAs(); original != 0 {
+			file, want.Copy = original, op.Ino
+		}
+	}
+	held := kv.Get[pb.Locks](u.state, u.keys.locks.Uint(file)).GetLocks()
 	if i := slices.IndexFunc(held, func(lock *pb.Lock) bool { return excludes(lock, want) }); i >= 0 {
 		return &pb.Outcome{Errno: uint32(syscall.EAGAIN), Conflict: held[i]}, nil
 	}
@@ -129,7 +137,7 @@ func (u *update) setLock(session realm.Session, op *pb.SetLock) (*pb.Outcome, er
 			*locked--
 		}
 		u.lockers.Note(session, u.credentialOf(session), int(*locked))
-		u.putLocks(session, op.Ino, held)
+		u.putLocks(session, file, held)
 	}
 	return &pb.Outcome{}, nil
 }
@@ -152,6 +160,8 @@ func withLock(held []*pb.Lock, want *pb.Lock) (locks []*pb.Lock) {
 	reach := &pb.Lock{Start: max(want.Start, 1) - 1, End: min(want.End, math.MaxUint64-1) + 1}
 	for _, lock := range held {
 		switch {
+		case lock.Copy != want.Copy: // Its owner's client takes that for another file, and unlocks it by itself.
+			locks = append(locks, lock)
 		case sameOwner(lock, want) && lock.Kind == want.Kind && overlap(lock, reach):
 			joined.Start, joined.End = min(joined.Start, lock.Start), max(joined.End, lock.End)
 		case sameOwner(lock, want) && overlap(lock, want):

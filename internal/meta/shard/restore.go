@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -229,6 +230,9 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (ste
 		inode.Context = &pb.Context{Realm: job.Snapshot.Dir, Sequence: job.Snapshot.Sequence}
 		inode.Writer, inode.Voided, inode.Revision, inode.Allocated, inode.OpenIn, inode.Announced = 0, 0, 0, 0, nil, 0
 		inode.LeaseVoid, inode.Cuts, inode.Superseded, inode.Abandoned = false, nil, nil, wire.Unfinished(original)
+		if inode.LockedAs = 0; u.Level >= level.Three && u.isReplacedBy(job, from) {
+			inode.LockedAs = cmp.Or(original.LockedAs, edit.From)
+		}
 		if u.Level == level.Disk5 {
 			inode.Context = nil
 		}
@@ -255,6 +259,16 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (ste
 		return steps
 	}
 	return steps + wire.InodeWeight(original)/(maxCommandWeight/editBudget)
+}
+
+// isReplacedBy reports whether a restore is a rollback that leaves a file no name. Its copy is then the same file to those who lock it.
+func (u *update) isReplacedBy(job *pb.Restore, file realm.Ino) bool {
+	if job.Undo == nil || file.IsDir() {
+		return false
+	}
+	parents := u.Inode(file, realm.Live).GetParents()
+	return uint64(file) == job.Occupant && len(parents) == 1 ||
+		!slices.ContainsFunc(parents, func(dir uint64) bool { return !within(u.Reader, job, realm.Ino(dir), nil) })
 }
 
 // restoreName reports whether the directory exists.

@@ -154,7 +154,8 @@ func (s *scale) addStep(step *pb.Step) bool {
 		s.addPlace(place)
 	}
 	if lock := step.GetSetLock(); lock != nil {
-		kv.Read(s.state, s.keys.locks.Uint(lock.Ino), func(locks []byte) { s.weight += wire.ElementWeight * len(locks) / lockBytes })
+		file := cmp.Or(s.Inode(realm.Ino(lock.Ino), realm.Live).GetLockedAs(), lock.Ino)
+		kv.Read(s.state, s.keys.locks.Uint(file), func(locks []byte) { s.weight += wire.ElementWeight * len(locks) / lockBytes })
 	}
 	if ino := subjectOf(step); ino != 0 {
 		s.addInode(uint64(ino))

@@ -37,7 +37,7 @@ const (
 
 func (u update) open(request *pb.OpenSessionRequest) any {
 	id, repeat := u.nonces[request.Nonce]
-	if repeat && u.sessions[id].Session.Holder.GetSerial() != u.caller.GetSerial() {
+	if repeat && !u.isOpenerOf(u.sessions[id].Session) {
 		return wire.ErrNotYours
 	}
 	if !repeat && u.level() > level.Disk5 && u.hasMostSessions() {
@@ -57,6 +57,11 @@ func (u update) open(request *pb.OpenSessionRequest) any {
 		u.putSession(session)
 	}
 	return &pb.OpenSessionReply{Session: uint64(id), Era: u.era()}
+}
+
+func (u update) isOpenerOf(session *pb.Session) bool {
+	return session.Holder.GetSerial() == u.caller.GetSerial() ||
+		u.level() >= level.Three && wire.DecodeHolder(session.Holder).FirstSerial() == wire.DecodeHolder(u.caller).FirstSerial()
 }
 
 func (u update) mostSessions() int {
@@ -149,7 +154,7 @@ func (l *leader) openSession(ctx context.Context, request *pb.OpenSessionRequest
 
 // leave ends the caller's own session, or any for an administrator.
 func (l *leader) leave(ctx context.Context, request *pb.EndSessionRequest) (*pb.EndSessionReply, error) {
-	if err := l.guardSession(ctx, request.Session, request.Pass); err != nil && wire.Administrators.Admit(wire.Caller(ctx)) != nil {
+	if err := l.guardSession(ctx, request.Session, request.Pass); err != nil && wire.Administrators.Admit(wire.Caller(ctx)) != nil && !l.succeeds(ctx, request) {
 		return nil, err
 	}
 	reason := shorten(request.Reason, maxLabel)
@@ -158,6 +163,16 @@ func (l *leader) leave(ctx context.Context, request *pb.EndSessionRequest) (*pb.
 		_, err = l.reach(ctx, &pb.Milestone{Position: reply.Position, Shards: l.openShards()})
 	}
 	return reply, err
+}
+
+// succeeds reports whether the caller has a session's pass and the limits of its opener, as a mount has that was
+// started again after a renewal. The first credential's key has gone with the dead process.
+func (l *leader) succeeds(ctx context.Context, request *pb.EndSessionRequest) bool {
+	var opener credential.Holder
+	l.group.View(func(pebble.Reader) {
+		opener = wire.DecodeHolder(l.machine.sessions[realm.Session(request.Session)].GetSession().GetHolder())
+	})
+	return opener.HasLimitsOf(wire.Caller(ctx)) && l.key.Owns(opener.FirstSerial(), request.Session, request.Pass)
 }
 
 // openShards returns the shards that may hold inodes.

@@ -3487,6 +3487,7 @@ type Lock struct {
 	Owner         uint64                 `protobuf:"varint,5,opt,name=owner,proto3" json:"owner,omitempty"`
 	Pid           uint32                 `protobuf:"varint,6,opt,name=pid,proto3" json:"pid,omitempty"`
 	Session       uint64                 `protobuf:"varint,7,opt,name=session,proto3" json:"session,omitempty"` // Filled in by the shard.
+	Copy          uint64                 `protobuf:"varint,610,opt,name=copy,proto3" json:"copy,omitempty"`     // So is this: the inode that was locked, if it has a locked_as.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3566,6 +3567,13 @@ func (x *Lock) GetPid() uint32 {
 func (x *Lock) GetSession() uint64 {
 	if x != nil {
 		return x.Session
+	}
+	return 0
+}
+
+func (x *Lock) GetCopy() uint64 {
+	if x != nil {
+		return x.Copy
 	}
 	return 0
 }
@@ -5772,7 +5780,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x06remove\x18\x03 \x01(\bR\x06remove\x12\x1e\n" +
 	"\vmust_be_new\x18\x04 \x01(\bR\tmustBeNew\x12\x1d\n" +
 	"\n" +
-	"must_exist\x18\x05 \x01(\bR\tmustExist\"\xdf\x01\n" +
+	"must_exist\x18\x05 \x01(\bR\tmustExist\"\xf4\x01\n" +
 	"\x04Lock\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.realmfs.Lock.KindR\x04kind\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x10\n" +
@@ -5780,7 +5788,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x05flock\x18\x04 \x01(\bR\x05flock\x12\x14\n" +
 	"\x05owner\x18\x05 \x01(\x04R\x05owner\x12\x10\n" +
 	"\x03pid\x18\x06 \x01(\rR\x03pid\x12\x18\n" +
-	"\asession\x18\a \x01(\x04R\asession\"/\n" +
+	"\asession\x18\a \x01(\x04R\asession\x12\x13\n" +
+	"\x04copy\x18\xe2\x04 \x01(\x04R\x04copy\"/\n" +
 	"\x04Kind\x12\f\n" +
 	"\bUNLOCKED\x10\x00\x12\n" +
 	"\n" +

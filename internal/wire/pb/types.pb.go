@@ -603,6 +603,8 @@ type Inode struct {
 	RemovedIndex uint64 `protobuf:"varint,481,opt,name=removed_index,json=removedIndex,proto3" json:"removed_index,omitempty"`
 	// From level 3 on: where the last range ended that a change left unwritten. It may have been filled since.
 	GapEnd uint64 `protobuf:"varint,570,opt,name=gap_end,json=gapEnd,proto3" json:"gap_end,omitempty"`
+	// From level 3 on: the inode whose advisory locks it shares, since a rollback has put it in that one's place. Or 0.
+	LockedAs uint64 `protobuf:"varint,610,opt,name=locked_as,json=lockedAs,proto3" json:"locked_as,omitempty"`
 	// Of an orphan: the directories above its last link, which decide who may use it.
 	Ancestors []uint64 `protobuf:"varint,75,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
 	// Set for a file that was made without a name and has never had one: the Raft index
@@ -858,6 +860,13 @@ func (x *Inode) GetRemovedIndex() uint64 {
 func (x *Inode) GetGapEnd() uint64 {
 	if x != nil {
 		return x.GapEnd
+	}
+	return 0
+}
+
+func (x *Inode) GetLockedAs() uint64 {
+	if x != nil {
+		return x.LockedAs
 	}
 	return 0
 }
@@ -3085,7 +3094,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xb7\t\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xd5\t\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -3123,6 +3132,7 @@ const file_types_proto_rawDesc = "" +
 	"\bremovals\x18\xe0\x03 \x01(\rR\bremovals\x12$\n" +
 	"\rremoved_index\x18\xe1\x03 \x01(\x04R\fremovedIndex\x12\x18\n" +
 	"\agap_end\x18\xba\x04 \x01(\x04R\x06gapEnd\x12\x1c\n" +
+	"\tlocked_as\x18\xe2\x04 \x01(\x04R\blockedAs\x12\x1c\n" +
 	"\tancestors\x18K \x03(\x04R\tancestors\x12)\n" +
 	"\runnamed_since\x18\x9a\x02 \x01(\x04H\x00R\funnamedSince\x88\x01\x01\x12'\n" +
 	"\x04cuts\x18\xf0\x01 \x03(\v2\x12.realmfs.Inode.CutR\x04cuts\x12 \n" +

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -21,6 +22,34 @@ var (
 	errLapsed    = errors.New("it has expired or been revoked")
 	errLongChain = errors.New("its subtrees' paths are too long for it to be taken up while running")
 )
+
+// Identity is what another program needs to pass for the same node: its first credential, to which
+// its warrants are bound, and its present one. It is a secret, and is zero without TLS.
+type Identity struct{ First, Present credential.Saved }
+
+// Identity may be called on nil.
+func (n *Network) Identity() Identity {
+	if n == nil || n.trust == nil {
+		return Identity{}
+	}
+	return Identity{n.trust.first.Save(), n.trust.own.Load().Save()}
+}
+
+// Reopen is Open for a program that takes over from another. Without an identity it reads the file.
+func Reopen(path string, earlier Identity) (*Network, error) {
+	if earlier.First.Key == nil {
+		return Open(path)
+	}
+	first, firstErr := earlier.First.Restore()
+	own, err := earlier.Present.Restore()
+	if err = errors.Join(firstErr, err); err == nil && own.Serial != first.Serial {
+		own, err = first.Renewed(own)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("taking the credential over: %w", err)
+	}
+	return openWith(path, first, own)
+}
 
 // watchFile takes up a credential that replaces this node's in its file, and warns if none has
 // come shortly before the expiry. It returns when ctx ends.

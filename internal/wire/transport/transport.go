@@ -141,15 +141,20 @@ func Open(path string) (*Network, error) {
 		return New(), nil
 	}
 	own, err := credential.Load(path)
-	if err == nil {
-		path, err = filepath.Abs(path)
+	if err != nil {
+		return nil, fmt.Errorf("reading the credential: %w", err)
 	}
+	return openWith(path, own, own)
+}
+
+func openWith(path string, first, own *credential.Credential) (*Network, error) {
+	path, err := filepath.Abs(path)
 	if err != nil {
 		return nil, fmt.Errorf("reading the credential: %w", err)
 	}
 	n := New()
 	n.trust = &trust{
-		path: path, first: own, clock: time.Now, witnesses: witnesses{network: n},
+		path: path, first: first, clock: time.Now, witnesses: witnesses{network: n},
 		revoked: map[uint64]bool{}, open: map[*context.CancelCauseFunc]uint64{},
 	}
 	n.trust.own.Store(own)
@@ -184,8 +189,11 @@ func (n *Network) Close() error {
 
 // CheckAddress returns why address cannot name a node, or nil.
 func CheckAddress(address string) error {
-	_, port, err := net.SplitHostPort(address)
-	if err != nil || port == "" || strings.ContainsFunc(address, unicode.IsSpace) {
+	host, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = net.LookupPort("tcp", port)
+	}
+	if err != nil || port == "" || strings.Contains(host, "/") || strings.ContainsFunc(address, unicode.IsSpace) {
 		return fmt.Errorf("%q is not an address of the form HOST:PORT", address)
 	}
 	return nil

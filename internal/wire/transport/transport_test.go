@@ -489,3 +489,14 @@ func TestAPeerIsReportedIfASendFindsItGoneFirst(t *testing.T) {
 		<-gone
 	})
 }
+
+func TestAnAddressThatCannotBeDialledIsRefused(t *testing.T) {
+	for address, valid := range map[string]bool{
+		"meta1:7100": true, "[::1]:7100": true, ":0": true,
+		"meta1:7100/shows": false, "meta1:/shows": false, "meta1/shows:7100": false, "meta1:710000": false, "meta1:-1": false,
+	} {
+		if err := CheckAddress(address); (err == nil) != valid {
+			t.Errorf("%s gives %v", address, err)
+		}
+	}
+}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"syscall"
 	"testing"
 
@@ -14,8 +13,6 @@ import (
 
 	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/lab/known"
-	"github.com/realmfs/realmfs/internal/lab/labtest"
-	"github.com/realmfs/realmfs/internal/local"
 )
 
 func TestNoReadActsInTheFormerParentOfARemovedDirectory(t *testing.T) {
@@ -46,25 +43,10 @@ func TestAMountThatCannotReachItselfCutsNoWrite(t *testing.T) {
 	})
 }
 
-func TestAResetLetsNoProgramGoOnWithoutItsLock(t *testing.T) {
+func TestAResetLetsNoUnseenProgramGoOnWithoutItsLock(t *testing.T) {
 	t.Parallel()
-	labtest.NeedTool(t, "flock")
-	known.Bug(t, "lock-holder-goes-on-after-a-reset", func(t *testing.T) {
-		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
-		dir := cluster.MountPath(0)
-		write(t, dir+"/pid", "")
-		daemon := exec.CommandContext(t.Context(), "bash", "-c", `exec 3<"$0/pid"; flock 3; echo; read; : >"$0/list"`, dir)
-		orders, _ := daemon.StdinPipe()
-		said, _ := daemon.StdoutPipe()
-		check(t, daemon.Start())
-		_, err := said.Read(make([]byte, 1))
-		check(t, err)
-		fenceAll(t, cluster)
-		wantReset(t, cluster, "/pid lost a lock")
-		check(t, orders.Close())
-		_ = daemon.Wait() // Its change is to fail.
-		wantMissing(t, dir+"/list")
-	})
+	needRoot(t)
+	known.Bug(t, "lock-holder-goes-on-after-a-reset", func(t *testing.T) { testResetBesideLockHolder(t, startInContainers(t)) })
 }
 
 func TestAnOpenFileWithManyLinksKeepsItsPath(t *testing.T) {
@@ -84,20 +66,10 @@ func TestAnOpenFileWithManyLinksKeepsItsPath(t *testing.T) {
 	})
 }
 
-func TestAWriteByAMemberOfItsGroupLeavesAFileSetgid(t *testing.T) {
+func TestAWriteByAnUnseenMemberOfItsGroupLeavesAFileSetgid(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
-	labtest.NeedTool(t, "setpriv")
-	known.Bug(t, "second-group-clears-setgid", func(t *testing.T) {
-		playAll(t, scenario{"write", func(t *testing.T, d dirs) {
-			file := open(t, d.a+"/table", os.O_CREATE|os.O_WRONLY)
-			check(t, errors.Join(file.Chown(0, 2000), unix.Fchmod(int(file.Fd()), 0o2664)))
-			member := exec.CommandContext(t.Context(), "setpriv", "--reuid=1001", "--regid=1001", "--groups=2000", "echo", "row")
-			member.Stdout = file
-			check(t, member.Run())
-			wantMode(t, d.b+"/table", 0o2664)
-		}})
-	})
+	known.Bug(t, "second-group-clears-setgid", func(t *testing.T) { playInContainers(t, scenario{"write", testWriteByMember}) })
 }
 
 func TestAnUnseenRootNeedsItsCapabilityToo(t *testing.T) {

@@ -26,7 +26,6 @@ var certain = []string{
 	"client-failback-stops-at-a-snapshotted-shot",
 	"client-many-xattr-names-stop-the-mirror", "client-mirror-through-no-acls-changes-modes",
 	"client-pinned-task-cannot-copy-acls", "copy-previous-version-shows-another-folder", "copy-samba-cannot-delete-a-snapshot",
-	"core-rollback-lets-a-second-holder-take-a-lock",
 }
 
 func TestReproducers(t *testing.T) {

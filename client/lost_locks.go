@@ -1,0 +1,33 @@
+package client
+
+import (
+	"slices"
+	"sync/atomic"
+)
+
+// lostLocks has the handles that have held the client up by losing a lock. A reset ends the hold-up, and leaves them here.
+type lostLocks struct {
+	any   atomic.Bool // Files is not empty.
+	files []*File
+}
+
+func (l *lostLocks) add(f *File) {
+	if !slices.Contains(l.files, f) {
+		l.files = append(l.files, f)
+	}
+	l.any.Store(true)
+}
+
+// LostLocks returns the handles that have lost a lock, and have not let go of it. Their programs still
+// believe that they hold it, so the caller should refuse their changes after a reset too. As a rule it costs nothing.
+func (c *Client) LostLocks() []*File {
+	l := &c.lostLocks
+	if !l.any.Load() {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l.files = slices.DeleteFunc(l.files, func(f *File) bool { return !f.inode.locks.lost.through(f) })
+	l.any.Store(len(l.files) > 0)
+	return slices.Clone(l.files)
+}

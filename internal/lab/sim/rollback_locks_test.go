@@ -1,0 +1,36 @@
+package sim
+
+import (
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+func TestALockFollowsItsFileThroughRollbacks(t *testing.T) {
+	supervise(t, func(s supervised) {
+		lock, unlock := client.Lock{Kind: client.Exclusive, End: 9, Owner: 1}, client.Lock{End: 9, Owner: 1}
+		first, second := s.Connect("first"), s.Connect("second")
+		open := func(c *client.Client, path string) *client.File {
+			file, err := c.FS().Open(s.ctx, path, os.O_RDONLY, 0)
+			s.must(err)
+			return file
+		}
+		s.write("x/lock", "old", "x/moved", "old")
+		good := s.snapshot("x", "good")
+		s.write("x/lock", "pid", "y/other", "")
+		held := open(first, "x/lock")
+		s.must(held.SetLock(s.ctx, lock), open(first, "x/moved").SetLock(s.ctx, lock), s.a.Rename(s.ctx, "x/moved", "y/moved", 0))
+		for range 2 {
+			s.rollBack("x", good)
+			s.wantErrno(open(second, "x/lock").SetLock(s.ctx, lock), syscall.EAGAIN)
+		}
+		s.must(open(second, "x/moved").SetLock(s.ctx, lock)) // The locked file lives on elsewhere.
+
+		again := open(first, "x/lock")
+		s.must(again.SetLock(s.ctx, lock), held.Close(s.ctx))
+		s.wantErrno(open(second, "x/lock").SetLock(s.ctx, lock), syscall.EAGAIN)
+		s.must(again.SetLock(s.ctx, unlock), open(second, "x/lock").SetLock(s.ctx, lock))
+	})
+}
