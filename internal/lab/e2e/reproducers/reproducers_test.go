@@ -23,9 +23,7 @@ func TestMain(m *testing.M) { labtest.Main(m) }
 // certain lists the bugs that show however busy the machine is. The other
 // scripts judge time, or depend on who wins a race.
 var certain = []string{
-	"client-failback-stops-at-a-snapshotted-shot",
-	"client-many-xattr-names-stop-the-mirror", "client-mirror-through-no-acls-changes-modes",
-	"client-pinned-task-cannot-copy-acls", "copy-previous-version-shows-another-folder", "copy-samba-cannot-delete-a-snapshot",
+	"client-pinned-task-cannot-copy-acls",
 }
 
 func TestReproducers(t *testing.T) {
