@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -32,6 +33,7 @@ type babbler struct {
 	dirs, files []uint64
 	snapshots   []uint64
 	accepted    map[uint16]int
+	waiting     sync.WaitGroup
 }
 
 func pick[T any](b *babbler, choices ...T) T { return choices[b.random.IntN(len(choices))] }
@@ -188,10 +190,17 @@ func (b *babbler) babbleAtAStore() {
 	data := string(make([]byte, size))
 	write.Version, write.Checksums, write.MapPosition = b.newVersion(), wire.Checksums([]byte(data)), 0
 	write.Base = pick(b, nil, write.Base, b.stage(b.newVersion(), "base", 1).Object.Version)
-	if staged, err := b.send(write, data, 1); err == nil {
-		read.Version = staged.Object.Version
+	send := func() {
+		if staged, err := b.send(write, data, 1); err == nil {
+			read.Version = staged.Object.Version
+		}
+		_, _, _ = wire.Read.CallBulk(b.ctx, b.router.Node, b.cluster.Store(1).Address, read, nil)
 	}
-	_, _, _ = wire.Read.CallBulk(b.ctx, b.router.Node, b.cluster.Store(1).Address, read, nil)
+	if write.Forwarder != 0 && data == "" { // The store rightly waits for the bytes, for longer than the babbler may ignore a recall.
+		b.waiting.Go(send)
+	} else {
+		send()
+	}
 }
 
 // A panic in a server would end this process.
@@ -244,6 +253,7 @@ func (b *babbler) run(role credential.Role) {
 			opened = time.Now()
 		}
 	}
+	b.waiting.Wait()
 	b.t.Logf("accepted, by method: %v", b.accepted)
 	if b.accepted[wire.Commit.ID] < 100 {
 		b.t.Error("too little got past the first checks")
