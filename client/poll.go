@@ -150,7 +150,7 @@ func (c *Client) report(s *session, shard realm.Shard, flushed uint64) *pb.Atten
 		owes = owes || n.lease.state == releasing || n.lease.announcing > 0
 	}
 	// Another machine may be using up the budget, and must not get this one fenced by that.
-	request.Sending = owes && (c.stores.Sending() || c.router.Node.TurnedAwayWithin(2*wire.LongPoll))
+	request.Sending = owes && (c.stores.Sending() || c.stores.AwaitsBase() || c.router.Node.TurnedAwayWithin(2*wire.LongPoll))
 	for pin := range interest.pins {
 		request.UnpinBelow = min(request.UnpinBelow, pin)
 	}

@@ -1,15 +1,17 @@
 # Under a new leader, a client that waits for the only copy of a base is fenced
 
-**State** Open.
+**State** Fixed.
 
 **Found by** a reviewer of the known issues (a model), by reading.
 
-**How it shows.** A store starts on an empty disk, the timeline's leader changes, and a second store of its group leaves before the first has caught up. A client patches an object that only the second has,
-while another wants the file. After a minute it is fenced, and loses that write. Only the decision has been shown, not the whole case.
+**Seen** In the simulation. Stores start on empty disks, the timeline's leader changes, and the store with the only copy of an object leaves before they have caught up.
+A client patches that object, while another wants the file. After a minute it is fenced, and loses the write.
 
-**Cause.** `settledPosition` learns that a store has yet to catch up from the starts that this leader has seen.
+**Cause** The shard guessed from the map whether a client might need a store that is down. The guess rests on the starts that the timeline's leader has seen. It also knew nothing of rotten copies, or of coded bases.
 
-**Fix.** None has been tried. The map would have to record that a store has caught up since it joined. A store's own report will not do: it says that it is behind whenever it lacks
-one third copy, so under load dead clients would not be fenced until the absent store is out.
+**Fix** The client says so itself. A write that needs a base, and has failed while a store lacks that or any group misses a store, counts as one that is being sent (`AwaitsBase` in `client/internal/stores/stage.go`).
+Recording in the map that a store has caught up would have covered only the first case. The guess stays for mounts of earlier releases.
 
-**Test.** `TestAClientMayWaitForTheOnlyCopyUnderANewLeader`, marked as expected to fail.
+**Test** `TestAWriterThatWaitsForTheOnlyCopyOfItsBaseIsNotFenced` in `internal/lab/sim`, which loses the write without the fix. It replaces the marked test, which showed only the guess.
+
+**Cost** A mount with a patch that reaches the metas and no store keeps its leases for as long as some other store is down.

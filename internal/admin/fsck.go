@@ -78,7 +78,9 @@ func (v version) message() *pb.Version {
 }
 
 func (v version) String() string {
-	if placement.IsColumn(v.group) {
+	if placement.IsDescription(v.message()) {
+		return fmt.Sprintf("a description of stripe %d (shard %d, set %d)", placement.StripeOf(v.message()), v.shard, placement.SetID(v.group))
+	} else if placement.IsColumn(v.group) {
 		return fmt.Sprintf("piece %d.%d of stripe %d (shard %d, set %d)", v.session, v.number, placement.StripeOf(v.message()), v.shard, placement.SetID(v.group))
 	}
 	return fmt.Sprintf("version %d.%d (shard %d, group %d)", v.session, v.number, v.shard, v.group)

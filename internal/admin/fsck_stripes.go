@@ -23,7 +23,9 @@ func (f *fsck) acquitRebuildable(ctx context.Context) error {
 	absent := map[stripe][]finding{}
 	for group, suspects := range f.suspects {
 		for one := range suspects {
-			if one.flaw == lost && view.SetOf(group) != nil {
+			if one.flaw == lost && placement.IsDescription(one.version.message()) {
+				delete(suspects, one) // The shard's record gives it.
+			} else if one.flaw == lost && view.SetOf(group) != nil {
 				key := stripe{one.version.shard, placement.SetID(group), placement.StripeOf(one.version.message())}
 				absent[key] = append(absent[key], one)
 			}

@@ -196,12 +196,14 @@ func acceptRecovery(ctx context.Context, network wire.Network, metas []string, k
 	case status.Recovery.Stage != pb.Recovery_OVER:
 		return nil, errors.New("the recovery is not over yet; 'realmfs status' says what it awaits")
 	}
+	if err := awaitDecoding(ctx, router, status.Map); err != nil {
+		return nil, err
+	}
 	request := &pb.AcceptRecoveryRequest{Era: status.Recovery.Era, KeepBackups: keepBackups}
 	accepted, err := ask(ctx, router, wire.AcceptRecovery, realm.Timeline, request)
 	if err != nil {
 		return nil, err
 	}
-	// Accepting comes first, since it may free the room that this needs. It makes no store drop a piece that is needed.
 	left, err := awaitSpares(ctx, router)
 	if left > 0 {
 		err = fmt.Errorf("the recovery is accepted, but about %d coded pieces may still be the only copies of their data: "+

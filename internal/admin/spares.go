@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -33,17 +34,37 @@ func awaitSpares(ctx context.Context, router *wire.Router) (left uint64, _ error
 	return left, nil
 }
 
+// awaitDecoding comes before a recovery is accepted, since the stores then let go of the parity of forgotten stripes.
+// It does not insist on the other spares, which stay, and may need the room that accepting frees.
+func awaitDecoding(ctx context.Context, router *wire.Router, cluster *pb.MapChange) error {
+	if left, err := awaitSpares(ctx, router); err != nil || left == 0 {
+		return err
+	}
+	_, statuses := askStores(ctx, router, cluster)
+	if slices.ContainsFunc(statuses, func(s *pb.StoreStatus) bool { return s.GetUndecodedStripes() > 0 }) {
+		return errors.New("the recovery is not accepted, since some data has yet to be decoded from stripes that it has forgotten: " +
+			"start the stores that are down, or add stores if the cluster is full, and then run this again")
+	}
+	return nil
+}
+
+// askStores gives no status for a store that is silent.
+func askStores(ctx context.Context, router *wire.Router, cluster *pb.MapChange) ([]*pb.Store, []*pb.StoreStatus) {
+	stores := new(placement.Map).With(cluster).Present()
+	statuses := make([]*pb.StoreStatus, len(stores))
+	fanOut(stores, func(i int, store *pb.Store) {
+		statuses[i], _ = call(ctx, router.Node, store.Address, wire.StoreStatus, &pb.Empty{}, askLimit)
+	})
+	return stores, statuses
+}
+
 // countSpares adds 1 for each store that may have some, and has yet to look.
 func countSpares(ctx context.Context, router *wire.Router) (count uint64, _ error) {
 	timeline, err := ask(ctx, router, wire.TimelineStatus, realm.Timeline, &pb.Empty{})
 	if err != nil || timeline.Recovery == nil {
 		return 0, err
 	}
-	stores := new(placement.Map).With(timeline.Map).Present()
-	statuses := make([]*pb.StoreStatus, len(stores))
-	fanOut(stores, func(i int, store *pb.Store) {
-		statuses[i], _ = call(ctx, router.Node, store.Address, wire.StoreStatus, &pb.Empty{}, askLimit) // Silence is weighed below.
-	})
+	stores, statuses := askStores(ctx, router, timeline.Map)
 	// The map may have forgotten that anything was coded, so only the stores can tell.
 	if slices.ContainsFunc(statuses, func(s *pb.StoreStatus) bool { return s != nil }) && !slices.ContainsFunc(statuses, hasPieces) {
 		return 0, nil

@@ -28,10 +28,14 @@ const (
 
 // readWhole gets what is stored under one name, from this store's own disk if it is there. It waits for no store that is down.
 func (s *store) readWhole(ctx context.Context, flow *wire.Flow, id engine.ID, slow int) (*fetched, error) {
+	return s.readWholeFrom(ctx, flow, id, s.peers(id.Group), slow)
+}
+
+func (s *store) readWholeFrom(ctx context.Context, flow *wire.Flow, id engine.ID, peers []*pb.Store, slow int) (*fetched, error) {
 	if about, data, err := s.readOwn(id, engine.Range{Length: realm.ObjectSize}); err == nil {
 		return newFetched(id, about, data, about.Checksums), nil
 	}
-	c, _, err := s.download(ctx, flow, id, slices.DeleteFunc(s.peers(id.Group), (*pb.Store).GetDown), slow)
+	c, _, err := s.download(ctx, flow, id, slices.DeleteFunc(peers, (*pb.Store).GetDown), slow)
 	return c, err
 }
 
@@ -58,6 +62,10 @@ func (s *store) readFromStripe(ctx context.Context, flow *wire.Flow, version *pb
 		return nil, failure
 	}
 	stripe, slot := found.Stripe, int(found.Slot)
+	if placement.IsDescription(version) {
+		data := placement.Describe(stripe)
+		return newFetched(idOf(version), &pb.ReadReply{Length: uint32(len(data))}, data, wire.Checksums(data)), nil
+	}
 	data := s.readUntried(ctx, flow, version, placement.Piece(stripe, slot))
 	if data == nil {
 		if data, err = s.rebuild(ctx, flow, stripe, slot, slow); err != nil {
@@ -221,7 +229,7 @@ func (s *store) copyFromStripe(ctx context.Context, flow *wire.Flow, id engine.I
 // brokenStripes returns the stripes of those pieces that repair has lately found too little to rebuild.
 func (s *store) brokenStripes(ids []engine.ID) (stripes []uint64) {
 	for _, id := range s.ledger.sourceless(ids) {
-		if placement.IsColumn(id.Group) {
+		if placement.IsColumn(id.Group) && !placement.IsDescription(versionOf(id)) {
 			stripes = append(stripes, placement.StripeOf(versionOf(id)))
 		}
 	}

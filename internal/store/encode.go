@@ -158,6 +158,11 @@ func (s *store) stagePieces(ctx context.Context, stripe *pb.Stripe, pieces [][]b
 				holder.Incarnation, busy[slot] = put.Incarnation, put.Busy
 				_, stored[slot], err = s.readPeer(ctx, idOf(piece), engine.Range{Length: realm.ObjectSize}, member, 0)
 			}
+			// Should the store restart in between, the seal does not count the piece.
+			if name := placement.Description(stripe, slot); name != nil && err == nil {
+				description := placement.Describe(stripe)
+				_, err = s.sendCopy(ctx, member, &pb.PutCopyRequest{Version: name, Checksums: wire.Checksums(description), Optional: true}, description)
+			}
 			if err != nil {
 				return wire.Unavailable("staging a piece at store %d: %v", member.Id, err)
 			}

@@ -277,7 +277,10 @@ func (s *store) judge(ctx context.Context, ids []engine.ID) (verdicts, error) {
 	for i, verdict := range reply.Verdicts {
 		switch verdict {
 		case pb.JudgeReply_RELEASED:
-			if slices.Contains(reply.EndedSessions, ids[i].Session) {
+			if s.isSoundDescription(ids[i]) {
+				s.spares.offer(spare{piece: ids[i]})
+				result.staged = append(result.staged, ids[i])
+			} else if slices.Contains(reply.EndedSessions, ids[i].Session) {
 				unknown = append(unknown, ids[i])
 			} else {
 				released = append(released, ids[i])

@@ -22,11 +22,12 @@ const spareWorkers = 8
 type spares struct {
 	queue  chan spare
 	queued sync.Map // Its keys are the pieces that are in the queue, or in a worker's hands.
+	owing  sync.Map // Its keys are the descriptions that count as pb.StoreStatus.undecoded_stripes.
 }
 
 type spare struct {
 	piece     engine.ID
-	successor *pb.Version
+	successor *pb.Version // Nil for a description: see forgotten.go.
 }
 
 func newSpares() *spares { return &spares{queue: make(chan spare, wire.MaxVersionsPerPage)} }
@@ -72,17 +73,36 @@ func (l *ledger) inherit(held []uint32) {
 // handOver reports whether a spare may go. Every store that is up must have its part of
 // the successor's copies or stripe, and that must be enough to outlast one more failure.
 func (s *store) handOver(ctx context.Context, one spare) bool {
+	if one.successor == nil {
+		return s.settleDescription(ctx, one.piece)
+	}
+	return s.supplyAll(ctx, one.successor, func() (*pb.ReadReply, []byte, error) {
+		return s.readOwn(one.piece, engine.Range{Length: realm.ObjectSize})
+	}) && s.isProtected(ctx, one.successor)
+}
+
+// spareBytes gets the contents of a successor. It is called only if some member lacks them.
+type spareBytes func() (*pb.ReadReply, []byte, error)
+
+// supplyAll reports whether all members of a successor's group that are up have it.
+func (s *store) supplyAll(ctx context.Context, successor *pb.Version, get spareBytes) bool {
 	cluster, failed := s.ledger.currentMap(), false
-	group := cluster.Group(one.successor.Group)
-	for _, id := range group.GetMembers() {
+	for _, id := range cluster.Group(successor.Group).GetMembers() {
 		if member := cluster.Store(id); !member.Down {
-			failed = s.supply(ctx, member, one) != nil || failed
+			failed = s.supply(ctx, member, successor, get) != nil || failed
 		}
 	}
-	if !placement.IsColumn(one.successor.Group) {
-		return !failed && cluster.Writable(group)
+	return !failed
+}
+
+// isProtected reports whether a successor that has been supplied outlasts one more failure.
+func (s *store) isProtected(ctx context.Context, successor *pb.Version) bool {
+	cluster := s.ledger.currentMap()
+	group := cluster.Group(successor.Group)
+	if !placement.IsColumn(successor.Group) {
+		return cluster.Writable(group)
 	}
-	return !failed && cluster.Up(group) > 0 && s.hasParity(ctx, one.successor)
+	return cluster.Up(group) > 0 && s.hasParity(ctx, successor)
 }
 
 // hasParity reports whether a piece's stripe has more pieces than it needs, and lacks none at a store that is up.
@@ -111,14 +131,14 @@ func (s *store) askHeld(ctx context.Context, member *pb.Store, version *pb.Versi
 }
 
 // supply gives a member the successor of a spare, unless it has that.
-func (s *store) supply(ctx context.Context, member *pb.Store, one spare) error {
-	if held, err := s.askHeld(ctx, member, one.successor); held || err != nil {
+func (s *store) supply(ctx context.Context, member *pb.Store, successor *pb.Version, get spareBytes) error {
+	if held, err := s.askHeld(ctx, member, successor); held || err != nil {
 		return err
 	}
-	about, data, err := s.readOwn(one.piece, engine.Range{Length: realm.ObjectSize})
+	about, data, err := get()
 	if err != nil {
 		return err
 	}
-	_, err = s.sendCopy(ctx, member, &pb.PutCopyRequest{Version: one.successor, Context: about.Context, Checksums: about.Checksums}, data)
+	_, err = s.sendCopy(ctx, member, &pb.PutCopyRequest{Version: successor, Context: about.Context, Checksums: about.Checksums}, data)
 	return err
 }

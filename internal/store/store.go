@@ -364,7 +364,7 @@ func (s *store) status() *pb.StoreStatus {
 		Full: stats.Full, WrittenBytes: uint64(stats.WrittenBytes), GarbageBytes: uint64(stats.GarbageBytes), RoomBytes: uint64(stats.RoomBytes),
 		HungSeconds: uint32(s.watchdog.hung() / time.Second), Listed: s.listed.Load(), SpareBytes: uint64(stats.SpareBytes),
 		LatelyFull: time.Since(stats.LastFull) < fullLingers, Reads: s.served.Load(), ProxyReads: s.proxy.reads.Load(),
-		Program: wire.ThisProgram(), Clock: time.Now().Unix(),
+		Program: wire.ThisProgram(), Clock: time.Now().Unix(), UndecodedStripes: s.undecodedStripes(),
 	}
 	s.ledger.describe(status, s.engine.GroupSizes())
 	return status

@@ -65,7 +65,8 @@ type Pool struct {
 	heedsLink     bool // A fast link allows exceptions to that. See hasTimeForCopies.
 	current       atomic.Pointer[view]
 	reads, writes wire.Flow
-	staging       wire.Line // It follows the calls of all writes.
+	staging       wire.Line    // It follows the calls of all writes.
+	baseless      atomic.Int64 // See AwaitsBase.
 
 	mu        sync.Mutex
 	suspects  map[uint32]time.Time // Until when.

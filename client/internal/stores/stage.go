@@ -108,11 +108,22 @@ func (p *Pool) Stage(ctx context.Context, numbers *Numbers, w Write) (*Staged, e
 // Sending reports whether a write is in line on a link that is carrying it, or what it waits behind.
 func (p *Pool) Sending() bool { return p.staging.MovedWithin(wire.LongPoll) }
 
+// AwaitsBase reports whether a write is held up by a base that some store lacks, or that one which is down may alone have.
+func (p *Pool) AwaitsBase() bool { return p.baseless.Load() > 0 }
+
+// mayLackBase takes the failure of an attempt. Any store may have the base, since that may have been coded.
+func (p *Pool) mayLackBase(w *Write, failure error) bool {
+	v := p.current.Load()
+	return w.Keep > 0 && (wire.Is(failure, pb.Failure_LACKS) || slices.ContainsFunc(v.GroupsAndColumns(), v.Degraded))
+}
+
 func (p *Pool) persist(ctx context.Context, numbers *Numbers, w Write, r *race) (*Staged, error) {
 	patience := minPatience + 4*p.typical(&p.writeTime) + p.node.FirstCall()
 	var backoff wire.Backoff
 	var absence Absence
 	var roomy *pb.Group // Where room has just been found, after a refusal.
+	var baseless int64  // This write's part in Pool.baseless.
+	defer func() { p.baseless.Add(-baseless) }()
 	for first := true; ; first = false {
 		out, err := p.attempt(ctx, numbers, &w, roomy, patience)
 		roomy = nil
@@ -135,6 +146,11 @@ func (p *Pool) persist(ctx context.Context, numbers *Numbers, w Write, r *race) 
 		case errors.Is(err, errStuck):
 			patience = min(2*patience, maxPatience)
 		}
+		was := baseless
+		if baseless = 0; p.mayLackBase(&w, err) {
+			baseless = 1
+		}
+		p.baseless.Add(baseless - was)
 		w.Earlier = nil
 		p.Moved.Add(1)
 		p.refresh()

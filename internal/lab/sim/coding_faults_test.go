@@ -193,7 +193,7 @@ func TestPiecesWaitForALateSeal(t *testing.T) {
 		})
 		s.beginCoding()
 		time.Sleep(10 * time.Second)
-		if report, err := s.status(s.ctx); err != nil || report.StoredBytes != (9+5)*5000 {
+		if report, err := s.status(s.ctx); err != nil || report.StoredBytes != (9+5)*5000+2*descriptionBytes(3) {
 			s.t.Errorf("the stores do not hold nine copies and five pieces: %v", err)
 		}
 		close(reply)
@@ -259,7 +259,7 @@ func TestNoCopyGoesForParityThatDoesNotDecode(t *testing.T) {
 		var spoilt atomic.Int64
 		s.Net.SetHook(func(call simnet.Call) simnet.Fate {
 			put := &pb.PutCopyRequest{}
-			if call.Request.Method != wire.PutCopy.ID || proto.Unmarshal(call.Request.Message, put) != nil || placement.HomeOf(put.Version) != 0 {
+			if call.Request.Method != wire.PutCopy.ID || proto.Unmarshal(call.Request.Message, put) != nil || placement.HomeOf(put.Version) != 0 || placement.IsDescription(put.Version) {
 				return simnet.Fate{}
 			}
 			spoilt.Add(1)
@@ -300,6 +300,9 @@ func TestARecoveryThatForgetsStripesLosesNoData(t *testing.T) {
 	}
 }
 
+// descriptionBytes is the length of each of the two descriptions of a stripe with two pieces of parity.
+func descriptionBytes(entries uint64) uint64 { return 36 + 64*entries }
+
 func TestBackupsKeepTheCopiesAndTheStripesThatTheyKnow(t *testing.T) {
 	t.Parallel()
 	withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
@@ -311,7 +314,7 @@ func TestBackupsKeepTheCopiesAndTheStripesThatTheyKnow(t *testing.T) {
 		_, err := s.createBackup(s.ctx, vault, "/vault", 1)
 		s.must(err)
 		s.fill("/later", 20, 10, 10)
-		if report := s.code(); report.BackupBytes != 3*2000 || report.StoredBytes != 22200*3/2+3*2000 {
+		if report := s.code(); report.BackupBytes != 3*2000 || report.StoredBytes != 22200*3/2+3*2000+15*2*descriptionBytes(4) {
 			s.t.Errorf("%d bytes are stored, %d of them for the backup", report.StoredBytes, report.BackupBytes)
 		}
 		s.deleteHalf()
@@ -319,7 +322,7 @@ func TestBackupsKeepTheCopiesAndTheStripesThatTheyKnow(t *testing.T) {
 		for _, dir := range []string{"/coded", "/copied", "/later"} {
 			s.must(s.writer.FS().RemoveAll(s.ctx, dir))
 		}
-		if report := s.atRest(); report.BackupBytes != 20000*3/2+3*2000 || report.StoredBytes != report.BackupBytes {
+		if report := s.atRest(); report.BackupBytes != 20000*3/2+3*2000+5*2*descriptionBytes(4) || report.StoredBytes != report.BackupBytes {
 			s.t.Errorf("%d bytes are stored, %d of them for the backup, with no file left", report.StoredBytes, report.BackupBytes)
 		}
 		wipeAll(s.Stores[0], s.Stores[1]) // What only the backup needs is repaired too.
@@ -344,7 +347,7 @@ func TestExpiringABackupFreesItsStripes(t *testing.T) {
 		s.must(errors.Join(err, s.writer.FS().RemoveAll(s.ctx, "/a")))
 		kept := s.atRest().StoredBytes
 		s.must(s.expireBackups(s.ctx))
-		if left := s.atRest().StoredBytes; kept != 10000 || left != 0 {
+		if left := s.atRest().StoredBytes; kept != 10000+2*2*descriptionBytes(3) || left != 0 {
 			s.t.Errorf("the backup has kept %d bytes, and left %d", kept, left)
 		}
 	})

@@ -8,10 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/realmfs/realmfs/internal/admin"
-	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 // forgetStripes codes some files, and puts the metas back to before that. With recoded, they
@@ -110,27 +112,89 @@ func TestSurvivorsOfBrokenStripesGetParityWithoutAnOperator(t *testing.T) {
 	})
 }
 
-// Parity is of no use without its stripe's record. Only the copies that a backup keeps make up for a lost store then.
-func TestARecoveryThatForgetsStripesWhileAStoreIsLost(t *testing.T) {
+// forgetStripesAndWipe loses some stores while the metas are away.
+func (s *coldStore) forgetStripesAndWipe(recoded bool, stores ...*Server) {
+	s.fill("/kept", 60, 1000, 2000)
+	s.forgetStripes(recoded, func() {
+		for _, meta := range s.Metas {
+			meta.Kill()
+		}
+		wipeAll(stores...)
+	})
+}
+
+func TestParityMakesUpForALostStoreThoughARecoveryForgetsItsStripes(t *testing.T) {
 	t.Parallel()
-	for _, backedUp := range []bool{false, true} {
-		withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
-			if s.fill("/kept", 60, 1000, 2000); backedUp {
-				_, err := s.createBackup(s.ctx, simdisk.New(DiskCapacity), "/vault", 1)
-				s.must(err)
-			}
-			s.forgetStripes(false, func() {
-				for _, meta := range s.Metas {
-					meta.Kill()
-				}
-				wipeAll(s.Stores[0])
+	for _, c := range []struct {
+		recoded bool
+		lost    int
+	}{{false, 1}, {false, 2}, {true, 2}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
+				s.forgetStripesAndWipe(c.recoded, s.Stores[:c.lost]...)
+				s.checkFiles()
+				s.must(s.acceptRecovery(s.ctx))
+				wipeAll(s.Stores[2], s.Stores[3])
+				s.checkFiles()
 			})
-			lost := s.unreadable()
-			if named := s.lostFiles(); !slices.Equal(lost, named) || backedUp && strings.Contains(fmt.Sprint(lost), "/kept") {
-				s.t.Errorf("%q give EIO, and fsck names %q", lost, named)
-			}
 		})
 	}
+}
+
+func TestFsckNamesWhatForgottenStripesHaveTooLittleParityFor(t *testing.T) {
+	t.Parallel()
+	withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
+		s.forgetStripesAndWipe(false, s.Stores[:3]...)
+		s.must(s.acceptRecovery(s.ctx))
+		if lost, named := s.unreadable(), s.lostFiles(); len(lost) == 0 || !slices.Equal(lost, named) {
+			s.t.Errorf("%q give EIO, and fsck names %q", lost, named)
+		}
+	})
+}
+
+// The encoders make stripes as the last release did. The descriptions that those get later must outlast a repair too.
+func TestStripesOfAnEarlierReleaseGetDescriptions(t *testing.T) {
+	t.Parallel()
+	withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
+		s.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			request := &pb.EncodeRequest{}
+			if call.Request.Method != wire.Encode.ID || proto.Unmarshal(call.Request.Message, request) != nil {
+				return simnet.Fate{}
+			}
+			request.Stripe.Described = false
+			message, _ := proto.Marshal(request)
+			return simnet.Fate{Message: message}
+		})
+		s.forgetStripes(false, func() {
+			time.Sleep(10 * time.Second)
+			wipeAll(s.Stores[2], s.Stores[3])
+			s.checkWhole()
+			for _, meta := range s.Metas {
+				meta.Kill()
+			}
+			wipeAll(s.Stores[0], s.Stores[1])
+		})
+		s.checkFiles()
+	})
+}
+
+func TestARecoveryIsNotAcceptedWhileItsParityIsNeeded(t *testing.T) {
+	t.Parallel()
+	withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
+		s.forgetStripes(false, func() {
+			s.refuseCopies()
+			for _, meta := range s.Metas {
+				meta.Kill()
+			}
+			wipeAll(s.Stores[0])
+		})
+		if err := s.acceptRecovery(s.ctx); !strings.Contains(fmt.Sprint(err), "not accepted") {
+			s.t.Errorf("accepting the recovery gives %v, though nothing that is decoded can be stored", err)
+		}
+		s.Net.SetHook(nil)
+		s.must(s.acceptRecovery(s.ctx))
+		s.checkWhole()
+	})
 }
 
 func TestDeadStoresCanBeRemovedThoughTooFewDomainsAreLeft(t *testing.T) {

@@ -24,8 +24,10 @@ import (
 	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 // coldStore is a cluster, and what its files must hold.
@@ -131,7 +133,12 @@ func (s *coldStore) checkRatio(report *admin.Report, least, most float64) {
 	for _, name := range s.liveNames() {
 		size += len(s.files[name])
 	}
-	if ratio := float64(report.StoredBytes) / float64(size); ratio < least || ratio > most {
+	var descriptions float64 // As much as they take if all stripes are full.
+	if e := report.Erasure; e != nil {
+		full := &pb.Stripe{Entries: make([]*pb.Stripe_Entry, e.DataPieces), ParityColumns: uint32(e.ParityPieces)}
+		descriptions = float64(e.Stripes) * float64(e.ParityPieces) * float64(placement.DescriptionLength(full))
+	}
+	if ratio := float64(report.StoredBytes) / float64(size); ratio < least || (float64(report.StoredBytes)-descriptions)/float64(size) > most {
 		s.t.Fatalf("each byte takes %.3f, and not %.2f to %.2f: %+v", ratio, least, most, report.Erasure)
 	}
 }

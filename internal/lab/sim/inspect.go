@@ -270,7 +270,7 @@ func (c *Cluster) countVersion(ctx context.Context, found *census, header *pb.He
 	if err != nil || in.Stripe.GetId() != v.Stripe || placement.Piece(in.Stripe, int(in.Slot)).Group != v.Column {
 		return errors.Join(err, fmt.Errorf("the label of version %v is not true", v))
 	}
-	for _, piece := range placement.Pieces(in.Stripe) {
+	for _, piece := range placement.Contents(in.Stripe) {
 		found.versions.add(piece)
 	}
 	return nil

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -56,5 +57,41 @@ func TestAReplacedStoreGivesTheLastCopyWhenNoMemberIsUp(t *testing.T) {
 		w.loseGroup("/frame", w.kill)
 		old.Start()
 		w.wantReadable("/frame", "pixels")
+	})
+}
+
+// The timeline's new leader does not know that two stores have yet to catch up, so only the writer can tell what it waits for.
+func TestAWriterThatWaitsForTheOnlyCopyOfItsBaseIsNotFenced(t *testing.T) {
+	t.Parallel()
+	inWarehouse(t, Options{Stores: 3, OutAfter: placement.DefaultOutAfter}, func(w *warehouse) {
+		w.must(w.fs.WriteFile(w.ctx, "/frame", []byte("pixels")))
+		w.await(time.Minute, w.Tidy)
+		w.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			return simnet.Fate{DropRequest: call.Request.Method == wire.Read.ID && call.To == w.Stores[0].Name}
+		})
+		w.replace(w.Stores[1])
+		w.replace(w.Stores[2])
+		time.Sleep(5 * time.Second)
+		w.restartTimelineLeader()
+		time.Sleep(5 * time.Second)
+		file, err := w.fs.Open(w.ctx, "/frame", os.O_WRONLY, 0)
+		w.must(err)
+		w.Stores[0].Kill()
+		_, err = file.WriteAt(w.ctx, []byte("P"), 0)
+		w.must(err)
+		other := make(chan error, 1)
+		go func() {
+			file, err := w.Connect("other").FS().Open(w.ctx, "/frame", os.O_WRONLY, 0)
+			if err == nil {
+				_, err = file.WriteAt(w.ctx, []byte("S"), 5)
+				err = errors.Join(err, file.Close(w.ctx))
+			}
+			other <- err
+		}()
+		time.Sleep(3 * time.Minute)
+		w.Net.SetHook(nil)
+		w.Stores[0].Start()
+		w.must(errors.Join(file.Close(w.ctx), <-other))
+		w.wantReadable("/frame", "PixelS")
 	})
 }

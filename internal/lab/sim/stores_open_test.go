@@ -12,22 +12,6 @@ import (
 	"github.com/realmfs/realmfs/internal/store"
 )
 
-func TestParityMakesUpForALostStoreThoughARecoveryForgetsItsStripes(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "forgotten-stripe-and-lost-store", func(t *testing.T) {
-		withColdStore(t, Options{Stores: 7, Shards: 1}, func(s *coldStore) {
-			s.fill("/kept", 60, 1000, 2000)
-			s.forgetStripes(false, func() {
-				for _, meta := range s.Metas {
-					meta.Kill()
-				}
-				wipeAll(s.Stores[0])
-			})
-			s.checkFiles()
-		})
-	})
-}
-
 // cutFromMetas keeps the metas from calling a machine.
 func (d *depot) cutFromMetas(name string) {
 	d.Net.SetHook(func(call simnet.Call) simnet.Fate {

@@ -22,8 +22,6 @@ const (
 	idleLimit = wire.FenceAfter + wire.LongPoll + time.Second
 	// recallLimit has a second's slack for a client that wakes just in time.
 	recallLimit = wire.FenceAfter + time.Second
-	// sendingLimit is how long a holder's word counts that its link is to blame. It lets 64 MiB through at 40 KiB/s.
-	sendingLimit = 30 * time.Minute
 
 	// A snapshot's context reaches all of its writers within 0.7 s.
 	minPushes     = 8
@@ -73,7 +71,6 @@ type guest struct {
 type recall struct {
 	holder realm.Session
 	ticks  int
-	spared int // Ticks that have not counted, since the holder was sending.
 }
 
 // newGuests starts from nothing, so no orphan goes until every session has said
@@ -462,7 +459,8 @@ func (g *guests) tendGuest(m *Machine, s *guest) {
 }
 
 // tend counts a tick, and returns the sessions that have ignored a recall for too long.
-// An outage excuses all, and a missing store those that attend. Time on a slow link does not count.
+// An outage excuses all, and a missing store those that attend. Time for which a holder says that it is
+// held up does not count, without limit: a link can be slower than any, and a fence would lose accepted writes.
 func (g *guests) tend(m *Machine, outage, degraded func() bool) (overdue []realm.Session) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -475,9 +473,7 @@ func (g *guests) tend(m *Machine, outage, degraded func() bool) (overdue []realm
 	for ino, recall := range g.recalls {
 		holder := g.sessions[recall.holder]
 		attends := holder != nil && holder.silent <= ticksIn(wire.LongPoll+time.Second)
-		if attends && holder.sending && recall.spared < ticksIn(sendingLimit) {
-			recall.spared++
-		} else {
+		if !attends || !holder.sending {
 			recall.ticks++
 		}
 		switch {

@@ -40,9 +40,9 @@ func TestAMissingStoreExcusesOnlyAHolderThatAttends(t *testing.T) {
 	}
 }
 
-func TestASlowLinkSparesOnlyAHolderThatAttendsAndNotForEver(t *testing.T) {
+func TestASlowLinkSparesAHolderForAsLongAsItAttends(t *testing.T) {
 	for _, c := range []struct{ attendsFor, fencedBy time.Duration }{
-		{0, recallLimit + 2*wire.LongPoll}, {2 * sendingLimit, sendingLimit + recallLimit + time.Second},
+		{0, recallLimit + 2*wire.LongPoll}, {2 * time.Hour, 2*time.Hour + recallLimit + 2*wire.LongPoll},
 	} {
 		w := newWorld(t)
 		w.writing("f")

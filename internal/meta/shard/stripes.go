@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/shard/coding"
 	"github.com/realmfs/realmfs/internal/meta/shard/records"
 	"github.com/realmfs/realmfs/internal/placement"
@@ -28,6 +29,8 @@ func (u *update) changeStripes(command *pb.StripeCommand) any {
 		}
 	case *pb.StripeCommand_Drop:
 		u.ReviewStripe(what.Drop)
+	case *pb.StripeCommand_Describe:
+		u.keepInColumns(u.Describe(what.Describe)) // The stores make them, as they repair them.
 	}
 	return &pb.Empty{}
 }
@@ -43,10 +46,14 @@ func (u *update) seal(request *pb.StripeCommand_Seal) bool {
 		entry.Dead = u.committable(entry.Version)
 	}
 	u.Seal(stripe)
-	for _, piece := range placement.Pieces(stripe) {
-		u.notify(piece, false, func(n *pb.Notices) { n.Keep = append(n.Keep, piece) })
-	}
+	u.keepInColumns(placement.Contents(stripe))
 	return true
+}
+
+func (u *update) keepInColumns(names []*pb.Version) {
+	for _, name := range names {
+		u.notify(name, false, func(n *pb.Notices) { n.Keep = append(n.Keep, name) })
+	}
 }
 
 // judgeLoosePiece is for a piece that no stripe names. If the shard has lost commands, that may be all
@@ -70,7 +77,7 @@ func (l *leader) findStripe(ctx context.Context, request *pb.FindStripeRequest) 
 		sought := r.Stored(request.Version)
 		stripe := r.Stripe(placement.StripeOf(sought))
 		for slot, piece := range placement.Pieces(stripe) {
-			if proto.Equal(piece, sought) {
+			if proto.Equal(piece, sought) || placement.IsDescription(sought) && proto.Equal(placement.Description(stripe, slot), sought) {
 				reply.Stripe, reply.Slot = stripe, uint32(slot)
 			}
 			if r.IsGivenUp(piece) {
@@ -89,7 +96,7 @@ func (h codingHost) View(use func(coding.State)) {
 	h.group.View(func(state pebble.Reader) {
 		m := h.machine
 		use(coding.State{
-			Reader: m.records.Read(state), Cluster: m.cluster, Index: m.totals.Index, Committable: m.committable,
+			Reader: m.records.Read(state), Cluster: m.cluster, Index: m.totals.Index, Committable: m.committable, Describes: m.level() >= level.Three,
 			Serving: m.totals.Position > 0 && !m.lost.Load() && !m.mending.Load() && !m.outdated.Load(),
 		})
 	})

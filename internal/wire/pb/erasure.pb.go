@@ -35,8 +35,9 @@ type Stripe struct {
 	Rotation        uint32                 `protobuf:"varint,6,opt,name=rotation,proto3" json:"rotation,omitempty"` // The first slot is in the column with this index.
 	Entries         []*Stripe_Entry        `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
 	ParityChecksums []uint64               `protobuf:"fixed64,8,rep,packed,name=parity_checksums,json=parityChecksums,proto3" json:"parity_checksums,omitempty"`
-	Born            uint64                 `protobuf:"varint,9,opt,name=born,proto3" json:"born,omitempty"`    // The position at which it was sealed.
-	Ended           uint64                 `protobuf:"varint,10,opt,name=ended,proto3" json:"ended,omitempty"` // The position at which its last entry died. It then stays only for backups.
+	Born            uint64                 `protobuf:"varint,9,opt,name=born,proto3" json:"born,omitempty"`            // The position at which it was sealed.
+	Ended           uint64                 `protobuf:"varint,10,opt,name=ended,proto3" json:"ended,omitempty"`         // The position at which its last entry died. It then stays only for backups.
+	Described       bool                   `protobuf:"varint,11,opt,name=described,proto3" json:"described,omitempty"` // From level 3: its columns of parity hold descriptions of it. See placement.Describe.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -141,6 +142,13 @@ func (x *Stripe) GetEnded() uint64 {
 	return 0
 }
 
+func (x *Stripe) GetDescribed() bool {
+	if x != nil {
+		return x.Described
+	}
+	return false
+}
+
 // ObjectKey names an object record of a shard.
 type ObjectKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -210,6 +218,7 @@ type StripeCommand struct {
 	//	*StripeCommand_Seal_
 	//	*StripeCommand_Relabel_
 	//	*StripeCommand_Drop
+	//	*StripeCommand_Describe
 	What          isStripeCommand_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -279,6 +288,15 @@ func (x *StripeCommand) GetDrop() uint64 {
 	return 0
 }
 
+func (x *StripeCommand) GetDescribe() uint64 {
+	if x != nil {
+		if x, ok := x.What.(*StripeCommand_Describe); ok {
+			return x.Describe
+		}
+	}
+	return 0
+}
+
 type isStripeCommand_What interface {
 	isStripeCommand_What()
 }
@@ -295,11 +313,17 @@ type StripeCommand_Drop struct {
 	Drop uint64 `protobuf:"varint,3,opt,name=drop,proto3,oneof"` // A stripe that has ended, unless a backup needs it.
 }
 
+type StripeCommand_Describe struct {
+	Describe uint64 `protobuf:"varint,4,opt,name=describe,proto3,oneof"` // From level 3: a stripe that is to get descriptions.
+}
+
 func (*StripeCommand_Seal_) isStripeCommand_What() {}
 
 func (*StripeCommand_Relabel_) isStripeCommand_What() {}
 
 func (*StripeCommand_Drop) isStripeCommand_What() {}
+
+func (*StripeCommand_Describe) isStripeCommand_What() {}
 
 type SetCodingRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -353,7 +377,7 @@ func (x *SetCodingRequest) GetAfterNanoseconds() int64 {
 	return 0
 }
 
-// FindStripe asks for the stripe of a piece, or of a version that is coded.
+// FindStripe asks for the stripe of a piece, of a description, or of a version that is coded.
 type FindStripeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
@@ -1152,7 +1176,7 @@ var File_erasure_proto protoreflect.FileDescriptor
 
 const file_erasure_proto_rawDesc = "" +
 	"\n" +
-	"\rerasure.proto\x12\arealmfs\x1a\vshard.proto\x1a\vtypes.proto\"\x82\x04\n" +
+	"\rerasure.proto\x12\arealmfs\x1a\vshard.proto\x1a\vtypes.proto\"\xa0\x04\n" +
 	"\x06Stripe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x10\n" +
@@ -1164,7 +1188,8 @@ const file_erasure_proto_rawDesc = "" +
 	"\x10parity_checksums\x18\b \x03(\x06R\x0fparityChecksums\x12\x12\n" +
 	"\x04born\x18\t \x01(\x04R\x04born\x12\x14\n" +
 	"\x05ended\x18\n" +
-	" \x01(\x04R\x05ended\x1a\xd3\x01\n" +
+	" \x01(\x04R\x05ended\x12\x1c\n" +
+	"\tdescribed\x18\v \x01(\bR\tdescribed\x1a\xd3\x01\n" +
 	"\x05Entry\x12*\n" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\x12\x1a\n" +
@@ -1175,11 +1200,12 @@ const file_erasure_proto_rawDesc = "" +
 	"\tObjectKey\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04died\x18\x03 \x01(\x04R\x04died\"\x9d\x02\n" +
+	"\x04died\x18\x03 \x01(\x04R\x04died\"\xbb\x02\n" +
 	"\rStripeCommand\x121\n" +
 	"\x04seal\x18\x01 \x01(\v2\x1b.realmfs.StripeCommand.SealH\x00R\x04seal\x12:\n" +
 	"\arelabel\x18\x02 \x01(\v2\x1e.realmfs.StripeCommand.RelabelH\x00R\arelabel\x12\x14\n" +
-	"\x04drop\x18\x03 \x01(\x04H\x00R\x04drop\x1aF\n" +
+	"\x04drop\x18\x03 \x01(\x04H\x00R\x04drop\x12\x1c\n" +
+	"\bdescribe\x18\x04 \x01(\x04H\x00R\bdescribe\x1aF\n" +
 	"\x04Seal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\aencoded\x18\x02 \x01(\v2\x14.realmfs.EncodeReplyR\aencoded\x1a7\n" +
@@ -1305,6 +1331,7 @@ func file_erasure_proto_init() {
 		(*StripeCommand_Seal_)(nil),
 		(*StripeCommand_Relabel_)(nil),
 		(*StripeCommand_Drop)(nil),
+		(*StripeCommand_Describe)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

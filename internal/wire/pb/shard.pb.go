@@ -1635,7 +1635,7 @@ type AttendRequest struct {
 	Unfinished []uint64 `protobuf:"varint,70,rep,packed,name=unfinished,proto3" json:"unfinished,omitempty"`
 	Marked     uint64   `protobuf:"varint,71,opt,name=marked,proto3" json:"marked,omitempty"`
 	Voided     uint64   `protobuf:"varint,72,opt,name=voided,proto3" json:"voided,omitempty"` // The last AttendReply.voided.
-	// It is giving a lease back, behind writes that are on a slow link or that servers have no room for.
+	// It is giving a lease back, behind writes that are on a slow link, that servers have no room for, or that wait for a base.
 	Sending       bool `protobuf:"varint,90,opt,name=sending,proto3" json:"sending,omitempty"`
 	Flushing      bool `protobuf:"varint,140,opt,name=flushing,proto3" json:"flushing,omitempty"` // Answer at once: a flush is under way, and the next poll may report it.
 	unknownFields protoimpl.UnknownFields

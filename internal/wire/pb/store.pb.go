@@ -1051,11 +1051,13 @@ type StoreStatus struct {
 	ProxyReads  uint64 `protobuf:"varint,201,opt,name=proxy_reads,json=proxyReads,proto3" json:"proxy_reads,omitempty"`    // Served as a proxy since it started.
 	// Pieces that it had when it joined, that no stripe names, and that it cannot yet let go.
 	// Each column that it has yet to compare with the shards adds 1.
-	UnsettledPieces uint64   `protobuf:"varint,390,opt,name=unsettled_pieces,json=unsettledPieces,proto3" json:"unsettled_pieces,omitempty"`
-	Clock           int64    `protobuf:"varint,470,opt,name=clock,proto3" json:"clock,omitempty"` // In seconds since 1970.
-	Program         *Program `protobuf:"bytes,270,opt,name=program,proto3" json:"program,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	UnsettledPieces uint64 `protobuf:"varint,390,opt,name=unsettled_pieces,json=unsettledPieces,proto3" json:"unsettled_pieces,omitempty"`
+	// Forgotten stripes with a version whose piece is gone, and which it has yet to decode or to find a place for.
+	UndecodedStripes uint64   `protobuf:"varint,391,opt,name=undecoded_stripes,json=undecodedStripes,proto3" json:"undecoded_stripes,omitempty"`
+	Clock            int64    `protobuf:"varint,470,opt,name=clock,proto3" json:"clock,omitempty"` // In seconds since 1970.
+	Program          *Program `protobuf:"bytes,270,opt,name=program,proto3" json:"program,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoreStatus) Reset() {
@@ -1280,6 +1282,13 @@ func (x *StoreStatus) GetProxyReads() uint64 {
 func (x *StoreStatus) GetUnsettledPieces() uint64 {
 	if x != nil {
 		return x.UnsettledPieces
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetUndecodedStripes() uint64 {
+	if x != nil {
+		return x.UndecodedStripes
 	}
 	return 0
 }
@@ -1665,7 +1674,7 @@ const file_store_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12$\n" +
 	"\x04base\x18\x02 \x01(\v2\x10.realmfs.VersionR\x04base\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12#\n" +
-	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\xbe\a\n" +
+	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\xec\a\n" +
 	"\vStoreStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1b\n" +
@@ -1702,7 +1711,8 @@ const file_store_proto_rawDesc = "" +
 	"\x05reads\x18\xc8\x01 \x01(\x04R\x05reads\x12 \n" +
 	"\vproxy_reads\x18\xc9\x01 \x01(\x04R\n" +
 	"proxyReads\x12*\n" +
-	"\x10unsettled_pieces\x18\x86\x03 \x01(\x04R\x0funsettledPieces\x12\x15\n" +
+	"\x10unsettled_pieces\x18\x86\x03 \x01(\x04R\x0funsettledPieces\x12,\n" +
+	"\x11undecoded_stripes\x18\x87\x03 \x01(\x04R\x10undecodedStripes\x12\x15\n" +
 	"\x05clock\x18\xd6\x03 \x01(\x03R\x05clock\x12+\n" +
 	"\aprogram\x18\x8e\x02 \x01(\v2\x10.realmfs.ProgramR\aprogram\"\xb9\x01\n" +
 	"\vGroupStatus\x12\x0e\n" +

@@ -52,7 +52,7 @@ func (c *Coder) NoteBroken(request *pb.JudgeRequest) {
 	for _, piece := range request.Versions {
 		id := placement.StripeOf(piece)
 		known := slices.ContainsFunc(c.broken[id], func(other *pb.Version) bool { return other.Group == piece.Group })
-		if placement.IsColumn(piece.Group) && !known && len(c.broken) < maxBroken && slices.Contains(request.BrokenStripes, id) {
+		if placement.IsColumn(piece.Group) && !placement.IsDescription(piece) && !known && len(c.broken) < maxBroken && slices.Contains(request.BrokenStripes, id) {
 			c.broken[id] = append(c.broken[id], piece)
 		}
 	}

@@ -34,6 +34,7 @@ type weighed struct {
 	exposed bool // It lacks a piece for good.
 	unfit   bool // It is exposed, or has another width than new stripes.
 	loose   bool
+	bare    bool // It has no descriptions.
 }
 
 func (w weighed) grade() int { return int(min(w.dead*grades/(w.live+w.dead), grades-1)) }
@@ -67,6 +68,7 @@ func givenUpSlots(r records.Reader, stripe *pb.Stripe) (slots []int) {
 func weigh(stripe *pb.Stripe, givenUp []int, width placement.Width) weighed {
 	w := weighed{id: stripe.Id, set: stripe.Set, exposed: len(givenUp) > 0, unfit: len(givenUp) > 0 || placement.WidthOf(stripe) != width}
 	w.live, w.dead, w.parity = records.Weigh(stripe)
+	w.bare = !stripe.Described
 	data := w.live + w.dead
 	w.loose = float64(w.parity-data*int64(width.Parity)/int64(width.Data)) > maxSlack*float64(data+w.parity)
 	for slot, entry := range stripe.Entries {
@@ -94,6 +96,9 @@ func (p *pass) surveyStripes(ctx context.Context) *stripeSurvey {
 	for w := range p.weighedStripes(ctx) {
 		if s.sets[w.set] = true; !w.kept {
 			s.add(w)
+		}
+		if w.bare && p.causes.describes {
+			p.propose(ctx, &pb.StripeCommand{What: &pb.StripeCommand_Describe{Describe: w.id}})
 		}
 	}
 	if p.causes.full {

@@ -60,7 +60,7 @@ func (a audit) namedVersions() iter.Seq[kv.Key] {
 			}
 		}
 		for _, stripe := range a.Stripes(nil) {
-			for _, piece := range placement.Pieces(stripe) {
+			for _, piece := range placement.Contents(stripe) {
 				if !yield(a.versionKey(piece)) {
 					return
 				}

@@ -116,7 +116,28 @@ func (w *Writer) Seal(stripe *pb.Stripe) {
 			entry.Dead = entry.Dead || !w.moveInto(stripe.Id, piece.Group, entry)
 		}
 	}
+	w.nameDescriptions(stripe)
 	w.putStripe(stripe)
+}
+
+// Describe has a stripe name its descriptions, and returns those that are new.
+func (w *Writer) Describe(id uint64) []*pb.Version {
+	stripe := w.Stripe(id)
+	if stripe == nil || stripe.Described {
+		return nil
+	}
+	w.countStripe(stripe, -1)
+	stripe.Described = true
+	w.countStripe(stripe, +1)
+	w.nameDescriptions(stripe)
+	kv.Put(w.batch, w.stripeKey(id), stripe)
+	return placement.Descriptions(stripe)
+}
+
+func (w *Writer) nameDescriptions(stripe *pb.Stripe) {
+	for _, description := range placement.Descriptions(stripe) {
+		kv.PutUint(w.batch, w.versionKey(description), 1)
+	}
 }
 
 // moveInto reports whether a version has a use for its place in a new stripe.
@@ -189,7 +210,7 @@ func (w *Writer) putStripe(stripe *pb.Stripe) {
 		return
 	}
 	kv.Delete(w.batch, w.stripeKey(stripe.Id))
-	for _, piece := range placement.Pieces(stripe) {
+	for _, piece := range placement.Contents(stripe) {
 		w.releasePiece(piece)
 	}
 }
@@ -214,6 +235,9 @@ func (w *Writer) countStripe(stripe *pb.Stripe, sign int64) {
 
 func addStripe(totals *pb.StripeTotals, stripe *pb.Stripe, sign int64) {
 	live, dead, parity := Weigh(stripe)
+	if stripe.Described {
+		parity += int64(stripe.ParityColumns) * int64(placement.DescriptionLength(stripe))
+	}
 	if totals.Stripes += sign; stripe.Ended != 0 {
 		totals.BackupBytes += sign * (dead + parity)
 		return
