@@ -133,11 +133,9 @@ func (s *coldStore) checkRatio(report *admin.Report, least, most float64) {
 	for _, name := range s.liveNames() {
 		size += len(s.files[name])
 	}
-	var descriptions float64 // As much as they take if all stripes are full.
-	if e := report.Erasure; e != nil {
-		full := &pb.Stripe{Entries: make([]*pb.Stripe_Entry, e.DataPieces), ParityColumns: uint32(e.ParityPieces)}
-		descriptions = float64(e.Stripes) * float64(e.ParityPieces) * float64(placement.DescriptionLength(full))
-	}
+	e := report.Erasure // The descriptions are counted as if all stripes were full.
+	full := &pb.Stripe{Entries: make([]*pb.Stripe_Entry, e.DataPieces), ParityColumns: uint32(e.ParityPieces)}
+	descriptions := float64(e.Stripes) * float64(e.ParityPieces) * float64(placement.DescriptionLength(full))
 	if ratio := float64(report.StoredBytes) / float64(size); ratio < least || (float64(report.StoredBytes)-descriptions)/float64(size) > most {
 		s.t.Fatalf("each byte takes %.3f, and not %.2f to %.2f: %+v", ratio, least, most, report.Erasure)
 	}
