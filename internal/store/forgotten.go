@@ -48,9 +48,9 @@ func (s *store) settleDescription(ctx context.Context, id engine.ID) (settled bo
 		}
 	}
 	if owing {
-		s.spares.owing.Store(id, nil)
+		s.undecoded.Store(id, nil)
 	} else {
-		s.spares.owing.Delete(id)
+		s.undecoded.Delete(id)
 	}
 	return settled
 }
@@ -143,7 +143,7 @@ func (f *forgottenStripe) decode(ctx context.Context, wanted int) ([]byte, error
 
 // undecodedStripes counts no description that has since been damaged or dropped, since no try at it would follow.
 func (s *store) undecodedStripes() (count uint64) {
-	for id := range s.spares.owing.Range {
+	for id := range s.undecoded.Range {
 		if s.isSoundDescription(id.(engine.ID)) {
 			count++
 		}

@@ -22,7 +22,6 @@ const spareWorkers = 8
 type spares struct {
 	queue  chan spare
 	queued sync.Map // Its keys are the pieces that are in the queue, or in a worker's hands.
-	owing  sync.Map // Its keys are the descriptions that count as pb.StoreStatus.undecoded_stripes.
 }
 
 type spare struct {

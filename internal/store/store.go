@@ -125,6 +125,7 @@ type store struct {
 	encodings   slots
 	doubtedSets sync.Map // From the id of a set to when a stripe of it last lacked too many pieces.
 	spares      *spares
+	undecoded   sync.Map // Its keys are the descriptions that count as pb.StoreStatus.undecoded_stripes.
 
 	kin     kin
 	transit transit
