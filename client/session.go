@@ -220,6 +220,7 @@ func (c *Client) heartbeatIsOverdue() bool {
 // heartbeat also brings in the cluster map.
 func (c *Client) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatReply, error) {
 	request.MapPosition, request.RosterVersion = uint64(c.stores.Map().Position), c.router.Cluster().Version
+	request.UsesSiteCaches = len(c.config.SiteCaches) > 0
 	if !c.heartbeatIsOverdue() {
 		ctx = wire.OnTime(ctx)
 	}
@@ -233,6 +234,7 @@ func (c *Client) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*
 		c.heard(change.Position)
 	}
 	c.stores.Update(reply.Map, reply.Era)
+	c.site.CheckBy(reply.AttestKey)
 	if reply.Limited {
 		c.limited.Store(true)
 	}

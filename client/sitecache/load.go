@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/realmfs/realmfs/client/internal/diskcache"
+	"github.com/realmfs/realmfs/internal/process/cache"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -28,6 +29,15 @@ func (c *Cache) keyOf(v *pb.Version) diskcache.Key {
 	}.Whole()
 }
 
+// attestationBit is in the session of an attestation's key, and in that of no version.
+const attestationBit = 1 << 63
+
+func (c *Cache) attestationKey(v *pb.Version) diskcache.Key {
+	key := c.keyOf(v)
+	key.Session |= attestationBit
+	return key
+}
+
 // read returns a range, which is short only where the version ends.
 func (c *Cache) read(ctx context.Context, from source, offset, length uint32) ([]byte, error) {
 	key := c.keyOf(from.version)
@@ -38,9 +48,8 @@ func (c *Cache) read(ctx context.Context, from source, offset, length uint32) ([
 	return cut(data, offset-key.Offset, length), err
 }
 
-// warm returns once a whole version is on the disk.
-func (c *Cache) warm(ctx context.Context, from source) error {
-	key := c.keyOf(from.version)
+// warm returns once a whole version or its attestation is on the disk.
+func (c *Cache) warm(ctx context.Context, from source, key diskcache.Key) error {
 	data, err := c.get(ctx, from, key)
 	if err != nil {
 		return err
@@ -56,8 +65,13 @@ func cut(data []byte, offset, length uint32) []byte {
 	return slices.Clip(data[:min(int(length), len(data))])
 }
 
-// get returns a whole version or one of its blocks. However many callers want it, it is loaded once.
+// get returns a whole version, one of its blocks, or its attestation. However many callers want it, it is loaded once.
 func (c *Cache) get(ctx context.Context, from source, key diskcache.Key) ([]byte, error) {
+	return await(ctx, c.begin(from, key))
+}
+
+// begin starts a load, unless that has been done.
+func (c *Cache) begin(from source, key diskcache.Key) *cache.Piece[diskcache.Key, []byte] {
 	piece, isNew := c.memory.Claim(key)
 	if isNew && c.loads.Load() >= maxLoads {
 		c.memory.Fill(piece, nil, 0, wire.ErrOverloaded)
@@ -69,7 +83,7 @@ func (c *Cache) get(ctx context.Context, from source, key diskcache.Key) ([]byte
 			c.memory.Fill(piece, data, cap(data), err)
 		})
 	}
-	return await(ctx, piece)
+	return piece
 }
 
 // load fetches the whole version even for one block, since other mounts will want the others.
@@ -81,12 +95,19 @@ func (c *Cache) load(from source, key diskcache.Key) ([]byte, error) {
 		data, err := c.get(c.ctx, from, key.Whole())
 		return bytes.Clone(cut(data, key.Offset, key.Length)), err
 	}
-	c.missed.Add(1)
-	c.fetches.Add(1)
-	defer c.fetches.Add(-1)
-	data, err := c.stores.ReadFor(c.ctx, from.reader, from.version, from.size)
+	data, err := c.fetch(from, key)
 	if err == nil {
 		c.disk.Put(key, data, nil)
 	}
 	return data, err
+}
+
+func (c *Cache) fetch(from source, key diskcache.Key) ([]byte, error) {
+	if key.Session&attestationBit != 0 {
+		return c.stores.AttestationFor(c.ctx, from.reader, from.version)
+	}
+	c.missed.Add(1)
+	c.fetches.Add(1)
+	defer c.fetches.Add(-1)
+	return c.stores.ReadFor(c.ctx, from.reader, from.version, from.size)
 }

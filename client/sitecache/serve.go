@@ -22,26 +22,39 @@ func (c *Cache) serve(ctx context.Context, request *pb.ReadCachedRequest, _ []by
 	}
 	ctx, cancel := context.WithTimeout(ctx, wire.CachePoll)
 	defer cancel()
-	var data []byte
+	var data, attestation []byte
 	err := c.guard(ctx, request.Version)
 	if err == nil && request.Version != nil {
-		wanted := source{version: request.Version, reader: wire.Caller(ctx).FirstSerial(), size: int(min(request.Size, realm.ObjectSize))}
-		if request.Warm {
-			err = c.warm(ctx, wanted)
-		} else {
-			data, err = c.read(ctx, wanted, request.Offset, request.Length)
-		}
+		data, attestation, err = c.answer(ctx, request)
 	}
 	switch {
 	case err == nil:
 		c.served.Add(uint64(len(data)))
-		return &pb.ReadCachedReply{Checksums: wire.Checksums(data)}, data, nil
+		return &pb.ReadCachedReply{Checksums: wire.Checksums(data), Attestation: attestation}, data, nil
 	case ctx.Err() != nil:
 		return &pb.ReadCachedReply{Pending: true}, nil, nil
 	case errors.Is(err, stores.ErrGone):
 		return nil, nil, wire.Errorf(pb.Failure_LACKS, "%v", err)
 	}
 	return nil, nil, err
+}
+
+func (c *Cache) answer(ctx context.Context, request *pb.ReadCachedRequest) (data, attestation []byte, err error) {
+	wanted := source{version: request.Version, reader: wire.Caller(ctx).FirstSerial(), size: int(min(request.Size, realm.ObjectSize))}
+	attestationKey := c.attestationKey(request.Version)
+	if request.Attested {
+		c.begin(wanted, attestationKey) // It crosses the link beside the bytes.
+	}
+	if request.Warm {
+		if err = c.warm(ctx, wanted, c.keyOf(request.Version)); err == nil && request.Attested {
+			err = c.warm(ctx, wanted, attestationKey)
+		}
+		return nil, nil, err
+	}
+	if data, err = c.read(ctx, wanted, request.Offset, request.Length); err == nil && request.Attested {
+		attestation, err = c.get(ctx, wanted, attestationKey)
+	}
+	return data, attestation, err
 }
 
 // checkKeyName has the era, since a recovery may give a cluster another secret.

@@ -17,6 +17,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/credential"
@@ -24,6 +26,7 @@ import (
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 var (
@@ -45,6 +48,8 @@ type site struct {
 	scene   [][]byte
 	nodes   int
 	fetches atomic.Int64 // Reads that caches and render nodes have sent to stores.
+	// attestations counts those that ask for no bytes. There must be one for each version that is fetched.
+	attestations atomic.Int64
 }
 
 func atSite(t *testing.T, test func(*site)) {
@@ -66,7 +71,13 @@ func atSite(t *testing.T, test func(*site)) {
 			s.rewrite(i)
 		}
 		s.Net.SetHook(func(call simnet.Call) simnet.Fate {
-			if call.Request.Method == wire.Read.ID && !strings.HasPrefix(call.From, "store") {
+			read := &pb.ReadRequest{}
+			if call.Request.Method != wire.Read.ID || strings.HasPrefix(call.From, "store") || proto.Unmarshal(call.Request.Message, read) != nil {
+				return simnet.Fate{}
+			}
+			if read.Attest {
+				s.attestations.Add(1)
+			} else {
 				s.fetches.Add(1)
 			}
 			return simnet.Fate{}
@@ -120,6 +131,7 @@ func (s *site) node() *client.Client {
 // render has some nodes read the scene at once, and returns how many reads reached the stores.
 func (s *site) render(nodes ...*client.Client) (fetches int64) {
 	s.fetches.Store(0)
+	s.attestations.Store(0)
 	var tasks sync.WaitGroup
 	for _, node := range nodes {
 		tasks.Go(func() {
@@ -138,6 +150,9 @@ func (s *site) render(nodes ...*client.Client) (fetches int64) {
 func (s *site) expect(what string, got, want int64) {
 	if s.t.Helper(); got != want {
 		s.t.Errorf("%s: %d reads reached the stores, not %d", what, got, want)
+	}
+	if attested := s.attestations.Swap(0); attested != want {
+		s.t.Errorf("%s: the stores attested to %d versions, not %d", what, attested, want)
 	}
 }
 
@@ -208,8 +223,8 @@ func TestScatteredReadsFetchEachVersionOnce(t *testing.T) {
 func TestWarmingServesOtherCredentialsWithoutTheStores(t *testing.T) {
 	atSite(t, func(s *site) {
 		s.ok(s.warm(s.artist)) // It has no permits yet for what it has written.
-		if files, _ := filepath.Glob(s.dir + "/*/*/??/*"); len(files) != sceneObjects {
-			t.Errorf("the disks have %d versions", len(files))
+		if files, _ := filepath.Glob(s.dir + "/*/*/??/*"); len(files) != 2*sceneObjects {
+			t.Errorf("the disks have %d versions and attestations", len(files))
 		}
 		s.spoilDisks()
 		s.ok(s.warm(s.node())) // It must look at the disks, although the versions are in memory too.

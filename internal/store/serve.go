@@ -244,7 +244,26 @@ func (s *store) serveRead(ctx context.Context, request *pb.ReadRequest, _ []byte
 	if wire.Is(err, pb.Failure_LACKS) && request.Store != 0 {
 		err = cmp.Or(s.checkAddressee(ctx, request.Store), err)
 	}
+	if err == nil && request.Attest && (!reply.Hot || request.Route != pb.ReadRequest_DIRECT_UNLESS_HOT) { // Otherwise the caller is sent to a proxy.
+		return s.attest(ctx, request, reply, data)
+	}
 	return reply, data, err
+}
+
+// attest takes the answer to a read. It checks the bytes once more, since what it signs is believed for ever.
+func (s *store) attest(ctx context.Context, request *pb.ReadRequest, read *pb.ReadReply, data []byte) (*pb.ReadReply, []byte, error) {
+	defer wire.ReturnBuffer(data)
+	if err := s.awaitJoin(ctx); err != nil {
+		return nil, nil, err
+	}
+	if request.Offset != 0 || len(data) != int(read.Length) {
+		return nil, nil, wire.Malformed("only a whole version can be attested")
+	}
+	attestation := s.key.Attest(request.Version, data)
+	if !slices.Equal(wire.Checksums(data), read.Checksums) {
+		return nil, nil, wire.Unavailable("the bytes of version %+v do not match their checksums", idOf(request.Version))
+	}
+	return &pb.ReadReply{Length: uint32(len(attestation)), Checksums: wire.Checksums(attestation), Hot: read.Hot}, pooled(attestation), nil
 }
 
 func (s *store) read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadReply, []byte, error) {

@@ -34,6 +34,8 @@ const (
 
 var errDamaged = errors.New("the bytes do not match their length or their checksums")
 
+var errUnattested = errors.New("no store has attested to the bytes that it sent: it must be upgraded, or is not to be trusted")
+
 // Caches is safe for concurrent use. It may be empty.
 type Caches struct {
 	ReadBytes atomic.Uint64
@@ -42,6 +44,7 @@ type Caches struct {
 	node *wire.Node
 	log  *slog.Logger
 	all  []*cache
+	key  atomic.Pointer[warrant.AttestKey] // Nil while the cluster attests to nothing.
 }
 
 type cache struct {
@@ -61,6 +64,13 @@ func New(node *wire.Node, addresses []string, log *slog.Logger) *Caches {
 		s.all = append(s.all, &cache{address: address, seed: hash.Sum64(), failed: make(chan time.Duration, 1)})
 	}
 	return s
+}
+
+// CheckBy takes the key in the answer to a heartbeat, of which one must come before the first read. A late answer without one ends no checks.
+func (s *Caches) CheckBy(key warrant.AttestKey) {
+	if len(key) > 0 {
+		s.key.Store(&key)
+	}
 }
 
 // Watch connects to the caches ahead of the first read, and brings back those that have failed. It returns once the context has ended.
@@ -100,7 +110,13 @@ func (s *Caches) Read(ctx context.Context, version *pb.Version, offset, length, 
 	if len(s.all) == 0 || warrant.HasPass(version) {
 		return nil, false
 	}
-	request := &pb.ReadCachedRequest{Version: version, Offset: uint32(offset), Length: uint32(length), Size: realm.ObjectSize}
+	const block = warrant.AttestedBlock
+	from, to := offset, offset+length
+	attested := s.key.Load() != nil
+	if attested {
+		from, to = from/block*block, (to+block-1)/block*block
+	}
+	request := &pb.ReadCachedRequest{Version: version, Offset: uint32(from), Length: uint32(to - from), Size: realm.ObjectSize, Attested: attested}
 	if least < length {
 		request.Size = uint32(offset + least)
 	}
@@ -108,7 +124,8 @@ func (s *Caches) Read(ctx context.Context, version *pb.Version, offset, length, 
 		if c.down.Load() {
 			continue
 		}
-		if data, err := s.call(ctx, c, request, least); err == nil || !isCachesFault(ctx, err) {
+		if data, err := s.call(ctx, c, request, offset-from+least); err == nil || !isCachesFault(ctx, err) {
+			data = data[min(offset-from, len(data)):min(offset-from+length, len(data))]
 			s.ReadBytes.Add(uint64(len(data)))
 			return data, err == nil
 		}
@@ -120,7 +137,7 @@ func (s *Caches) Read(ctx context.Context, version *pb.Version, offset, length, 
 // Warm returns once an object is on the disk of the cache that readers ask first. There must be a cache.
 func (s *Caches) Warm(ctx context.Context, object *pb.Object) error {
 	c := s.ranked(object.Version)[0]
-	if _, err := s.call(ctx, c, &pb.ReadCachedRequest{Version: object.Version, Size: object.Length, Warm: true}, 0); err != nil {
+	if _, err := s.call(ctx, c, &pb.ReadCachedRequest{Version: object.Version, Size: object.Length, Warm: true, Attested: s.key.Load() != nil}, 0); err != nil {
 		return fmt.Errorf("%s: %w", c.address, err)
 	}
 	return nil
@@ -151,6 +168,9 @@ func (s *Caches) call(ctx context.Context, c *cache, request *pb.ReadCachedReque
 		}
 		if err == nil && (len(data) < least || len(data) > int(request.Length) || !slices.Equal(wire.Checksums(data), reply.Checksums)) {
 			err = errDamaged
+		}
+		if err == nil && request.Attested && !request.Warm && !s.key.Load().Attests(reply.Attestation, request.Version, int(request.Offset), int(request.Length), data) {
+			err = errUnattested
 		}
 		if err == nil {
 			return data, nil

@@ -49,6 +49,13 @@ func (p *Pool) ReadFor(ctx context.Context, reader uint64, version *pb.Version, 
 	})
 }
 
+// AttestationFor is like ReadFor, but returns a store's attestation of the version (see package warrant).
+func (p *Pool) AttestationFor(ctx context.Context, reader uint64, version *pb.Version) ([]byte, error) {
+	return p.read(ctx, 0, 0, func(route pb.ReadRequest_Route) *pb.ReadRequest {
+		return &pb.ReadRequest{Version: version, Length: realm.ObjectSize, Route: route, Reader: reader, Attest: true}
+	})
+}
+
 // LimitReads bounds the bytes of the large reads that are on their way.
 func (p *Pool) LimitReads(bytes int) { p.reads.Limit(bytes) }
 

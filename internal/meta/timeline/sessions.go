@@ -201,6 +201,9 @@ func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (r
 			FreeBytes: l.free, CapacityBytes: l.capacity, Sessions: uint32(len(l.machine.sessions)), Roster: l.machine.rosterAfter(request.RosterVersion),
 		}
 		reply.AllowanceBytes = l.spare / allowanceOneIn / uint64(len(l.machine.sessions)+1) // The caller may be about to open one.
+		if request.UsesSiteCaches && l.machine.level() >= level.Three && !wire.Trusted(wire.Caller(ctx)) {
+			reply.AttestKey = l.key.AttestKey()
+		}
 		l.saves.Add(time.Now(), request.Saves)
 		switch {
 		case id == 0:

@@ -28,8 +28,9 @@ type ReadCachedRequest struct {
 	Version       *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"` // Without one, the cache only gets ready for the caller's reads.
 	Offset        uint32                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length        uint32                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
-	Size          uint32                 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"` // About how long the whole version is. It only paces the fetch.
-	Warm          bool                   `protobuf:"varint,5,opt,name=warm,proto3" json:"warm,omitempty"` // The cache puts the whole version on its disk, and sends no bytes.
+	Size          uint32                 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`         // About how long the whole version is. It only paces the fetch.
+	Warm          bool                   `protobuf:"varint,5,opt,name=warm,proto3" json:"warm,omitempty"`         // The cache puts the whole version on its disk, and sends no bytes.
+	Attested      bool                   `protobuf:"varint,6,opt,name=attested,proto3" json:"attested,omitempty"` // The caller needs the attestation too. The range is then of whole blocks.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,10 +100,18 @@ func (x *ReadCachedRequest) GetWarm() bool {
 	return false
 }
 
+func (x *ReadCachedRequest) GetAttested() bool {
+	if x != nil {
+		return x.Attested
+	}
+	return false
+}
+
 type ReadCachedReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Checksums     []uint32               `protobuf:"fixed32,1,rep,packed,name=checksums,proto3" json:"checksums,omitempty"` // wire.Checksums of the bulk.
 	Pending       bool                   `protobuf:"varint,2,opt,name=pending,proto3" json:"pending,omitempty"`             // The cache is still working on it: ask again.
+	Attestation   []byte                 `protobuf:"bytes,3,opt,name=attestation,proto3" json:"attestation,omitempty"`      // See package warrant.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +158,13 @@ func (x *ReadCachedReply) GetPending() bool {
 		return x.Pending
 	}
 	return false
+}
+
+func (x *ReadCachedReply) GetAttestation() []byte {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
 }
 
 type PermitCheckRequest struct {
@@ -244,16 +260,18 @@ var File_site_proto protoreflect.FileDescriptor
 const file_site_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"site.proto\x12\arealmfs\x1a\vtypes.proto\"\x97\x01\n" +
+	"site.proto\x12\arealmfs\x1a\vtypes.proto\"\xb3\x01\n" +
 	"\x11ReadCachedRequest\x12*\n" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\rR\x04size\x12\x12\n" +
-	"\x04warm\x18\x05 \x01(\bR\x04warm\"I\n" +
+	"\x04warm\x18\x05 \x01(\bR\x04warm\x12\x1a\n" +
+	"\battested\x18\x06 \x01(\bR\battested\"k\n" +
 	"\x0fReadCachedReply\x12\x1c\n" +
 	"\tchecksums\x18\x01 \x03(\aR\tchecksums\x12\x18\n" +
-	"\apending\x18\x02 \x01(\bR\apending\",\n" +
+	"\apending\x18\x02 \x01(\bR\apending\x12 \n" +
+	"\vattestation\x18\x03 \x01(\fR\vattestation\",\n" +
 	"\x12PermitCheckRequest\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\"$\n" +
 	"\x10PermitCheckReply\x12\x10\n" +

@@ -667,6 +667,7 @@ type ReadRequest struct {
 	MapPosition   uint64                 `protobuf:"varint,201,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"` // A proxy that does not know the group waits for a map as new as this.
 	Store         uint32                 `protobuf:"varint,202,opt,name=store,proto3" json:"store,omitempty"`                                // If set, only that store fails with LACKS. Another may have taken its address.
 	Reader        uint64                 `protobuf:"fixed64,250,opt,name=reader,proto3" json:"reader,omitempty"`                             // From a site cache: the serial number of the credential whose permit it passes on.
+	Attest        bool                   `protobuf:"varint,391,opt,name=attest,proto3" json:"attest,omitempty"`                              // From level 3, with the range of a whole object: the answer is the version's attestation, as if that were its bytes.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,6 +749,13 @@ func (x *ReadRequest) GetReader() uint64 {
 		return x.Reader
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetAttest() bool {
+	if x != nil {
+		return x.Attest
+	}
+	return false
 }
 
 type ReadReply struct {
@@ -1637,7 +1645,7 @@ const file_store_proto_rawDesc = "" +
 	"\x04need\x18\x04 \x01(\x0e2\x1c.realmfs.ReserveRequest.NeedR\x04need\x12\x14\n" +
 	"\x05store\x18\x05 \x01(\rR\x05store\"#\n" +
 	"\rProspectReply\x12\x12\n" +
-	"\x04good\x18\x01 \x01(\bR\x04good\"\xb4\x02\n" +
+	"\x04good\x18\x01 \x01(\bR\x04good\"\xcd\x02\n" +
 	"\vReadRequest\x12*\n" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
@@ -1645,7 +1653,8 @@ const file_store_proto_rawDesc = "" +
 	"\x05route\x18\xc8\x01 \x01(\x0e2\x1a.realmfs.ReadRequest.RouteR\x05route\x12\"\n" +
 	"\fmap_position\x18\xc9\x01 \x01(\x04R\vmapPosition\x12\x15\n" +
 	"\x05store\x18\xca\x01 \x01(\rR\x05store\x12\x17\n" +
-	"\x06reader\x18\xfa\x01 \x01(\x06R\x06reader\"B\n" +
+	"\x06reader\x18\xfa\x01 \x01(\x06R\x06reader\x12\x17\n" +
+	"\x06attest\x18\x87\x03 \x01(\bR\x06attest\"B\n" +
 	"\x05Route\x12\n" +
 	"\n" +
 	"\x06DIRECT\x10\x00\x12\x15\n" +

@@ -327,16 +327,17 @@ type HeartbeatRequest struct {
 	MapPosition uint64                 `protobuf:"varint,2,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
 	// Set, with the ended session, by a client that refuses changes until its
 	// losses are reported. The answer is then not FENCED.
-	Stuck         bool      `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`
-	Client        string    `protobuf:"bytes,130,opt,name=client,proto3" json:"client,omitempty"`                  // With `stuck`: as in OpenSessionRequest, which the timeline has forgotten.
-	HoldUps       []string  `protobuf:"bytes,270,rep,name=hold_ups,json=holdUps,proto3" json:"hold_ups,omitempty"` // With `stuck`: the files concerned, in words for an operator.
-	Resets        uint64    `protobuf:"varint,271,opt,name=resets,proto3" json:"resets,omitempty"`                 // With `stuck`: how many the client has carried out, so that none counts twice. With no `hold_ups`, the client only confirms one.
-	Pass          []byte    `protobuf:"bytes,4,opt,name=pass,proto3" json:"pass,omitempty"`
-	Saves         []byte    `protobuf:"bytes,50,opt,name=saves,proto3" json:"saves,omitempty"`        // Since the last heartbeat, one byte each (see package latency).
-	Activity      *Activity `protobuf:"bytes,300,opt,name=activity,proto3" json:"activity,omitempty"` // Not set by a client that is idle.
-	RosterVersion uint64    `protobuf:"varint,10,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stuck          bool      `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	Client         string    `protobuf:"bytes,130,opt,name=client,proto3" json:"client,omitempty"`                  // With `stuck`: as in OpenSessionRequest, which the timeline has forgotten.
+	HoldUps        []string  `protobuf:"bytes,270,rep,name=hold_ups,json=holdUps,proto3" json:"hold_ups,omitempty"` // With `stuck`: the files concerned, in words for an operator.
+	Resets         uint64    `protobuf:"varint,271,opt,name=resets,proto3" json:"resets,omitempty"`                 // With `stuck`: how many the client has carried out, so that none counts twice. With no `hold_ups`, the client only confirms one.
+	Pass           []byte    `protobuf:"bytes,4,opt,name=pass,proto3" json:"pass,omitempty"`
+	Saves          []byte    `protobuf:"bytes,50,opt,name=saves,proto3" json:"saves,omitempty"`        // Since the last heartbeat, one byte each (see package latency).
+	Activity       *Activity `protobuf:"bytes,300,opt,name=activity,proto3" json:"activity,omitempty"` // Not set by a client that is idle.
+	RosterVersion  uint64    `protobuf:"varint,10,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	UsesSiteCaches bool      `protobuf:"varint,391,opt,name=uses_site_caches,json=usesSiteCaches,proto3" json:"uses_site_caches,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -439,6 +440,13 @@ func (x *HeartbeatRequest) GetRosterVersion() uint64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetUsesSiteCaches() bool {
+	if x != nil {
+		return x.UsesSiteCaches
+	}
+	return false
+}
+
 type HeartbeatReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Map           *MapChange             `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`                               // Always set; without records if nothing is new.
@@ -454,8 +462,10 @@ type HeartbeatReply struct {
 	AllowanceBytes uint64 `protobuf:"varint,280,opt,name=allowance_bytes,json=allowanceBytes,proto3" json:"allowance_bytes,omitempty"`
 	// The next heartbeat may come so much later than wire.HeartbeatEvery. The session's time runs from then.
 	RestMilliseconds uint32 `protobuf:"varint,240,opt,name=rest_milliseconds,json=restMilliseconds,proto3" json:"rest_milliseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With `uses_site_caches` and TLS, from level 3: the warrant.AttestKey by which all that comes from a cache must be checked.
+	AttestKey     []byte `protobuf:"bytes,391,opt,name=attest_key,json=attestKey,proto3" json:"attest_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatReply) Reset() {
@@ -563,6 +573,13 @@ func (x *HeartbeatReply) GetRestMilliseconds() uint32 {
 		return x.RestMilliseconds
 	}
 	return 0
+}
+
+func (x *HeartbeatReply) GetAttestKey() []byte {
+	if x != nil {
+		return x.AttestKey
+	}
+	return nil
 }
 
 type SessionsRequest struct {
@@ -2495,7 +2512,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\x04pass\x18\x03 \x01(\fR\x04pass\x12!\n" +
 	"\fawait_shards\x18x \x01(\bR\vawaitShards\"-\n" +
 	"\x0fEndSessionReply\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\xb4\x02\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\xdf\x02\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12!\n" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12\x14\n" +
@@ -2507,7 +2524,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\x05saves\x182 \x01(\fR\x05saves\x12.\n" +
 	"\bactivity\x18\xac\x02 \x01(\v2\x11.realmfs.ActivityR\bactivity\x12%\n" +
 	"\x0eroster_version\x18\n" +
-	" \x01(\x04R\rrosterVersion\"\xfb\x02\n" +
+	" \x01(\x04R\rrosterVersion\x12)\n" +
+	"\x10uses_site_caches\x18\x87\x03 \x01(\bR\x0eusesSiteCaches\"\x9b\x03\n" +
 	"\x0eHeartbeatReply\x12$\n" +
 	"\x03map\x18\x01 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x1d\n" +
 	"\n" +
@@ -2521,7 +2539,9 @@ const file_timeline_proto_rawDesc = "" +
 	"\alimited\x18P \x01(\bR\alimited\x12\x11\n" +
 	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12(\n" +
 	"\x0fallowance_bytes\x18\x98\x02 \x01(\x04R\x0eallowanceBytes\x12,\n" +
-	"\x11rest_milliseconds\x18\xf0\x01 \x01(\rR\x10restMilliseconds\"'\n" +
+	"\x11rest_milliseconds\x18\xf0\x01 \x01(\rR\x10restMilliseconds\x12\x1e\n" +
+	"\n" +
+	"attest_key\x18\x87\x03 \x01(\fR\tattestKey\"'\n" +
 	"\x0fSessionsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"\x89\x02\n" +
 	"\rSessionsReply\x128\n" +

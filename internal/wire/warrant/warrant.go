@@ -16,6 +16,7 @@ package warrant
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -41,6 +42,7 @@ const (
 	hashKind
 	sealKind
 	checkKind
+	attestKind
 )
 
 // NewSecret draws a cluster's secret.
@@ -52,8 +54,9 @@ func NewSecret() []byte {
 
 // Key is a secret, ready for use. It is safe for concurrent use.
 type Key struct {
-	macs sync.Pool
-	gcm  cipher.AEAD
+	macs     sync.Pool
+	gcm      cipher.AEAD
+	attester func() ed25519.PrivateKey
 
 	checkKeys [64]atomic.Pointer[derivedKey] // By serial number.
 }
@@ -64,6 +67,7 @@ func NewKey(secret []byte) *Key {
 	// Neither fails with a key of this size.
 	block, _ := aes.NewCipher(k.sign(message{byte(hashKind)}))
 	k.gcm, _ = cipher.NewGCM(block)
+	k.attester = sync.OnceValue(k.deriveAttester)
 	return k
 }
 
