@@ -134,7 +134,7 @@ func (f *forgottenStripe) decode(ctx context.Context, wanted int) ([]byte, error
 			if err != nil {
 				return nil, err
 			}
-			f.log.Info("decoded a version of a stripe that its shard has forgotten", "stripe", f.Stripe.Id, "slot", wanted)
+			f.log.Info("decoded a version of a stripe that its shard has forgotten", "stripe", f.Id, "slot", wanted)
 			return rebuilt[0], nil
 		}
 	}
