@@ -62,10 +62,11 @@ type fileState struct {
 	Heard, IsMapper                 bool
 	Process                         uint32
 	Writes                          uint64
+	Receiving                       []Reservation
 	Locks                           []Lock // Without their kinds, which only the shard needs.
 }
 
-type taskState struct{ Failed, Ended bool }
+type taskState struct{ Failed, Barred, Ended bool }
 
 // OriginState is an Origin whose tasks have the numbers from Frozen.SaveTask.
 type OriginState struct {
@@ -136,7 +137,7 @@ func (c *Client) drainLocked(handles int) (isIdle bool) {
 		if n.lease.state == held {
 			n.lease.yield = true
 			if !n.contended { // A busy mapper would keep taking its pages back. See RegainLease.
-				n.lease.reclaim.deadline = time.Now()
+				n.lease.reclaim.waived = true
 			}
 			c.reviewLocked(n)
 		}
@@ -183,7 +184,7 @@ func (z *Frozen) saveFile(number uint64, f *File) {
 	saved := fileState{
 		Node: n.node, Writable: f.writable, Mappable: f.mappable, Synchronous: f.synchronous,
 		OpenedAt: f.openedAt, Opened: f.opened, SessionsLost: f.sessionsLost, Users: z.SaveOrigin(f.users),
-		Heard: f.heard, IsMapper: slices.Contains(n.mappers, f), Process: f.process, Writes: f.writes,
+		Heard: f.heard, IsMapper: slices.Contains(n.mappers, f), Process: f.process, Writes: f.writes, Receiving: f.receiving,
 	}
 	for _, r := range n.locks.held {
 		if r.file == f {
@@ -197,7 +198,7 @@ func (z *Frozen) saveFile(number uint64, f *File) {
 // SaveTask adds a task to the state, unless it is there, and returns its number.
 func (z *Frozen) SaveTask(t *Task) int {
 	if _, found := z.tasks[t]; !found {
-		z.tasks[t], z.State.Tasks = len(z.State.Tasks), append(z.State.Tasks, taskState{t.Failed(), t.Ended()})
+		z.tasks[t], z.State.Tasks = len(z.State.Tasks), append(z.State.Tasks, taskState{t.Failed(), t.barred.Load(), t.Ended()})
 	}
 	return z.tasks[t]
 }

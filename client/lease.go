@@ -36,6 +36,11 @@ type lease struct {
 	failure  *error    // Where the latest request for it leaves its error.
 	reclaim  reclaim
 
+	watched        *error // The failure of the request for which watchHolderLocked runs.
+	holderIsSilent bool   // So the shard has said, of the client for which the latest request waits.
+
+	receiving []Reservation // Those with which it was asked for.
+
 	// A lease on which a size has been announced lasts only until that write is over (see announceLocked).
 	// So does a contended one after an unlock, and one that finds old pages lent.
 	brief      bool
@@ -62,7 +67,7 @@ func (c *Client) awaitLeaseLocked(ctx context.Context, s *session, n *inode) err
 func (c *Client) requestLeaseLocked(s *session, n *inode) {
 	failure := new(error)
 	n.contended = n.contended || c.hasOtherWriterLocked(n)
-	n.lease.state, n.lease.failure, n.lease.asked = acquiring, failure, time.Now()
+	n.lease.state, n.lease.failure, n.lease.asked, n.lease.holderIsSilent = acquiring, failure, time.Now(), false
 	c.track(n)
 	// It outlives an interrupted caller, who could not tell if it was granted.
 	c.spawn(func() { c.acquire(s, n, failure) })
@@ -119,6 +124,7 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 	header := c.header(shard, s)
 	resume := c.tree.BeginWriting(header, n.Record())
 	request := &pb.AcquireRequest{Header: header, Ino: n.node.Ino, Tag: n.Record().GetTag(), Objects: objectmap.PageObjects, Claim: claim, WriteBack: n.writeBacks > 0}
+	request.Receiving = encodeReservations(n.lease.receiving)
 	c.mu.Unlock()
 	reply, err := ask(s.ctx, c, wire.Acquire, shard, request)
 
@@ -215,6 +221,8 @@ func (c *Client) yieldContendedLocked(ctx context.Context) {
 			}
 		}
 	}
+	ctx, cancel := context.WithTimeout(ctx, reclaimLimit) // That goes on, but the next holder then depends on this client.
+	defer cancel()
 	for _, n := range yielded {
 		for n.lease.reclaim.running && c.await(ctx, n.changed.next()) == nil {
 		}

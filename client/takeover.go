@@ -61,6 +61,7 @@ func (r *Successor) restore() (err error) {
 	for _, saved := range state.Tasks {
 		t := &Task{}
 		t.failed.Store(saved.Failed)
+		t.barred.Store(saved.Barred)
 		t.ended.Store(saved.Ended)
 		r.Tasks = append(r.Tasks, t)
 	}
@@ -88,7 +89,7 @@ func (r *Successor) restoreFile(saved fileState) *File {
 	f := &File{
 		client: c, inode: n, writable: saved.Writable, mappable: saved.Mappable, synchronous: saved.Synchronous,
 		openedAt: saved.OpenedAt, opened: saved.Opened, sessionsLost: saved.SessionsLost, users: r.Origin(saved.Users),
-		heard: saved.Heard, process: saved.Process, writes: saved.Writes, flushed: saved.Writes,
+		heard: saved.Heard, process: saved.Process, writes: saved.Writes, flushed: saved.Writes, receiving: saved.Receiving,
 	}
 	if n.handles++; f.fencedLocked() {
 		n.fenced++

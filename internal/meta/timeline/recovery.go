@@ -211,6 +211,7 @@ func (u update) mend(batch *pb.Mend) {
 			continue
 		}
 		kv.Delete(u.state, snapshotKeys.Uint(snapshot.Dir).Bytes(snapshot.Name))
+		u.unlistReservation(snapshot)
 		u.totals.Snapshots--
 	}
 	for _, snapshot := range batch.Remains {
@@ -230,10 +231,12 @@ func (u update) replaceSnapshot(snapshot *pb.Snapshot) {
 	for _, value := range kv.Under(u.state, keys) {
 		if old := kv.Decode[pb.Snapshot](value); old.Sequence == snapshot.Sequence {
 			kv.Delete(u.state, keys.Bytes(old.Name))
+			u.unlistReservation(old)
 			u.totals.Snapshots--
 		}
 	}
 	kv.Put(u.state, keys.Bytes(snapshot.Name), snapshot)
+	u.listReservation(snapshot)
 	u.totals.Snapshots++
 }
 
@@ -407,7 +410,7 @@ func (l *leader) stopInRecovery(number uint64, cause error) {
 
 func (l *leader) mendGroups(standings []*pb.ShardStanding) error {
 	l.recoveryAwaits.Store(new("the comparison of the shards' directories"))
-	job := &mend.Job{Router: l.router, Standings: standings, Commit: l.commitMend}
+	job := &mend.Job{Router: l.router, Standings: standings, Commit: l.commitMend, MayKeepRemains: func() error { return knowRemains(l.crews()) }}
 	l.group.View(func(state pebble.Reader) {
 		job.Timeline = mend.Timeline{Era: l.machine.era(), Position: l.machine.totals.Position, Dirs: l.allDirs, Dir: l.dir}
 		for _, keys := range []kv.Key{snapshotKeys, pinKeys} {
