@@ -39,6 +39,7 @@ func Plan(m *Map, health map[uint32]Health, policy Policy) *pb.MapChange {
 	p.recallFormer()
 	p.giveBack()
 	p.repair()
+	p.restoreQuorums()
 	p.replaceCutOff()
 	p.drain()
 	// New groups are empty. Were they to fill a new store's share, no data would
@@ -152,6 +153,20 @@ func (p *planner) repair() {
 			if newcomer != nil {
 				p.swap(g, member, newcomer)
 			}
+		}
+	}
+}
+
+// restoreQuorums gives a member in another failure domain to each group that takes no writes because those
+// that are up share one. All groups may be so when a cluster gets its third domain. Like repair, it is not paced.
+func (p *planner) restoreQuorums() {
+	for _, g := range p.groups {
+		if g.Since == 0 || p.Writable(g.Group) || p.Up(g.Group) == 0 { // One member changes at a time.
+			continue
+		}
+		expected := slices.DeleteFunc(slices.Clone(g.Members), func(id uint32) bool { return p.store(id).absent() })
+		if leaver, newcomer := p.widening(g, expected); newcomer != nil {
+			p.swap(g, leaver, newcomer)
 		}
 	}
 }
@@ -282,26 +297,34 @@ func (p *planner) heir(g *group, leaver uint32) *store {
 	return newcomer
 }
 
-// widen gives each narrow group a member in another failure domain. A former
-// member comes first, since it has the least to copy.
+// widen gives each narrow group a member in another failure domain.
 func (p *planner) widen() {
 	for g := range p.paced {
 		if !p.Narrow(g.Group) || !p.whole(g) {
 			continue
 		}
-		crowded := slices.DeleteFunc(slices.Clone(g.Members), func(id uint32) bool { return p.neighbours(p.store(id), g.spread()) == 1 })
-		if len(crowded) == 0 {
-			continue // The other column in that domain has just been moved.
-		}
-		leaver := slices.MaxFunc(crowded, func(a, b uint32) int {
-			return cmp.Compare(p.store(a).burden(-p.weight(g)), p.store(b).burden(-p.weight(g)))
-		})
-		elsewhere := slices.DeleteFunc(slices.Clone(p.open), func(s *store) bool { return p.neighbours(s, g.spread()) > 0 })
-		former := slices.DeleteFunc(slices.Clone(elsewhere), func(s *store) bool { return !slices.Contains(g.Former, s.Id) })
-		if newcomer := cmp.Or(p.choose(g, leaver, former, (*store).freeBytes), p.choose(g, leaver, elsewhere, (*store).freeBytes)); newcomer != nil {
+		if leaver, newcomer := p.widening(g, g.spread()); newcomer != nil {
 			p.move(g, leaver, newcomer)
 		}
 	}
+}
+
+// widening returns a member that shares its failure domain, and a store for its place that is apart
+// from some others, or nil. A former member comes first, since it has the least to copy.
+func (p *planner) widening(g *group, apartFrom []uint32) (leaver uint32, newcomer *store) {
+	crowded := slices.DeleteFunc(slices.Clone(g.Members), func(id uint32) bool { return p.neighbours(p.store(id), g.spread()) == 1 })
+	if len(crowded) == 0 {
+		return 0, nil
+	}
+	if behind := slices.DeleteFunc(slices.Clone(crowded), func(id uint32) bool { return p.store(id).caughtUp(g.Group) }); len(behind) > 0 {
+		crowded = behind
+	}
+	leaver = slices.MaxFunc(crowded, func(a, b uint32) int {
+		return cmp.Compare(p.store(a).burden(-p.weight(g)), p.store(b).burden(-p.weight(g)))
+	})
+	elsewhere := slices.DeleteFunc(slices.Clone(p.open), func(s *store) bool { return p.neighbours(s, apartFrom) > 0 })
+	former := slices.DeleteFunc(slices.Clone(elsewhere), func(s *store) bool { return !slices.Contains(g.Former, s.Id) })
+	return leaver, cmp.Or(p.choose(g, leaver, former, (*store).freeBytes), p.choose(g, leaver, elsewhere, (*store).freeBytes))
 }
 
 // rebalance changes at most one member of each group, to bring a store nearer to its share.

@@ -89,3 +89,33 @@ func TestWritesGoOnAsAClusterGrowsFromOneDomainToThree(t *testing.T) {
 		s.checkWhole()
 	})
 }
+
+// With the third domain, the members that are up cease to be a quorum.
+func TestWritesGoOnAsAClusterGetsItsThirdDomainWhileAStoreIsDown(t *testing.T) {
+	t.Parallel()
+	for _, racks := range []string{"baac", "baaac", "aaabc"} {
+		for _, away := range []time.Duration{5 * time.Second, 90 * time.Second} {
+			t.Run(fmt.Sprint(racks, away), func(t *testing.T) {
+				place := func(k int) (string, int64) { return racks[k : k+1], 0 }
+				options := Options{Stores: strings.LastIndex(racks, "a") + 1, Shards: 1, Place: place, OutAfter: 5 * time.Minute}
+				withColdStore(t, options, func(s *coldStore) {
+					s.fill("/a", 20, 5000, 9000)
+					s.Stores[0].Kill()
+					time.Sleep(away)
+					for len(s.Stores) < len(racks) {
+						s.addStore()
+						synctest.Wait()
+					}
+					for began := time.Now(); time.Since(began) < 5*time.Second; time.Sleep(100 * time.Millisecond) {
+						before := time.Now()
+						if s.patch(fmt.Sprintf("/a/%03d", s.source.Uint64()%20), 10, 100); time.Since(before) > 3*time.Second {
+							s.t.Errorf("a save took %v", time.Since(before))
+						}
+					}
+					s.Stores[0].Start()
+					s.checkWhole()
+				})
+			})
+		}
+	}
+}
