@@ -30,7 +30,8 @@ func TestSiteCaches(t *testing.T) {
 		}
 		return json.Unmarshal([]byte(stdout), &warmed)
 	})
-	if kept, _ := filepath.Glob(cluster.Dir + "/data/cache.*/*/??/*"); warmed != (control.Warmed{Files: 2, Bytes: 2 * frameSize}) || len(kept) != 4 {
+	// Each of the four objects comes with its attestation.
+	if kept, _ := filepath.Glob(cluster.Dir + "/data/cache.*/*/??/*"); warmed != (control.Warmed{Files: 2, Bytes: 2 * frameSize}) || len(kept) != 8 {
 		t.Errorf("warming gave %+v, and the caches have %q", warmed, kept)
 	}
 	first.verify(t, reader)
