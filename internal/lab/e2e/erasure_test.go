@@ -25,8 +25,9 @@ func TestCodedFilesOutliveTwoOfSixStores(t *testing.T) {
 	if said := succeeds(t, "erasure", "enable", "--after", "1s", "--dir", cluster.Dir); !strings.Contains(said, "3+2") || !strings.Contains(said, "any 2 failure domains") {
 		t.Errorf("enable says %q", said)
 	}
+	const descriptions = 4 * 2 * 228 // One beside each of the two pieces of parity of four stripes.
 	atRest := func() error {
-		if r := status(t, "--dir", cluster.Dir); !r.Healthy || r.CodingBacklog > 0 || r.StoredBytes != 20<<20 {
+		if r := status(t, "--dir", cluster.Dir); !r.Healthy || r.CodingBacklog > 0 || r.StoredBytes != 20<<20+descriptions {
 			return fmt.Errorf("%d bytes are stored, %d are to be coded, and the problems are %q", r.StoredBytes, r.CodingBacklog, r.Problems)
 		}
 		return nil
