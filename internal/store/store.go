@@ -125,6 +125,7 @@ type store struct {
 	encodings   slots
 	doubtedSets sync.Map // From the id of a set to when a stripe of it last lacked too many pieces.
 	spares      *spares
+	undecoded   sync.Map // Its keys are the descriptions that count as pb.StoreStatus.undecoded_stripes.
 
 	kin     kin
 	transit transit
@@ -364,7 +365,7 @@ func (s *store) status() *pb.StoreStatus {
 		Full: stats.Full, WrittenBytes: uint64(stats.WrittenBytes), GarbageBytes: uint64(stats.GarbageBytes), RoomBytes: uint64(stats.RoomBytes),
 		HungSeconds: uint32(s.watchdog.hung() / time.Second), Listed: s.listed.Load(), SpareBytes: uint64(stats.SpareBytes),
 		LatelyFull: time.Since(stats.LastFull) < fullLingers, Reads: s.served.Load(), ProxyReads: s.proxy.reads.Load(),
-		Program: wire.ThisProgram(), Clock: time.Now().Unix(),
+		Program: wire.ThisProgram(), Clock: time.Now().Unix(), UndecodedStripes: s.undecodedStripes(),
 	}
 	s.ledger.describe(status, s.engine.GroupSizes())
 	return status
