@@ -289,6 +289,8 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A shard that was put back to the middle of a recovery could get a loop in its tree, and hang](bug-lost-shard-makes-a-loop.md) | Fixed |
 | [A meta put back on a backup could undo a forced recovery, together with the meta that it abandoned](bug-raft-backup-meets-abandoned-meta.md) | Fixed |
 | [A healthy mount on a slow link is fenced, and loses its accepted writes, when another wants one of its files](bug-recall-fences-a-mount-on-a-slow-link.md) | Fixed |
+| [Whoever takes over a site cache can give its mounts false bytes](bug-site-cache-gives-false-bytes.md) | Fixed |
+| [A mount on a very slow link is fenced after 30 minutes](bug-very-slow-link-is-fenced.md) | Fixed |
 | [A crew that misses the end of a recovery has the next one repeat a rollback again](bug-recovery-end-unheard-repeats-a-rollback.md) | Fixed |
 | [A server passed on a stranger's refusal as its own, and the mount dropped its accepted writes](bug-server-passes-on-a-strangers-refusal.md) | Fixed |
 | [A shard on old disks could make a wary store delete a last copy](bug-store-reassured-by-old-disks.md) | Fixed |
@@ -307,6 +309,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A recovery deleted what was left of users' snapshots, even held ones](bug-recovery-deletes-what-is-left-of-snapshots.md) | Fixed |
 | [A recovery that repeated a rollback took later saves out of the live tree](bug-recovery-takes-later-saves-out-of-the-tree.md) | Fixed |
 | [A short outage of the servers cost a sound mount its mapped write](bug-ledger-outage-fails-a-mapped-write.md) | Fixed |
+| [A socket or a FIFO was cut off once another mount had renamed it 17 times](bug-fix-many-renames-cut-a-socket.md) | Fixed |
 | [A killed program that had only read a mapped frame left it unfinished](bug-fix-killed-reader-spoils-a-finished-frame.md) | Fixed |
 | [A page fault that waited for a paused mount held up readers, and saves of other files](bug-fix-waiting-page-fault-holds-up-readers.md) | Fixed |
 | [Two mounts that wrote from a mapping into each other's file waited for each other](bug-fix-crossed-copies-from-mappings-deadlock.md) | Fixed |
@@ -392,6 +395,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Without TLS, a new mount could join another cluster that had taken a meta's address](bug-new-mount-joins-another-cluster.md) | Open |
 | [With `--kernel-cache`, a short pause gave old names, modes and bytes](bug-kernel-cache-is-wrong-after-a-pause.md) | Fixed |
 | [A virtual machine that hid its hypervisor got read leases](bug-hidden-hypervisor-gets-leases.md) | Fixed |
+| [A snapshot can have a later change without an earlier one](bug-snapshot-is-not-one-point-in-time.md) | Open |
 | [After a pause that its clocks did not show, an open descriptor read bytes that were overwritten long before](bug-paused-vm-reads-old-bytes.md) | Fixed |
 | [A user opened a file after another mount had closed its directory](bug-old-mode-of-a-directory.md) | Fixed |
 | [`df` showed a size of 0 on a new cluster, and after a change of leader](bug-df-shows-no-space.md) | Fixed |
@@ -413,17 +417,15 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A mirror's copy lacked an empty directory called `.realmfs-sync-renames`](bug-copy-mirror-drops-directory-named-like-its-own.md) | Fixed |
 | [A previous version of a folder gave another folder's files](bug-copy-previous-version-shows-another-folder.md) | Fixed |
 | [`sync` took a snapshot with wrong bytes once the last common one was deleted](bug-copy-sent-snapshot-keeps-old-bytes.md) | Fixed |
-| [After a rollback, two machines hold one exclusive lock](bug-core-rollback-lets-a-second-holder-take-a-lock.md) | Open |
+| [After a rollback, two machines hold one exclusive lock](bug-core-rollback-lets-a-second-holder-take-a-lock.md) | Fixed |
 | [A file that is renamed or linked while it is open is judged by its old size, so any amount passes a quota](bug-core-unsaved-file-passes-a-quota.md) | Fixed |
 | [A used `--id` reports a rollback to another snapshot as done, if the two snapshots have one name](bug-core-used-id-reports-a-rollback-never-made.md) | Fixed |
 | [A snapshot had one user's marker without another's earlier mapped write](bug-limit-done-without-other-users-mapped-write.md) | Fixed |
 | [A mapped write from before a rollback landed in the restored file](bug-limit-stuck-mapping-writes-into-rollback.md) | Fixed |
-| [Two nodes both win the same claim by `rename`](bug-limit-two-nodes-win-one-rename.md) | Open |
+| [Two nodes both win the same claim by `rename`](bug-limit-two-nodes-win-one-rename.md) | Fixed |
 | [Mappings, sendfile and splice showed old bytes without limit](bug-mapped-pages-stay-old.md) | Fixed |
 | [`du --snapshots` missed a shot that was moved in](bug-meta-du-snapshots-misses-a-moved-shot.md) | Fixed |
 | [With `--kernel-cache`, `copy_file_range` from an open descriptor ends at the file's old size, long after 1 s](bug-mount-kernel-cache-copy-ends-at-old-size.md) | Fixed |
-| [restic-snapshot keeps a replaced directory's bytes if it is given the snapshots of an ancestor](bug-operator-restic-backup-has-another-directorys-bytes.md) | Open |
-| [With `--kernel-cache`, `copy_file_range` from an open descriptor ends at the file's old size, long after 1 s](bug-mount-kernel-cache-copy-ends-at-old-size.md) | Open |
 | [restic-snapshot kept a replaced directory's bytes if it was given the snapshots of an ancestor](bug-operator-restic-backup-has-another-directorys-bytes.md) | Fixed |
 | [A stalled writev keeps its thread's finished writes out of a snapshot](bug-stalled-writev-takes-earlier-writes-along.md) | Open |
 | [A user's parallel commands get a false "permission denied"](bug-stress-parallel-commands-lose-their-groups.md) | Fixed |
@@ -517,7 +519,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Adding stores that only the servers can call makes old files unreadable](bug-store-that-clients-cannot-call-gets-data.md) | A limit |
 | [All writes stop while the metas cannot call the stores, though clients can](bug-stores-all-fall-silent.md) | Fixed |
 | [A write waits for a store on a slow link, although other groups could take it](bug-write-waits-for-a-trickling-store.md) | Fixed |
-| [A credential that is renewed during a `remount` leaves the mount refusing everything](bug-client-renewal-during-remount-loses-the-session.md) | Open |
+| [A credential that is renewed during a `remount` leaves the mount refusing everything](bug-client-renewal-during-remount-loses-the-session.md) | Fixed |
 | [One hard link in a deep directory stopped a mirror](bug-copy-deep-hard-link-stops-the-mirror.md) | Fixed |
 | [A mirror stopped for good at the remains of a snapshot](bug-fix-mirror-stops-at-remains.md) | Fixed |
 | [A supervisor could push a deletion out of the audit](bug-supervisor-floods-the-audit.md) | Fixed |
@@ -529,9 +531,9 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [A mirror stopped for good once its credential was renewed under another name](bug-library-renewed-credential-stops-the-mirror.md) | Fixed |
 | [One huge empty file stalled a mirror](bug-copy-sparse-file-stalls-the-mirror.md) | Fixed |
 | [While the metas are away, SIGTERM does not end a `realmfs pin` that is starting](bug-core-pin-ignores-term-in-an-outage.md) | Fixed |
-| [A mount with an address that can never be dialled succeeds, and every call then waits for ever](bug-field-impossible-address-mounts-and-hangs.md) | Open |
+| [A mount with an address that can never be dialled succeeds, and every call then waits for ever](bug-field-impossible-address-mounts-and-hangs.md) | Fixed |
 | [A killed program with many unsaved mapped writes stays until the servers are back](bug-killed-mapper-waits-for-the-servers.md) | Open |
-| [Two programs that turn a shared `flock` into an exclusive one wait for ever](bug-mount-flock-upgrades-hang.md) | Open |
+| [Two programs that turn a shared `flock` into an exclusive one wait for ever](bug-mount-flock-upgrades-hang.md) | Fixed |
 | [With a hung cache disk, `remount` stops the mount and gets it fenced](bug-task-remount-hangs-on-a-hung-cache-disk.md) | Open |
 | [After a threaded writer is killed, `remount` is refused](bug-fix-killed-writer-blocks-remount.md) | Fixed |
 | [During a rolling upgrade, four of five metas did not come back from a power cut](bug-fix-mixed-crew-of-five-stays-down-after-a-power-cut.md) | Fixed |
@@ -564,7 +566,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [Any local user could make everybody's first `realmfs up` hang](bug-leads-any-user-stalls-up.md) | Fixed |
 | [A fenced session could keep its locks for long, by telling of its closes one at a time](bug-fenced-session-keeps-its-locks.md) | Fixed |
 | [After a `chown` on one mount, another let the former owner change the mode, and refused the new one](bug-former-owner-can-chmod.md) | A limit |
-| [A client that claims a slow link keeps a file from its next writer for 30 minutes](bug-claimed-slow-link-keeps-a-lease.md) | Open |
+| [A client that claims a slow link keeps a file from its next writer](bug-claimed-slow-link-keeps-a-lease.md) | Open |
 | [A client can have the timeline log that an operator fenced it](bug-client-forges-a-fence-in-the-log.md) | Fixed |
 | [Control commands tell a user what modes hide](bug-control-commands-tell-too-much.md) | Fixed |
 | [A user's diffs fill the memory of a shared mount](bug-diffs-fill-a-mounts-memory.md) | Fixed |
@@ -621,14 +623,15 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [The documented failback never succeeded if a shot with snapshots of its own was renamed meanwhile](bug-client-failback-stops-at-a-snapshotted-shot.md) | Fixed |
 | [One file with many extended attributes stopped a mirror](bug-client-many-xattr-names-stop-the-mirror.md) | Fixed |
 | [With a limited credential, the library refuses `MkdirAll` and `O_CREATE` of what exists](bug-client-library-refuses-what-exists.md) | Fixed |
-| [After a credential's renewal, `remount` is always refused, and a killed mount's files stay busy](bug-client-renewal-breaks-remount-and-restart.md) | Open |
+| [After a credential's renewal, `remount` is always refused, and a killed mount's files stay busy](bug-client-renewal-breaks-remount-and-restart.md) | Fixed |
 | [On a limited mount, an open file goes stale when it is replaced, if it has a link outside the subtree](bug-client-replaced-shared-file-goes-stale.md) | Open |
 | [A limited task loses its pin when the directory is moved out, if another task took that pin earlier](bug-client-shared-pin-goes-stale-for-a-limited-task.md) | Fixed |
 | [A save could be confirmed with all its copies in one failure domain](bug-commit-in-one-domain.md) | Fixed |
+| [A store in a third failure domain stopped all writes](bug-ledger-new-store-stops-all-writes.md) | Fixed |
 | [The manual said that a workstation can delete a snapshot](bug-copy-samba-cannot-delete-a-snapshot.md) | Fixed |
 | [Any user could take setuid off anybody's file](bug-core-any-user-strips-setuid.md) | Fixed |
 | [One mount in one shot passed a quota on files](bug-core-one-mount-overshoots-a-file-quota.md) | Fixed |
-| [Under a new leader, a client that waits for the only copy of a base is fenced](bug-fenced-while-waiting-for-the-only-copy.md) | Open |
+| [Under a new leader, a client that waits for the only copy of a base is fenced](bug-fenced-while-waiting-for-the-only-copy.md) | Fixed |
 | [With a directory for each frame, a pass that has lost every frame is not missed](bug-field-frame-directories-hide-a-lost-pass.md) | Fixed |
 | [A pass that is a link to nothing, or into an ignored directory, is safe](bug-field-link-to-nothing-passes-for-a-pass.md) | Fixed |
 | [Two mixed takes are safe if the range has grown between them](bug-field-longer-range-hides-a-mixed-take.md) | Fixed |
@@ -639,7 +642,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [An unfinished pass called `texture` is safe if the check starts at `render`](bug-field-texture-pass-unchecked-from-render.md) | Fixed |
 | [After the rollback of any file, a pass that is then removed is not missed](bug-field-unrelated-rollback-hides-an-emptied-pass.md) | Fixed |
 | [`--flush` waited without bound while the timeline kept changing its leader](bug-flush-begins-again-under-each-leader.md) | Fixed |
-| [A recovery that forgets a stripe, together with one lost store, loses old files](bug-forgotten-stripe-and-lost-store.md) | Open |
+| [A recovery that forgets a stripe, together with one lost store, loses old files](bug-forgotten-stripe-and-lost-store.md) | Fixed |
 | [A cache whose writer was killed after 4 KiB is safe to review](bug-limit-cut-cache-is-safe-to-review.md) | Fixed |
 | [An `O_TMPFILE` file that had lost its writes in a fence could still be linked](bug-lost-unnamed-file-can-be-linked.md) | Fixed |
 | [One mount puts 20 GiB under a quota of 1 MiB, through a file that it had open](bug-meta-open-file-passes-its-new-quota.md) | Fixed |
@@ -695,14 +698,14 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [`warm` exited with 0 and left out files whose directory was renamed](bug-task-warm-succeeds-and-skips-renamed-files.md) | Fixed |
 | [An `RWF_APPEND` that the mount cannot trace lands beyond the end, after another mount's truncation](bug-unseen-append-after-a-truncation.md) | Open |
 | [The path of an open file with over 17 links in use says "(deleted)"](bug-file-with-many-links-loses-its-path.md) | Open |
-| [After `clients reset`, a program that has lost its lock goes on as if it had it](bug-lock-holder-goes-on-after-a-reset.md) | Open |
+| [After `clients reset`, a program that has lost its lock goes on as if it had it](bug-lock-holder-goes-on-after-a-reset.md) | Partly fixed |
 | [For ten seconds after an ACL is removed, a caller that the mount cannot trace reads a made-up one](bug-removed-acl-shows-in-a-container.md) | Open |
-| [A write by a member of a supplementary group clears setgid](bug-second-group-clears-setgid.md) | Open |
+| [A write by a member of a supplementary group clears setgid](bug-second-group-clears-setgid.md) | Partly fixed |
 | [A mount that cannot reach itself lets a snapshot hold half a write](bug-unreachable-mount-cuts-a-write.md) | Open |
 | [In a container, a root without `CAP_FOWNER` can change a file that it has just lost](bug-unseen-root-passes-for-the-former-owner.md) | Open |
 | [A meta whose disk takes just under 5 s for each call keeps leading](bug-meta-with-a-crawling-disk-keeps-leading.md) | Open |
 | [The last founder could not refill itself once the other two had been replaced](bug-raft-last-founder-cannot-refill.md) | Fixed |
-| [A forced recovery forgets a revocation until a store has joined](bug-recovery-forgets-a-revocation-until-a-store-joins.md) | Open |
+| [A forced recovery forgets a revocation until a store has joined](bug-recovery-forgets-a-revocation-until-a-store-joins.md) | Partly fixed |
 | [Replicas that differ without a majority go on serving](bug-replicas-without-a-majority-go-on-serving.md) | Open |
 | [Rot that a meta meets beside a dead one stops their crew](bug-rot-beside-a-dead-meta-stops-the-crew.md) | Open |
 | [A hung task that is killed after its retry on the same mount spoils the frame](bug-fix-killed-task-spoils-its-retry.md) | Fixed |
