@@ -1,6 +1,6 @@
 # A hostile machine can keep the stuck mounts of its credential from being listed or reset
 
-**State** Open.
+**State** Partly.
 
 **Kind** Security.
 
@@ -8,20 +8,20 @@
 
 **Seen** At the timeline's leader alone, with a share of two. The third client's reports got EUSERS, and its reset ESRCH. Such a mount keeps its loss, tells its programs and refuses changes, so nothing is lost in silence.
 
-**Cause** Nothing bounds the sessions that have ended, so [their reports have a share](bug-security-sessions-fill-every-meta.md), and a server knows no machine behind a session. A reset is kept in the report.
+**Cause** Nothing bounds the sessions that have ended, so [their reports have a share](bug-security-sessions-fill-every-meta.md), which one machine could fill. A reset is kept in the report.
 
-**Fix** Two were built at the leader and run against the marked test. Neither was kept.
+**Fix** Beyond the share, each address now has 16 places of its own, up to as many again as the share. That leaves a hostile machine which has the mount's address, as behind one NAT, or thousands of addresses.
+
+Two others were built at the leader and run against the marked test. Neither was kept.
 Dropping the credential's oldest report when the share is full: the test still fails, since the hostile reports push the honest one out, and its reset with it.
 Letting an operator's reset make a place for a session that is not listed: the test passes, but the mount is still missing from the list. The operator would have to find the session in the mount's log,
 and the reset would clear losses that the list has never shown. A variant that first lists the named session, and resets it only at a second command, was not built.
 And the same machine can take all of the credential's 16,384 sessions, so that a mount which has been reset gets none. Only a credential of its own ends both.
 
-Root on the mount's machine can now see its files and reset it without the list. The list itself cannot be made fair, since a server knows no machine behind a session.
+Root on the mount's machine can now see its files and reset it without the list.
 
-**Test** `TestAStuckMountIsListedWhateverItsFellowsReport` in internal/meta/timeline shows it at the leader, and is marked. `TestATasksLossIsReportedOnlyIfNobodyElseSharesIt` resets a client that reaches no server. `TestACredentialHasAShareOfStuckClients` shows that other credentials are listed.
+**Test** `TestAStuckMountIsListedWhateverAnotherMachineReports` in internal/meta/timeline. `TestAStuckMountIsListedWhateverItsFellowsReport` shows what is left, and is marked. `TestATasksLossIsReportedOnlyIfNobodyElseSharesIt` resets a client that reaches no server. `TestACredentialHasAShareOfStuckClients` shows that other credentials are listed.
 
 **Cost** None.
 
-**Known issue** A hostile machine can keep the stuck mounts that share its credential out of `realmfs clients`. Root on such a mount's machine can still run `realmfs clients reset MOUNTPOINT`, and give untrusted machines credentials of their own.
-
-**Attack** There is no fix to attack.
+**Known issue** A hostile machine can keep the stuck mounts that share its credential and its address out of `realmfs clients`. Root on such a mount's machine can still run `realmfs clients reset MOUNTPOINT`, and give untrusted machines credentials of their own.

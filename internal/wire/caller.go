@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"net/netip"
 
 	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -20,6 +21,19 @@ func WithCaller(ctx context.Context, holder credential.Holder) context.Context {
 func Caller(ctx context.Context) credential.Holder {
 	holder, _ := ctx.Value(callerKey{}).(credential.Holder)
 	return holder
+}
+
+type originKey struct{}
+
+// WithOrigin is how a Network tells a handler which machine is calling.
+func WithOrigin(ctx context.Context, address netip.Addr) context.Context {
+	return context.WithValue(ctx, originKey{}, address.Unmap())
+}
+
+// Origin returns the zero value if the Network has not said.
+func Origin(ctx context.Context) netip.Addr {
+	address, _ := ctx.Value(originKey{}).(netip.Addr)
+	return address
 }
 
 // EncodeHolder is for a server that passes on, or records, who called.

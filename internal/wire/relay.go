@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -80,7 +81,8 @@ func (r *Router) passOn(ctx context.Context, call Request, inner *pb.Relayed) Re
 // serveRelayed is the second node's part.
 func (r *Router) serveRelayed(ctx context.Context, call Request, inner *pb.Relayed) Reply {
 	client := DecodeHolder(inner.Caller)
-	ctx, end := context.WithCancelCause(WithCaller(ctx, client))
+	origin, _ := netip.AddrFromSlice(inner.Origin)
+	ctx, end := context.WithCancelCause(WithOrigin(WithCaller(ctx, client), origin))
 	defer end(nil)
 	request := Request{Method: uint16(inner.Method), Cluster: call.Cluster, Message: inner.Message, Meter: call.Meter}
 	if meter, ok := call.Meter.(RelayMeter); ok {

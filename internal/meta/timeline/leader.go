@@ -60,7 +60,8 @@ type leader struct {
 	saves     latency.History
 	backup    backupWriter
 
-	stuckShare, flushShare share.Ledger // These count stuck and flushes. Guarded by mu.
+	stuckShare, flushShare share.Ledger  // These count stuck and flushes. Guarded by mu,
+	stuckPlaces            machinePlaces // and so is this.
 
 	complaints map[realm.Session]complaint // Guarded by mu.
 

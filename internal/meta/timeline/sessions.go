@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -232,7 +233,7 @@ func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (r
 		case request.Stuck && l.machine.sessions[id] != nil && len(request.HoldUps) == 0 && request.Resets == 0:
 			// A live session is stuck only by what it names.
 		case request.Stuck: // This keeps no session alive.
-			reply.Reset_, err = l.noteStuckLocked(wire.Caller(ctx), request)
+			reply.Reset_, err = l.noteStuckLocked(wire.Caller(ctx), wire.Origin(ctx), request)
 		case l.machine.sessions[id] == nil:
 			err = wire.Ended(id)
 		default:
@@ -247,17 +248,19 @@ func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (r
 }
 
 // noteStuckLocked lists a stuck client, and reports whether an operator has reset it. Nothing
-// else bounds the sessions that have ended, and a pass stays valid.
-func (l *leader) noteStuckLocked(caller credential.Holder, request *pb.HeartbeatRequest) (reset bool, err error) {
+// else bounds the sessions that have ended, and a pass stays valid. So a credential has a share,
+// and beyond that each machine has a few places, which its fellows cannot take.
+func (l *leader) noteStuckLocked(caller credential.Holder, origin netip.Addr, request *pb.HeartbeatRequest) (reset bool, err error) {
 	id := realm.Session(request.Session)
 	earlier := l.stuck[id]
-	if earlier == nil && !l.stuckShare.HasRoom(id, caller.Serial) {
+	if earlier == nil && l.stuckShare.HasRoom(id, caller.Serial) {
+		l.stuckShare.Note(id, caller.Serial, 1)
+	} else if earlier == nil && !l.stuckPlaces.take(id, caller.Serial, origin) {
 		return false, wire.Denied(syscall.EUSERS, "the credential %q has %d stuck clients already", caller.Name, l.stuckShare.Common)
 	}
 	reset = earlier != nil && earlier.reset && earlier.resets == request.Resets
 	ended := &pb.Session{Id: request.Session, Client: shorten(request.Client, maxClientName), Holder: wire.EncodeHolder(caller)}
 	l.stuck[id] = &stuckClient{session: ended, holdUps: shortenHoldUps(request.HoldUps), reset: reset, resets: request.Resets}
-	l.stuckShare.Note(id, caller.Serial, 1)
 	return reset, nil
 }
 
@@ -268,6 +271,7 @@ func (l *leader) forgetOldLocked() {
 		if client.silent += tick; client.silent > 5*wire.HeartbeatEvery {
 			delete(l.stuck, id)
 			l.stuckShare.Note(id, 0, 0)
+			l.stuckPlaces.free(id)
 		}
 	}
 	for ticket, flush := range l.flushes {

@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"errors"
+	"net/netip"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -17,7 +18,7 @@ import (
 func TestACredentialHasAShareOfStuckClients(t *testing.T) {
 	l := &leader{stuck: map[realm.Session]*stuckClient{}, stuckShare: share.Ledger{Common: 2}}
 	stuck := func(session, serial uint64) error {
-		_, err := l.noteStuckLocked(credential.Holder{Serial: serial}, &pb.HeartbeatRequest{Session: session})
+		_, err := l.noteStuckLocked(credential.Holder{Serial: serial}, netip.Addr{}, &pb.HeartbeatRequest{Session: session})
 		return err
 	}
 	if err := errors.Join(stuck(1, 7), stuck(2, 7), stuck(2, 7), stuck(3, 8)); err != nil || !errors.Is(stuck(4, 7), syscall.EUSERS) {
@@ -28,6 +29,28 @@ func TestACredentialHasAShareOfStuckClients(t *testing.T) {
 	}
 	if err := stuck(4, 7); err != nil {
 		t.Errorf("after the others fell silent: %v", err)
+	}
+}
+
+func TestAStuckMountIsListedWhateverAnotherMachineReports(t *testing.T) {
+	l := &leader{stuck: map[realm.Session]*stuckClient{}, stuckShare: share.Ledger{Common: 2}}
+	report := func(address string, first, last uint64) {
+		for session := first; session <= last; session++ {
+			_, _ = l.noteStuckLocked(credential.Holder{Serial: 7}, netip.MustParseAddr(address), &pb.HeartbeatRequest{Session: session}) // Only the list counts.
+		}
+	}
+	const honest = 1000
+	report("192.0.2.1", 1, honest-1)
+	report("192.0.2.2", honest, honest)
+	report("192.0.2.1", 1, honest-1)
+	if l.stuck[honest] == nil || len(l.stuck) != 2+placesPerMachine+1 {
+		t.Errorf("%d clients are listed, and the honest one as %v", len(l.stuck), l.stuck[honest])
+	}
+	for range 6 * wire.HeartbeatEvery / tick {
+		l.forgetOldLocked()
+	}
+	if len(l.stuckPlaces.count) > 0 {
+		t.Errorf("silent clients keep their places: %v", l.stuckPlaces.count)
 	}
 }
 

@@ -124,7 +124,7 @@ func (s *server) serve(socket net.Conn) {
 	}
 	defer account.close()
 	s.lobby.Leave(socket)
-	c := &caller{conn: conn, ctx: wire.WithCaller(ctx, holder), account: account, calls: map[uint64]context.CancelFunc{}}
+	c := &caller{conn: conn, ctx: wire.WithOrigin(wire.WithCaller(ctx, holder), account.address), account: account, calls: map[uint64]context.CancelFunc{}}
 	c.end = func() { end(wire.ErrOverloaded) }
 	defer account.seat(c.end)()
 	defer c.close()

@@ -164,11 +164,18 @@ func testLateClose(t *testing.T, s neighbours) {
 	_, err = file.WriteString("whole")
 	check(t, err, file.Sync())
 	time.AfterFunc(time.Second, func() { file.Close() }) // That is later than a plain snapshot waits.
-	_, err = receiver.Snapshot("copy", client.SnapshotOptions{Replaces: marker.Sequence})
+	_, err = receiver.Snapshot("copy", client.SnapshotOptions{Origin: 1, Replaces: marker.Sequence})
 	check(t, err)
 	if unfinished, err := control.Unfinished(s.second + "/.snap/copy"); err != nil || len(unfinished) > 0 {
 		t.Errorf("the copy has %v as unfinished (%v)", unfinished, err)
 	}
+	labtest.Eventually(t, time.Minute, func() error {
+		if unfinished, err := control.Unfinished(s.second); err != nil || len(unfinished) > 0 {
+			return fmt.Errorf("%v are open: %w", unfinished, err)
+		}
+		return nil
+	})
+	s.mirror(t, "--name=test")
 }
 
 // mapper is another process that has a file open for reading and writing. Each line that it is told, it first repeats and then runs.
