@@ -231,8 +231,11 @@ func (f *FS) Rmdir(ctx context.Context, p string) error {
 	return f.at(ctx, "rmdir", p, syscall.EBUSY, func(at Place) error { return f.client.Remove(ctx, at, true) })
 }
 
-// RemoveAll removes a tree, if there is one. It deletes no snapshots.
+// RemoveAll removes a tree, if there is one. It deletes no snapshots, and refuses the root, which an empty path also means.
 func (f *FS) RemoveAll(ctx context.Context, p string) error {
+	if path.Clean("/"+p) == "/" {
+		return &fs.PathError{Op: "remove", Path: p, Err: syscall.EBUSY}
+	}
 	attr, err := f.Stat(ctx, p)
 	if err == nil && attr.Node.ReadOnly() {
 		return &fs.PathError{Op: "remove", Path: p, Err: syscall.EROFS}

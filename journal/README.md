@@ -230,6 +230,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [When a mount was stopped, close gave EINTR for data that was then lost](bug-mount-close-says-eintr-for-lost-data.md) | Fixed |
 | [After a fence, a write() that returned a count was lost, and later changes succeeded](bug-leads-short-write-counts-as-a-report.md) | Fixed |
 | [A mount that was not fenced lost its open files that had no name](bug-leads-open-removed-file-lost-without-a-fence.md) | Fixed |
+| [The library's `RemoveAll("")` emptied the whole file system](bug-library-remove-all-of-nothing-removes-everything.md) | Fixed |
 | [A mount on a paused virtual machine lost confirmed saves, and overwrote the wrong file](bug-reads-paused-vm-mount.md) | Fixed |
 | [A meta node on a paused virtual machine let healthy mounts read replaced files](bug-reads-paused-vm-meta.md) | Fixed |
 | [After a cluster was restored from a cold backup, `--cache-dir` gave one file another's bytes](bug-reads-disk-cache-gives-other-files-bytes.md) | Fixed |
@@ -396,6 +397,7 @@ The README lists [those that are open](../README.md#known-issues), and the manua
 | [With `--kernel-cache`, a short pause gave old names, modes and bytes](bug-kernel-cache-is-wrong-after-a-pause.md) | Fixed |
 | [A virtual machine that hid its hypervisor got read leases](bug-hidden-hypervisor-gets-leases.md) | Fixed |
 | [A snapshot can have a later change without an earlier one](bug-snapshot-is-not-one-point-in-time.md) | Open |
+| [One id rolled back twice, if the library had used it first](bug-library-one-id-rolls-back-twice.md) | Fixed |
 | [After a pause that its clocks did not show, an open descriptor read bytes that were overwritten long before](bug-paused-vm-reads-old-bytes.md) | Fixed |
 | [A user opened a file after another mount had closed its directory](bug-old-mode-of-a-directory.md) | Fixed |
 | [`df` showed a size of 0 on a new cluster, and after a change of leader](bug-df-shows-no-space.md) | Fixed |

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/level"
 	"github.com/realmfs/realmfs/internal/meta/kv"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -19,19 +20,37 @@ import (
 // is aborted, since it has then changed nothing. Records never expire, or a late repeat would take
 // back later work. There are at most realm.MaxRestores of them.
 
-func restoreIDKey(id []byte) kv.Key { return restoreIDKeys.Bytes(id) }
+// idKey is the same for all spellings of an id. The command adds "/0" for its first path. Below level 3 each was stored as it came.
+func (u update) idKey(id []byte) kv.Key {
+	exact := restoreIDKeys.Bytes(id)
+	if len(id) == 0 || u.level() < level.Three {
+		return exact
+	}
+	bare := bytes.Clone(bytes.TrimSuffix(bytes.Trim(id, " \t\r\n"), []byte("/0")))
+	for i, letter := range bare {
+		if 'A' <= letter && letter <= 'Z' { // Unicode's tables may differ between two metas' programs.
+			bare[i] += 'a' - 'A'
+		}
+	}
+	for _, key := range []kv.Key{exact, restoreIDKeys.Bytes(bare)} {
+		if kv.Get[pb.RestoreRecord](u.state, key) != nil {
+			return key
+		}
+	}
+	return restoreIDKeys.Bytes(append(bare, "/0"...))
+}
 
 // claimID notes that a restore has begun.
 func (u update) claimID(job *pb.Restore, from *pb.Snapshot) {
 	if len(job.Id) > 0 {
 		path := shortPath(u.state, job.Target.Dir, job.Target.Name)
-		kv.Put(u.state, restoreIDKey(job.Id), &pb.RestoreRecord{Snapshot: from, Source: job.Source, Target: job.Target, Path: path})
+		kv.Put(u.state, u.idKey(job.Id), &pb.RestoreRecord{Snapshot: from, Source: job.Source, Target: job.Target, Path: path})
 	}
 }
 
 // settleID notes how a restore has ended.
 func (u update) settleID(job *pb.Restore, errno uint32, end *pb.Milestone) {
-	key := restoreIDKey(job.Id)
+	key := u.idKey(job.Id)
 	switch record := kv.Get[pb.RestoreRecord](u.state, key); {
 	case record == nil:
 	case errno != 0:
@@ -57,19 +76,19 @@ func idOf(trace *pb.RestoreTrace) []byte {
 // relearnID is for an id, which may be empty, that a recovery has found in a trace. If the timeline
 // has lost its record, it gets one without an outcome.
 func (u update) relearnID(id []byte) {
-	if len(id) > 0 && kv.Get[pb.RestoreRecord](u.state, restoreIDKey(id)) == nil {
-		kv.Put(u.state, restoreIDKey(id), &pb.RestoreRecord{})
+	if len(id) > 0 && kv.Get[pb.RestoreRecord](u.state, u.idKey(id)) == nil {
+		kv.Put(u.state, u.idKey(id), &pb.RestoreRecord{})
 	}
 }
 
 // earlierOutcome returns the answer to a request whose id has been used, and otherwise nil.
 func (u update) earlierOutcome(job *pb.Restore) *pb.SnapshotOutcome {
-	record := kv.Get[pb.RestoreRecord](u.state, restoreIDKey(job.Id))
+	record := kv.Get[pb.RestoreRecord](u.state, u.idKey(job.Id))
 	if record == nil || u.outside(job.Target.Dir) {
 		return nil
 	}
 	for _, running := range u.restores {
-		if bytes.Equal(running.Id, job.Id) {
+		if bytes.Equal(u.idKey(running.Id), u.idKey(job.Id)) {
 			return refusal(syscall.EAGAIN)
 		}
 	}
