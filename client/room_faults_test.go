@@ -173,21 +173,39 @@ func TestWritesThatQueueForRoomAreRefusedAsSoonAsOneAlone(t *testing.T) {
 		for i := range files {
 			files[i] = w.open(w.a, fmt.Sprint(i), create)
 		}
-		w.stintRoom(func(request *pb.ReserveRequest) bool { return request.Need == pb.ReserveRequest_NEW })
+		w.starveOfRoom()
 		w.Net.SetConditions(simnet.Conditions{Delay: 20 * time.Millisecond})
-		var all errgroup.Group
-		began := time.Now()
-		for _, f := range files {
-			all.Go(func() error {
-				_, err := f.WriteAt(w.ctx, noise(1, 4*mib), 0)
-				if took := time.Since(began); !errors.Is(err, syscall.ENOSPC) || took < 90*time.Second || took > 110*time.Second {
-					return fmt.Errorf("a write ended after %v: %w", took, err)
-				}
-				return nil
-			})
-		}
-		w.ok(all.Wait())
+		w.areRefusedInTime(files)
 	})
+}
+
+// starveOfRoom leaves the stores a little room, which always goes to somebody else.
+func (w *world) starveOfRoom() {
+	w.save(w.b, "filler", noise(3, 28*mib))
+	w.Net.SetHook(func(call simnet.Call) simnet.Fate {
+		request := &pb.ReserveRequest{}
+		if call.Request.Method != wire.Reserve.ID || proto.Unmarshal(call.Request.Message, request) != nil || request.Need != pb.ReserveRequest_NEW {
+			return simnet.Fate{}
+		}
+		request.Bytes = wire.MaxReservation + 1
+		message, _ := proto.Marshal(request)
+		return simnet.Fate{Message: message}
+	})
+}
+
+func (w *world) areRefusedInTime(files []*client.File) {
+	var all errgroup.Group
+	began := time.Now()
+	for _, f := range files {
+		all.Go(func() error {
+			_, err := f.WriteAt(w.ctx, noise(1, 4*mib), 0)
+			if took := time.Since(began); !errors.Is(err, syscall.ENOSPC) || took < 90*time.Second || took > 110*time.Second {
+				return fmt.Errorf("a write ended after %v: %w", took, err)
+			}
+			return nil
+		})
+	}
+	w.ok(all.Wait())
 }
 
 func TestAWriteThatHasBegunIsFinishedThoughAFullStoreDies(t *testing.T) {
@@ -354,5 +372,31 @@ func TestDeletingASnapshotWaitsForEarlierWritesThatHaveRoom(t *testing.T) {
 		w.Net.Heal()
 		w.ok(deleted())
 		w.holds(w.b, "f", noise(2, 1000))
+	})
+}
+
+// Each hands the lease on after an attempt, and so spends most of its wait behind the others.
+func TestWritersOfOneFileAreRefusedAsSoonAsOneAlone(t *testing.T) {
+	cramped(t, 3, 64*mib, func(w *world) {
+		files := make([]*client.File, 12)
+		for i := range files {
+			files[i] = w.open(w.Connect(fmt.Sprint("render", i)), "shared", create)
+		}
+		w.starveOfRoom()
+		w.Net.SetConditions(simnet.Conditions{Delay: 20 * time.Millisecond})
+		w.areRefusedInTime(files)
+	})
+}
+
+func TestAWriteWaitsForFreeRoomHoweverLongItIsReserved(t *testing.T) {
+	cramped(t, 3, 64*mib, func(w *world) {
+		f, until := w.open(w.a, "f", create), time.Now().Add(2*time.Minute)
+		w.stintRoom(func(request *pb.ReserveRequest) bool {
+			return request.Need == pb.ReserveRequest_NEW && time.Now().Before(until)
+		})
+		w.write(f, 0, noise(1, 4*mib))
+		if w.ok(f.Close(w.ctx)); time.Now().Before(until) {
+			t.Error("the write needed no reservation")
+		}
 	})
 }

@@ -38,7 +38,7 @@ type credit struct {
 	begun       int // How many writes that have begun wait for their turn to ask. They go first.
 	returning   int // How many writes have sought room, and are on their way back to it.
 	granted     time.Time
-	refused     bool // The stores' latest answer was a refusal.
+	scarce      bool // The stores' latest answer was a refusal, and not only because their room is reserved.
 }
 
 // limit is how far credit.spent may rise. New writes stop short of the end, so that one
@@ -101,6 +101,7 @@ type roomWait struct {
 	committed bool          // The log has had its chance to free some.
 	hoped     time.Duration // For how long room has been said to be coming,
 	patience  time.Duration // and for how long it may be.
+	left      time.Time     // When it last went back for its lease, after the stores had found room scarce.
 }
 
 // count adds the time since a step of the wait began. A pause of this process does not count.
@@ -124,15 +125,23 @@ func (w *Write) footprint(n *inode) int64 {
 // seekRoomLocked makes one attempt to get room, or waits for a while. It gives up Client.mu meanwhile.
 func (c *Client) seekRoomLocked(ctx context.Context, s *session, need pb.ReserveRequest_Need, footprint int64, wait *roomWait) error {
 	began := time.Now()
+	if !wait.left.IsZero() { // Or a write's patience would grow with the number of the file's writers.
+		wait.hoped += min(began.Sub(wait.left), wire.FenceAfter)
+	}
+	defer func() {
+		if wait.left = (time.Time{}); s.credit.scarce {
+			wait.left = time.Now()
+		}
+	}()
 	if cr := &s.credit; cr.asking || cr.begun > 0 && need != pb.ReserveRequest_BEGUN {
 		err := c.awaitTurnLocked(ctx, cr, need)
-		if cr.refused { // Or a write's patience would grow with the queue.
+		if cr.scarce { // Or a write's patience would grow with the queue.
 			wait.count(began)
 		}
 		return err
 	}
 	last := wait.committed || s.log.DirtyBytes() == 0
-	coming, err := c.reserveLocked(ctx, s, need, footprint, last && need != pb.ReserveRequest_ACCEPTED)
+	outlook, err := c.reserveLocked(ctx, s, need, footprint, last && need != pb.ReserveRequest_ACCEPTED)
 	refused := errors.Is(err, stores.ErrRefused)
 	switch {
 	case err == nil || s.ended:
@@ -140,13 +149,13 @@ func (c *Client) seekRoomLocked(ctx context.Context, s *session, need pb.Reserve
 	case refused && !last:
 		wait.committed = true
 		return c.commitBrieflyLocked(ctx, s)
-	case refused && need != pb.ReserveRequest_ACCEPTED && (!coming || wait.hoped >= wait.patience) && ctx.Err() == nil:
+	case refused && need != pb.ReserveRequest_ACCEPTED && (outlook == stores.NoRoom || outlook == stores.RoomIsComing && wait.hoped >= wait.patience) && ctx.Err() == nil:
 		return syscall.ENOSPC
 	}
 	c.mu.Unlock()
 	defer c.mu.Lock()
 	_ = wait.backoff.Wait(ctx)
-	if refused {
+	if refused && outlook != stores.RoomIsReserved {
 		wait.count(began)
 	}
 	return interrupted(ctx)
@@ -168,7 +177,7 @@ func (c *Client) awaitTurnLocked(ctx context.Context, cr *credit, need pb.Reserv
 // reserveLocked asks the stores for room. If they refuse, it can also find out whether some is coming.
 func (c *Client) reserveLocked(
 	ctx context.Context, s *session, need pb.ReserveRequest_Need, footprint int64, foresee bool,
-) (coming bool, err error) {
+) (outlook stores.Outlook, err error) {
 	cr, accepted := &s.credit, s.log.Footprint()
 	needed, kept := cr.spent+footprint, limit{}
 	if need == pb.ReserveRequest_NEW && s.log.SplitWrites() > 0 { // As in allow.
@@ -188,20 +197,22 @@ func (c *Client) reserveLocked(
 	if !c.spawn(func() {
 		defer close(done)
 		extra, err = c.stores.Reserve(ctx, &cr.reservation, need, accepted, footprint)
-		coming = foresee && errors.Is(err, stores.ErrRefused) && c.stores.RoomIsComing(ctx, &cr.reservation, need, hoped)
+		if foresee && errors.Is(err, stores.ErrRefused) {
+			outlook = c.stores.Foresee(ctx, &cr.reservation, need, hoped)
+		}
 	}) {
-		return false, errClosed
+		return stores.NoRoom, errClosed
 	}
 	cr.asking, cr.reserved = true, kept
 	c.mu.Unlock()
 	<-done
 	c.mu.Lock()
-	if cr.asking, cr.refused = false, errors.Is(err, stores.ErrRefused); err == nil {
+	if cr.asking, cr.scarce = false, errors.Is(err, stores.ErrRefused) && outlook != stores.RoomIsReserved; err == nil {
 		cr.reserved, cr.granted = limitAt(needed, extra), time.Now()
 		cr.reserved.end = max(cr.reserved.end, kept.end)
 	}
 	c.changed.raise()
-	return coming, err
+	return outlook, err
 }
 
 // commitBrieflyLocked starts to commit the log, and waits a little for that. The log then needs less

@@ -74,7 +74,7 @@ func (s *store) prospect(ctx context.Context, request *pb.ProspectRequest) (*pb.
 		return &pb.ProspectReply{Good: s.engine.WouldTake(request.Session, bytes)}, nil
 	}
 	fits := func() bool { return s.engine.CouldReserve(request.Session, payerOf(ctx), need, bytes) }
-	return &pb.ProspectReply{Good: fits() || s.roomIsComing(ctx) || fits()}, nil
+	return &pb.ProspectReply{Good: fits() || s.roomIsComing(ctx) || fits(), Ample: need == engine.NewWrite && s.engine.HasAmpleRoom(bytes)}, nil
 }
 
 // roomIsComing looks at each stage on the way from a write to free space. It goes in

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -132,8 +133,18 @@ func (p *Pool) tell(v *view, stores []uint32, request *pb.ReserveRequest) {
 	}
 }
 
-// RoomIsComing follows ErrRefused, and reports whether it is worth waiting to reserve so many bytes.
-func (p *Pool) RoomIsComing(ctx context.Context, r *Reservation, need pb.ReserveRequest_Need, bytes int64) bool {
+// Outlook says whether it is worth waiting for room.
+type Outlook int
+
+// The outlooks, from the worst.
+const (
+	NoRoom Outlook = iota
+	RoomIsComing
+	RoomIsReserved // It is there, and is kept for writes that have yet to land.
+)
+
+// Foresee follows ErrRefused, and tells what waiting to reserve so many bytes would bring.
+func (p *Pool) Foresee(ctx context.Context, r *Reservation, need pb.ReserveRequest_Need, bytes int64) Outlook {
 	v := p.current.Load()
 	ctx, cancel := wire.WithSilenceLimit(ctx, prospectLimit)
 	defer cancel()
@@ -149,20 +160,34 @@ func (p *Pool) RoomIsComing(ctx context.Context, r *Reservation, need pb.Reserve
 		calls.Go(func() { votes[i] = p.prospect(ctx, v.Store(store), r.Numbers, need, bytes) })
 	}
 	calls.Wait()
-	return slices.ContainsFunc(v.Groups, func(group *pb.Group) bool {
-		return !slices.ContainsFunc(group.Members, func(id uint32) bool {
+	outlook := NoRoom
+	for _, group := range v.Groups {
+		worst, answers := RoomIsReserved, 0
+		for _, id := range group.Members {
 			if i, asked := slices.BinarySearch(stores, id); asked && votes[i].verdict != silent {
-				return votes[i].verdict == no
+				worst, answers = min(worst, votes[i].outlook), answers+1
+			} else if v.isFull(id) {
+				worst = NoRoom
 			}
-			return v.isFull(id)
-		})
-	})
+		}
+		if answers < placement.Quorum {
+			worst = min(worst, RoomIsComing)
+		}
+		outlook = max(outlook, worst)
+	}
+	return outlook
 }
 
 func (p *Pool) prospect(ctx context.Context, store *pb.Store, numbers *Numbers, need pb.ReserveRequest_Need, bytes int64) vote {
 	reply, err := wire.Prospect.Call(ctx, p.node, store.GetAddress(),
 		&pb.ProspectRequest{Store: store.GetId(), Session: uint64(numbers.Session), Pass: numbers.Pass, Bytes: uint64(bytes), Need: need})
-	return voteOf(reply.GetGood(), err == nil, 0)
+	answer := voteOf(reply.GetGood(), err == nil, 0)
+	if reply.GetAmple() {
+		answer.outlook = RoomIsReserved
+	} else if reply.GetGood() {
+		answer.outlook = RoomIsComing
+	}
+	return answer
 }
 
 // awaitRoom returns a group that would take a write, however long that takes. It asks and does not
@@ -203,6 +228,7 @@ type vote struct {
 	store   uint32
 	verdict verdict
 	extra   uint64
+	outlook Outlook // Only of a prospect.
 }
 
 func voteOf(agrees, answered bool, extra uint64) vote {

@@ -178,6 +178,14 @@ func (e *Engine) CouldReserve(session uint64, payer Payer, need Need, bytes int6
 	return s.fits(need, bytes, s.closedTo(session, payer))
 }
 
+// HasAmpleRoom reports whether so many bytes would leave the store far from full, if nothing were reserved.
+func (e *Engine) HasAmpleRoom(bytes int64) bool {
+	s := &e.space
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.fits(NewWrite, bytes, 0) && bytes+s.margin() <= s.roomBeside(0)
+}
+
 // WouldTake reports whether a session's write of some size would be admitted now.
 func (e *Engine) WouldTake(session uint64, size int64) bool {
 	s := &e.space

@@ -615,6 +615,7 @@ func (x *ProspectRequest) GetStore() uint32 {
 type ProspectReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Good          bool                   `protobuf:"varint,1,opt,name=good,proto3" json:"good,omitempty"`
+	Ample         bool                   `protobuf:"varint,2,opt,name=ample,proto3" json:"ample,omitempty"` // Much room is free, and only reservations keep it from a new write.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -652,6 +653,13 @@ func (*ProspectReply) Descriptor() ([]byte, []int) {
 func (x *ProspectReply) GetGood() bool {
 	if x != nil {
 		return x.Good
+	}
+	return false
+}
+
+func (x *ProspectReply) GetAmple() bool {
+	if x != nil {
+		return x.Ample
 	}
 	return false
 }
@@ -1643,9 +1651,10 @@ const file_store_proto_rawDesc = "" +
 	"\x04pass\x18\x02 \x01(\fR\x04pass\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x120\n" +
 	"\x04need\x18\x04 \x01(\x0e2\x1c.realmfs.ReserveRequest.NeedR\x04need\x12\x14\n" +
-	"\x05store\x18\x05 \x01(\rR\x05store\"#\n" +
+	"\x05store\x18\x05 \x01(\rR\x05store\"9\n" +
 	"\rProspectReply\x12\x12\n" +
-	"\x04good\x18\x01 \x01(\bR\x04good\"\xcd\x02\n" +
+	"\x04good\x18\x01 \x01(\bR\x04good\x12\x14\n" +
+	"\x05ample\x18\x02 \x01(\bR\x05ample\"\xcd\x02\n" +
 	"\vReadRequest\x12*\n" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
